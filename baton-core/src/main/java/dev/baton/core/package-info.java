@@ -1,0 +1,5 @@
+/** Deterministic task, ownership and effect logic. */
+@NullMarked
+package dev.baton.core;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,36 @@
+package dev.baton.core.port;
+
+import dev.baton.protocol.AttemptResult;
+import dev.baton.protocol.ProviderRequest;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This server's access to providers, shared by its shards. Every method is thread-safe and does not
+ * block. Each callback is called exactly once, on any thread, within a bounded time.
+ */
+public interface EffectGateway {
+  /** Capacity for one call. Exactly one of its methods must be called, once. */
+  interface Reservation {
+    /** Writes the request at most once, and only directly after {@code permit} has said so. */
+    void sendCall(ProviderCall call, SendPermit permit, Consumer<AttemptResult> callback);
+
+    void release();
+  }
+
+  /** Returns null if {@code provider} is not configured. */
+  @Nullable ProviderPolicy getPolicy(String provider);
+
+  /** Returns why {@code request} can never be sent, or null if it is valid. */
+  @Nullable String findRequestError(ProviderRequest request, boolean isEffect);
+
+  /** Returns null if the provider's limits or circuit breaker allow no further call now. */
+  @Nullable Reservation tryReserve(String provider, int requestBytes);
+
+  /**
+   * Starts a status query if the cluster-wide budget allows one now. Otherwise returns false, never
+   * calls {@code callback}, and counts the refusal as demand for a share of the budget. A shard
+   * with a backlog calls this every few milliseconds until it is refused.
+   */
+  boolean tryQueryStatus(String provider, String effectKey, Consumer<StatusQueryResult> callback);
+}

@@ -1,0 +1,27 @@
+package dev.baton.journal;
+
+import dev.baton.core.port.ReplicatedLog;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** This server's member of one shard's Raft group. Methods are thread-safe and do not block. */
+public interface Replica extends ReplicatedLog {
+  /** Returns whether the replica has satisfied the rejoin rules, so that it votes and answers. */
+  boolean hasJoined();
+
+  /** Returns the name of the node that this replica believes to be the leader. */
+  @Nullable String getLeaderName();
+
+  /**
+   * Completes, on the shard's executor, once the listener has received every entry that was
+   * committed before this call. Concurrent calls share a ReadIndex round. Fails within 1.5 seconds
+   * if there is no quorum or the replica lags.
+   */
+  CompletableFuture<Void> awaitReadIndex();
+
+  /** Returns whether this replica leads, and {@code nodeName} is responsive and nearly current. */
+  boolean isFollowerCurrent(String nodeName);
+
+  /** Ends this replica's leadership, and asks {@code nodeName} to campaign at once. */
+  void transferLeadership(String nodeName);
+}

@@ -1,0 +1,29 @@
+package dev.baton.journal;
+
+import dev.baton.core.port.StateStore;
+import dev.baton.protocol.LogEntry;
+
+/**
+ * Receives a replica's events, in order, on the shard's executor. An exception from a method stops
+ * the replica.
+ */
+public interface ReplicaListener {
+  /**
+   * The state was opened or replaced by a snapshot. The listener discards what it derived from an
+   * earlier store. The entries that follow are those after the store's applied index.
+   */
+  void onStateLoaded(StateStore store);
+
+  void onEntryCommitted(long index, long term, LogEntry entry);
+
+  /**
+   * This replica leads in {@code term}, and all entries of earlier terms have been delivered.
+   *
+   * @param lastForeignEntryNanos the {@link System#nanoTime} of the latest of the replica's start
+   *     and its last receipt of another leader's entry or snapshot
+   */
+  void onLeadershipStarted(long term, long lastForeignEntryNanos);
+
+  /** The leadership has ended. It never starts again in the same term. */
+  void onLeadershipStopped();
+}

@@ -1,0 +1,21 @@
+package dev.baton.protocol;
+
+/** The limits of the public interface. */
+public final class Limits {
+  public static final int MAX_NAME_BYTES = 255;
+  public static final int MAX_PAYLOAD_BYTES = 2 << 20;
+  public static final int MAX_JSON_DEPTH = 128;
+  public static final int MAX_STEP_COUNT = 10_000;
+  public static final int MAX_HISTORY_BYTES = 64 << 20;
+
+  /** The number of signals that a task may have received and not yet consumed. */
+  public static final int MAX_QUEUED_SIGNAL_COUNT = 1_000;
+
+  /** The size above which a worker splits a {@link TaskUpdate} that has several steps. */
+  public static final int MAX_UPDATE_BYTES = 4 << 20;
+
+  /** The size of the largest {@link WorkerFrame} that a server accepts. */
+  public static final int MAX_WORKER_FRAME_BYTES = 16 << 20;
+
+  private Limits() {}
+}

@@ -1,0 +1,18 @@
+package dev.baton.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+
+/** The 32-bit hash slot of a task ID. Each shard holds one contiguous range of slots. */
+public final class TaskHash {
+  private TaskHash() {}
+
+  public static int computeSlot(String taskId) {
+    return Hashing.murmur3_32_fixed().hashString(taskId, UTF_8).asInt();
+  }
+
+  public static int getShard(int slot, int shardCount) {
+    return (int) ((Integer.toUnsignedLong(slot) * shardCount) >>> Integer.SIZE);
+  }
+}

@@ -1,0 +1,5 @@
+/** Client and worker runtime. */
+@NullMarked
+package dev.baton.sdk;
+
+import org.jspecify.annotations.NullMarked;
