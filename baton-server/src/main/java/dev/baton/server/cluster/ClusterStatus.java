@@ -1,0 +1,30 @@
+package dev.baton.server.cluster;
+
+import dev.baton.protocol.TaskType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes, shards and workers of the cluster, as the server {@code observerName} sees them. */
+public record ClusterStatus(
+    String observerName, List<NodeInfo> nodes, List<ShardInfo> shards, List<WorkerInfo> workers) {
+
+  /** A configured server. One that is not reachable is not ready and leads no shard. */
+  public record NodeInfo(
+      String name,
+      String region,
+      String address,
+      boolean reachable,
+      boolean ready,
+      boolean draining,
+      int replicaCount,
+      int leaderCount,
+      List<String> unreachableProviders) {}
+
+  /** A shard. {@code leaderName} is null, and {@code term} 0, if no reachable server leads it. */
+  public record ShardInfo(
+      int index, @Nullable String leaderName, long term, List<String> replicaNames) {}
+
+  /** A worker process, with the reachable servers on which it has a session. */
+  public record WorkerInfo(
+      String name, String region, List<TaskType> taskTypes, List<String> nodeNames) {}
+}
