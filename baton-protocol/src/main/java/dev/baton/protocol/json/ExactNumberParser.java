@@ -1,0 +1,67 @@
+package dev.baton.protocol.json;
+
+import com.fasterxml.jackson.core.JsonParseException;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.util.JsonParserDelegate;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+
+/**
+ * Produces numbers whose {@code toString}, which Jackson's generator writes, is their source text.
+ * A plain {@link BigDecimal} would turn {@code 1e3} into {@code 1E+3} and drop the sign of a zero.
+ */
+final class ExactNumberParser extends JsonParserDelegate {
+  private static final String NEGATIVE_ZERO_LITERAL = "-0";
+  private static final BigInteger NEGATIVE_ZERO =
+      new BigInteger("0") {
+        @Override
+        public String toString() {
+          return NEGATIVE_ZERO_LITERAL;
+        }
+      };
+
+  ExactNumberParser(JsonParser parser) {
+    super(parser);
+  }
+
+  @Override
+  public BigDecimal getDecimalValue() throws IOException {
+    try {
+      return new LiteralDecimal(getText());
+    } catch (NumberFormatException e) {
+      throw new JsonParseException(this, "The exponent of " + getText() + " is out of range", e);
+    }
+  }
+
+  @Override
+  public NumberType getNumberType() throws IOException {
+    return isNegativeZero() ? NumberType.BIG_INTEGER : super.getNumberType();
+  }
+
+  @Override
+  public BigInteger getBigIntegerValue() throws IOException {
+    return isNegativeZero() ? NEGATIVE_ZERO : super.getBigIntegerValue();
+  }
+
+  private boolean isNegativeZero() throws IOException {
+    return getTextLength() == NEGATIVE_ZERO_LITERAL.length()
+        && getText().equals(NEGATIVE_ZERO_LITERAL);
+  }
+
+  private static final class LiteralDecimal extends BigDecimal {
+    private static final long serialVersionUID = 1;
+
+    private final String literal;
+
+    LiteralDecimal(String literal) {
+      super(literal);
+      this.literal = literal;
+    }
+
+    @Override
+    public String toString() {
+      return literal;
+    }
+  }
+}

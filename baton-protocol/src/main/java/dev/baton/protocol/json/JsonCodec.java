@@ -1,0 +1,92 @@
+package dev.baton.protocol.json;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamWriteConstraints;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
+import com.fasterxml.jackson.core.util.JsonRecyclerPools;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.baton.protocol.Limits;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The JSON setup for users' values. A number that is read into a tree or a {@code BigDecimal} is
+ * written back as its source text. Failures are thrown as {@link InvalidJsonException}.
+ */
+public final class JsonCodec {
+  private static final int MAX_ENVELOPE_DEPTH = 16;
+
+  /** For one payload: an input, a body, a signal value or a result. */
+  public static final JsonCodec PAYLOAD = new JsonCodec(Limits.MAX_JSON_DEPTH);
+
+  /** For a document that embeds payloads, such as a task status, and so may be deeper. */
+  public static final JsonCodec ENVELOPE =
+      new JsonCodec(Limits.MAX_JSON_DEPTH + MAX_ENVELOPE_DEPTH);
+
+  private final ObjectMapper mapper;
+
+  private JsonCodec(int maxDepth) {
+    JsonFactory factory =
+        JsonFactory.builder()
+            .streamReadConstraints(
+                StreamReadConstraints.builder().maxNestingDepth(maxDepth).build())
+            .streamWriteConstraints(
+                StreamWriteConstraints.builder().maxNestingDepth(maxDepth).build())
+            // The default pool is thread-local, which would retain buffers for every virtual
+            // thread.
+            .recyclerPool(JsonRecyclerPools.sharedBoundedPool())
+            .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+            .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
+            .build();
+    mapper =
+        JsonMapper.builder(factory)
+            .addModule(new JavaTimeModule())
+            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+            .disable(DeserializationFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)
+            .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+            .disable(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS)
+            .disable(SerializationFeature.WRITE_DURATIONS_AS_TIMESTAMPS)
+            .build();
+  }
+
+  /** Parses exactly one JSON value. */
+  public JsonNode readTree(ByteString json) {
+    return readValue(json, JsonNode.class);
+  }
+
+  /** Maps exactly one JSON value to {@code type}, ignoring properties that the type lacks. */
+  public <T> T readValue(ByteString json, Class<T> type) {
+    try (JsonParser parser = new ExactNumberParser(createParser(json.toByteArray()))) {
+      return mapper.readValue(parser, type);
+    } catch (IOException e) {
+      throw new InvalidJsonException(e);
+    }
+  }
+
+  public ByteString writeValue(@Nullable Object value) {
+    try {
+      return UnsafeByteOperations.unsafeWrap(mapper.writeValueAsBytes(value));
+    } catch (JsonProcessingException e) {
+      throw new InvalidJsonException(e);
+    }
+  }
+
+  /** Returns a streaming parser that enforces the depth limit. */
+  public JsonParser createParser(byte[] json) throws IOException {
+    return mapper.createParser(json);
+  }
+}

@@ -1,0 +1,99 @@
+package dev.baton.protocol.plan;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import dev.baton.protocol.StepRules;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Reads the JSON value at the parser's current token as an expected type, or throws {@link
+ * IllegalArgumentException}. It builds no tree, because most of a plan is bodies that are only
+ * copied.
+ */
+final class JsonCursor {
+  /** Consumes the value of one field. */
+  interface FieldReader {
+    void readField(String fieldName) throws IOException;
+  }
+
+  /** Consumes one array element. */
+  interface ElementReader {
+    void readElement() throws IOException;
+  }
+
+  private final JsonParser parser;
+  private final byte[] source;
+
+  JsonCursor(JsonParser parser, byte[] source) {
+    this.parser = parser;
+    this.source = source;
+  }
+
+  static IllegalArgumentException rejectField(String fieldName, String expectedNames) {
+    return new IllegalArgumentException(
+        "unknown field \"%s\"; expected %s".formatted(fieldName, expectedNames));
+  }
+
+  /** Returns the names of the object's fields. */
+  @CanIgnoreReturnValue
+  Set<String> readObject(FieldReader reader) throws IOException {
+    checkArgument(parser.hasToken(JsonToken.START_OBJECT), "expected an object");
+    Set<String> fieldNames = new HashSet<>();
+    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+      checkArgument(fieldNames.add(name), "duplicate field \"%s\"", name);
+      parser.nextToken();
+      reader.readField(name);
+    }
+    return fieldNames;
+  }
+
+  void readArray(ElementReader reader) throws IOException {
+    checkArgument(parser.hasToken(JsonToken.START_ARRAY), "expected an array");
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      reader.readElement();
+    }
+  }
+
+  String readString() throws IOException {
+    checkArgument(parser.hasToken(JsonToken.VALUE_STRING), "expected a string");
+    return parser.getText();
+  }
+
+  String readName() throws IOException {
+    String name = readString();
+    StepRules.checkName(name);
+    return name;
+  }
+
+  boolean readBoolean() throws IOException {
+    checkArgument(parser.currentToken().isBoolean(), "expected true or false");
+    return parser.getBooleanValue();
+  }
+
+  Duration readMillis() throws IOException {
+    long maxMillis = StepRules.MAX_DURATION.toMillis();
+    checkArgument(
+        parser.hasToken(JsonToken.VALUE_NUMBER_INT)
+            && parser.getNumberType() != JsonParser.NumberType.BIG_INTEGER
+            && parser.getLongValue() >= 0
+            && parser.getLongValue() <= maxMillis,
+        "expected an integer from 0 to %s",
+        maxMillis);
+    return Duration.ofMillis(parser.getLongValue());
+  }
+
+  /** Returns a copy of the value's source bytes, which does not retain the whole document. */
+  ByteString readRawValue() throws IOException {
+    int startOffset = (int) parser.currentTokenLocation().getByteOffset();
+    parser.skipChildren().finishToken();
+    int endOffset = (int) parser.currentLocation().getByteOffset();
+    return ByteString.copyFrom(source, startOffset, endOffset - startOffset);
+  }
+}

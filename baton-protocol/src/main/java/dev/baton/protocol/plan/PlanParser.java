@@ -1,0 +1,144 @@
+package dev.baton.protocol.plan;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import dev.baton.protocol.Limits;
+import dev.baton.protocol.StepRules;
+import dev.baton.protocol.json.InvalidJsonException;
+import dev.baton.protocol.json.JsonCodec;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Parses and validates the input of a {@code plan} task. Bodies keep their source bytes. */
+public final class PlanParser {
+  private static final String PARALLEL_FIELD = "parallel";
+
+  private final JsonCursor cursor;
+  private final List<List<PlanStep>> stages = new ArrayList<>();
+  private final Set<String> stepNames = new HashSet<>();
+  private final Set<String> stepNamesWithValue = new HashSet<>();
+  private final Set<String> referencedStepNames = new HashSet<>();
+  private boolean continueOnDecline;
+
+  private PlanParser(JsonCursor cursor) {
+    this.cursor = cursor;
+  }
+
+  /**
+   * Parses {@code input}. Providers and paths depend on the cluster's configuration, so the caller
+   * validates those through {@link Plan#listRequests}.
+   *
+   * @throws InvalidPlanException if the plan is malformed or exceeds a limit
+   */
+  public static Plan parsePlan(ByteString input) {
+    byte[] source = input.toByteArray();
+    try (JsonParser parser = JsonCodec.PAYLOAD.createParser(source)) {
+      try {
+        parser.nextToken();
+        Plan plan = new PlanParser(new JsonCursor(parser, source)).readPlan();
+        checkArgument(parser.nextToken() == null, "unexpected content after the plan");
+        return plan;
+      } catch (IllegalArgumentException e) {
+        throw new InvalidPlanException(parser.getParsingContext().pathAsPointer().toString(), e);
+      }
+    } catch (IOException e) {
+      throw new InvalidPlanException("", new InvalidJsonException(e));
+    }
+  }
+
+  private Plan readPlan() throws IOException {
+    Set<String> fieldNames = cursor.readObject(this::readPlanField);
+    checkArgument(fieldNames.contains("steps"), "\"steps\" is required");
+    return new Plan(continueOnDecline, List.copyOf(stages), Set.copyOf(referencedStepNames));
+  }
+
+  private void readPlanField(String fieldName) throws IOException {
+    switch (fieldName) {
+      case "steps" -> cursor.readArray(() -> addStage(readStage()));
+      case "on_decline" -> {
+        String policy = cursor.readString();
+        continueOnDecline = policy.equals("continue");
+        checkArgument(
+            continueOnDecline || policy.equals("fail"),
+            "expected \"fail\" or \"continue\", but found \"%s\"",
+            policy);
+      }
+      default -> throw JsonCursor.rejectField(fieldName, "steps or on_decline");
+    }
+  }
+
+  private List<PlanStep> readStage() throws IOException {
+    List<PlanStep> members = new ArrayList<>();
+    var step = new StepParser(cursor);
+    Set<String> fieldNames =
+        cursor.readObject(
+            fieldName -> {
+              if (fieldName.equals(PARALLEL_FIELD)) {
+                cursor.readArray(() -> members.add(readParallelMember()));
+              } else {
+                step.readField(fieldName);
+              }
+            });
+    if (!fieldNames.contains(PARALLEL_FIELD)) {
+      return List.of(registerStep(step.buildStep(fieldNames)));
+    }
+    checkArgument(fieldNames.size() == 1, "\"parallel\" must be the only field of its object");
+    checkArgument(!members.isEmpty(), "\"parallel\" requires at least one step");
+    return List.copyOf(members);
+  }
+
+  private PlanStep readParallelMember() throws IOException {
+    var step = new StepParser(cursor);
+    return registerStep(step.buildStep(cursor.readObject(step::readField)));
+  }
+
+  private PlanStep registerStep(PlanStep step) {
+    registerName(step.name());
+    if (step instanceof PlanStep.Call call) {
+      registerReferences(call.request(), stepNamesWithValue::contains);
+      if (call.compensation() != null) {
+        registerName(StepRules.deriveCompensationName(call.name(), 1));
+        registerReferences(
+            call.compensation(),
+            name -> name.equals(call.name()) || stepNamesWithValue.contains(name));
+      }
+    }
+    return step;
+  }
+
+  private void registerName(String name) {
+    checkArgument(stepNames.add(name), "duplicate step name \"%s\"", name);
+    checkArgument(
+        stepNames.size() <= Limits.MAX_STEP_COUNT,
+        "the plan exceeds the limit of %s steps, compensations included",
+        Limits.MAX_STEP_COUNT);
+  }
+
+  private void registerReferences(RequestTemplate template, Predicate<String> hasValue) {
+    for (ValueReference reference :
+        Iterables.concat(template.pathValues().values(), template.bodyValues().values())) {
+      checkArgument(
+          hasValue.test(reference.stepName()),
+          "step \"%s\" is not an earlier signal, query or awaited effect",
+          reference.stepName());
+      referencedStepNames.add(reference.stepName());
+    }
+  }
+
+  private void addStage(List<PlanStep> stage) {
+    stages.add(stage);
+    for (PlanStep step : stage) {
+      if (step instanceof PlanStep.Signal
+          || (step instanceof PlanStep.Call call && call.awaitOutcome())) {
+        stepNamesWithValue.add(step.name());
+      }
+    }
+  }
+}
