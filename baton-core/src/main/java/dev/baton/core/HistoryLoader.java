@@ -1,0 +1,60 @@
+package dev.baton.core;
+
+import dev.baton.core.port.ShardEnvironment;
+import dev.baton.core.port.WorkerSession;
+import dev.baton.core.query.QueryPlanner;
+import dev.baton.core.state.ShardState;
+import dev.baton.protocol.ExecutionId;
+import dev.baton.protocol.GetTask;
+import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.Query;
+import dev.baton.protocol.QueryResult;
+import dev.baton.protocol.ServerMessage;
+import dev.baton.protocol.TaskHistory;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Supplier;
+
+/**
+ * Sends task histories to their owners. A load cannot be refused, so it waits here while the read
+ * executor is full. Workers bound the number of their outstanding loads.
+ */
+final class HistoryLoader {
+  private final Deque<Runnable> waitingLoads = new ArrayDeque<>();
+  private final ShardEnvironment environment;
+
+  HistoryLoader(ShardEnvironment environment) {
+    this.environment = environment;
+  }
+
+  static void sendHistory(WorkerSession session, ExecutionId execution, List<HistoryEvent> events) {
+    session.sendMessage(
+        ServerMessage.newBuilder()
+            .setHistory(TaskHistory.newBuilder().setExecution(execution).addAllEvents(events))
+            .build());
+  }
+
+  void loadHistory(ShardState state, WorkerSession session, ExecutionId execution) {
+    Supplier<QueryResult> read =
+        QueryPlanner.prepareQuery(
+            state,
+            Query.newBuilder()
+                .setGetTask(GetTask.newBuilder().setTaskId(execution.getTaskId()))
+                .build());
+    waitingLoads.add(() -> sendHistory(session, execution, read.get().getTask().getEventsList()));
+    startWaitingLoads();
+  }
+
+  void startWaitingLoads() {
+    while (!waitingLoads.isEmpty()) {
+      try {
+        environment.readExecutor().execute(waitingLoads.element());
+      } catch (RejectedExecutionException e) {
+        return;
+      }
+      waitingLoads.remove();
+    }
+  }
+}

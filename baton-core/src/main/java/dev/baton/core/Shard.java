@@ -1,0 +1,201 @@
+package dev.baton.core;
+
+import static dev.baton.protocol.ResultCode.RESULT_CODE_NO_QUORUM;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_OVERLOADED;
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.core.apply.ApplyObserver;
+import dev.baton.core.apply.StateMachine;
+import dev.baton.core.leader.ResultOutbox;
+import dev.baton.core.leader.ShardClock;
+import dev.baton.core.leader.ShardLeader;
+import dev.baton.core.leader.WorkerDirectory;
+import dev.baton.core.port.ReplicatedLog;
+import dev.baton.core.port.ShardEnvironment;
+import dev.baton.core.port.ShardSettings;
+import dev.baton.core.port.StateStore;
+import dev.baton.core.port.WorkerSession;
+import dev.baton.core.query.QueryPlanner;
+import dev.baton.core.state.ShardState;
+import dev.baton.protocol.Command;
+import dev.baton.protocol.CommandResult;
+import dev.baton.protocol.ExecutionId;
+import dev.baton.protocol.LogEntry;
+import dev.baton.protocol.Query;
+import dev.baton.protocol.QueryResult;
+import dev.baton.protocol.ShardSummary;
+import dev.baton.protocol.TaskUpdate;
+import java.util.List;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One server's replica of a shard: the replicated state and, while it leads, the leader's logic. It
+ * lives as long as the process. All methods must be called on the shard's thread, and no callback
+ * may call them again from its own frame.
+ */
+public final class Shard {
+  private record LoadedState(ShardState state, StateMachine followerStateMachine) {}
+
+  private final ShardLeader.ReplicaParts replica;
+  private final HistoryLoader historyLoader;
+  private WorkerDirectory workers;
+  private @Nullable LoadedState loaded;
+  private @Nullable ShardLeader leader;
+
+  public Shard(ShardSettings settings, ShardEnvironment environment) {
+    replica =
+        new ShardLeader.ReplicaParts(
+            settings,
+            environment,
+            new ShardClock(environment),
+            new ResultOutbox(settings.shard(), environment));
+    historyLoader = new HistoryLoader(environment);
+    workers = new WorkerDirectory(settings.region(), List.of());
+  }
+
+  /** Loads the live tasks of {@code store}, at the start and after each installed snapshot. */
+  public void loadState(StateStore store) {
+    stopLeading();
+    ShardState state = new ShardState(store);
+    loaded =
+        new LoadedState(
+            state, new StateMachine(replica.settings().clusterName(), state, ApplyObserver.NONE));
+  }
+
+  public void applyEntry(long index, long term, LogEntry entry) {
+    if (leader != null && leader.isNextEntry(term, entry)) {
+      leader.applyEntry(index, entry);
+      return;
+    }
+    stopLeading();
+    replica.clock().observeEntry(entry.getTimeMillis());
+    requireNonNull(loaded).followerStateMachine().applyEntry(index, term, entry);
+  }
+
+  /**
+   * Starts to lead, once all entries of earlier terms have been applied.
+   *
+   * @param lastForeignEntryNanos the latest of the replica's start and its last receipt of another
+   *     leader's entry or snapshot
+   */
+  public void startLeading(ReplicatedLog log, long term, long lastForeignEntryNanos) {
+    stopLeading();
+    leader =
+        new ShardLeader(
+            replica, requireNonNull(loaded).state(), workers, log, term, lastForeignEntryNanos);
+  }
+
+  public void stopLeading() {
+    ShardLeader stopped = leader;
+    leader = null;
+    if (stopped != null) {
+      stopped.stopLeading();
+    }
+  }
+
+  public boolean isLeader() {
+    return leader != null;
+  }
+
+  /**
+   * Prepares a planned handover: stops sending calls and accepting commands for the rest of the
+   * term, and journals that. {@code onPrepared} must then end the leadership, even if the intended
+   * successor is gone. It is not called if the leadership ends first.
+   *
+   * @return false if nothing was done, because this replica does not lead, has only just been
+   *     elected, or is already handing over
+   */
+  public boolean prepareHandover(Runnable onPrepared) {
+    return leader != null && leader.prepareHandover(onPrepared);
+  }
+
+  /** Returns whether the process can exit without leaving the outcome of any call unknown. */
+  public boolean isDrained() {
+    return leader == null && replica.outbox().isEmpty();
+  }
+
+  /**
+   * Fires timers, and proposes the commands that were queued since the last call. The interval
+   * between calls is therefore the batching delay, and should be a few milliseconds on a leader.
+   */
+  public void tick() {
+    if (leader != null) {
+      leader.tick();
+    }
+    replica.outbox().sendReport(leader == null ? 0 : leader.getTerm());
+    historyLoader.startWaitingLoads();
+  }
+
+  /**
+   * Calls {@code callback} once, on the shard's thread and possibly before returning: with the
+   * result of apply, or with NOT_LEADER, OVERLOADED or COMMIT_UNKNOWN.
+   */
+  public void submitCommand(Command command, Consumer<CommandResult> callback) {
+    if (leader == null) {
+      callback.accept(ShardLeader.NOT_LEADER);
+    } else {
+      leader.submitCommand(command, callback);
+    }
+  }
+
+  /**
+   * Reads the applied state, and calls {@code callback} once, on any thread. For a linearizable
+   * result the caller first waits for the read index.
+   */
+  public void submitQuery(Query query, Consumer<QueryResult> callback) {
+    if (loaded == null) {
+      callback.accept(
+          QueryPlanner.buildFailure(
+              RESULT_CODE_NO_QUORUM, "The replica has not loaded its state."));
+      return;
+    }
+    Supplier<QueryResult> read = QueryPlanner.prepareQuery(loaded.state(), query);
+    try {
+      replica.environment().readExecutor().execute(() -> callback.accept(read.get()));
+    } catch (RejectedExecutionException e) {
+      callback.accept(
+          QueryPlanner.buildFailure(RESULT_CODE_OVERLOADED, "The server's read queue is full."));
+    }
+  }
+
+  /** Returns counts from the applied state, for metrics. */
+  public ShardSummary buildSummary() {
+    return loaded == null
+        ? ShardSummary.getDefaultInstance()
+        : QueryPlanner.buildSummary(loaded.state());
+  }
+
+  /** Sets the sessions that may own groups: those with a valid lease that are not draining. */
+  public void setWorkers(List<? extends WorkerSession> sessions) {
+    workers = new WorkerDirectory(replica.settings().region(), List.copyOf(sessions));
+    if (leader != null) {
+      leader.setWorkers(workers);
+    }
+  }
+
+  /** Returns whether {@code session} still owns a group of this shard. */
+  public boolean isOwner(WorkerSession session) {
+    return leader != null && leader.isOwner(session);
+  }
+
+  /** Handles {@code WorkerMessage.update}. */
+  public void submitUpdate(WorkerSession session, TaskUpdate update) {
+    if (leader == null) {
+      replica.environment().metrics().recordFencedUpdate();
+    } else {
+      leader.submitUpdate(session, update);
+    }
+  }
+
+  /** Handles {@code WorkerMessage.load}. */
+  public void loadHistory(WorkerSession session, ExecutionId execution) {
+    if (leader != null && leader.isOwner(session, execution)) {
+      historyLoader.loadHistory(requireNonNull(loaded).state(), session, execution);
+    } else {
+      HistoryLoader.sendHistory(session, execution, List.of());
+    }
+  }
+}

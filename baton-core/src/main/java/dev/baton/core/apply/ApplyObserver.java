@@ -1,0 +1,29 @@
+package dev.baton.core.apply;
+
+import dev.baton.core.state.OpenStep;
+import dev.baton.core.state.Task;
+import dev.baton.protocol.CommandResult;
+import dev.baton.protocol.StepCompleted;
+import dev.baton.protocol.StepKind;
+import dev.baton.protocol.TaskSpecification;
+
+/** Learns of state changes as they are applied. It must not change the replicated state. */
+public interface ApplyObserver {
+  /** The observer of a replica that does not lead. */
+  ApplyObserver NONE = new ApplyObserver() {};
+
+  /** Called for each command of an entry, in order, directly after it was applied. */
+  default void onCommandApplied(CommandResult result) {}
+
+  default void onTaskStarted(Task task, TaskSpecification specification) {}
+
+  /** The task's execution is obsolete. It must be replayed if the task is active. */
+  default void onExecutionInvalidated(Task task) {}
+
+  default void onStepCompleted(Task task, StepKind kind, StepCompleted completion) {}
+
+  /** An effect or query has no open attempt, and needs another attempt or a status query. */
+  default void onCallWaiting(OpenStep step) {}
+
+  default void onCallClosed(OpenStep step) {}
+}

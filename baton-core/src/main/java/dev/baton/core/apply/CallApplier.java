@@ -1,0 +1,177 @@
+package dev.baton.core.apply;
+
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_ACCEPTED;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_DECLINED;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_APPLIED;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_SENT;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
+import static dev.baton.protocol.StepKind.STEP_KIND_QUERY;
+import static dev.baton.protocol.StepState.STEP_STATE_ACCEPTED;
+
+import dev.baton.core.state.OpenStep;
+import dev.baton.core.state.ShardState;
+import dev.baton.protocol.AttemptId;
+import dev.baton.protocol.AttemptResult;
+import dev.baton.protocol.CommandResult;
+import dev.baton.protocol.EffectConflicted;
+import dev.baton.protocol.ExpirePermits;
+import dev.baton.protocol.GatewayReport;
+import dev.baton.protocol.GrantPermit;
+import dev.baton.protocol.OpenStepRecord;
+import dev.baton.protocol.ReportAttempt;
+import dev.baton.protocol.SendPolicy;
+import dev.baton.protocol.SetProviderPaused;
+import dev.baton.protocol.StepResult;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+
+/** Applies the commands that open and end the attempts of effects and queries. */
+final class CallApplier {
+  /**
+   * Bounds the record of an effect that is resent for a long time. Beyond it, the oldest attempts
+   * are merged into one that no report can clear.
+   */
+  private static final int MAX_UNCERTAIN_ATTEMPT_COUNT = 16;
+
+  private static final long MAX_RETRY_AFTER_MILLIS = Duration.ofHours(1).toMillis();
+
+  private final ShardState state;
+  private final StepTransitions steps;
+  private final OutcomeApplier outcomes;
+
+  CallApplier(ShardState state, StepTransitions steps, OutcomeApplier outcomes) {
+    this.state = state;
+    this.steps = steps;
+    this.outcomes = outcomes;
+  }
+
+  CommandResult applyPermit(GrantPermit command) {
+    OpenStep step = state.getTasks().findOpenStep(command.getStep());
+    if (step == null
+        || command.getEpoch() != step.getTask().getGroup().getEpoch()
+        || command.getAttempt() != step.getRecord().getAttemptCount() + 1
+        || !step.allowsAttempt(command.getPolicy(), state.getTimeMillis())
+        || state.isProviderPaused(step.getRecord().getProvider())) {
+      return CommandResults.STALE;
+    }
+    OpenStepRecord.Builder record = step.getRecord().toBuilder();
+    openAttempt(record, command.getPolicy());
+    state.getSteps().updateStep(step, record.build());
+    return CommandResults.OK;
+  }
+
+  void openAttempt(OpenStepRecord.Builder record, SendPolicy policy) {
+    long term = state.getRecord().getLastTerm();
+    record.setAttemptCount(record.getAttemptCount() + 1).setOpenPermitTerm(term);
+    if (record.getKind() == STEP_KIND_QUERY) {
+      return;
+    }
+    if (record.getUncertainAttemptsCount() == 0) {
+      record.setPolicy(policy).setUncertainSinceMillis(state.getTimeMillis());
+    } else if (record.getUncertainAttemptsCount() == MAX_UNCERTAIN_ATTEMPT_COUNT) {
+      record.removeUncertainAttempts(0).setUncertainAttempts(0, AttemptId.getDefaultInstance());
+    }
+    record.addUncertainAttempts(
+        AttemptId.newBuilder().setAttempt(record.getAttemptCount()).setPermitTerm(term));
+  }
+
+  /** Results are facts, so they are accepted under any epoch and term. */
+  CommandResult applyAttemptReport(ReportAttempt report) {
+    OpenStep step = state.getTasks().findOpenStep(report.getStep());
+    boolean isSavedAsReported = false;
+    if (step != null) {
+      StepResult result = step.findFinalResult(report);
+      if (result == null) {
+        endAttempt(step, report);
+      } else {
+        isSavedAsReported = steps.completeStep(step, result).equals(result);
+      }
+    } else if (report.getResult().getStatus() == ATTEMPT_STATUS_SUCCEEDED) {
+      outcomes.recordLateSuccess(
+          report.getStep(),
+          EffectConflicted.newBuilder().setResponse(report.getResult().getResponse()));
+    }
+    if (report.getSpeculative() && !isSavedAsReported) {
+      steps.invalidateExecution(report.getStep());
+    }
+    return CommandResults.OK;
+  }
+
+  CommandResult applyGatewayReport(GatewayReport report) {
+    for (ReportAttempt attempt : report.getAttemptsList()) {
+      applyAttemptReport(attempt);
+      // Two reports may concern the same archived task, which each of them reads from the store.
+      state.getTasks().saveChanges(state.getTimeMillis());
+    }
+    return CommandResults.OK;
+  }
+
+  CommandResult applyPermitExpiry(ExpirePermits command) {
+    List<OpenStep> expiredSteps =
+        state.getSteps().getCalls().stream()
+            .filter(step -> step.getRecord().getOpenPermitTerm() == command.getTerm())
+            // The events of one task must be appended in the same order on every replica.
+            .sorted(Comparator.comparingInt(OpenStep::getIndex))
+            .toList();
+    for (OpenStep step : expiredSteps) {
+      steps.updateCall(
+          step,
+          step.getRecord().toBuilder().clearOpenPermitTerm().setReason("gateway_unreachable"));
+    }
+    return CommandResults.OK;
+  }
+
+  CommandResult applyProviderPause(SetProviderPaused command) {
+    if (state.isProviderPaused(command.getProvider()) == command.getPaused()) {
+      return CommandResults.DUPLICATE;
+    }
+    if (command.getPaused()) {
+      state.editRecord().putPausedProviders(command.getProvider(), command.getAttribution());
+    } else {
+      state.editRecord().removePausedProviders(command.getProvider());
+    }
+    return CommandResults.OK;
+  }
+
+  private void endAttempt(OpenStep step, ReportAttempt report) {
+    OpenStepRecord.Builder record = step.getRecord().toBuilder();
+    AttemptResult result = report.getResult();
+    int uncertainIndex =
+        record
+            .getUncertainAttemptsList()
+            .indexOf(
+                AttemptId.newBuilder()
+                    .setAttempt(report.getAttempt())
+                    .setPermitTerm(report.getPermitTerm())
+                    .build());
+    if (report.getAttempt() == record.getAttemptCount()
+        && report.getPermitTerm() == record.getOpenPermitTerm()) {
+      record.clearOpenPermitTerm();
+    } else if (uncertainIndex < 0) {
+      return; // A repeated report, or one for a permit that was never committed.
+    }
+    boolean isKnownNotApplied =
+        switch (result.getStatus()) {
+          case ATTEMPT_STATUS_DECLINED, ATTEMPT_STATUS_NOT_APPLIED, ATTEMPT_STATUS_NOT_SENT -> true;
+          default -> false;
+        };
+    if (isKnownNotApplied && uncertainIndex >= 0) {
+      record.removeUncertainAttempts(uncertainIndex);
+    }
+    if (result.getStatus() == ATTEMPT_STATUS_ACCEPTED) {
+      record.setState(STEP_STATE_ACCEPTED);
+    }
+    // While an earlier attempt is unknown, the listing keeps the reason for that attempt.
+    if (!isKnownNotApplied || record.getUncertainAttemptsCount() == 0) {
+      record.setReason(result.getReason());
+    }
+    if (result.hasResponse()) {
+      record.setLastStatusCode(result.getResponse().getStatusCode());
+    }
+    record.setRetryAtMillis(
+        state.getTimeMillis()
+            + Math.clamp(result.getRetryAfterMillis(), 0, MAX_RETRY_AFTER_MILLIS));
+    steps.updateCall(step, record);
+  }
+}

@@ -1,0 +1,120 @@
+package dev.baton.core.apply;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.baton.core.port.Keyspace;
+import dev.baton.core.state.ShardState;
+import dev.baton.core.state.StateKeys;
+import dev.baton.core.state.StateTransaction;
+import dev.baton.core.state.Task;
+import dev.baton.protocol.ArchivedTask;
+import dev.baton.protocol.CommandResult;
+import dev.baton.protocol.ExpireTasks;
+import dev.baton.protocol.ShardRecord;
+import dev.baton.protocol.TaskHeader;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Removes the history of finished tasks after their retention, and later their IDs. */
+final class ExpiryApplier {
+  private static final int MAX_TASKS_PER_COMMAND = 64;
+
+  private final ShardState state;
+  private final StateTransaction transaction;
+
+  ExpiryApplier(ShardState state) {
+    this.state = state;
+    this.transaction = state.getTransaction();
+  }
+
+  /** Returns OK if more tasks may be due, and DUPLICATE otherwise. */
+  CommandResult applyExpiry(ExpireTasks command) {
+    ShardRecord.Builder record = state.editRecord();
+    state.getOwnership().removeUnusedGroups(record.getLastTerm());
+
+    Map<ByteString, String> dueHistories =
+        takeDueTasks(
+            StateKeys.HISTORY_EXPIRY,
+            record.getHistoryExpiryCursor(),
+            command.getHistoryRetentionMillis());
+    dueHistories.forEach(
+        (queueKey, taskId) -> {
+          record.setHistoryExpiryCursor(queueKey);
+          expireHistory(requireNonNull(state.getTasks().findTask(taskId)));
+        });
+
+    long remainingIdRetentionMillis =
+        Math.max(0, command.getIdRetentionMillis() - command.getHistoryRetentionMillis());
+    Map<ByteString, String> dueIds =
+        takeDueTasks(StateKeys.ID_EXPIRY, record.getIdExpiryCursor(), remainingIdRetentionMillis);
+    dueIds.forEach(
+        (queueKey, taskId) -> {
+          record.setIdExpiryCursor(queueKey);
+          transaction.deleteValue(Keyspace.INDEX, StateKeys.encodeArchiveKey(taskId));
+        });
+    return Math.max(dueHistories.size(), dueIds.size()) == MAX_TASKS_PER_COMMAND
+        ? CommandResults.OK
+        : CommandResults.DUPLICATE;
+  }
+
+  /**
+   * Removes the head of a queue, and returns its task IDs by key. The scan ends before the current
+   * time, so it cannot miss a key that the current entry has added.
+   */
+  private Map<ByteString, String> takeDueTasks(
+      byte queue, ByteString cursor, long retentionMillis) {
+    Map<ByteString, String> taskIds = new LinkedHashMap<>();
+    byte[] fromKey = StateKeys.computeResumeKey(new byte[] {queue}, cursor);
+    byte[] toKey =
+        StateKeys.encodeExpiryKey(queue, Math.max(0, state.getTimeMillis() - retentionMillis), 0);
+    if (Arrays.compareUnsigned(fromKey, toKey) < 0) {
+      state
+          .getStore()
+          .scan(
+              Keyspace.INDEX,
+              fromKey,
+              toKey,
+              (key, value) -> {
+                transaction.deleteValue(Keyspace.INDEX, key);
+                taskIds.put(ByteString.copyFrom(key), new String(value, UTF_8));
+                return taskIds.size() < MAX_TASKS_PER_COMMAND;
+              });
+    }
+    return taskIds;
+  }
+
+  private void expireHistory(Task task) {
+    if (task.getProgress().getConflictCount() > 0) {
+      state.getTasks().queueForExpiry(task, state.getTimeMillis());
+      return;
+    }
+    for (int sequence = 0; sequence < task.getProgress().getEventCount(); sequence++) {
+      transaction.deleteValue(
+          Keyspace.HISTORY, StateKeys.encodeEventKey(task.getInstance(), sequence));
+    }
+    byte[] prefix = StateKeys.encodeAttachmentPrefix(task.getInstance());
+    state
+        .getStore()
+        .scan(
+            Keyspace.INDEX,
+            prefix,
+            StateKeys.computePrefixEnd(prefix),
+            (key, value) -> {
+              transaction.deleteValue(Keyspace.INDEX, key);
+              return true;
+            });
+    ArchivedTask remembered =
+        ArchivedTask.newBuilder()
+            .setHeader(TaskHeader.newBuilder().setDigest(task.getHeader().getDigest()))
+            .build();
+    transaction.putValue(
+        Keyspace.INDEX, StateKeys.encodeArchiveKey(task.getId()), remembered.toByteArray());
+    transaction.putValue(
+        Keyspace.INDEX,
+        StateKeys.encodeExpiryKey(StateKeys.ID_EXPIRY, state.getTimeMillis(), task.getInstance()),
+        task.getId().getBytes(UTF_8));
+  }
+}

@@ -1,0 +1,127 @@
+package dev.baton.core.apply;
+
+import static dev.baton.protocol.ResultCode.RESULT_CODE_LIMIT_EXCEEDED;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_SIGNAL_CONFLICT;
+import static dev.baton.protocol.StepKind.STEP_KIND_SIGNAL;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import dev.baton.core.port.Keyspace;
+import dev.baton.core.state.OpenStep;
+import dev.baton.core.state.ShardState;
+import dev.baton.core.state.StateKeys;
+import dev.baton.core.state.Task;
+import dev.baton.protocol.CommandResult;
+import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.Limits;
+import dev.baton.protocol.QueuedSignal;
+import dev.baton.protocol.SignalReceived;
+import dev.baton.protocol.SignalTask;
+import dev.baton.protocol.TaskProgress;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Saves signals and hands them, in order of arrival, to the steps that wait for them. */
+final class SignalApplier {
+  private final ShardState state;
+  private final StepTransitions steps;
+
+  SignalApplier(ShardState state, StepTransitions steps) {
+    this.state = state;
+    this.steps = steps;
+  }
+
+  CommandResult applySignal(SignalTask signal) {
+    Task task = state.getTasks().findTask(signal.getTaskId());
+    if (task == null || task.isExpired()) {
+      return CommandResults.rejectUnknownTask(signal.getTaskId());
+    }
+    byte[] digestKey =
+        StateKeys.encodeSignalDigestKey(task.getInstance(), signal.getName(), signal.getSignalId());
+    byte[] digest = signal.getDigest().toByteArray();
+    byte[] savedDigest = state.getTransaction().getIndexValue(digestKey);
+    if (savedDigest != null) {
+      return Arrays.equals(savedDigest, digest)
+          ? CommandResults.DUPLICATE
+          : CommandResults.buildRejection(
+              RESULT_CODE_SIGNAL_CONFLICT,
+              "The signal with name=%s was saved with another value. Use a new signal ID to send another one.",
+              signal.getName());
+    }
+    if (task.isFinished()) {
+      return CommandResults.rejectTaskState("signal", task);
+    }
+    if (!task.hasHistoryCapacity(signal.getSerializedSize())) {
+      return CommandResults.buildRejection(
+          RESULT_CODE_LIMIT_EXCEEDED,
+          "The task's history would exceed the limit of %d bytes.",
+          Limits.MAX_HISTORY_BYTES);
+    }
+    OpenStep waitingStep = findWaitingStep(task, signal.getName());
+    if (waitingStep == null
+        && task.getProgress().getQueuedSignalsCount() >= Limits.MAX_QUEUED_SIGNAL_COUNT) {
+      return CommandResults.buildRejection(
+          RESULT_CODE_LIMIT_EXCEEDED,
+          "The task has reached the limit of %d unconsumed signals.",
+          Limits.MAX_QUEUED_SIGNAL_COUNT);
+    }
+    state.getTransaction().putValue(Keyspace.INDEX, digestKey, digest);
+    int sequence =
+        state.appendEvent(
+            task,
+            HistoryEvent.newBuilder()
+                .setSignalReceived(
+                    SignalReceived.newBuilder()
+                        .setName(signal.getName())
+                        .setSignalId(signal.getSignalId())));
+    if (waitingStep == null) {
+      queueSignal(task, signal, sequence);
+    } else {
+      steps.completeStep(waitingStep, StepTransitions.buildValueResult(signal.getValue()));
+    }
+    return CommandResults.OK;
+  }
+
+  /** Removes the oldest queued signal with this name and returns its value. */
+  @Nullable ByteString takeQueuedSignal(Task task, String name) {
+    int index =
+        Iterables.indexOf(
+            task.getProgress().getQueuedSignalsList(), signal -> signal.getName().equals(name));
+    if (index < 0) {
+      return null;
+    }
+    TaskProgress.Builder progress = state.getTasks().editProgress(task);
+    byte[] key =
+        StateKeys.encodeSignalValueKey(
+            task.getInstance(), progress.getQueuedSignals(index).getSequence());
+    byte[] value = requireNonNull(state.getTransaction().getIndexValue(key));
+    state.getTransaction().deleteValue(Keyspace.INDEX, key);
+    progress.removeQueuedSignals(index).setHistoryBytes(progress.getHistoryBytes() - value.length);
+    return ByteString.copyFrom(value);
+  }
+
+  /** A queued value counts toward the history's size, because it will become part of it. */
+  private void queueSignal(Task task, SignalTask signal, int sequence) {
+    TaskProgress.Builder progress = state.getTasks().editProgress(task);
+    progress
+        .addQueuedSignals(QueuedSignal.newBuilder().setName(signal.getName()).setSequence(sequence))
+        .setHistoryBytes(progress.getHistoryBytes() + signal.getValue().size());
+    state
+        .getTransaction()
+        .putValue(
+            Keyspace.INDEX,
+            StateKeys.encodeSignalValueKey(task.getInstance(), sequence),
+            signal.getValue().toByteArray());
+  }
+
+  private static @Nullable OpenStep findWaitingStep(Task task, String name) {
+    for (OpenStep step : task.getOpenSteps()) {
+      if (step.getRecord().getKind() == STEP_KIND_SIGNAL
+          && step.getRecord().getSignalName().equals(name)) {
+        return step;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,85 @@
+package dev.baton.core.apply;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.baton.core.state.ShardState;
+import dev.baton.protocol.Command;
+import dev.baton.protocol.CommandResult;
+import dev.baton.protocol.FormatVersions;
+import dev.baton.protocol.LogEntry;
+import dev.baton.protocol.ShardRecord;
+
+/** Applies a shard's committed log entries to its state. */
+public final class StateMachine {
+  private final ShardState state;
+  private final ApplyObserver observer;
+  private final TaskApplier tasks;
+  private final SignalApplier signals;
+  private final UpdateApplier updates;
+  private final CallApplier calls;
+  private final OutcomeApplier outcomes;
+  private final StepTransitions steps;
+  private final OwnershipApplier ownership;
+  private final ExpiryApplier expiry;
+
+  public StateMachine(String clusterName, ShardState state, ApplyObserver observer) {
+    this.state = state;
+    this.observer = observer;
+    steps = new StepTransitions(state, observer);
+    ownership = new OwnershipApplier(state, observer);
+    tasks = new TaskApplier(state, observer, steps, ownership);
+    signals = new SignalApplier(state, steps);
+    outcomes = new OutcomeApplier(state, steps);
+    calls = new CallApplier(state, steps, outcomes);
+    updates = new UpdateApplier(clusterName, state, observer, steps, tasks, signals, calls);
+    expiry = new ExpiryApplier(state);
+  }
+
+  public void applyEntry(long index, long term, LogEntry entry) {
+    checkState(
+        entry.getFormatVersion() == FormatVersions.LOG_ENTRY,
+        "The log entry at index=%s has format_version=%s, which this release cannot apply.",
+        index,
+        entry.getFormatVersion());
+    ShardRecord.Builder record = state.editRecord();
+    long expectedSequence = term == record.getLastTerm() ? record.getLastSequence() + 1 : 1;
+    if (entry.getSequence() == expectedSequence) {
+      record
+          .setLastTerm(term)
+          .setLastSequence(expectedSequence)
+          .setTimeMillis(Math.max(record.getTimeMillis(), entry.getTimeMillis()));
+      for (Command command : entry.getCommandsList()) {
+        CommandResult result = applyCommand(command);
+        state.getTasks().saveChanges(state.getTimeMillis());
+        observer.onCommandApplied(result);
+      }
+    }
+    state.commitEntry(index);
+  }
+
+  private CommandResult applyCommand(Command command) {
+    return switch (command.getKindCase()) {
+      case UPDATE_TASK -> updates.applyUpdate(command.getUpdateTask());
+      case REPORT_ATTEMPT -> calls.applyAttemptReport(command.getReportAttempt());
+      case FIRE_TIMER -> steps.applyTimer(command.getFireTimer());
+      case GRANT_PERMIT -> calls.applyPermit(command.getGrantPermit());
+      case REPORT_STATUS_QUERY -> outcomes.applyStatusReport(command.getReportStatusQuery());
+      case TRANSFER_GROUPS -> ownership.applyTransfer(command.getTransferGroups());
+      case EXPIRE_PERMITS -> calls.applyPermitExpiry(command.getExpirePermits());
+      case RELEASE_SEND_LEASE -> ownership.applyLeaseRelease();
+      case EXPIRE_TASKS -> expiry.applyExpiry(command.getExpireTasks());
+      case BIND_VERSION -> ownership.applyVersionBinding(command.getBindVersion());
+      case START_TASK -> tasks.applyStart(command.getStartTask());
+      case SIGNAL_TASK -> signals.applySignal(command.getSignalTask());
+      case CANCEL_TASK -> tasks.applyCancel(command.getCancelTask());
+      case RETRY_TASK -> tasks.applyRetry(command.getRetryTask());
+      case TERMINATE_TASK -> tasks.applyTerminate(command.getTerminateTask());
+      case RESOLVE_EFFECT -> outcomes.applyResolution(command.getResolveEffect());
+      case SET_PROVIDER_PAUSED -> calls.applyProviderPause(command.getSetProviderPaused());
+      case GATEWAY_REPORT -> calls.applyGatewayReport(command.getGatewayReport());
+      case KIND_NOT_SET ->
+          throw new IllegalStateException(
+              "The log holds a command that this release cannot apply.");
+    };
+  }
+}

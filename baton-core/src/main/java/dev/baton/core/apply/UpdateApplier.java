@@ -1,0 +1,198 @@
+package dev.baton.core.apply;
+
+import static dev.baton.protocol.Interruption.INTERRUPTION_TASK_STOPPING;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_LIMIT_EXCEEDED;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_OWNER_EPOCH_MISMATCH;
+import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
+import static dev.baton.protocol.StepKind.STEP_KIND_LOCAL;
+import static dev.baton.protocol.StepKind.STEP_KIND_SIGNAL;
+import static dev.baton.protocol.StepKind.STEP_KIND_SLEEP;
+import static dev.baton.protocol.StepState.STEP_STATE_PENDING;
+import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
+
+import com.google.protobuf.ByteString;
+import dev.baton.core.state.OpenStep;
+import dev.baton.core.state.ShardState;
+import dev.baton.core.state.Task;
+import dev.baton.protocol.CommandResult;
+import dev.baton.protocol.EffectKeys;
+import dev.baton.protocol.ExecutionId;
+import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.Limits;
+import dev.baton.protocol.OpenStepRecord;
+import dev.baton.protocol.SendPolicy;
+import dev.baton.protocol.StateChanged;
+import dev.baton.protocol.StepCompleted;
+import dev.baton.protocol.StepDefinition;
+import dev.baton.protocol.StepResult;
+import dev.baton.protocol.StepScheduled;
+import dev.baton.protocol.StepScheduledOrBuilder;
+import dev.baton.protocol.TaskUpdate;
+import dev.baton.protocol.UpdateTask;
+import org.jspecify.annotations.Nullable;
+
+/** Applies a worker's update of a task, if the worker still owns the task. */
+final class UpdateApplier {
+  private final String clusterName;
+  private final ShardState state;
+  private final ApplyObserver observer;
+  private final StepTransitions steps;
+  private final TaskApplier tasks;
+  private final SignalApplier signals;
+  private final CallApplier calls;
+
+  UpdateApplier(
+      String clusterName,
+      ShardState state,
+      ApplyObserver observer,
+      StepTransitions steps,
+      TaskApplier tasks,
+      SignalApplier signals,
+      CallApplier calls) {
+    this.clusterName = clusterName;
+    this.state = state;
+    this.observer = observer;
+    this.steps = steps;
+    this.tasks = tasks;
+    this.signals = signals;
+    this.calls = calls;
+  }
+
+  CommandResult applyUpdate(UpdateTask command) {
+    TaskUpdate update = command.getUpdate();
+    ExecutionId execution = update.getExecution();
+    Task task = state.getTasks().findLiveTask(execution.getTaskId());
+    if (task == null) {
+      return CommandResults.STALE;
+    }
+    if (!task.isCurrentExecution(execution)) {
+      return rejectExecution(task, execution);
+    }
+    if (update.getFirstStepIndex() != task.getProgress().getStepCount()) {
+      steps.invalidateExecution(task);
+      return CommandResults.STALE;
+    }
+    String limitError = findLimitError(task, update);
+    if (limitError != null) {
+      tasks.changeState(
+          task, StateChanged.newBuilder().setState(TASK_STATE_SUSPENDED).setReason(limitError));
+      steps.invalidateExecution(task);
+      return CommandResults.buildRejection(RESULT_CODE_LIMIT_EXCEEDED, "%s", limitError);
+    }
+    int permitIndex = 0;
+    for (StepDefinition definition : update.getStepsList()) {
+      boolean hasPermit =
+          permitIndex < command.getPermitsCount()
+              && command.getPermits(permitIndex).getStepIndex()
+                  == task.getProgress().getStepCount();
+      scheduleStep(
+          task, definition, hasPermit ? command.getPermits(permitIndex++).getPolicy() : null);
+    }
+    if (update.hasStateChange()) {
+      tasks.changeState(task, update.getStateChange().toBuilder().clearAttribution());
+    }
+    state
+        .getTasks()
+        .editProgress(task)
+        .setBlocked(
+            update.hasBlockedAtCompletedCount()
+                && update.getBlockedAtCompletedCount() == task.getCompletedStepCount());
+    return CommandResults.OK;
+  }
+
+  private static CommandResult rejectExecution(Task task, ExecutionId execution) {
+    if (execution.getEpoch() == task.getGroup().getEpoch()) {
+      return CommandResults.STALE;
+    }
+    return CommandResults.buildRejection(
+        RESULT_CODE_OWNER_EPOCH_MISMATCH,
+        "Cannot update the task with id=%s: owner_epoch=%d, expected %d.",
+        task.getId(),
+        execution.getEpoch(),
+        task.getGroup().getEpoch());
+  }
+
+  private static @Nullable String findLimitError(Task task, TaskUpdate update) {
+    if (update.getFirstStepIndex() + update.getStepsCount() > Limits.MAX_STEP_COUNT) {
+      return "The task would exceed the limit of " + Limits.MAX_STEP_COUNT + " steps.";
+    }
+    if (update.getStepsCount() > 0 && !task.hasHistoryCapacity(update.getSerializedSize())) {
+      return "The task's history would exceed the limit of " + Limits.MAX_HISTORY_BYTES + " bytes.";
+    }
+    return null;
+  }
+
+  private void scheduleStep(Task task, StepDefinition definition, @Nullable SendPolicy permit) {
+    int stepIndex = task.getProgress().getStepCount();
+    state.getTasks().editProgress(task).setStepCount(stepIndex + 1);
+    StepScheduled.Builder scheduled =
+        StepScheduled.newBuilder().setStepIndex(stepIndex).setDefinition(definition);
+    if (definition.getKind() == STEP_KIND_LOCAL) {
+      scheduled.getDefinitionBuilder().clearLocalValue();
+    } else if (definition.getKind() == STEP_KIND_EFFECT) {
+      scheduled.setEffectKey(
+          EffectKeys.deriveKey(
+              clusterName,
+              task.buildStepId(stepIndex),
+              task.getHeader().getStartedAtMillis(),
+              definition.getName()));
+    }
+    int sequence = state.appendEvent(task, HistoryEvent.newBuilder().setStepScheduled(scheduled));
+
+    StepResult result = takeImmediateResult(task, definition);
+    if (result == null) {
+      openStep(task, scheduled, sequence, permit);
+    } else {
+      steps.recordCompletion(
+          task,
+          definition.getKind(),
+          StepCompleted.newBuilder().setStepIndex(stepIndex).setResult(result).build());
+    }
+  }
+
+  private @Nullable StepResult takeImmediateResult(Task task, StepDefinition definition) {
+    if (definition.getKind() == STEP_KIND_LOCAL) {
+      return StepTransitions.buildValueResult(definition.getLocalValue());
+    }
+    if (task.isStopping() && !definition.getCompensation()) {
+      return StepTransitions.buildInterruptedResult(INTERRUPTION_TASK_STOPPING);
+    }
+    ByteString value =
+        definition.getKind() == STEP_KIND_SIGNAL
+            ? signals.takeQueuedSignal(task, definition.getSignalName())
+            : null;
+    return value == null ? null : StepTransitions.buildValueResult(value);
+  }
+
+  private void openStep(
+      Task task, StepScheduledOrBuilder scheduled, int sequence, @Nullable SendPolicy permit) {
+    StepDefinition definition = scheduled.getDefinition();
+    OpenStepRecord.Builder record =
+        OpenStepRecord.newBuilder()
+            .setStepIndex(scheduled.getStepIndex())
+            .setKind(definition.getKind())
+            .setState(STEP_STATE_PENDING)
+            .setScheduledAtMillis(state.getTimeMillis())
+            .setCompensation(definition.getCompensation())
+            .setSignalName(definition.getSignalName());
+    if (definition.hasDurationMillis() || definition.getKind() == STEP_KIND_SLEEP) {
+      record.setDueAtMillis(
+          TaskApplier.computeDeadlineMillis(state.getTimeMillis(), definition.getDurationMillis()));
+    }
+    if (OpenStep.isCallKind(definition.getKind())) {
+      record
+          .setName(definition.getName())
+          .setProvider(definition.getRequest().getProvider())
+          .setEffectKey(scheduled.getEffectKey())
+          .setScheduledSequence(sequence)
+          .setRequestBytes(definition.getRequest().getSerializedSize());
+      if (permit != null && !state.isProviderPaused(record.getProvider())) {
+        calls.openAttempt(record, permit);
+      }
+    }
+    OpenStep step = state.getSteps().createStep(task, record.build());
+    if (step.isCall() && !step.hasOpenPermit()) {
+      observer.onCallWaiting(step);
+    }
+  }
+}

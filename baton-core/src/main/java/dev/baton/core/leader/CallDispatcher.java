@@ -1,0 +1,231 @@
+package dev.baton.core.leader;
+
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_SENT;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_COMMIT_UNKNOWN;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.baton.core.apply.CommandResults;
+import dev.baton.core.port.EffectGateway;
+import dev.baton.core.port.Keyspace;
+import dev.baton.core.port.ProviderCall;
+import dev.baton.core.port.ProviderPolicy;
+import dev.baton.core.state.OpenStep;
+import dev.baton.core.state.StateKeys;
+import dev.baton.core.state.StoredValues;
+import dev.baton.core.state.Task;
+import dev.baton.protocol.AttemptResult;
+import dev.baton.protocol.Command;
+import dev.baton.protocol.CommandResult;
+import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.OpenStepRecord;
+import dev.baton.protocol.ProviderRequest;
+import dev.baton.protocol.ReportAttempt;
+import dev.baton.protocol.SendPolicy;
+import dev.baton.protocol.StepId;
+import dev.baton.protocol.StepResult;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns committed permits into calls, and their results into commands.
+ *
+ * <p>A permit is consumed only through the callback of the proposal that asked for it. That
+ * callback exists once, in this process and term, so neither log replay nor another replica can
+ * send a call.
+ */
+final class CallDispatcher {
+  /** How long a committed permit may wait for a connection or the send lease. */
+  private static final long PERMIT_LIFETIME_MILLIS = 10_000;
+
+  /**
+   * This fraction of a provider's key retention is kept as a margin for clock and delivery errors.
+   */
+  private static final int RETENTION_MARGIN_DIVISOR = 10;
+
+  /** A permit that has been proposed, and the gateway capacity that is held for it. */
+  record ProposedPermit(
+      StepId stepId,
+      int attempt,
+      SendPolicy policy,
+      Assignment assignment,
+      EffectGateway.Reservation reservation,
+      long requestedAtNanos) {}
+
+  private final Map<OpenStep, OneUsePermit> issuedPermits = new HashMap<>();
+  private final Multiset<StepId> stepsBeingResolved = HashMultiset.create();
+  private final LeaderContext context;
+  private final OwnerNotifier owners;
+  private final ResultOutbox outbox;
+
+  CallDispatcher(LeaderContext context, OwnerNotifier owners, ResultOutbox outbox) {
+    this.context = context;
+    this.owners = owners;
+    this.outbox = outbox;
+  }
+
+  static SendPolicy buildSendPolicy(ProviderPolicy policy) {
+    long retentionMillis = policy.keyRetention().toMillis();
+    return SendPolicy.newBuilder()
+        .setEndpointFingerprint(policy.endpointFingerprint())
+        .setResendWindowMillis(retentionMillis - retentionMillis / RETENTION_MARGIN_DIVISOR)
+        .build();
+  }
+
+  /**
+   * Sends the call if the command that carried {@code permit} has granted it.
+   *
+   * @param request null to read the request from the history
+   */
+  void settlePermit(
+      ProposedPermit permit, @Nullable ProviderRequest request, CommandResult result) {
+    OpenStep step = context.state().getTasks().findOpenStep(permit.stepId());
+    if (CommandResults.isOk(result) && step != null && step.hasOpenPermit()) {
+      sendCall(step, permit, request == null ? readRequest(step) : request);
+      return;
+    }
+    permit.reservation().release();
+    if (result.getCode() == RESULT_CODE_COMMIT_UNKNOWN && isUngranted(permit)) {
+      // A later leader may still commit the permit, which nobody will then consume.
+      outbox.addReport(
+          buildReport(
+              permit,
+              AttemptResult.newBuilder()
+                  .setStatus(ATTEMPT_STATUS_NOT_SENT)
+                  .setReason("leader_changed")
+                  .build()));
+    }
+  }
+
+  /** Proposes an operator's or a webhook's outcome, after revoking the effect's unsent permits. */
+  void proposeResolution(Command command, Consumer<CommandResult> callback) {
+    StepId stepId = command.getResolveEffect().getStep();
+    OpenStep step = context.state().getTasks().findOpenStep(stepId);
+    if (step != null) {
+      revokePermit(step);
+    }
+    stepsBeingResolved.add(stepId);
+    context
+        .proposals()
+        .addCommand(
+            command,
+            result -> {
+              stepsBeingResolved.remove(stepId);
+              callback.accept(result);
+            });
+  }
+
+  void revokePermit(OpenStep step) {
+    OneUsePermit permit = issuedPermits.remove(step);
+    if (permit != null) {
+      permit.revoke();
+    }
+  }
+
+  /**
+   * Returns false if an earlier proposal has obtained the same attempt, which may have been sent.
+   */
+  private boolean isUngranted(ProposedPermit permit) {
+    Task task = context.state().getTasks().findLiveTask(permit.stepId());
+    if (task == null) {
+      return false;
+    }
+    int stepIndex = permit.stepId().getStepIndex();
+    OpenStep step = task.findOpenStep(stepIndex);
+    return step == null
+        ? stepIndex >= task.getProgress().getStepCount()
+        : step.getRecord().getAttemptCount() < permit.attempt();
+  }
+
+  private void sendCall(OpenStep step, ProposedPermit proposed, ProviderRequest request) {
+    long deadlineNanos =
+        context.getNanos() + MILLISECONDS.toNanos(computeLifetimeMillis(step, proposed.policy()));
+    OneUsePermit permit =
+        new OneUsePermit(
+            context, proposed.assignment(), proposed.requestedAtNanos(), deadlineNanos);
+    issuedPermits.put(step, permit);
+    if (!stepsBeingResolved.isEmpty() && stepsBeingResolved.contains(proposed.stepId())) {
+      revokePermit(step);
+    }
+    ProviderCall call =
+        new ProviderCall(
+            request,
+            step.getRecord().getEffectKey(),
+            proposed.assignment().getEpoch(),
+            step.getTask().getHeader().getTraceParent());
+    outbox.openCall(context.term());
+    proposed
+        .reservation()
+        .sendCall(
+            call,
+            permit,
+            result ->
+                context
+                    .environment()
+                    .shardExecutor()
+                    .execute(() -> proposeReport(buildReport(proposed, result))));
+  }
+
+  /**
+   * A resend must stay within the key's retention, and any other attempt within the step's timeout.
+   */
+  private long computeLifetimeMillis(OpenStep step, SendPolicy policy) {
+    OpenStepRecord record = step.getRecord();
+    long remainingMillis = PERMIT_LIFETIME_MILLIS;
+    if (record.getUncertainAttemptsCount() > 1) {
+      remainingMillis = step.getResendDeadlineMillis(policy) - context.clock().getLatestMillis();
+    } else if (record.hasDueAtMillis()) {
+      remainingMillis = record.getDueAtMillis() - context.clock().getMillis();
+    }
+    return Math.clamp(remainingMillis, 0, PERMIT_LIFETIME_MILLIS);
+  }
+
+  private void proposeReport(ReportAttempt report) {
+    outbox.closeCall(context.term());
+    if (context.lease().isReleased()) {
+      outbox.addReport(report);
+      return;
+    }
+    OpenStep step = context.state().getTasks().findOpenStep(report.getStep());
+    StepResult expectedResult = step == null ? null : step.findFinalResult(report);
+    boolean isSpeculative =
+        step != null
+            && expectedResult != null
+            && owners.showSpeculativeResult(step, expectedResult);
+    context
+        .proposals()
+        .addCommand(
+            Command.newBuilder()
+                .setReportAttempt(report.toBuilder().setSpeculative(isSpeculative))
+                .build(),
+            result -> {
+              if (ProposalQueue.isAborted(result)) {
+                outbox.addReport(report);
+              }
+            });
+  }
+
+  private ReportAttempt buildReport(ProposedPermit permit, AttemptResult result) {
+    return ReportAttempt.newBuilder()
+        .setStep(permit.stepId())
+        .setAttempt(permit.attempt())
+        .setPermitTerm(context.term())
+        .setResult(result)
+        .build();
+  }
+
+  private ProviderRequest readRequest(OpenStep step) {
+    byte[] key =
+        StateKeys.encodeEventKey(
+            step.getTask().getInstance(), step.getRecord().getScheduledSequence());
+    byte[] value = requireNonNull(context.state().getStore().get(Keyspace.HISTORY, key));
+    return StoredValues.parseValue(HistoryEvent.parser(), value)
+        .getStepScheduled()
+        .getDefinition()
+        .getRequest();
+  }
+}

@@ -1,0 +1,244 @@
+package dev.baton.core.leader;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.baton.core.apply.CommandResults;
+import dev.baton.core.port.WorkerSession;
+import dev.baton.core.state.OwnershipGroup;
+import dev.baton.core.state.OwnershipTable;
+import dev.baton.core.state.Task;
+import dev.baton.protocol.Command;
+import dev.baton.protocol.CommandResult;
+import dev.baton.protocol.GroupId;
+import dev.baton.protocol.GroupTransfer;
+import dev.baton.protocol.RetryTask;
+import dev.baton.protocol.TaskSpecification;
+import dev.baton.protocol.TaskType;
+import dev.baton.protocol.TransferGroups;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which worker owns each group. A takeover is one {@code TransferGroups} command, whatever
+ * the number of tasks.
+ */
+final class GroupAssigner {
+  /** One group that has a live owner is moved in each interval, to pace the reloading of tasks. */
+  private static final long REBALANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+
+  private final LeaderContext context;
+  private final OwnerNotifier owners;
+  private WorkerDirectory workers;
+  private long nextRebalanceNanos;
+  private boolean isReviewNeeded = true;
+
+  /** The number of proposed commands that change epochs. No transfer is planned meanwhile. */
+  private int pendingCommandCount;
+
+  /** Groups whose epoch a pending retry will supersede, so that a transfer must not assign them. */
+  private final Multiset<GroupId> retriedGroups = HashMultiset.create();
+
+  GroupAssigner(LeaderContext context, OwnerNotifier owners, WorkerDirectory workers) {
+    this.context = context;
+    this.owners = owners;
+    this.workers = workers;
+    nextRebalanceNanos = context.getNanos();
+  }
+
+  void setWorkers(WorkerDirectory workers) {
+    this.workers = workers;
+    isReviewNeeded = true;
+  }
+
+  void requestOwner(OwnershipGroup group) {
+    isReviewNeeded |= owners.findAssignment(group) == null;
+  }
+
+  /** Gives a start without a version the highest one that a worker offers. */
+  Command selectVersion(Command start) {
+    TaskSpecification specification = start.getStartTask().getSpecification();
+    if (specification.getTypeVersion() != 0) {
+      return start;
+    }
+    Command.Builder command = start.toBuilder();
+    command
+        .getStartTaskBuilder()
+        .getSpecificationBuilder()
+        .setTypeVersion(workers.findHighestVersion(specification.getType()));
+    return command.build();
+  }
+
+  /**
+   * Proposes a retry that names a version. It supersedes the task's epoch and that of the task's
+   * new group. An earlier retry may be about to move the task, so all its possible groups are
+   * revoked.
+   */
+  void proposeVersionChange(Command command, Consumer<CommandResult> callback) {
+    RetryTask retry = command.getRetryTask();
+    Task task = context.state().getTasks().findLiveTask(retry.getTaskId());
+    if (task == null) {
+      context
+          .proposals()
+          .addCommand(
+              Command.newBuilder().setRetryTask(retry.toBuilder().clearTypeVersion()).build(),
+              callback);
+      return;
+    }
+    GroupId range = OwnershipTable.computeGroupId(task.getHeader(), 0);
+    retriedGroups.add(range);
+    context.state().getOwnership().getGroups().stream()
+        .filter(this::isRetried)
+        .forEach(owners::revokeGroup);
+    proposeCommand(
+        command,
+        result -> {
+          retriedGroups.remove(range);
+          callback.accept(result);
+        });
+  }
+
+  /** Must not be called before the previous leader's send lease has expired. */
+  void proposeTransfers() {
+    long nowNanos = context.getNanos();
+    boolean mayRebalance = nowNanos - nextRebalanceNanos >= 0;
+    if (pendingCommandCount > 0 || !(isReviewNeeded || mayRebalance)) {
+      return;
+    }
+    isReviewNeeded = false;
+    if (mayRebalance) {
+      nextRebalanceNanos = nowNanos + REBALANCE_INTERVAL_NANOS;
+    }
+    Collection<OwnershipGroup> groups = context.state().getOwnership().getGroups();
+    owners.retainGroups(groups);
+    List<Transfer> transfers = new ArrayList<>();
+    groups.stream()
+        .collect(
+            Collectors.groupingBy(OwnershipGroup::getType, LinkedHashMap::new, Collectors.toList()))
+        .forEach(
+            (type, groupsOfType) -> {
+              if (type.getVersion() == 0) {
+                proposeVersionBinding(type, groupsOfType);
+              } else {
+                transfers.addAll(
+                    planTransfers(groupsOfType, workers.findCandidates(type), mayRebalance));
+              }
+            });
+    if (!transfers.isEmpty()) {
+      proposeTransferCommand(transfers);
+    }
+  }
+
+  private record Transfer(OwnershipGroup group, @Nullable WorkerSession owner) {
+    GroupTransfer buildMessage() {
+      GroupTransfer.Builder message =
+          GroupTransfer.newBuilder()
+              .setGroup(group.getRecord().getId())
+              .setExpectedEpoch(group.getEpoch());
+      if (owner != null) {
+        message
+            .getOwnerBuilder()
+            .setWorkerName(owner.getHello().getWorkerName())
+            .setRegion(owner.getHello().getRegion());
+      }
+      return message.build();
+    }
+  }
+
+  private List<Transfer> planTransfers(
+      List<OwnershipGroup> groups, List<WorkerSession> candidates, boolean mayRebalance) {
+    Multiset<WorkerSession> loads = HashMultiset.create();
+    groups.stream().map(owners::findOwner).filter(Objects::nonNull).forEach(loads::add);
+    List<Transfer> transfers = new ArrayList<>();
+    for (OwnershipGroup group : groups) {
+      WorkerSession owner = owners.findOwner(group);
+      WorkerSession target = selectLeastLoaded(candidates, loads);
+      boolean isTransferNeeded;
+      if (owner == null) {
+        isTransferNeeded =
+            target != null || (owners.findAssignment(group) == null && !group.isEmpty());
+      } else if (target == null || !workers.sessions().contains(owner)) {
+        isTransferNeeded = true;
+      } else {
+        isTransferNeeded =
+            mayRebalance
+                && transfers.isEmpty()
+                && (!candidates.contains(owner) || loads.count(owner) > loads.count(target) + 1);
+      }
+      if (isTransferNeeded) {
+        transfers.add(new Transfer(group, target));
+        if (target != null) {
+          loads.add(target);
+        }
+      }
+    }
+    return transfers;
+  }
+
+  /** Ties are broken from a different index in each shard, so that all workers get groups. */
+  private @Nullable WorkerSession selectLeastLoaded(
+      List<WorkerSession> candidates, Multiset<WorkerSession> loads) {
+    int firstIndex = context.settings().shard() * OwnershipTable.RANGES_PER_TYPE;
+    WorkerSession selected = null;
+    for (int offset = 0; offset < candidates.size(); offset++) {
+      WorkerSession candidate = candidates.get((firstIndex + offset) % candidates.size());
+      if (selected == null || loads.count(candidate) < loads.count(selected)) {
+        selected = candidate;
+      }
+    }
+    return selected;
+  }
+
+  private void proposeTransferCommand(List<Transfer> transfers) {
+    TransferGroups.Builder command = TransferGroups.newBuilder();
+    for (Transfer transfer : transfers) {
+      owners.revokeGroup(transfer.group());
+      command.addTransfers(transfer.buildMessage());
+    }
+    proposeCommand(
+        Command.newBuilder().setTransferGroups(command).build(),
+        result -> {
+          if (CommandResults.isOk(result)) {
+            transfers.stream()
+                .filter(transfer -> !isRetried(transfer.group()))
+                .forEach(transfer -> owners.assignGroup(transfer.group(), transfer.owner()));
+          }
+        });
+  }
+
+  private boolean isRetried(OwnershipGroup group) {
+    return retriedGroups.contains(
+        group.getRecord().getId().toBuilder()
+            .setType(group.getType().toBuilder().clearVersion())
+            .build());
+  }
+
+  private void proposeVersionBinding(TaskType type, List<OwnershipGroup> groups) {
+    int version = workers.findHighestVersion(type.getName());
+    if (version != 0 && !groups.stream().allMatch(OwnershipGroup::isEmpty)) {
+      proposeCommand(
+          Command.newBuilder().setBindVersion(type.toBuilder().setVersion(version)).build(),
+          result -> {});
+    }
+  }
+
+  private void proposeCommand(Command command, Consumer<CommandResult> callback) {
+    pendingCommandCount++;
+    context
+        .proposals()
+        .addCommand(
+            command,
+            result -> {
+              pendingCommandCount--;
+              isReviewNeeded = true;
+              callback.accept(result);
+            });
+  }
+}

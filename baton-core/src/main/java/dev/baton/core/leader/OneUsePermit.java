@@ -1,0 +1,42 @@
+package dev.baton.core.leader;
+
+import dev.baton.core.port.SendPermit;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** A committed permit in the hands of the leader that proposed it. */
+final class OneUsePermit implements SendPermit {
+  private final AtomicBoolean isAvailable = new AtomicBoolean(true);
+  private final LeaderContext context;
+  private final Assignment assignment;
+  private final long requestedAtNanos;
+  private final long deadlineNanos;
+
+  OneUsePermit(
+      LeaderContext context, Assignment assignment, long requestedAtNanos, long deadlineNanos) {
+    this.context = context;
+    this.assignment = assignment;
+    this.requestedAtNanos = requestedAtNanos;
+    this.deadlineNanos = deadlineNanos;
+  }
+
+  @Override
+  public Decision tryConsume() {
+    long nowNanos = context.getNanos();
+    if (assignment.isRevoked() || context.lease().isReleased() || nowNanos - deadlineNanos >= 0) {
+      revoke();
+    }
+    if (isAvailable.get() && !context.lease().checkValidity(nowNanos)) {
+      return Decision.HOLD;
+    }
+    if (!isAvailable.getAndSet(false)) {
+      context.environment().metrics().recordFencedCall();
+      return Decision.DROP;
+    }
+    context.environment().metrics().recordSendDelay(nowNanos - requestedAtNanos);
+    return Decision.SEND;
+  }
+
+  void revoke() {
+    isAvailable.set(false);
+  }
+}

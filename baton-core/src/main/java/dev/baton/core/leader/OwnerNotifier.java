@@ -1,0 +1,145 @@
+package dev.baton.core.leader;
+
+import static dev.baton.protocol.StepKind.STEP_KIND_LOCAL;
+
+import dev.baton.core.port.WorkerSession;
+import dev.baton.core.state.OpenStep;
+import dev.baton.core.state.OwnershipGroup;
+import dev.baton.core.state.Task;
+import dev.baton.protocol.EpochsRevoked;
+import dev.baton.protocol.ExecutionId;
+import dev.baton.protocol.ServerMessage;
+import dev.baton.protocol.StepCompleted;
+import dev.baton.protocol.StepKind;
+import dev.baton.protocol.StepResult;
+import dev.baton.protocol.TaskNotification;
+import dev.baton.protocol.TaskSpecification;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Knows the session that owns each group, and tells it what happens to its tasks. */
+final class OwnerNotifier {
+  private record StepKey(Task task, int stepIndex) {}
+
+  private record Speculation(ExecutionId execution, StepResult result) {}
+
+  private final Map<OwnershipGroup, Assignment> assignments = new HashMap<>();
+  private final Map<StepKey, Speculation> speculations = new HashMap<>();
+  private final int shard;
+
+  OwnerNotifier(int shard) {
+    this.shard = shard;
+  }
+
+  /** Returns null until this leader has transferred the group, and during a transfer. */
+  @Nullable Assignment findAssignment(OwnershipGroup group) {
+    return assignments.get(group);
+  }
+
+  @Nullable WorkerSession findOwner(OwnershipGroup group) {
+    Assignment assignment = assignments.get(group);
+    return assignment == null ? null : assignment.getOwner();
+  }
+
+  /** Takes note of an applied transfer, and wakes the group's runnable tasks. */
+  void assignGroup(OwnershipGroup group, @Nullable WorkerSession owner) {
+    assignments.put(group, new Assignment(group.getEpoch(), owner));
+    group.getRunnableTasks().forEach(this::restartExecution);
+  }
+
+  /** Must be called before a command that supersedes the group's epoch is proposed. */
+  void revokeGroup(OwnershipGroup group) {
+    Assignment assignment = assignments.remove(group);
+    if (assignment == null) {
+      return;
+    }
+    assignment.revoke();
+    WorkerSession owner = assignment.getOwner();
+    if (owner != null) {
+      owner.sendMessage(
+          ServerMessage.newBuilder()
+              .setRevoked(
+                  EpochsRevoked.newBuilder().setShard(shard).addEpochs(assignment.getEpoch()))
+              .build());
+    }
+  }
+
+  void retainGroups(Collection<OwnershipGroup> groups) {
+    assignments.keySet().retainAll(new HashSet<>(groups));
+  }
+
+  void announceStart(Task task, TaskSpecification specification) {
+    sendNotification(task, TaskNotification.newBuilder().setStarted(specification));
+  }
+
+  void restartExecution(Task task) {
+    TaskNotification.Builder notification = TaskNotification.newBuilder();
+    sendNotification(
+        task, task.isActive() ? notification.setWake(true) : notification.setDiscard(true));
+  }
+
+  /**
+   * Shows the owner a result before it is committed, so that the task's next step shares the
+   * result's quorum round trip. If this returns true, the caller must at once queue the command
+   * that saves the result, marked as speculative.
+   */
+  boolean showSpeculativeResult(OpenStep step, StepResult result) {
+    Task task = step.getTask();
+    if (!task.isActive()
+        || findOwner(task.getGroup()) == null
+        || speculations.putIfAbsent(
+                new StepKey(task, step.getIndex()), new Speculation(buildExecutionId(task), result))
+            != null) {
+      return false;
+    }
+    sendNotification(
+        task,
+        TaskNotification.newBuilder()
+            .setSpeculative(
+                StepCompleted.newBuilder().setStepIndex(step.getIndex()).setResult(result)));
+    return true;
+  }
+
+  void announceCompletion(Task task, StepKind kind, StepCompleted completion) {
+    Speculation speculation = speculations.remove(new StepKey(task, completion.getStepIndex()));
+    if (!task.isActive()) {
+      return;
+    }
+    boolean hasResult = kind == STEP_KIND_LOCAL;
+    if (speculation != null && task.isCurrentExecution(speculation.execution())) {
+      if (!speculation.result().equals(completion.getResult())) {
+        return; // The speculative command will invalidate the execution.
+      }
+      hasResult = true;
+    }
+    TaskNotification.Builder notification = TaskNotification.newBuilder();
+    sendNotification(
+        task,
+        hasResult
+            ? notification.setConfirmedStepIndex(completion.getStepIndex())
+            : notification.setCompleted(completion));
+  }
+
+  private void sendNotification(Task task, TaskNotification.Builder notification) {
+    WorkerSession owner = findOwner(task.getGroup());
+    if (owner != null) {
+      owner.sendMessage(
+          ServerMessage.newBuilder()
+              .setNotification(notification.setExecution(buildExecutionId(task)))
+              .build());
+    }
+  }
+
+  private ExecutionId buildExecutionId(Task task) {
+    return ExecutionId.newBuilder()
+        .setShard(shard)
+        .setTaskId(task.getId())
+        .setInstance(task.getInstance())
+        .setEpoch(task.getGroup().getEpoch())
+        .setGeneration(task.getProgress().getGeneration())
+        .build();
+  }
+}

@@ -1,0 +1,128 @@
+package dev.baton.core.leader;
+
+import static com.google.common.base.Preconditions.checkState;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_COMMIT_UNKNOWN;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_NOT_LEADER;
+
+import dev.baton.core.apply.CommandResults;
+import dev.baton.core.port.ReplicatedLog;
+import dev.baton.protocol.Command;
+import dev.baton.protocol.CommandResult;
+import dev.baton.protocol.FormatVersions;
+import dev.baton.protocol.LogEntry;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+
+/** Packs a leader's commands into pipelined log entries, and returns each command's result. */
+final class ProposalQueue {
+  /** An entry is closed at this size, so it exceeds it by less than one command. */
+  private static final int TARGET_ENTRY_BYTES = 512 << 10;
+
+  private static final int MAX_IN_FLIGHT_BYTES = 8 << 20;
+  private static final int MAX_IN_FLIGHT_ENTRY_COUNT = 64;
+
+  private record Proposal(Command command, Consumer<CommandResult> callback) {}
+
+  private record InFlightEntry(long sequence, long proposedAtNanos, int sizeBytes) {}
+
+  private final Deque<Proposal> queued = new ArrayDeque<>();
+  private final Deque<Proposal> inFlight = new ArrayDeque<>();
+  private final Deque<InFlightEntry> inFlightEntries = new ArrayDeque<>();
+  private final ReplicatedLog log;
+  private final long term;
+  private long lastSequence;
+  private long queuedBytes;
+  private long inFlightBytes;
+
+  ProposalQueue(ReplicatedLog log, long term) {
+    this.log = log;
+    this.term = term;
+  }
+
+  /**
+   * Queues a command. {@code callback} runs directly after the command is applied, before the next
+   * one, or when the leadership ends.
+   */
+  void addCommand(Command command, Consumer<CommandResult> callback) {
+    queued.add(new Proposal(command, callback));
+    queuedBytes += command.getSerializedSize();
+  }
+
+  /**
+   * Returns whether {@code result} comes from the end of the leadership, rather than from apply.
+   */
+  static boolean isAborted(CommandResult result) {
+    return result.getCode() == RESULT_CODE_NOT_LEADER
+        || result.getCode() == RESULT_CODE_COMMIT_UNKNOWN;
+  }
+
+  long getQueuedBytes() {
+    return queuedBytes;
+  }
+
+  boolean isIdle() {
+    return queued.isEmpty() && inFlightEntries.isEmpty();
+  }
+
+  void proposeQueuedCommands(long nowNanos, long timeMillis) {
+    while (!queued.isEmpty()
+        && inFlightBytes < MAX_IN_FLIGHT_BYTES
+        && inFlightEntries.size() < MAX_IN_FLIGHT_ENTRY_COUNT) {
+      proposeEntry(nowNanos, timeMillis);
+    }
+  }
+
+  /** Proposes one entry, which is empty if no command is queued. */
+  void proposeEntry(long nowNanos, long timeMillis) {
+    LogEntry.Builder entry =
+        LogEntry.newBuilder()
+            .setFormatVersion(FormatVersions.LOG_ENTRY)
+            .setSequence(++lastSequence)
+            .setTimeMillis(timeMillis);
+    int sizeBytes = 0;
+    while (!queued.isEmpty() && sizeBytes < TARGET_ENTRY_BYTES) {
+      Proposal proposal = queued.remove();
+      inFlight.add(proposal);
+      entry.addCommands(proposal.command());
+      sizeBytes += proposal.command().getSerializedSize();
+    }
+    queuedBytes -= sizeBytes;
+    inFlightBytes += sizeBytes;
+    inFlightEntries.add(new InFlightEntry(lastSequence, nowNanos, sizeBytes));
+    log.propose(term, entry.build());
+  }
+
+  /** Takes note that the oldest entry in flight is committed, and returns when it was proposed. */
+  long acknowledgeEntry(long sequence) {
+    InFlightEntry entry = inFlightEntries.remove();
+    checkState(
+        entry.sequence() == sequence,
+        "The leader's committed entry has sequence=%s, expected %s.",
+        sequence,
+        entry.sequence());
+    inFlightBytes -= entry.sizeBytes();
+    return entry.proposedAtNanos();
+  }
+
+  boolean isNextEntry(long sequence) {
+    InFlightEntry entry = inFlightEntries.peek();
+    return entry != null && entry.sequence() == sequence;
+  }
+
+  void completeCommand(CommandResult result) {
+    inFlight.remove().callback().accept(result);
+  }
+
+  void abortCommands() {
+    CommandResult unknown =
+        CommandResults.buildRejection(
+            RESULT_CODE_COMMIT_UNKNOWN, "The leadership of term=%d ended before the commit.", term);
+    while (!inFlight.isEmpty()) {
+      completeCommand(unknown);
+    }
+    while (!queued.isEmpty()) {
+      queued.remove().callback().accept(ShardLeader.NOT_LEADER);
+    }
+  }
+}

@@ -1,0 +1,261 @@
+package dev.baton.core.leader;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.baton.core.apply.CommandResults;
+import dev.baton.core.leader.CallDispatcher.ProposedPermit;
+import dev.baton.core.leader.WaitingCalls.Action;
+import dev.baton.core.leader.WaitingCalls.Ticket;
+import dev.baton.core.port.EffectGateway;
+import dev.baton.core.port.ProviderPolicy;
+import dev.baton.core.port.StatusQueryResult;
+import dev.baton.core.state.OpenStep;
+import dev.baton.protocol.Command;
+import dev.baton.protocol.GrantPermit;
+import dev.baton.protocol.OpenStepRecord;
+import dev.baton.protocol.ReportStatusQuery;
+import dev.baton.protocol.StepResult;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drives every call without an open attempt to an outcome, with further attempts where they are
+ * safe and with status queries. Each provider has its own queues, so a backlog delays no other
+ * provider.
+ */
+final class ReconciliationScheduler {
+  private static final long INITIAL_BACKOFF_MILLIS = 100;
+  private static final int MAX_BACKOFF_EXPONENT = 10;
+
+  // The backoff is capped at a tenth of the step's age, within these bounds.
+  private static final long MIN_BACKOFF_CAP_MILLIS = 3_000;
+  private static final long MAX_BACKOFF_CAP_MILLIS = 60_000;
+
+  private static final long TRANSFER_RECHECK_MILLIS = 20;
+  private static final long CONFIGURATION_RECHECK_MILLIS = 10_000;
+  private static final int MAX_ACTIONS_PER_QUEUE_AND_TICK = 64;
+
+  private final WaitingCalls waitingCalls = new WaitingCalls();
+  private final LeaderContext context;
+  private final OwnerNotifier owners;
+  private final CallDispatcher dispatcher;
+  private final SplittableRandom jitter;
+
+  ReconciliationScheduler(LeaderContext context, OwnerNotifier owners, CallDispatcher dispatcher) {
+    this.context = context;
+    this.owners = owners;
+    this.dispatcher = dispatcher;
+    jitter = new SplittableRandom(context.settings().shard());
+    for (OpenStep step : context.state().getSteps().getCalls()) {
+      if (!step.hasOpenPermit()) {
+        scheduleCall(step);
+      }
+    }
+  }
+
+  void scheduleCall(OpenStep step) {
+    backOff(waitingCalls.createTicket(step));
+  }
+
+  void removeCall(OpenStep step) {
+    waitingCalls.removeTicket(step);
+  }
+
+  /** Returns whether calls wait for the provider's capacity, which a new call must not overtake. */
+  boolean hasUnsentCalls(String provider) {
+    return waitingCalls.findFirstTicket(provider, Action.SEND) != null;
+  }
+
+  void startDueActions() {
+    if (waitingCalls.isEmpty()) {
+      return;
+    }
+    long nowNanos = context.getNanos();
+    for (Ticket ticket; (ticket = waitingCalls.findDueTicket(nowNanos)) != null; ) {
+      enqueueAction(ticket);
+    }
+    for (String provider : waitingCalls.getProviders()) {
+      ProviderPolicy policy = context.getGateway().getPolicy(provider);
+      if (policy != null && !context.state().isProviderPaused(provider)) {
+        for (Action action : Action.values()) {
+          drainQueue(provider, policy, action);
+        }
+      }
+    }
+  }
+
+  private void enqueueAction(Ticket ticket) {
+    ProviderPolicy policy = context.getGateway().getPolicy(ticket.step.getRecord().getProvider());
+    Action action = policy == null ? null : selectAction(ticket.step, policy);
+    if (action == null) {
+      // Only a late report, a webhook, an operator or a new configuration can settle the effect.
+      delayTicket(ticket, CONFIGURATION_RECHECK_MILLIS);
+    } else {
+      waitingCalls.enqueueTicket(ticket, action);
+    }
+  }
+
+  private @Nullable Action selectAction(OpenStep step, ProviderPolicy policy) {
+    if (!step.mayHaveApplied()) {
+      return Action.SEND;
+    }
+    if (!allowsAttempt(step, policy)) {
+      boolean isSameEndpoint =
+          policy.endpointFingerprint() == step.getRecord().getPolicy().getEndpointFingerprint();
+      return policy.hasStatusQuery() && isSameEndpoint ? Action.QUERY : null;
+    }
+    if (!policy.hasStatusQuery()) {
+      return Action.RESEND;
+    }
+    return switch (policy.strategy()) {
+      case AUTO -> Action.QUERY_OR_RESEND;
+      case QUERY -> Action.QUERY;
+      case RESEND -> Action.RESEND;
+    };
+  }
+
+  private boolean allowsAttempt(OpenStep step, ProviderPolicy policy) {
+    return step.allowsAttempt(
+        CallDispatcher.buildSendPolicy(policy), context.clock().getLatestMillis());
+  }
+
+  private void drainQueue(String provider, ProviderPolicy policy, Action action) {
+    for (int count = 0; count < MAX_ACTIONS_PER_QUEUE_AND_TICK; count++) {
+      Ticket ticket = waitingCalls.findFirstTicket(provider, action);
+      if (ticket == null) {
+        return;
+      }
+      boolean hasLeftQueue =
+          switch (action) {
+            case SEND, RESEND -> tryProposePermit(ticket, policy);
+            case QUERY -> tryQueryStatus(ticket, policy);
+            case QUERY_OR_RESEND ->
+                tryQueryStatus(ticket, policy) || tryProposePermit(ticket, policy);
+          };
+      if (!hasLeftQueue) {
+        return;
+      }
+    }
+  }
+
+  /** Returns false, and leaves the ticket in its queue, if the gateway has no capacity. */
+  private boolean tryProposePermit(Ticket ticket, ProviderPolicy policy) {
+    OpenStep step = ticket.step;
+    OpenStepRecord record = step.getRecord();
+    Assignment assignment = owners.findAssignment(step.getTask().getGroup());
+    if (assignment == null || !allowsAttempt(step, policy)) {
+      delayTicket(ticket, TRANSFER_RECHECK_MILLIS);
+      return true;
+    }
+    EffectGateway.Reservation reservation =
+        context.getGateway().tryReserve(record.getProvider(), record.getRequestBytes());
+    if (reservation == null) {
+      return false;
+    }
+    waitingCalls.dequeueTicket(ticket);
+    ProposedPermit permit =
+        new ProposedPermit(
+            step.buildId(),
+            record.getAttemptCount() + 1,
+            CallDispatcher.buildSendPolicy(policy),
+            assignment,
+            reservation,
+            context.getNanos());
+    GrantPermit.Builder command =
+        GrantPermit.newBuilder()
+            .setStep(permit.stepId())
+            .setAttempt(permit.attempt())
+            .setEpoch(assignment.getEpoch())
+            .setPolicy(permit.policy());
+    context
+        .proposals()
+        .addCommand(
+            Command.newBuilder().setGrantPermit(command).build(),
+            result -> {
+              if (CommandResults.isOk(result)) {
+                waitingCalls.removeTicket(step);
+              }
+              backOff(ticket);
+              dispatcher.settlePermit(permit, null, result);
+            });
+    return true;
+  }
+
+  /** An isolated leader has no send lease, so it does not spend the cluster's query budget. */
+  private boolean tryQueryStatus(Ticket ticket, ProviderPolicy policy) {
+    if (!policy.hasStatusQuery()) {
+      backOff(ticket); // The configuration was reloaded while the ticket waited.
+      return true;
+    }
+    OpenStepRecord record = ticket.step.getRecord();
+    Executor executor = context.environment().shardExecutor();
+    if (!context.lease().checkValidity(context.getNanos())
+        || !context
+            .getGateway()
+            .tryQueryStatus(
+                record.getProvider(),
+                record.getEffectKey(),
+                result ->
+                    executor.execute(
+                        () -> handleStatus(ticket, record.getAttemptCount(), policy, result)))) {
+      return false;
+    }
+    waitingCalls.dequeueTicket(ticket);
+    ticket.queryCount++;
+    return true;
+  }
+
+  private void handleStatus(
+      Ticket ticket, int attempt, ProviderPolicy policy, StatusQueryResult result) {
+    if (context.lease().isReleased()) {
+      return;
+    }
+    if (result instanceof StatusQueryResult.Completed(StepResult stored)) {
+      ReportStatusQuery.Builder report =
+          ReportStatusQuery.newBuilder()
+              .setStep(ticket.step.buildId())
+              .setAttempt(attempt)
+              .setResult(stored);
+      context
+          .proposals()
+          .addCommand(
+              Command.newBuilder().setReportStatusQuery(report).build(), unused -> backOff(ticket));
+    } else if (result instanceof StatusQueryResult.NotFound
+        && waitingCalls.isCurrent(ticket)
+        && allowsAttempt(ticket.step, policy)) {
+      // Deduplication permits this resend. "Not found" alone does not, as the attempt may yet
+      // arrive.
+      waitingCalls.enqueueTicket(ticket, Action.RESEND);
+    } else {
+      backOff(ticket);
+    }
+  }
+
+  private void backOff(Ticket ticket) {
+    if (!waitingCalls.isCurrent(ticket)) {
+      return;
+    }
+    OpenStepRecord record = ticket.step.getRecord();
+    long nowMillis = context.clock().getMillis();
+    int failureCount = record.getAttemptCount() + ticket.queryCount;
+    long delayMillis = 0;
+    if (failureCount > 0) {
+      long capMillis =
+          Math.clamp(
+              (nowMillis - record.getScheduledAtMillis()) / 10,
+              MIN_BACKOFF_CAP_MILLIS,
+              MAX_BACKOFF_CAP_MILLIS);
+      long backoffMillis =
+          Math.min(
+              INITIAL_BACKOFF_MILLIS << Math.min(failureCount - 1, MAX_BACKOFF_EXPONENT),
+              capMillis);
+      delayMillis = jitter.nextLong(backoffMillis / 2, backoffMillis);
+    }
+    delayTicket(ticket, Math.max(delayMillis, record.getRetryAtMillis() - nowMillis));
+  }
+
+  private void delayTicket(Ticket ticket, long delayMillis) {
+    waitingCalls.delayTicket(ticket, context.getNanos() + MILLISECONDS.toNanos(delayMillis));
+  }
+}

@@ -1,0 +1,98 @@
+package dev.baton.core.leader;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.baton.core.apply.CommandResults;
+import dev.baton.core.port.ShardEnvironment;
+import dev.baton.protocol.Command;
+import dev.baton.protocol.CommandResult;
+import dev.baton.protocol.GatewayReport;
+import dev.baton.protocol.ReportAttempt;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * Delivers to the current leader the results of calls that this server sent in an earlier term. Its
+ * size is bounded by the gateway's capacity, because a server that does not lead opens no call.
+ */
+public final class ResultOutbox {
+  private static final long REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
+  private static final long CONFIRMATION_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+  private static final int TARGET_REPORT_BYTES = 1 << 20;
+  private static final int MAX_IN_FLIGHT_REPORT_COUNT = 4;
+
+  private final Deque<ReportAttempt> reports = new ArrayDeque<>();
+
+  /** One occurrence for each open call and each undelivered result. */
+  private final Multiset<Long> openTerms = HashMultiset.create();
+
+  private final int shard;
+  private final ShardEnvironment environment;
+  private int inFlightReportCount;
+  private long lastReportNanos;
+
+  public ResultOutbox(int shard, ShardEnvironment environment) {
+    this.shard = shard;
+    this.environment = environment;
+    lastReportNanos = environment.monotonicClock().getNanos();
+  }
+
+  /** Returns whether no call is open and no result awaits delivery to another leader. */
+  public boolean isEmpty() {
+    return openTerms.isEmpty();
+  }
+
+  /** Sends what is due. {@code leaderTerm} is the term in which this replica leads, or 0. */
+  public void sendReport(long leaderTerm) {
+    long nowNanos = environment.monotonicClock().getNanos();
+    boolean isDue =
+        reports.isEmpty()
+            ? openTerms.size() > openTerms.count(leaderTerm)
+                && nowNanos - lastReportNanos >= CONFIRMATION_INTERVAL_NANOS
+            : nowNanos - lastReportNanos >= REPORT_INTERVAL_NANOS;
+    if (!isDue || inFlightReportCount >= MAX_IN_FLIGHT_REPORT_COUNT) {
+      return;
+    }
+    lastReportNanos = nowNanos;
+    inFlightReportCount++;
+    GatewayReport.Builder builder =
+        GatewayReport.newBuilder().addAllOpenTerms(openTerms.elementSet());
+    int sizeBytes = 0;
+    while (!reports.isEmpty() && sizeBytes < TARGET_REPORT_BYTES) {
+      ReportAttempt attempt = reports.remove();
+      builder.addAttempts(attempt);
+      sizeBytes += attempt.getSerializedSize();
+    }
+    GatewayReport report = builder.build();
+    environment
+        .router()
+        .submitCommand(
+            shard,
+            Command.newBuilder().setGatewayReport(report).build(),
+            result -> environment.shardExecutor().execute(() -> completeReport(report, result)));
+  }
+
+  void openCall(long term) {
+    openTerms.add(term);
+  }
+
+  void closeCall(long term) {
+    openTerms.remove(term);
+  }
+
+  void addReport(ReportAttempt report) {
+    openTerms.add(report.getPermitTerm());
+    reports.add(report);
+  }
+
+  private void completeReport(GatewayReport report, CommandResult result) {
+    inFlightReportCount--;
+    if (CommandResults.isOk(result)) {
+      report.getAttemptsList().forEach(attempt -> openTerms.remove(attempt.getPermitTerm()));
+    } else {
+      reports.addAll(report.getAttemptsList());
+    }
+  }
+}

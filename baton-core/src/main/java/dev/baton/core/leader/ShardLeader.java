@@ -1,0 +1,231 @@
+package dev.baton.core.leader;
+
+import static dev.baton.protocol.ResultCode.RESULT_CODE_NOT_LEADER;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_OVERLOADED;
+
+import dev.baton.core.apply.ApplyObserver;
+import dev.baton.core.apply.CommandResults;
+import dev.baton.core.apply.StateMachine;
+import dev.baton.core.port.ReplicatedLog;
+import dev.baton.core.port.ShardEnvironment;
+import dev.baton.core.port.ShardSettings;
+import dev.baton.core.port.WorkerSession;
+import dev.baton.core.state.OpenStep;
+import dev.baton.core.state.ShardState;
+import dev.baton.core.state.Task;
+import dev.baton.protocol.Command;
+import dev.baton.protocol.CommandResult;
+import dev.baton.protocol.ExecutionId;
+import dev.baton.protocol.LogEntry;
+import dev.baton.protocol.ReleaseSendLease;
+import dev.baton.protocol.StepCompleted;
+import dev.baton.protocol.StepKind;
+import dev.baton.protocol.TaskSpecification;
+import dev.baton.protocol.TaskUpdate;
+import java.util.function.Consumer;
+
+/** A replica's leadership of its shard, for one term. */
+public final class ShardLeader implements ApplyObserver {
+  public static final CommandResult NOT_LEADER =
+      CommandResults.buildRejection(RESULT_CODE_NOT_LEADER, "This server does not lead the shard.");
+
+  /** Starts are refused first, so that running tasks keep the log's capacity. */
+  private static final long MAX_QUEUED_BYTES_FOR_STARTS = 8 << 20;
+
+  private static final long MAX_QUEUED_BYTES = 32 << 20;
+
+  private final LeaderContext context;
+  private final StateMachine stateMachine;
+  private final OwnerNotifier owners;
+  private final GroupAssigner assigner;
+  private final CallDispatcher dispatcher;
+  private final ReconciliationScheduler reconciliation;
+  private final UpdateProposer updates;
+  private final TimerScheduler timers;
+  private final InheritedPermits inheritedPermits;
+
+  /** When the send leases of all earlier leaders have expired. */
+  private final long takeoverAtNanos;
+
+  /** The parts of a replica that outlive a term. */
+  public record ReplicaParts(
+      ShardSettings settings,
+      ShardEnvironment environment,
+      ShardClock clock,
+      ResultOutbox outbox) {}
+
+  public ShardLeader(
+      ReplicaParts replica,
+      ShardState state,
+      WorkerDirectory workers,
+      ReplicatedLog log,
+      long term,
+      long lastForeignEntryNanos) {
+    long nowNanos = replica.environment().monotonicClock().getNanos();
+    replica.clock().followWallClock(state);
+    context =
+        new LeaderContext(
+            term,
+            replica.settings(),
+            replica.environment(),
+            state,
+            replica.clock(),
+            new SendLease(nowNanos),
+            new ProposalQueue(log, term));
+    owners = new OwnerNotifier(replica.settings().shard());
+    assigner = new GroupAssigner(context, owners, workers);
+    dispatcher = new CallDispatcher(context, owners, replica.outbox());
+    reconciliation = new ReconciliationScheduler(context, owners, dispatcher);
+    updates = new UpdateProposer(context, owners, dispatcher, reconciliation);
+    timers = new TimerScheduler(context, owners);
+    inheritedPermits = new InheritedPermits(context);
+    // This replica holds every entry that extended an earlier lease, and received each one after
+    // its proposal. The wait can therefore count from the last receipt, and overlap the election.
+    long releasedTerm = state.getRecord().getReleasedTerm();
+    boolean isWaitWaived = releasedTerm != 0 && releasedTerm == term - 1;
+    takeoverAtNanos =
+        isWaitWaived ? nowNanos : lastForeignEntryNanos + SendLease.TAKEOVER_WAIT_NANOS;
+    stateMachine = new StateMachine(replica.settings().clusterName(), state, this);
+  }
+
+  public long getTerm() {
+    return context.term();
+  }
+
+  /**
+   * Returns whether {@code entry} is the oldest proposal of this leader that is not applied yet.
+   */
+  public boolean isNextEntry(long term, LogEntry entry) {
+    return term == context.term() && context.proposals().isNextEntry(entry.getSequence());
+  }
+
+  public void applyEntry(long index, LogEntry entry) {
+    long proposedAtNanos = context.proposals().acknowledgeEntry(entry.getSequence());
+    context.lease().extendFrom(proposedAtNanos);
+    context.environment().metrics().recordCommitLatency(context.getNanos() - proposedAtNanos);
+    stateMachine.applyEntry(index, context.term(), entry);
+  }
+
+  public void setWorkers(WorkerDirectory workers) {
+    assigner.setWorkers(workers);
+  }
+
+  public boolean isOwner(WorkerSession session) {
+    return context.state().getOwnership().getGroups().stream()
+        .anyMatch(group -> session.equals(owners.findOwner(group)));
+  }
+
+  public boolean isOwner(WorkerSession session, ExecutionId execution) {
+    return updates.findOwnedTask(session, execution) != null;
+  }
+
+  public void submitUpdate(WorkerSession session, TaskUpdate update) {
+    if (!context.lease().isReleased()) {
+      updates.proposeUpdate(session, update);
+    }
+  }
+
+  public void submitCommand(Command command, Consumer<CommandResult> callback) {
+    ProposalQueue proposals = context.proposals();
+    if (context.lease().isReleased()) {
+      callback.accept(NOT_LEADER);
+    } else if (proposals.getQueuedBytes()
+        > (command.hasStartTask() ? MAX_QUEUED_BYTES_FOR_STARTS : MAX_QUEUED_BYTES)) {
+      callback.accept(
+          CommandResults.buildRejection(
+              RESULT_CODE_OVERLOADED,
+              "The journal of shard=%d has queued_bytes=%d.",
+              context.settings().shard(),
+              proposals.getQueuedBytes()));
+    } else if (command.hasStartTask()) {
+      proposals.addCommand(assigner.selectVersion(command), callback);
+    } else if (command.hasResolveEffect()) {
+      dispatcher.proposeResolution(command, callback);
+    } else if (command.getRetryTask().getTypeVersion() == 0) {
+      inheritedPermits.confirmTerms(command.getGatewayReport().getOpenTermsList());
+      proposals.addCommand(command, callback);
+    } else if (mayChangeEpochs()) {
+      assigner.proposeVersionChange(command, callback);
+    } else {
+      callback.accept(NOT_LEADER);
+    }
+  }
+
+  public void tick() {
+    ProposalQueue proposals = context.proposals();
+    context.clock().followWallClock(context.state());
+    long timeMillis = context.clock().getMillis();
+    if (!context.lease().isReleased()) {
+      inheritedPermits.proposeExpiries();
+      if (mayChangeEpochs()) {
+        assigner.proposeTransfers();
+        reconciliation.startDueActions();
+      }
+      timers.proposeDueCommands(timeMillis);
+      if (context.lease().isRenewalRequested() && proposals.isIdle()) {
+        proposals.proposeEntry(context.getNanos(), timeMillis);
+      }
+    }
+    proposals.proposeQueuedCommands(context.getNanos(), timeMillis);
+  }
+
+  /** See {@link dev.baton.core.Shard#prepareHandover}. */
+  public boolean prepareHandover(Runnable onPrepared) {
+    if (context.lease().isReleased() || !mayChangeEpochs()) {
+      return false;
+    }
+    context.lease().release();
+    context
+        .proposals()
+        .addCommand(
+            Command.newBuilder().setReleaseSendLease(ReleaseSendLease.getDefaultInstance()).build(),
+            result -> {
+              if (CommandResults.isOk(result)) {
+                onPrepared.run();
+              }
+            });
+    return true;
+  }
+
+  public void stopLeading() {
+    context.lease().release();
+    context.state().getOwnership().getGroups().forEach(owners::revokeGroup);
+    context.proposals().abortCommands();
+  }
+
+  @Override
+  public void onCommandApplied(CommandResult result) {
+    context.proposals().completeCommand(result);
+  }
+
+  @Override
+  public void onTaskStarted(Task task, TaskSpecification specification) {
+    assigner.requestOwner(task.getGroup());
+    owners.announceStart(task, specification);
+  }
+
+  @Override
+  public void onExecutionInvalidated(Task task) {
+    owners.restartExecution(task);
+  }
+
+  @Override
+  public void onStepCompleted(Task task, StepKind kind, StepCompleted completion) {
+    owners.announceCompletion(task, kind, completion);
+  }
+
+  @Override
+  public void onCallWaiting(OpenStep step) {
+    reconciliation.scheduleCall(step);
+  }
+
+  @Override
+  public void onCallClosed(OpenStep step) {
+    dispatcher.revokePermit(step);
+    reconciliation.removeCall(step);
+  }
+
+  private boolean mayChangeEpochs() {
+    return context.getNanos() - takeoverAtNanos >= 0;
+  }
+}

@@ -1,0 +1,93 @@
+package dev.baton.core.leader;
+
+import static dev.baton.protocol.StepKind.STEP_KIND_SLEEP;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.baton.core.apply.CommandResults;
+import dev.baton.core.apply.StepTransitions;
+import dev.baton.core.state.OpenStep;
+import dev.baton.core.state.TimerQueue;
+import dev.baton.protocol.CancelRequested;
+import dev.baton.protocol.CancelTask;
+import dev.baton.protocol.Command;
+import dev.baton.protocol.ExpireTasks;
+import dev.baton.protocol.FireTimer;
+import java.util.HashSet;
+import java.util.Set;
+
+/** Proposes the commands that the passage of time causes. */
+final class TimerScheduler {
+  /**
+   * Paces timers that are due at the same moment, so that other commands are not queued behind
+   * them.
+   */
+  private static final int MAX_PROPOSED_TIMER_COUNT = 512;
+
+  /**
+   * Also the longest time between an idle shard's entries, which keep followers' clocks current.
+   */
+  private static final long EXPIRY_INTERVAL_NANOS = SECONDS.toNanos(2);
+
+  private final Set<TimerQueue.Timer> proposedTimers = new HashSet<>();
+  private final LeaderContext context;
+  private final OwnerNotifier owners;
+  private long nextExpiryNanos;
+
+  TimerScheduler(LeaderContext context, OwnerNotifier owners) {
+    this.context = context;
+    this.owners = owners;
+    nextExpiryNanos = context.getNanos() + EXPIRY_INTERVAL_NANOS;
+  }
+
+  void proposeDueCommands(long nowMillis) {
+    for (TimerQueue.Timer timer : context.state().getTimers().getTimers()) {
+      if (timer.dueAtMillis() > nowMillis || proposedTimers.size() >= MAX_PROPOSED_TIMER_COUNT) {
+        break;
+      }
+      if (proposedTimers.add(timer)) {
+        context
+            .proposals()
+            .addCommand(prepareCommand(timer), result -> proposedTimers.remove(timer));
+      }
+    }
+    if (context.getNanos() - nextExpiryNanos >= 0) {
+      proposeExpiry();
+    }
+  }
+
+  private Command prepareCommand(TimerQueue.Timer timer) {
+    if (timer.stepIndex() == TimerQueue.TASK_TIMEOUT_INDEX) {
+      return Command.newBuilder()
+          .setCancelTask(
+              CancelTask.newBuilder()
+                  .setTaskId(timer.task().getId())
+                  .setRequest(CancelRequested.newBuilder().setTimedOut(true)))
+          .build();
+    }
+    OpenStep step = requireNonNull(timer.task().findOpenStep(timer.stepIndex()));
+    boolean isSpeculative =
+        step.getRecord().getKind() == STEP_KIND_SLEEP
+            && owners.showSpeculativeResult(step, StepTransitions.SLEEP_RESULT);
+    return Command.newBuilder()
+        .setFireTimer(FireTimer.newBuilder().setStep(step.buildId()).setSpeculative(isSpeculative))
+        .build();
+  }
+
+  private void proposeExpiry() {
+    nextExpiryNanos = context.getNanos() + EXPIRY_INTERVAL_NANOS;
+    ExpireTasks.Builder command =
+        ExpireTasks.newBuilder()
+            .setHistoryRetentionMillis(context.settings().historyRetention().toMillis())
+            .setIdRetentionMillis(context.settings().idRetention().toMillis());
+    context
+        .proposals()
+        .addCommand(
+            Command.newBuilder().setExpireTasks(command).build(),
+            result -> {
+              if (CommandResults.isOk(result)) {
+                nextExpiryNanos = context.getNanos();
+              }
+            });
+  }
+}

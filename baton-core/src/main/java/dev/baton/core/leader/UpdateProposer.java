@@ -1,0 +1,132 @@
+package dev.baton.core.leader;
+
+import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.core.apply.CommandResults;
+import dev.baton.core.leader.CallDispatcher.ProposedPermit;
+import dev.baton.core.port.EffectGateway;
+import dev.baton.core.port.ProviderPolicy;
+import dev.baton.core.port.WorkerSession;
+import dev.baton.core.state.OpenStep;
+import dev.baton.core.state.Task;
+import dev.baton.protocol.Command;
+import dev.baton.protocol.ExecutionId;
+import dev.baton.protocol.InitialPermit;
+import dev.baton.protocol.StateChanged;
+import dev.baton.protocol.StepDefinition;
+import dev.baton.protocol.TaskUpdate;
+import dev.baton.protocol.UpdateTask;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Proposes workers' updates, each with permits for the calls that the gateway can take at once. */
+final class UpdateProposer {
+  private final LeaderContext context;
+  private final OwnerNotifier owners;
+  private final CallDispatcher dispatcher;
+  private final ReconciliationScheduler reconciliation;
+
+  UpdateProposer(
+      LeaderContext context,
+      OwnerNotifier owners,
+      CallDispatcher dispatcher,
+      ReconciliationScheduler reconciliation) {
+    this.context = context;
+    this.owners = owners;
+    this.dispatcher = dispatcher;
+    this.reconciliation = reconciliation;
+  }
+
+  /** Returns the task if {@code session} owns it and {@code execution} is its current one. */
+  @Nullable Task findOwnedTask(WorkerSession session, ExecutionId execution) {
+    Task task = context.state().getTasks().findLiveTask(execution.getTaskId());
+    return task != null
+            && task.isCurrentExecution(execution)
+            && session.equals(owners.findOwner(task.getGroup()))
+        ? task
+        : null;
+  }
+
+  void proposeUpdate(WorkerSession session, TaskUpdate update) {
+    Task task = findOwnedTask(session, update.getExecution());
+    if (task == null) {
+      context.environment().metrics().recordFencedUpdate();
+      return;
+    }
+    String error = UpdateValidator.findError(update, context.getGateway());
+    if (error != null) {
+      proposeSuspension(task, update, error);
+      return;
+    }
+    UpdateTask.Builder command = UpdateTask.newBuilder().setUpdate(update);
+    List<ProposedPermit> permits = new ArrayList<>(update.getStepsCount());
+    for (int offset = 0; offset < update.getStepsCount(); offset++) {
+      int stepIndex = update.getFirstStepIndex() + offset;
+      ProposedPermit permit = tryReservePermit(task, stepIndex, update.getSteps(offset));
+      if (permit != null) {
+        permits.add(permit);
+        command.addPermits(
+            InitialPermit.newBuilder().setStepIndex(stepIndex).setPolicy(permit.policy()));
+      }
+    }
+    context
+        .proposals()
+        .addCommand(
+            Command.newBuilder().setUpdateTask(command).build(),
+            result -> {
+              for (ProposedPermit permit : permits) {
+                StepDefinition step =
+                    update.getSteps(permit.stepId().getStepIndex() - update.getFirstStepIndex());
+                dispatcher.settlePermit(permit, step.getRequest(), result);
+              }
+            });
+  }
+
+  private @Nullable ProposedPermit tryReservePermit(Task task, int stepIndex, StepDefinition step) {
+    String provider = step.getRequest().getProvider();
+    if (!OpenStep.isCallKind(step.getKind())
+        || context.state().isProviderPaused(provider)
+        || reconciliation.hasUnsentCalls(provider)) {
+      return null;
+    }
+    ProviderPolicy policy = context.getGateway().getPolicy(provider);
+    if (policy == null) {
+      return null;
+    }
+    EffectGateway.Reservation reservation =
+        context.getGateway().tryReserve(provider, step.getRequest().getSerializedSize());
+    if (reservation == null) {
+      return null;
+    }
+    Assignment assignment = requireNonNull(owners.findAssignment(task.getGroup()));
+    return new ProposedPermit(
+        task.buildStepId(stepIndex),
+        1,
+        CallDispatcher.buildSendPolicy(policy),
+        assignment,
+        reservation,
+        context.getNanos());
+  }
+
+  private void proposeSuspension(Task task, TaskUpdate update, String reason) {
+    TaskUpdate.Builder suspension =
+        TaskUpdate.newBuilder()
+            .setExecution(update.getExecution())
+            .setFirstStepIndex(update.getFirstStepIndex())
+            .setStateChange(
+                StateChanged.newBuilder().setState(TASK_STATE_SUSPENDED).setReason(reason));
+    context
+        .proposals()
+        .addCommand(
+            Command.newBuilder()
+                .setUpdateTask(UpdateTask.newBuilder().setUpdate(suspension))
+                .build(),
+            result -> {
+              if (CommandResults.isOk(result)) {
+                owners.restartExecution(task);
+              }
+            });
+  }
+}

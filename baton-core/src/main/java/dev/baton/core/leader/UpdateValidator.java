@@ -1,0 +1,76 @@
+package dev.baton.core.leader;
+
+import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
+import static dev.baton.protocol.StepKind.STEP_KIND_LOCAL;
+import static dev.baton.protocol.StepKind.STEP_KIND_QUERY;
+import static dev.baton.protocol.StepKind.STEP_KIND_SIGNAL;
+import static dev.baton.protocol.StepKind.STEP_KIND_SLEEP;
+import static dev.baton.protocol.StepKind.STEP_KIND_UNSPECIFIED;
+import static dev.baton.protocol.TaskState.TASK_STATE_RUNNING;
+import static dev.baton.protocol.TaskState.TASK_STATE_UNSPECIFIED;
+
+import com.google.protobuf.ByteString;
+import dev.baton.core.port.EffectGateway;
+import dev.baton.protocol.Limits;
+import dev.baton.protocol.StateChanged;
+import dev.baton.protocol.StepDefinition;
+import dev.baton.protocol.TaskUpdate;
+import org.jspecify.annotations.Nullable;
+
+/** Checks a worker's update against the limits and the providers' configuration. */
+final class UpdateValidator {
+  private UpdateValidator() {}
+
+  /** Returns why the task must be suspended instead of updated, or null. */
+  static @Nullable String findError(TaskUpdate update, EffectGateway gateway) {
+    for (StepDefinition step : update.getStepsList()) {
+      int nameBytes = step.getNameBytes().size();
+      if (nameBytes == 0 || nameBytes > Limits.MAX_NAME_BYTES) {
+        return "A step name has "
+            + nameBytes
+            + " bytes, expected 1 to "
+            + Limits.MAX_NAME_BYTES
+            + ".";
+      }
+      String error = findStepError(step, gateway);
+      if (error != null) {
+        return "Cannot run step \"" + step.getName() + "\": " + error;
+      }
+    }
+    if (!update.hasStateChange()) {
+      return null;
+    }
+    StateChanged change = update.getStateChange();
+    return switch (change.getState()) {
+      case TASK_STATE_UNSPECIFIED, TASK_STATE_RUNNING, UNRECOGNIZED ->
+          "A worker cannot change a task to state=" + change.getStateValue() + ".";
+      default -> findSizeError("The task's result", change.getResult());
+    };
+  }
+
+  private static @Nullable String findStepError(StepDefinition step, EffectGateway gateway) {
+    return switch (step.getKind()) {
+      case STEP_KIND_EFFECT, STEP_KIND_QUERY -> {
+        String sizeError = findSizeError("The request body", step.getRequest().getBody());
+        yield sizeError != null
+            ? sizeError
+            : gateway.findRequestError(step.getRequest(), step.getKind() == STEP_KIND_EFFECT);
+      }
+      case STEP_KIND_LOCAL -> findSizeError("The result", step.getLocalValue());
+      case STEP_KIND_SLEEP, STEP_KIND_SIGNAL -> null;
+      case STEP_KIND_UNSPECIFIED, UNRECOGNIZED ->
+          "This server does not know kind=" + step.getKindValue() + ".";
+    };
+  }
+
+  private static @Nullable String findSizeError(String description, ByteString payload) {
+    return payload.size() <= Limits.MAX_PAYLOAD_BYTES
+        ? null
+        : description
+            + " has "
+            + payload.size()
+            + " bytes, over the limit of "
+            + Limits.MAX_PAYLOAD_BYTES
+            + ".";
+  }
+}

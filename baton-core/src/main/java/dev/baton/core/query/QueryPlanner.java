@@ -1,0 +1,63 @@
+package dev.baton.core.query;
+
+import static dev.baton.protocol.ResultCode.RESULT_CODE_NO_QUORUM;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_OK;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_UNSPECIFIED;
+
+import dev.baton.core.state.ShardState;
+import dev.baton.protocol.Query;
+import dev.baton.protocol.QueryResult;
+import dev.baton.protocol.ResultCode;
+import dev.baton.protocol.ShardSummary;
+import java.util.function.Supplier;
+
+/** Splits a query into what it reads from the heap, now, and from the store, later. */
+public final class QueryPlanner {
+  private QueryPlanner() {}
+
+  /** Runs on the shard's thread. The returned function may run on any thread. */
+  public static Supplier<QueryResult> prepareQuery(ShardState state, Query query) {
+    Supplier<QueryResult> read = prepareRead(state, query);
+    return () -> {
+      try {
+        return read.get();
+      } catch (RuntimeException e) {
+        // The store is being replaced by a snapshot or repaired, and another replica can answer.
+        return buildFailure(RESULT_CODE_NO_QUORUM, "The replica's store cannot be read: " + e);
+      }
+    };
+  }
+
+  private static Supplier<QueryResult> prepareRead(ShardState state, Query query) {
+    return switch (query.getKindCase()) {
+      case GET_TASK -> TaskReader.prepareSnapshot(state, query.getGetTask());
+      case FIND_EFFECT_KEY -> TaskReader.prepareEffectSearch(state, query.getFindEffectKey());
+      case LIST_TASKS -> new TaskListing(state, query.getListTasks())::readPage;
+      case LIST_EFFECTS -> new EffectListing(state, query.getListEffects())::readPage;
+      case GET_SUMMARY -> prepareSummary(state);
+      case KIND_NOT_SET ->
+          () ->
+              buildFailure(RESULT_CODE_UNSPECIFIED, "This release does not know the query's kind.");
+    };
+  }
+
+  public static QueryResult buildFailure(ResultCode code, String message) {
+    return QueryResult.newBuilder().setCode(code).setMessage(message).build();
+  }
+
+  static QueryResult.Builder startResult() {
+    return QueryResult.newBuilder().setCode(RESULT_CODE_OK);
+  }
+
+  public static ShardSummary buildSummary(ShardState state) {
+    return ShardSummary.newBuilder()
+        .setLiveTaskCount(state.getTasks().getLiveTaskCount())
+        .putAllUnresolvedCountsByProvider(state.getSteps().countUnresolvedEffectsByProvider())
+        .putAllPausedProviders(state.getRecord().getPausedProvidersMap())
+        .build();
+  }
+
+  private static Supplier<QueryResult> prepareSummary(ShardState state) {
+    return startResult().setSummary(buildSummary(state))::build;
+  }
+}

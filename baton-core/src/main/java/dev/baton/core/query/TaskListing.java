@@ -1,0 +1,104 @@
+package dev.baton.core.query;
+
+import static dev.baton.protocol.TaskState.TASK_STATE_UNSPECIFIED;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import dev.baton.core.port.Keyspace;
+import dev.baton.core.port.StateStore;
+import dev.baton.core.state.ShardState;
+import dev.baton.core.state.StateKeys;
+import dev.baton.core.state.Task;
+import dev.baton.protocol.ListTasks;
+import dev.baton.protocol.QueryResult;
+import dev.baton.protocol.TaskPage;
+import dev.baton.protocol.TaskSummary;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** One page of a shard's tasks, merged from the live and the archived ones. */
+final class TaskListing {
+  /** Bounds the work for a filter that matches few tasks. */
+  private static final int MAX_EXAMINED_COUNT = 20_000;
+
+  private final StateStore store;
+  private final ListTasks query;
+  private final int limit;
+  private final byte[] fromKey;
+  private final NavigableMap<byte[], TaskSummary> matches = new TreeMap<>(Arrays::compareUnsigned);
+
+  /** The key at which a source stopped early. The page is complete only up to it. */
+  private byte @Nullable [] lastKey;
+
+  TaskListing(ShardState state, ListTasks query) {
+    this.store = state.getStore();
+    this.query = query;
+    limit = Math.max(1, query.getLimit());
+    fromKey = StateKeys.computeResumeKey(StateKeys.encodeArchivePrefix(), query.getAfter());
+    Source source = new Source();
+    for (Map.Entry<byte[], Task> entry :
+        state.getTasks().getLiveTasks().tailMap(fromKey).entrySet()) {
+      if (!source.examineTask(entry.getKey(), entry.getValue())) {
+        break;
+      }
+    }
+  }
+
+  QueryResult readPage() {
+    byte[] toKey =
+        lastKey == null
+            ? StateKeys.computePrefixEnd(StateKeys.encodeArchivePrefix())
+            : StateKeys.computeSuccessor(lastKey);
+    boolean matchesArchivedTasks =
+        query.getState() == TASK_STATE_UNSPECIFIED || Task.isFinalState(query.getState());
+    if (matchesArchivedTasks && Arrays.compareUnsigned(fromKey, toKey) < 0) {
+      Source source = new Source();
+      store.scan(
+          Keyspace.INDEX,
+          fromKey,
+          toKey,
+          (key, value) -> source.examineTask(key, Task.parseArchivedTask(value)));
+    }
+    TaskPage.Builder page = TaskPage.newBuilder();
+    Collection<TaskSummary> summaries = matches.values();
+    if (lastKey != null) {
+      summaries = matches.headMap(lastKey, true).values();
+      page.setNextCursor(ByteString.copyFrom(lastKey));
+    }
+    page.addAllTasks(Iterables.limit(summaries, limit));
+    if (summaries.size() > limit) {
+      page.setNextCursor(page.getTasks(limit - 1).getCursor());
+    }
+    return QueryPlanner.startResult().setTasks(page).build();
+  }
+
+  private boolean matchesFilter(Task task) {
+    return !task.isExpired()
+        && (query.getState() == TASK_STATE_UNSPECIFIED
+            || query.getState() == task.getProgress().getState())
+        && (query.getType().isEmpty() || query.getType().equals(task.getHeader().getType()))
+        && task.getHeader().getLabelsMap().entrySet().containsAll(query.getLabelsMap().entrySet());
+  }
+
+  private final class Source {
+    private int examinedCount;
+    private int matchCount;
+
+    /** Returns whether the source should continue. */
+    boolean examineTask(byte[] key, Task task) {
+      if (matchesFilter(task)) {
+        matches.put(key, task.buildSummary());
+        matchCount++;
+      }
+      if (matchCount > limit || ++examinedCount == MAX_EXAMINED_COUNT) {
+        lastKey = key;
+        return false;
+      }
+      return true;
+    }
+  }
+}

@@ -1,0 +1,147 @@
+package dev.baton.core.state;
+
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_ACCEPTED;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_DECLINED;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_DECLINED_STORED;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
+import static dev.baton.protocol.Outcome.OUTCOME_DECLINED;
+import static dev.baton.protocol.Outcome.OUTCOME_SUCCEEDED;
+import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
+import static dev.baton.protocol.StepKind.STEP_KIND_QUERY;
+import static dev.baton.protocol.StepState.STEP_STATE_ACCEPTED;
+import static dev.baton.protocol.StepState.STEP_STATE_PENDING;
+
+import com.google.protobuf.ByteString;
+import dev.baton.protocol.EffectSummary;
+import dev.baton.protocol.OpenStepRecord;
+import dev.baton.protocol.Outcome;
+import dev.baton.protocol.ReportAttempt;
+import dev.baton.protocol.SendPolicy;
+import dev.baton.protocol.StepId;
+import dev.baton.protocol.StepKind;
+import dev.baton.protocol.StepResult;
+import org.jspecify.annotations.Nullable;
+
+/** A step that has not completed. It changes through {@link StepTable}. */
+public final class OpenStep {
+  /** How long a call may wait or be retried before it is listed as unresolved. */
+  private static final long LISTING_DELAY_MILLIS = 60_000;
+
+  private final Task task;
+  OpenStepRecord record;
+
+  OpenStep(Task task, OpenStepRecord record) {
+    this.task = task;
+    this.record = record;
+  }
+
+  public static boolean isCallKind(StepKind kind) {
+    return kind == STEP_KIND_EFFECT || kind == STEP_KIND_QUERY;
+  }
+
+  public Task getTask() {
+    return task;
+  }
+
+  public OpenStepRecord getRecord() {
+    return record;
+  }
+
+  public int getIndex() {
+    return record.getStepIndex();
+  }
+
+  public StepId buildId() {
+    return task.buildStepId(getIndex());
+  }
+
+  public boolean isCall() {
+    return isCallKind(record.getKind());
+  }
+
+  public boolean hasOpenPermit() {
+    return record.getOpenPermitTerm() != 0;
+  }
+
+  public boolean mayHaveApplied() {
+    return record.getUncertainAttemptsCount() > 0;
+  }
+
+  public long getListingDeadlineMillis() {
+    return record.getScheduledAtMillis() + LISTING_DELAY_MILLIS;
+  }
+
+  /**
+   * Returns the time from which another attempt under {@code policy} could apply the effect a
+   * second time. This is the at-most-once rule.
+   */
+  public long getResendDeadlineMillis(SendPolicy policy) {
+    if (!mayHaveApplied()) {
+      return Long.MAX_VALUE;
+    }
+    long windowMillis =
+        Math.min(policy.getResendWindowMillis(), record.getPolicy().getResendWindowMillis());
+    boolean isDeduplicated =
+        windowMillis > 0
+            && policy.getEndpointFingerprint() == record.getPolicy().getEndpointFingerprint();
+    return isDeduplicated ? record.getUncertainSinceMillis() + windowMillis : 0;
+  }
+
+  public boolean allowsAttempt(SendPolicy policy, long nowMillis) {
+    return !hasOpenPermit()
+        && record.getState() != STEP_STATE_ACCEPTED
+        && nowMillis < getResendDeadlineMillis(policy);
+  }
+
+  /** Returns the result with which {@code report} completes this step, or null if it does not. */
+  public @Nullable StepResult findFinalResult(ReportAttempt report) {
+    Outcome outcome =
+        switch (report.getResult().getStatus()) {
+          case ATTEMPT_STATUS_SUCCEEDED -> OUTCOME_SUCCEEDED;
+          case ATTEMPT_STATUS_ACCEPTED ->
+              record.getKind() == STEP_KIND_QUERY ? OUTCOME_SUCCEEDED : null;
+          case ATTEMPT_STATUS_DECLINED_STORED -> OUTCOME_DECLINED;
+          case ATTEMPT_STATUS_DECLINED ->
+              isOtherAttemptUncertain(report.getAttempt()) ? null : OUTCOME_DECLINED;
+          default -> null;
+        };
+    return outcome == null
+        ? null
+        : StepResult.newBuilder()
+            .setOutcome(outcome)
+            .setResponse(report.getResult().getResponse())
+            .build();
+  }
+
+  public EffectSummary buildSummary() {
+    return EffectSummary.newBuilder()
+        .setStep(buildId())
+        .setStepName(record.getName())
+        .setProvider(record.getProvider())
+        .setEffectKey(record.getEffectKey())
+        .setReason(record.getReason())
+        .setListedAtMillis(record.getListedAtMillis())
+        .setAttemptCount(record.getAttemptCount())
+        .setLastStatusCode(record.getLastStatusCode())
+        .setCursor(ByteString.copyFrom(encodeListingKey()))
+        .build();
+  }
+
+  byte[] encodeListingKey() {
+    return StateKeys.encodeConflictKey(task.getInstance(), getIndex());
+  }
+
+  /** Returns when the step next needs a timer, or {@link Long#MAX_VALUE} for never. */
+  public long getTimerMillis() {
+    long dueAtMillis = record.hasDueAtMillis() ? record.getDueAtMillis() : Long.MAX_VALUE;
+    boolean awaitsListing =
+        record.getKind() == STEP_KIND_EFFECT
+            && !hasOpenPermit()
+            && record.getState() == STEP_STATE_PENDING;
+    return awaitsListing ? Math.min(dueAtMillis, getListingDeadlineMillis()) : dueAtMillis;
+  }
+
+  private boolean isOtherAttemptUncertain(int attempt) {
+    return record.getUncertainAttemptsList().stream().anyMatch(id -> id.getAttempt() != attempt);
+  }
+}

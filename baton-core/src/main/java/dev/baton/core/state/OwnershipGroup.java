@@ -1,0 +1,40 @@
+package dev.baton.core.state;
+
+import dev.baton.protocol.GroupRecord;
+import dev.baton.protocol.TaskType;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/** The tasks of one type, version and slot range, which share an owner and an epoch. */
+public final class OwnershipGroup {
+  final Set<Task> runnableTasks = new LinkedHashSet<>();
+  GroupRecord record;
+  int taskCount;
+
+  OwnershipGroup(GroupRecord record) {
+    this.record = record;
+  }
+
+  public GroupRecord getRecord() {
+    return record;
+  }
+
+  public TaskType getType() {
+    return record.getId().getType();
+  }
+
+  public long getEpoch() {
+    return record.getEpoch();
+  }
+
+  public boolean isEmpty() {
+    return taskCount == 0;
+  }
+
+  /** Returns the tasks that a new owner must load at once. */
+  public Collection<Task> getRunnableTasks() {
+    return Collections.unmodifiableSet(runnableTasks);
+  }
+}

@@ -1,0 +1,144 @@
+package dev.baton.core.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.ByteString;
+import dev.baton.protocol.GroupId;
+import dev.baton.protocol.TaskHash;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** The keys of the state store. Numbers are big-endian, so that keys sort by them. */
+public final class StateKeys {
+  /** The tag of the queue of finished tasks whose history is retained. */
+  public static final byte HISTORY_EXPIRY = 'E';
+
+  /** The tag of the queue of finished tasks whose ID alone is retained. */
+  public static final byte ID_EXPIRY = 'X';
+
+  // Keyspace.LIVE. A load depends on this order: groups, the shard, and then each task's parts.
+  static final byte GROUP = 'G';
+  static final byte SHARD = 'S';
+  static final byte TASK = 'T';
+  static final int TASK_PART_OFFSET = 1 + Long.BYTES;
+  static final byte HEADER_PART = 0;
+  static final byte PROGRESS_PART = 1;
+  static final byte OPEN_STEP_PART = 2;
+
+  // Keyspace.INDEX
+  private static final byte ARCHIVE = 'A';
+  private static final byte CONFLICT = 'C';
+  private static final byte ATTACHMENT = 'I';
+  private static final byte SIGNAL_DIGEST_PART = 0;
+  private static final byte SIGNAL_VALUE_PART = 1;
+  private static final byte UNSUCCESSFUL_EFFECT_PART = 2;
+
+  private StateKeys() {}
+
+  static byte[] encodeShardKey() {
+    return new byte[] {SHARD};
+  }
+
+  static byte[] encodeGroupKey(GroupId id) {
+    byte[] name = id.getType().getName().getBytes(UTF_8);
+    return ByteBuffer.allocate(1 + 2 * Integer.BYTES + name.length)
+        .put(GROUP)
+        .putInt(id.getType().getVersion())
+        .putInt(id.getRangeIndex())
+        .put(name)
+        .array();
+  }
+
+  static byte[] encodeTaskKey(long instance, byte part) {
+    return startKey(TASK, instance, 1).put(part).array();
+  }
+
+  static byte[] encodeOpenStepKey(long instance, int stepIndex) {
+    return encodeNumberedKey(TASK, instance, OPEN_STEP_PART, stepIndex);
+  }
+
+  public static byte[] encodeEventKey(long instance, int sequence) {
+    return ByteBuffer.allocate(Long.BYTES + Integer.BYTES)
+        .putLong(instance)
+        .putInt(sequence)
+        .array();
+  }
+
+  /** Also orders live tasks, so that one cursor pages through live and archived tasks. */
+  public static byte[] encodeArchiveKey(String taskId) {
+    return Bytes.concat(encodeSlotPrefix(TaskHash.computeSlot(taskId)), taskId.getBytes(UTF_8));
+  }
+
+  public static byte[] encodeSlotPrefix(int slot) {
+    return ByteBuffer.allocate(1 + Integer.BYTES).put(ARCHIVE).putInt(slot).array();
+  }
+
+  public static byte[] encodeArchivePrefix() {
+    return new byte[] {ARCHIVE};
+  }
+
+  /** Also orders unresolved effects, so that both listings have the same cursors. */
+  public static byte[] encodeConflictKey(long instance, int stepIndex) {
+    return startKey(CONFLICT, instance, Integer.BYTES).putInt(stepIndex).array();
+  }
+
+  public static byte[] encodeConflictPrefix() {
+    return new byte[] {CONFLICT};
+  }
+
+  /**
+   * The prefix of a task's signal and unsuccessful-effect records, which expire with its history.
+   */
+  public static byte[] encodeAttachmentPrefix(long instance) {
+    return startKey(ATTACHMENT, instance, 0).array();
+  }
+
+  public static byte[] encodeSignalDigestKey(long instance, String name, String signalId) {
+    return Bytes.concat(
+        encodeNumberedKey(ATTACHMENT, instance, SIGNAL_DIGEST_PART, name.length()),
+        (name + signalId).getBytes(UTF_8));
+  }
+
+  public static byte[] encodeSignalValueKey(long instance, int sequence) {
+    return encodeNumberedKey(ATTACHMENT, instance, SIGNAL_VALUE_PART, sequence);
+  }
+
+  public static byte[] encodeUnsuccessfulEffectKey(long instance, int stepIndex) {
+    return encodeNumberedKey(ATTACHMENT, instance, UNSUCCESSFUL_EFFECT_PART, stepIndex);
+  }
+
+  public static byte[] encodeExpiryKey(byte queue, long timeMillis, long instance) {
+    return startKey(queue, timeMillis, Long.BYTES).putLong(instance).array();
+  }
+
+  /** Returns the lowest key above {@code key}. */
+  public static byte[] computeSuccessor(byte[] key) {
+    return Arrays.copyOf(key, key.length + 1);
+  }
+
+  /** Returns the lowest key that starts with {@code prefix} and is above {@code cursor}. */
+  public static byte[] computeResumeKey(byte[] prefix, ByteString cursor) {
+    byte[] successor = computeSuccessor(cursor.toByteArray());
+    return Arrays.compareUnsigned(successor, prefix) > 0 ? successor : prefix;
+  }
+
+  /** Returns the lowest key above all keys that start with {@code prefix}. */
+  public static byte[] computePrefixEnd(byte[] prefix) {
+    int length = prefix.length;
+    while (prefix[length - 1] == (byte) 0xff) {
+      length--;
+    }
+    byte[] end = Arrays.copyOf(prefix, length);
+    end[length - 1]++;
+    return end;
+  }
+
+  private static byte[] encodeNumberedKey(byte tag, long instance, byte part, int number) {
+    return startKey(tag, instance, 1 + Integer.BYTES).put(part).putInt(number).array();
+  }
+
+  private static ByteBuffer startKey(byte tag, long number, int remainingBytes) {
+    return ByteBuffer.allocate(1 + Long.BYTES + remainingBytes).put(tag).putLong(number);
+  }
+}

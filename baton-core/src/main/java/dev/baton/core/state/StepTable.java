@@ -1,0 +1,102 @@
+package dev.baton.core.state;
+
+import static dev.baton.protocol.StepState.STEP_STATE_UNRESOLVED;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.baton.core.port.Keyspace;
+import dev.baton.protocol.OpenStepRecord;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** The open steps of a shard, with the indexes of calls and unresolved effects. */
+public final class StepTable {
+  private final Set<OpenStep> calls = new LinkedHashSet<>();
+  private final NavigableMap<byte[], OpenStep> unresolvedEffects =
+      new TreeMap<>(Arrays::compareUnsigned);
+  private final Multiset<String> unresolvedProviders = HashMultiset.create();
+  private final StateTransaction transaction;
+  private final TimerQueue timers;
+
+  StepTable(StateTransaction transaction, TimerQueue timers) {
+    this.transaction = transaction;
+    this.timers = timers;
+  }
+
+  /** Returns the open effects and queries, in an order that differs between replicas. */
+  public Collection<OpenStep> getCalls() {
+    return Collections.unmodifiableSet(calls);
+  }
+
+  public Collection<OpenStep> getUnresolvedEffects(byte[] fromKey) {
+    return Collections.unmodifiableCollection(unresolvedEffects.tailMap(fromKey).values());
+  }
+
+  public Map<String, Long> countUnresolvedEffectsByProvider() {
+    return unresolvedProviders.entrySet().stream()
+        .collect(Collectors.toMap(Multiset.Entry::getElement, entry -> (long) entry.getCount()));
+  }
+
+  public OpenStep createStep(Task task, OpenStepRecord record) {
+    OpenStep step = addStep(task, record);
+    saveStep(step);
+    return step;
+  }
+
+  public void updateStep(OpenStep step, OpenStepRecord record) {
+    setIndexed(step, false);
+    step.record = record;
+    setIndexed(step, true);
+    saveStep(step);
+  }
+
+  public void removeStep(OpenStep step) {
+    setIndexed(step, false);
+    calls.remove(step);
+    step.getTask().openSteps.remove(step.getIndex());
+    transaction.deleteValue(Keyspace.LIVE, encodeKey(step));
+  }
+
+  OpenStep addStep(Task task, OpenStepRecord record) {
+    OpenStep step = new OpenStep(task, record);
+    task.openSteps.put(step.getIndex(), step);
+    if (step.isCall()) {
+      calls.add(step);
+    }
+    setIndexed(step, true);
+    return step;
+  }
+
+  private void setIndexed(OpenStep step, boolean isIndexed) {
+    long timerMillis = step.getTimerMillis();
+    if (timerMillis != Long.MAX_VALUE) {
+      timers.setScheduled(
+          new TimerQueue.Timer(timerMillis, step.getTask(), step.getIndex()), isIndexed);
+    }
+    if (step.record.getState() != STEP_STATE_UNRESOLVED) {
+      return;
+    }
+    if (isIndexed) {
+      unresolvedEffects.put(step.encodeListingKey(), step);
+      unresolvedProviders.add(step.record.getProvider());
+    } else {
+      unresolvedEffects.remove(step.encodeListingKey());
+      unresolvedProviders.remove(step.record.getProvider());
+    }
+  }
+
+  private void saveStep(OpenStep step) {
+    transaction.putValue(Keyspace.LIVE, encodeKey(step), step.record.toByteArray());
+  }
+
+  private static byte[] encodeKey(OpenStep step) {
+    return StateKeys.encodeOpenStepKey(step.getTask().getInstance(), step.getIndex());
+  }
+}

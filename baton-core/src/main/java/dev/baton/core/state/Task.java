@@ -1,0 +1,151 @@
+package dev.baton.core.state;
+
+import static dev.baton.protocol.TaskState.TASK_STATE_CANCELLED;
+import static dev.baton.protocol.TaskState.TASK_STATE_COMPENSATING;
+import static dev.baton.protocol.TaskState.TASK_STATE_COMPLETED;
+import static dev.baton.protocol.TaskState.TASK_STATE_FAILED;
+import static dev.baton.protocol.TaskState.TASK_STATE_RUNNING;
+import static dev.baton.protocol.TaskState.TASK_STATE_UNSPECIFIED;
+
+import com.google.protobuf.ByteString;
+import dev.baton.protocol.ArchivedTask;
+import dev.baton.protocol.ExecutionId;
+import dev.baton.protocol.Limits;
+import dev.baton.protocol.StepId;
+import dev.baton.protocol.TaskHeader;
+import dev.baton.protocol.TaskProgress;
+import dev.baton.protocol.TaskProgressOrBuilder;
+import dev.baton.protocol.TaskState;
+import dev.baton.protocol.TaskSummary;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The metadata of one task. Its payloads are in the history. It changes through {@link TaskTable}.
+ */
+public final class Task {
+  final TaskHeader header;
+  final TaskProgress.Builder progress;
+  final NavigableMap<Integer, OpenStep> openSteps = new TreeMap<>();
+  OwnershipGroup group;
+  boolean isArchived;
+  boolean isDirty;
+
+  Task(TaskHeader header, TaskProgress progress, OwnershipGroup group) {
+    this.header = header;
+    this.progress = progress.toBuilder();
+    this.group = group;
+  }
+
+  public static boolean isFinalState(TaskState state) {
+    return state == TASK_STATE_COMPLETED
+        || state == TASK_STATE_FAILED
+        || state == TASK_STATE_CANCELLED;
+  }
+
+  /** Decodes an archived task. Its group is a detached copy that keeps the last epoch and owner. */
+  public static Task parseArchivedTask(byte[] value) {
+    ArchivedTask archived = StoredValues.parseValue(ArchivedTask.parser(), value);
+    Task task =
+        new Task(
+            archived.getHeader(),
+            archived.getProgress(),
+            new OwnershipGroup(archived.getLastOwnership()));
+    task.isArchived = true;
+    return task;
+  }
+
+  public String getId() {
+    return header.getTaskId();
+  }
+
+  public long getInstance() {
+    return header.getInstance();
+  }
+
+  public TaskHeader getHeader() {
+    return header;
+  }
+
+  public TaskProgressOrBuilder getProgress() {
+    return progress;
+  }
+
+  public OwnershipGroup getGroup() {
+    return group;
+  }
+
+  public @Nullable OpenStep findOpenStep(int stepIndex) {
+    return openSteps.get(stepIndex);
+  }
+
+  /** Returns a copy, in step order. */
+  public List<OpenStep> getOpenSteps() {
+    return List.copyOf(openSteps.values());
+  }
+
+  public int getCompletedStepCount() {
+    return progress.getStepCount() - openSteps.size();
+  }
+
+  public boolean isFinished() {
+    return isFinalState(progress.getState());
+  }
+
+  /** Returns whether only the task's ID and digest are still retained. */
+  public boolean isExpired() {
+    return progress.getState() == TASK_STATE_UNSPECIFIED;
+  }
+
+  /** Returns whether the task's state allows its code to run. */
+  public boolean isActive() {
+    return progress.getState() == TASK_STATE_RUNNING
+        || progress.getState() == TASK_STATE_COMPENSATING;
+  }
+
+  /** Returns whether only compensations and local steps may still be scheduled. */
+  public boolean isStopping() {
+    return progress.getCancelRequested() || progress.getCompensating();
+  }
+
+  public boolean hasHistoryCapacity(long additionalBytes) {
+    return progress.getHistoryBytes() + additionalBytes <= Limits.MAX_HISTORY_BYTES;
+  }
+
+  public StepId buildStepId(int stepIndex) {
+    return StepId.newBuilder()
+        .setTaskId(getId())
+        .setInstance(getInstance())
+        .setStepIndex(stepIndex)
+        .build();
+  }
+
+  /** Returns whether {@code execution} may still update the task. */
+  public boolean isCurrentExecution(ExecutionId execution) {
+    return isActive()
+        && execution.getInstance() == getInstance()
+        && execution.getEpoch() == group.getEpoch()
+        && execution.getGeneration() == progress.getGeneration();
+  }
+
+  public TaskSummary buildSummary() {
+    TaskSummary.Builder summary =
+        TaskSummary.newBuilder()
+            .setTaskId(getId())
+            .setInstance(getInstance())
+            .setType(header.getType())
+            .setTypeVersion(progress.getTypeVersion())
+            .setState(progress.getState())
+            .putAllLabels(header.getLabelsMap())
+            .setStartedAtMillis(header.getStartedAtMillis())
+            .setFinishedAtMillis(progress.getFinishedAtMillis())
+            .setOwnerEpoch(group.getEpoch())
+            .setCursor(ByteString.copyFrom(StateKeys.encodeArchiveKey(getId())));
+    if (group.record.hasOwner()) {
+      summary.setOwner(group.record.getOwner());
+    }
+    return summary.build();
+  }
+}
