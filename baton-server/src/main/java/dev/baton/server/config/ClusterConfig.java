@@ -1,0 +1,101 @@
+package dev.baton.server.config;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Comparators;
+import dev.baton.gateway.config.ProviderConfig;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The configuration that all servers of a cluster share.
+ *
+ * @param retention how long a finished task is kept
+ * @param idRetention how long the ID of a finished task is refused for a new task
+ */
+public record ClusterConfig(
+    String clusterName,
+    Integer shardCount,
+    Duration retention,
+    Duration idRetention,
+    List<NodeConfig> nodes,
+    SecurityConfig security,
+    Map<String, ProviderConfig> providers) {
+  private static final int REGION_COUNT = 3;
+  private static final int MAX_SHARD_COUNT = 1024;
+
+  public ClusterConfig {
+    shardCount = requireNonNullElse(shardCount, 24);
+    retention = requireNonNullElse(retention, Duration.ofHours(24));
+    idRetention = requireNonNullElse(idRetention, Comparators.max(retention, Duration.ofDays(7)));
+    providers = requireNonNullElse(providers, Map.of());
+
+    NameChecks.checkName("cluster_name", clusterName);
+    checkArgument(
+        shardCount >= 1 && shardCount <= MAX_SHARD_COUNT,
+        "shard_count=%s must be from 1 to %s",
+        shardCount.intValue(),
+        MAX_SHARD_COUNT);
+    checkArgument(retention.isPositive(), "retention must be positive");
+    checkArgument(
+        idRetention.compareTo(retention) >= 0,
+        "id_retention=%ss must not be shorter than retention=%ss",
+        idRetention.toSeconds(),
+        retention.toSeconds());
+    checkNodes(nodes);
+    checkArgument(
+        security != null,
+        "security is required. Run 'baton cluster init' to create certificates and tokens, or write 'security: {mode: insecure}'");
+    providers.keySet().forEach(name -> NameChecks.checkName("providers", name));
+    for (TokenConfig token : security.tokens()) {
+      checkArgument(
+          token.provider() == null || providers.containsKey(token.provider()),
+          "security.tokens: token %s has provider=%s, expected one of %s",
+          token.name(),
+          token.provider(),
+          providers.keySet());
+    }
+  }
+
+  /**
+   * Returns the node named {@code nodeName}.
+   *
+   * @throws IllegalArgumentException if there is none
+   */
+  public NodeConfig getNode(String nodeName) {
+    for (NodeConfig node : nodes) {
+      if (node.name().equals(nodeName)) {
+        return node;
+      }
+    }
+    throw new IllegalArgumentException(
+        "node=%s is not in the configuration, expected one of %s"
+            .formatted(nodeName, nodes.stream().map(NodeConfig::name).toList()));
+  }
+
+  private static void checkNodes(List<NodeConfig> nodes) {
+    checkArgument(nodes != null, "nodes is required");
+    NameChecks.checkUnique("nodes", "name", nodes, NodeConfig::name);
+    List<String> regions = nodes.stream().map(NodeConfig::region).distinct().toList();
+    checkArgument(
+        regions.size() == REGION_COUNT,
+        "nodes must be in exactly %s regions, but are in %s",
+        REGION_COUNT,
+        regions);
+    for (int index = 0; index < nodes.size(); index++) {
+      NodeConfig node = nodes.get(index);
+      for (NodeConfig earlierNode : nodes.subList(0, index)) {
+        checkArgument(
+            !node.sharesPortWith(earlierNode),
+            "nodes.%s.address=%s overlaps address=%s of node %s, because a node uses %s consecutive ports",
+            index,
+            node.address(),
+            earlierNode.address(),
+            earlierNode.name(),
+            NodeConfig.PORT_COUNT);
+      }
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package dev.baton.server.config;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.net.HostAndPort;
+
+/**
+ * One server.
+ *
+ * @param address of the HTTP API; the following ports are reserved for the node too
+ */
+public record NodeConfig(String name, String region, HostAndPort address) {
+  static final int PORT_COUNT = 5;
+  private static final int MAX_PORT = 65_536 - PORT_COUNT;
+
+  public NodeConfig {
+    NameChecks.checkName("name", name);
+    NameChecks.checkName("region", region);
+    checkArgument(address != null, "address is required");
+    int port = address.getPortOrDefault(0);
+    checkArgument(
+        !address.getHost().isEmpty() && port >= 1 && port <= MAX_PORT,
+        "address=%s must be HOST:PORT with a port from 1 to %s",
+        address,
+        MAX_PORT);
+  }
+
+  boolean sharesPortWith(NodeConfig other) {
+    return address.getHost().equals(other.address.getHost())
+        && Math.abs(address.getPort() - other.address.getPort()) < PORT_COUNT;
+  }
+}

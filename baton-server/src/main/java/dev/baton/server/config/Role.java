@@ -1,0 +1,15 @@
+package dev.baton.server.config;
+
+/** What the holder of a token may do. */
+public enum Role {
+  /** Starts, signals, cancels and reads tasks. */
+  CLIENT,
+  /** Opens worker sessions. */
+  WORKER,
+  /** Reports the outcomes of one provider's effects. */
+  WEBHOOK,
+  /** Reads everything and changes nothing. */
+  VIEWER,
+  /** Everything except worker sessions. */
+  OPERATOR
+}
