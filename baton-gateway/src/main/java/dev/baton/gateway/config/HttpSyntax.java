@@ -32,4 +32,9 @@ public final class HttpSyntax {
   public static boolean isRequestTarget(String text) {
     return text.startsWith("/") && !text.startsWith("//") && TARGET.matchesAllOf(text);
   }
+
+  public static String removeQuery(String target) {
+    int queryIndex = target.indexOf('?');
+    return queryIndex < 0 ? target : target.substring(0, queryIndex);
+  }
 }

@@ -1,0 +1,57 @@
+package dev.baton.gateway;
+
+import com.google.common.primitives.Longs;
+import dev.baton.gateway.spi.Classification;
+import dev.baton.gateway.spi.ProviderReply;
+import dev.baton.protocol.AttemptResult;
+import dev.baton.protocol.AttemptStatus;
+import io.netty.handler.codec.DateFormatter;
+import java.time.Duration;
+import java.time.Instant;
+
+/** Builds the results that the gateway reports to the core. */
+final class AttemptResults {
+  private static final Duration MAX_RETRY_AFTER = Duration.ofHours(1);
+
+  private AttemptResults() {}
+
+  static AttemptResult createResult(AttemptStatus status, String reason) {
+    return AttemptResult.newBuilder().setStatus(status).setReason(reason).build();
+  }
+
+  static AttemptResult createResult(Classification classification, ProviderReply reply) {
+    AttemptResult.Builder result =
+        AttemptResult.newBuilder()
+            .setResponse(reply.toResponse())
+            .setRetryAfterMillis(getRetryAfter(reply).toMillis());
+    switch (classification) {
+      case SUCCEEDED -> result.setStatus(AttemptStatus.ATTEMPT_STATUS_SUCCEEDED);
+      case DECLINED -> result.setStatus(AttemptStatus.ATTEMPT_STATUS_DECLINED);
+      case DECLINED_STORED -> result.setStatus(AttemptStatus.ATTEMPT_STATUS_DECLINED_STORED);
+      case ACCEPTED ->
+          result.setStatus(AttemptStatus.ATTEMPT_STATUS_ACCEPTED).setReason("accepted");
+      case NOT_APPLIED ->
+          result
+              .setStatus(AttemptStatus.ATTEMPT_STATUS_NOT_APPLIED)
+              .setReason("not_applied_response");
+      case UNKNOWN ->
+          result.setStatus(AttemptStatus.ATTEMPT_STATUS_UNKNOWN).setReason("ambiguous_response");
+    }
+    return result.build();
+  }
+
+  /** Returns the delay in the Retry-After header, which holds seconds or a date, or else zero. */
+  static Duration getRetryAfter(ProviderReply reply) {
+    String value = reply.headers().get("retry-after");
+    if (value == null) {
+      return Duration.ZERO;
+    }
+    Long seconds = Longs.tryParse(value);
+    if (seconds == null) {
+      var date = DateFormatter.parseHttpDate(value);
+      seconds =
+          date == null ? 0 : date.toInstant().getEpochSecond() - Instant.now().getEpochSecond();
+    }
+    return Duration.ofSeconds(Math.clamp(seconds, 0, MAX_RETRY_AFTER.toSeconds()));
+  }
+}

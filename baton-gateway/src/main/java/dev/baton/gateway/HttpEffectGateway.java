@@ -1,0 +1,162 @@
+package dev.baton.gateway;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import dev.baton.core.port.EffectGateway;
+import dev.baton.core.port.ProviderPolicy;
+import dev.baton.core.port.StatusQueryResult;
+import dev.baton.gateway.config.ProviderConfig;
+import dev.baton.gateway.limit.ClusterRateLimits;
+import dev.baton.gateway.limit.RateCoordinatorClient;
+import dev.baton.protocol.ProviderRequest;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Sends a server's provider calls and status queries over HTTP, on its own threads. */
+public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
+  private static final int MAX_THREAD_COUNT = 4;
+  private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
+
+  private final EventLoopGroup eventLoops;
+  private final ClusterRateLimits rateLimits;
+  private volatile ImmutableMap<String, ProviderAdmission> providers = ImmutableMap.of();
+
+  /** Throws IllegalArgumentException if a file or class that a provider names cannot be used. */
+  public HttpEffectGateway(
+      Map<String, ProviderConfig> configs, RateCoordinatorClient coordinatorClient) {
+    int threadCount =
+        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREAD_COUNT);
+    eventLoops =
+        new MultiThreadIoEventLoopGroup(
+            threadCount,
+            new DefaultThreadFactory("baton-gateway", true),
+            NioIoHandler.newFactory());
+    rateLimits = new ClusterRateLimits(eventLoops.next(), coordinatorClient);
+    try {
+      reloadProviders(configs);
+    } catch (IllegalArgumentException e) {
+      close();
+      throw e;
+    }
+  }
+
+  /**
+   * Applies {@code configs} to new calls. Open calls finish under their old settings. If a provider
+   * is invalid, it throws IllegalArgumentException and changes nothing. It reads files, so it
+   * blocks.
+   */
+  public synchronized void reloadProviders(Map<String, ProviderConfig> configs) {
+    Map<String, ProviderClient> clients = new TreeMap<>();
+    configs.forEach(
+        (name, config) -> {
+          try {
+            clients.put(name, new ProviderClient(config, eventLoops.next()));
+          } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException("providers." + name + ": " + e.getMessage(), e);
+          }
+        });
+    Map<String, ProviderAdmission> removed = new HashMap<>(providers);
+    ImmutableMap.Builder<String, ProviderAdmission> updated = ImmutableMap.builder();
+    clients.forEach(
+        (name, client) -> {
+          ProviderAdmission admission = removed.remove(name);
+          if (admission == null) {
+            admission = new ProviderAdmission(name, client, rateLimits);
+          } else {
+            admission.replaceClient(client);
+          }
+          updated.put(name, admission);
+        });
+    providers = updated.buildOrThrow();
+    removed.values().forEach(admission -> admission.getClient().stopProbing());
+  }
+
+  @Override
+  public @Nullable ProviderPolicy getPolicy(String provider) {
+    ProviderAdmission admission = providers.get(provider);
+    return admission == null ? null : admission.getClient().getPolicy();
+  }
+
+  @Override
+  public @Nullable String findRequestError(ProviderRequest request, boolean isEffect) {
+    ProviderAdmission admission = providers.get(request.getProvider());
+    return admission == null
+        ? "provider '%s' is not configured, expected one of %s"
+            .formatted(request.getProvider(), providers.keySet())
+        : admission.getClient().findRequestError(request, isEffect);
+  }
+
+  @Override
+  public @Nullable Reservation tryReserve(String provider, int requestBytes) {
+    ProviderAdmission admission = providers.get(provider);
+    return admission == null ? null : admission.tryReserve(requestBytes);
+  }
+
+  @Override
+  public boolean tryQueryStatus(
+      String provider, String effectKey, Consumer<StatusQueryResult> callback) {
+    ProviderAdmission admission = providers.get(provider);
+    return admission != null && admission.tryQueryStatus(effectKey, callback);
+  }
+
+  /** Returns the providers in order of name. */
+  public List<ProviderStatus> getProviderStatuses() {
+    return providers.values().stream().map(ProviderAdmission::getStatus).toList();
+  }
+
+  /**
+   * Returns the providers to which a connection attempt has failed and no probe has connected
+   * since.
+   */
+  public Set<String> getUnreachableProviders() {
+    return Set.copyOf(
+        Maps.filterValues(providers, admission -> !admission.getClient().isReachable()).keySet());
+  }
+
+  /** Returns the number of calls that are reserved, queued or in flight. */
+  public int getOpenCallCount() {
+    return getProviderStatuses().stream().mapToInt(ProviderStatus::openCallCount).sum();
+  }
+
+  /** Makes this server the coordinator of the cluster-wide rate limits. */
+  public void startRateCoordination() {
+    rateLimits.startCoordination();
+  }
+
+  /** Must be called at most 500 ms after another server has become the coordinator. */
+  public void stopRateCoordination() {
+    rateLimits.stopCoordination();
+  }
+
+  /**
+   * Serves a request from a {@link RateCoordinatorClient}. It fails unless this server coordinates.
+   */
+  public CompletableFuture<ByteString> handleRateRequest(ByteString request) {
+    return rateLimits.handleRequest(request);
+  }
+
+  /** Reports queued calls as not sent and calls in flight as unknown. */
+  @Override
+  public synchronized void close() {
+    if (!eventLoops.isShuttingDown()) {
+      providers.values().forEach(admission -> admission.getClient().cancelQueuedRequests());
+      var _ =
+          eventLoops
+              .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, SECONDS)
+              .awaitUninterruptibly();
+    }
+  }
+}

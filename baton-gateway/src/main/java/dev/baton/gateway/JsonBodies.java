@@ -1,0 +1,127 @@
+package dev.baton.gateway;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonPointer;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and edits JSON by byte offsets, so that every other byte stays as it was written. */
+final class JsonBodies {
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.CHARSET_DETECTION)
+          // A provider's parser could prefer the duplicate to the member that holds the key.
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .build();
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+
+  private JsonBodies() {}
+
+  /** Returns a missing node if {@code json} is malformed. */
+  static JsonNode parseTree(ByteString json) {
+    try {
+      return MAPPER.readTree(json.newInput());
+    } catch (IOException _) {
+      return MissingNode.getInstance();
+    }
+  }
+
+  /** Returns the bytes of the value at {@code pointer}, or null if it is absent or malformed. */
+  static @Nullable ByteString findValue(ByteString json, JsonPointer pointer) {
+    try (JsonParser parser = FACTORY.createParser(json.toByteArray())) {
+      if (parser.nextToken() == null || !seekValue(parser, pointer).matches()) {
+        return null;
+      }
+      int startOffset = getTokenOffset(parser);
+      parser.skipChildren().finishToken();
+      return json.substring(startOffset, (int) parser.currentLocation().getByteOffset());
+    } catch (IOException _) {
+      return null;
+    }
+  }
+
+  /**
+   * Adds the string {@code value} at {@code pointer}, with any missing parent objects. Throws
+   * IllegalArgumentException if {@code json} is malformed or cannot take that member.
+   */
+  static ByteString insertMember(ByteString json, JsonPointer pointer, String value) {
+    try (JsonParser parser = FACTORY.createParser(json.toByteArray())) {
+      parser.nextToken();
+      JsonPointer missingPath = seekValue(parser, pointer);
+      checkArgument(
+          !missingPath.matches(),
+          "body must not set %s, which carries the idempotency key",
+          pointer);
+      checkArgument(
+          parser.hasToken(JsonToken.END_OBJECT),
+          "body has no JSON object for the idempotency key at %s",
+          pointer);
+      int endOffset = getTokenOffset(parser);
+      while (!parser.getParsingContext().inRoot()) {
+        parser.nextToken();
+      }
+      checkArgument(parser.nextToken() == null, "body must be a single JSON value");
+      ByteString prefix = json.substring(0, endOffset);
+      String separator = prefix.toStringUtf8().stripTrailing().endsWith("{") ? "" : ",";
+      return prefix
+          .concat(ByteString.copyFromUtf8(separator + formatMember(missingPath, value)))
+          .concat(json.substring(endOffset));
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException(
+          "body must be JSON to carry the idempotency key at %s: %s"
+              .formatted(pointer, e.getOriginalMessage()),
+          e);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Descends as far as {@code pointer} exists, and returns the rest of it. */
+  private static JsonPointer seekValue(JsonParser parser, JsonPointer pointer) throws IOException {
+    JsonPointer remaining = pointer;
+    while (!remaining.matches() && seekChild(parser, remaining)) {
+      remaining = remaining.tail();
+    }
+    return remaining;
+  }
+
+  private static boolean seekChild(JsonParser parser, JsonPointer pointer) throws IOException {
+    boolean isObject = parser.hasToken(JsonToken.START_OBJECT);
+    if (!isObject && !parser.hasToken(JsonToken.START_ARRAY)) {
+      return false;
+    }
+    for (int index = 0; !parser.nextValue().isStructEnd(); index++) {
+      if (isObject
+          ? pointer.matchesProperty(parser.currentName())
+          : pointer.matchesElement(index)) {
+        return true;
+      }
+      parser.skipChildren();
+    }
+    return false;
+  }
+
+  private static String formatMember(JsonPointer path, String value) {
+    String valueJson =
+        path.tail().matches()
+            ? TextNode.valueOf(value).toString()
+            : "{" + formatMember(path.tail(), value) + "}";
+    return TextNode.valueOf(path.getMatchingProperty()) + ":" + valueJson;
+  }
+
+  private static int getTokenOffset(JsonParser parser) {
+    return (int) parser.currentTokenLocation().getByteOffset();
+  }
+}

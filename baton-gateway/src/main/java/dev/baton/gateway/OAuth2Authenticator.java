@@ -1,0 +1,165 @@
+package dev.baton.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
+import dev.baton.core.port.SendPermit;
+import dev.baton.gateway.config.HttpSyntax;
+import dev.baton.gateway.config.OAuth2Config;
+import dev.baton.gateway.http.ExchangeResult;
+import dev.baton.gateway.http.HttpSender;
+import dev.baton.gateway.spi.OutboundRequest;
+import dev.baton.gateway.spi.ProviderReply;
+import dev.baton.gateway.spi.RequestAuthenticator;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Adds a bearer token from the client credentials grant. Concurrent requests share one token
+ * request, and a token is replaced in the background before it expires.
+ */
+final class OAuth2Authenticator implements RequestAuthenticator {
+  private static final Logger LOG = LoggerFactory.getLogger(OAuth2Authenticator.class);
+  private static final String AUTHORIZATION = "authorization";
+  private static final long RETRY_DELAY_NANOS = SECONDS.toNanos(1);
+  private static final int DEFAULT_LIFETIME_SECONDS = 3_600;
+  private static final double REFRESH_FRACTION = 0.75;
+  private static final double EXPIRY_FRACTION = 0.95;
+
+  private record Token(String authorization, long requestedAtNanos, long lifetimeNanos) {
+    boolean isOlderThan(double lifetimeFraction) {
+      return System.nanoTime() - requestedAtNanos > lifetimeFraction * lifetimeNanos;
+    }
+  }
+
+  private final URI tokenUrl;
+  private final HttpSender sender;
+  private final OutboundRequest tokenRequest;
+  private @Nullable Token token;
+  // The token request in progress, or the latest one if it failed.
+  private @Nullable CompletableFuture<Token> refresh;
+  private long refreshStartedAtNanos;
+
+  OAuth2Authenticator(OAuth2Config config, HttpSender sender) {
+    this.sender = sender;
+    tokenUrl = config.tokenUrl();
+    tokenRequest = createTokenRequest(config);
+  }
+
+  @Override
+  public CompletableFuture<OutboundRequest> authenticateRequest(OutboundRequest request) {
+    return getToken()
+        .thenApply(current -> request.withHeader(AUTHORIZATION, current.authorization()));
+  }
+
+  @Override
+  public synchronized void invalidateCredentials(OutboundRequest rejectedRequest) {
+    if (token != null
+        && token.authorization().equals(rejectedRequest.headers().get(AUTHORIZATION))) {
+      token = null;
+    }
+  }
+
+  private synchronized CompletableFuture<Token> getToken() {
+    Token current = token;
+    if (current == null || current.isOlderThan(EXPIRY_FRACTION)) {
+      return refreshToken();
+    }
+    if (current.isOlderThan(REFRESH_FRACTION)) {
+      var _ = refreshToken();
+    }
+    return CompletableFuture.completedFuture(current);
+  }
+
+  private CompletableFuture<Token> refreshToken() {
+    long nowNanos = System.nanoTime();
+    if (refresh != null
+        && (!refresh.isDone() || nowNanos - refreshStartedAtNanos < RETRY_DELAY_NANOS)) {
+      return refresh;
+    }
+    var future = new CompletableFuture<Token>();
+    refresh = future;
+    refreshStartedAtNanos = nowNanos;
+    sender.sendRequest(
+        tokenRequest,
+        () -> SendPermit.Decision.SEND,
+        result -> {
+          try {
+            Token newToken = parseToken(result, nowNanos);
+            storeToken(newToken);
+            future.complete(newToken);
+          } catch (IOException e) {
+            LOG.warn("No OAuth2 token from {}: {}", tokenUrl, e.getMessage());
+            future.completeExceptionally(e);
+          }
+        });
+    return future;
+  }
+
+  private synchronized void storeToken(Token newToken) {
+    token = newToken;
+    refresh = null;
+  }
+
+  // The messages leave out the reply's body, which can hold a token.
+  private static Token parseToken(ExchangeResult result, long requestedAtNanos) throws IOException {
+    if (!(result instanceof ExchangeResult.Replied(ProviderReply reply, _))) {
+      throw new IOException(result.toString());
+    }
+    JsonNode document = JsonBodies.parseTree(reply.body());
+    String accessToken = document.path("access_token").asText("");
+    if (reply.statusCode() != 200
+        || accessToken.isEmpty()
+        || !HttpSyntax.isHeaderValue(accessToken)) {
+      throw new IOException(
+          "the reply has status code " + reply.statusCode() + " and no valid access_token");
+    }
+    long lifetimeNanos =
+        SECONDS.toNanos(document.path("expires_in").asLong(DEFAULT_LIFETIME_SECONDS));
+    return new Token("Bearer " + accessToken, requestedAtNanos, lifetimeNanos);
+  }
+
+  private static OutboundRequest createTokenRequest(OAuth2Config config) {
+    String clientId = URLEncoder.encode(config.clientId(), UTF_8);
+    String clientSecret = URLEncoder.encode(config.clientSecret(), UTF_8);
+    Map<String, String> headers =
+        new HashMap<>(
+            Map.of(
+                RequestFactory.CONTENT_TYPE,
+                RequestFactory.FORM_TYPE,
+                "accept",
+                RequestFactory.JSON_TYPE));
+    var form = new StringBuilder("grant_type=client_credentials");
+    if (config.scope() != null) {
+      form.append("&scope=").append(URLEncoder.encode(config.scope(), UTF_8));
+    }
+    switch (config.clientAuthentication()) {
+      case BASIC ->
+          headers.put(
+              AUTHORIZATION,
+              "Basic "
+                  + Base64.getEncoder()
+                      .encodeToString((clientId + ":" + clientSecret).getBytes(UTF_8)));
+      case BODY ->
+          form.append("&client_id=")
+              .append(clientId)
+              .append("&client_secret=")
+              .append(clientSecret);
+    }
+    URI url = config.tokenUrl();
+    String target =
+        (url.getRawPath().isEmpty() ? "/" : url.getRawPath())
+            + (url.getRawQuery() == null ? "" : "?" + url.getRawQuery());
+    return new OutboundRequest("POST", target, headers, ByteString.copyFromUtf8(form.toString()));
+  }
+}

@@ -1,0 +1,271 @@
+package dev.baton.gateway;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.protobuf.ByteString;
+import dev.baton.core.port.ProviderCall;
+import dev.baton.core.port.ProviderPolicy;
+import dev.baton.core.port.SendPermit;
+import dev.baton.core.port.StatusQueryResult;
+import dev.baton.gateway.config.ProviderConfig;
+import dev.baton.gateway.config.StatusQueryConfig;
+import dev.baton.gateway.http.Endpoint;
+import dev.baton.gateway.http.ExchangeResult;
+import dev.baton.gateway.http.HttpSender;
+import dev.baton.gateway.spi.OutboundRequest;
+import dev.baton.gateway.spi.ProviderReply;
+import dev.baton.gateway.spi.RequestAuthenticator;
+import dev.baton.gateway.spi.ResponseClassifier;
+import dev.baton.gateway.spi.StatusQuery;
+import dev.baton.protocol.AttemptResult;
+import dev.baton.protocol.AttemptStatus;
+import dev.baton.protocol.ProviderRequest;
+import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Builds, authenticates, sends and classifies the requests of one version of a provider's
+ * configuration. A reload creates a new client, and the old one finishes its open calls.
+ */
+final class ProviderClient {
+  static final String AUTHENTICATION_FAILED = "authentication_failed";
+
+  private static final Logger LOG = LoggerFactory.getLogger(ProviderClient.class);
+  private static final String GATEWAY_CLOSED = "gateway_closed";
+
+  private final ProviderConfig config;
+  private final ProviderPolicy policy;
+  private final EventLoop eventLoop;
+  private final RequestFactory requestFactory;
+  private final ReplyClassifier classifier;
+  private final StatusQuery statusQuery;
+  private final @Nullable RequestAuthenticator authenticator;
+  private final List<HttpSender> senders = new ArrayList<>();
+  private final HttpSender callSender;
+  // Status queries have their own connections, so that neither kind of backlog delays the other.
+  private final HttpSender querySender;
+
+  /**
+   * Throws IllegalArgumentException if a file or class that {@code config} names cannot be used.
+   */
+  ProviderClient(ProviderConfig config, EventLoop eventLoop) {
+    this.config = config;
+    this.eventLoop = eventLoop;
+    policy = ProviderPolicies.createPolicy(config);
+    requestFactory = new RequestFactory(config);
+    Endpoint endpoint = Endpoint.createEndpoint(config.baseUrl(), config.httpVersion(), config);
+    callSender = new HttpSender(eventLoop, endpoint);
+    querySender = new HttpSender(eventLoop, endpoint);
+    senders.addAll(List.of(callSender, querySender));
+
+    Object plugin = config.plugin() == null ? null : PluginLoader.loadPlugin(config.plugin());
+    classifier =
+        new ReplyClassifier(config, plugin instanceof ResponseClassifier custom ? custom : null);
+    statusQuery = selectStatusQuery(config.statusQuery(), plugin, classifier);
+    if (config.oauth2() == null) {
+      authenticator = plugin instanceof RequestAuthenticator custom ? custom : null;
+    } else {
+      checkArgument(
+          !(plugin instanceof RequestAuthenticator),
+          "oauth2 cannot be combined with a RequestAuthenticator plug-in");
+      var tokenSender =
+          new HttpSender(
+              eventLoop, Endpoint.createEndpoint(config.oauth2().tokenUrl(), null, config));
+      senders.add(tokenSender);
+      authenticator = new OAuth2Authenticator(config.oauth2(), tokenSender);
+    }
+  }
+
+  ProviderConfig getConfig() {
+    return config;
+  }
+
+  ProviderPolicy getPolicy() {
+    return policy;
+  }
+
+  boolean isReachable() {
+    return callSender.isReachable() && querySender.isReachable();
+  }
+
+  boolean canSendCall() {
+    return callSender.isReachable() && !callSender.isSaturated();
+  }
+
+  boolean canQueryStatus() {
+    return querySender.isReachable() && !querySender.isSaturated();
+  }
+
+  @Nullable String findRequestError(ProviderRequest request, boolean isEffect) {
+    try {
+      requestFactory.createCallRequest(new ProviderCall(request, isEffect ? "key" : "", 0, ""));
+      return null;
+    } catch (IllegalArgumentException e) {
+      return e.getMessage();
+    }
+  }
+
+  void sendCall(ProviderCall call, SendPermit permit, Consumer<AttemptResult> callback) {
+    String method = call.request().getMethod();
+    String path = call.request().getPath();
+    boolean canFetchReplyAgain =
+        call.effectKey().isEmpty()
+            || config.deduplication() != null
+            || config.statusQuery() != null;
+    sendRequest(
+        callSender,
+        () -> requestFactory.createCallRequest(call),
+        permit,
+        result ->
+            callback.accept(
+                switch (result) {
+                  case ExchangeResult.Replied(_, boolean truncated)
+                      when truncated && canFetchReplyAgain ->
+                      AttemptResults.createResult(
+                          AttemptStatus.ATTEMPT_STATUS_UNKNOWN, "response_truncated");
+                  case ExchangeResult.Replied(ProviderReply reply, _) ->
+                      AttemptResults.createResult(
+                          classifier.classifyReply(method, path, reply), reply);
+                  case ExchangeResult.NotSent(String reason) ->
+                      AttemptResults.createResult(AttemptStatus.ATTEMPT_STATUS_NOT_SENT, reason);
+                  case ExchangeResult.Unprocessed(String reason) ->
+                      AttemptResults.createResult(AttemptStatus.ATTEMPT_STATUS_NOT_APPLIED, reason);
+                  case ExchangeResult.Unanswered(String reason) ->
+                      AttemptResults.createResult(AttemptStatus.ATTEMPT_STATUS_UNKNOWN, reason);
+                }));
+  }
+
+  /** The callback also receives the reply, if there was one. */
+  void queryStatus(
+      String effectKey,
+      SendPermit permit,
+      BiConsumer<StatusQueryResult, @Nullable ProviderReply> callback) {
+    sendRequest(
+        querySender,
+        () -> createStatusRequest(effectKey),
+        permit,
+        result -> {
+          if (result instanceof ExchangeResult.Replied(ProviderReply reply, boolean truncated)
+              && !truncated) {
+            callback.accept(parseStatusReply(effectKey, reply), reply);
+          } else {
+            callback.accept(new StatusQueryResult.Inconclusive(), null);
+          }
+        });
+  }
+
+  void stopProbing() {
+    senders.forEach(HttpSender::stopProbing);
+  }
+
+  void cancelQueuedRequests() {
+    senders.forEach(sender -> sender.cancelQueuedRequests(GATEWAY_CLOSED));
+  }
+
+  private static StatusQuery selectStatusQuery(
+      @Nullable StatusQueryConfig config, @Nullable Object plugin, ReplyClassifier classifier) {
+    if (plugin instanceof StatusQuery custom) {
+      checkArgument(config != null, "a StatusQuery plug-in requires status_query");
+      return custom;
+    }
+    return config == null || config.rules().isEmpty()
+        ? new StandardStatusQuery(classifier)
+        : new RuleStatusQuery(config.rules());
+  }
+
+  private OutboundRequest createStatusRequest(String effectKey) {
+    StatusQueryConfig query = requireNonNull(config.statusQuery());
+    var request =
+        new OutboundRequest(
+            query.method(),
+            query.path().replace(StatusQueryConfig.KEY_PLACEHOLDER, effectKey),
+            query.body().isEmpty()
+                ? Map.of()
+                : Map.of(RequestFactory.CONTENT_TYPE, RequestFactory.JSON_TYPE),
+            ByteString.copyFromUtf8(
+                query.body().replace(StatusQueryConfig.KEY_PLACEHOLDER, effectKey)));
+    return requestFactory.resolveRequest(statusQuery.createRequest(effectKey, request));
+  }
+
+  private StatusQueryResult parseStatusReply(String effectKey, ProviderReply reply) {
+    try {
+      return requireNonNull(statusQuery.parseReply(effectKey, reply));
+    } catch (RuntimeException | LinkageError e) {
+      LOG.warn("The StatusQuery for {} failed", config.baseUrl(), e);
+      return new StatusQueryResult.Inconclusive();
+    }
+  }
+
+  // The request is built on the event loop, because the caller is a shard's thread.
+  private void sendRequest(
+      HttpSender sender,
+      Supplier<OutboundRequest> factory,
+      SendPermit permit,
+      Consumer<ExchangeResult> callback) {
+    try {
+      eventLoop.execute(
+          () -> {
+            OutboundRequest request;
+            try {
+              request = factory.get();
+            } catch (RuntimeException | LinkageError e) {
+              LOG.warn("Cannot build a request for {}: {}", config.baseUrl(), e.toString());
+              callback.accept(new ExchangeResult.NotSent("invalid_request"));
+              return;
+            }
+            if (authenticator == null) {
+              sender.sendRequest(request, permit, callback);
+            } else {
+              sendAuthenticatedRequest(authenticator, sender, request, permit, callback);
+            }
+          });
+    } catch (RejectedExecutionException _) {
+      callback.accept(new ExchangeResult.NotSent(GATEWAY_CLOSED));
+    }
+  }
+
+  private void sendAuthenticatedRequest(
+      RequestAuthenticator authenticator,
+      HttpSender sender,
+      OutboundRequest request,
+      SendPermit permit,
+      Consumer<ExchangeResult> callback) {
+    var _ =
+        CompletableFuture.completedFuture(request)
+            .thenCompose(authenticator::authenticateRequest)
+            .orTimeout(config.requestTimeout().toMillis(), MILLISECONDS)
+            .whenComplete(
+                (authenticated, failure) -> {
+                  if (authenticated == null) {
+                    LOG.debug("Cannot authenticate a request for {}", config.baseUrl(), failure);
+                    callback.accept(new ExchangeResult.NotSent(AUTHENTICATION_FAILED));
+                    return;
+                  }
+                  sender.sendRequest(
+                      authenticated,
+                      permit,
+                      result -> {
+                        try {
+                          if (result instanceof ExchangeResult.Replied(ProviderReply reply, _)
+                              && reply.statusCode() == 401) {
+                            authenticator.invalidateCredentials(authenticated);
+                          }
+                        } finally {
+                          callback.accept(result);
+                        }
+                      });
+                });
+  }
+}

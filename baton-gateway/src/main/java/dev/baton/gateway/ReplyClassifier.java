@@ -1,0 +1,121 @@
+package dev.baton.gateway;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
+import dev.baton.gateway.config.DeduplicationConfig;
+import dev.baton.gateway.config.HttpSyntax;
+import dev.baton.gateway.config.ProviderConfig;
+import dev.baton.gateway.config.ResponseRule;
+import dev.baton.gateway.spi.Classification;
+import dev.baton.gateway.spi.ProviderReply;
+import dev.baton.gateway.spi.ResponseClassifier;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Classifies a provider's replies by its plug-in, then its rules, then the defaults. */
+final class ReplyClassifier {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplyClassifier.class);
+  private static final Splitter SEGMENT_SPLITTER = Splitter.on('/');
+
+  private final ProviderConfig config;
+  private final @Nullable ResponseClassifier plugin;
+
+  ReplyClassifier(ProviderConfig config, @Nullable ResponseClassifier plugin) {
+    this.config = config;
+    this.plugin = plugin;
+  }
+
+  Classification classifyReply(String method, String path, ProviderReply reply) {
+    Classification classification = classifyByPlugin(method, path, reply);
+    if (classification == null) {
+      classification = classifyByRules(method, path, reply);
+    }
+    return classification == Classification.DECLINED && isStoredResult(reply)
+        ? Classification.DECLINED_STORED
+        : classification;
+  }
+
+  /**
+   * Classifies the stored reply that a status query returned. Its operation is not known, so it is
+   * unknown if the rule of any operation would classify it differently.
+   */
+  Classification classifyStoredReply(ProviderReply reply) {
+    Classification classification = markStored(classifyReply("", "", reply));
+    var matcher = new ReplyMatcher(reply);
+    boolean isAmbiguous =
+        config.responseRules().stream()
+            .filter(rule -> !matchesOperation(rule, "", "") && matcher.mayMatch(rule.when()))
+            .anyMatch(rule -> markStored(rule.outcome()) != classification);
+    return isAmbiguous ? Classification.UNKNOWN : classification;
+  }
+
+  private static Classification markStored(Classification classification) {
+    return classification == Classification.DECLINED
+        ? Classification.DECLINED_STORED
+        : classification;
+  }
+
+  private @Nullable Classification classifyByPlugin(
+      String method, String path, ProviderReply reply) {
+    try {
+      return plugin == null ? null : plugin.classifyResponse(method, path, reply);
+    } catch (RuntimeException | LinkageError e) {
+      LOG.warn("The ResponseClassifier for {} failed", config.baseUrl(), e);
+      return Classification.UNKNOWN;
+    }
+  }
+
+  private Classification classifyByRules(String method, String path, ProviderReply reply) {
+    var matcher = new ReplyMatcher(reply);
+    for (ResponseRule rule : config.responseRules()) {
+      if (matchesOperation(rule, method, path) && matcher.mayMatch(rule.when())) {
+        return matcher.needsOmittedBody(rule.when()) ? Classification.UNKNOWN : rule.outcome();
+      }
+    }
+    return classifyStatusCode(reply.statusCode());
+  }
+
+  private Classification classifyStatusCode(int statusCode) {
+    if (statusCode == 401 || config.notAppliedStatusCodes().contains(statusCode)) {
+      return Classification.NOT_APPLIED;
+    }
+    if (statusCode / 100 == 2) {
+      return Classification.SUCCEEDED;
+    }
+    boolean isAmbiguous = statusCode == 403 || statusCode == 408 || statusCode == 409;
+    return statusCode / 100 == 4 && !isAmbiguous ? Classification.DECLINED : Classification.UNKNOWN;
+  }
+
+  private boolean isStoredResult(ProviderReply reply) {
+    DeduplicationConfig deduplication = config.deduplication();
+    if (deduplication == null) {
+      return false;
+    }
+    String replayHeader = deduplication.replayHeader();
+    return deduplication.storedStatusCodes().contains(reply.statusCode())
+        || (replayHeader != null
+            && !reply
+                .headers()
+                .getOrDefault(Ascii.toLowerCase(replayHeader), "false")
+                .equalsIgnoreCase("false"));
+  }
+
+  private static boolean matchesOperation(ResponseRule rule, String method, String path) {
+    return (rule.method() == null || rule.method().equals(method))
+        && (rule.path() == null || matchesPath(rule.path(), path));
+  }
+
+  private static boolean matchesPath(String pattern, String path) {
+    List<String> expected = SEGMENT_SPLITTER.splitToList(pattern);
+    List<String> actual = SEGMENT_SPLITTER.splitToList(HttpSyntax.removeQuery(path));
+    return expected.size() == actual.size()
+        && IntStream.range(0, expected.size())
+            .allMatch(
+                index ->
+                    expected.get(index).equals("*")
+                        || expected.get(index).equals(actual.get(index)));
+  }
+}

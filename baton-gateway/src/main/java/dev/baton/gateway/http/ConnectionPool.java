@@ -1,0 +1,155 @@
+package dev.baton.gateway.http;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.primitives.Ints;
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.Future;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The connections to one endpoint, and whether the endpoint is reachable. */
+final class ConnectionPool {
+  private static final Logger LOG = LoggerFactory.getLogger(ConnectionPool.class);
+  private static final int MIN_PARALLEL_CONNECT_COUNT = 16;
+  private static final int MAX_PARALLEL_CONNECT_COUNT = 256;
+  private static final long RECONNECT_DELAY_NANOS = MILLISECONDS.toNanos(200);
+  private static final long RECENT_READ_NANOS = SECONDS.toNanos(2);
+
+  private final EventLoop eventLoop;
+  private final Endpoint endpoint;
+  private final Runnable changeListener;
+  private final Set<HttpConnection> connections = new HashSet<>();
+  // A superset of the connections that can send.
+  private final SequencedSet<HttpConnection> candidates = new LinkedHashSet<>();
+  private int connectingCount;
+  private int exchangesPerConnection = Http2Connection.MAX_STREAM_COUNT;
+  private long nextConnectAtNanos = System.nanoTime();
+  private volatile boolean reachable = true;
+
+  /**
+   * {@code changeListener} runs when a connection can send or the endpoint has become unreachable.
+   */
+  ConnectionPool(EventLoop eventLoop, Endpoint endpoint, Runnable changeListener) {
+    this.eventLoop = eventLoop;
+    this.endpoint = endpoint;
+    this.changeListener = changeListener;
+  }
+
+  /** Safe for use by any thread. */
+  boolean isReachable() {
+    return reachable;
+  }
+
+  boolean isEmpty() {
+    return connections.isEmpty() && connectingCount == 0;
+  }
+
+  boolean isFull() {
+    return connections.size() >= endpoint.maxConnectionCount();
+  }
+
+  @Nullable HttpConnection findWritableConnection(long nowNanos) {
+    while (!candidates.isEmpty()) {
+      if (candidates.getFirst().canSend(nowNanos)) {
+        return candidates.getFirst();
+      }
+      candidates.removeFirst();
+    }
+    return null;
+  }
+
+  /** Starts the connections that {@code exchangeCount} waiting exchanges need. */
+  void openConnections(int exchangeCount, long nowNanos) {
+    if (nowNanos - nextConnectAtNanos < 0) {
+      return;
+    }
+    // The pool at most doubles in each handshake time, to protect the server's accept queue.
+    int parallelLimit =
+        Math.clamp(connections.size(), MIN_PARALLEL_CONNECT_COUNT, MAX_PARALLEL_CONNECT_COUNT);
+    int targetCount =
+        Ints.min(
+            Math.ceilDiv(exchangeCount, exchangesPerConnection),
+            parallelLimit,
+            endpoint.maxConnectionCount() - connections.size());
+    for (int missingCount = targetCount - connectingCount; missingCount > 0; missingCount--) {
+      connectingCount++;
+      Future<HttpConnection> attempt = ConnectAttempt.openConnection(eventLoop, endpoint);
+      var _ =
+          attempt.addListener(
+              _ -> {
+                connectingCount--;
+                if (attempt.isSuccess()) {
+                  addConnection(attempt.getNow());
+                } else {
+                  handleConnectFailure(attempt.cause());
+                }
+              });
+    }
+  }
+
+  void enforceTimeouts(long nowNanos) {
+    for (HttpConnection connection : List.copyOf(connections)) {
+      if (connection.isIdleTimeoutExpired(nowNanos)) {
+        connection.closeConnection();
+      } else {
+        connection.enforceTimeouts(nowNanos);
+        offerConnection(connection);
+      }
+    }
+  }
+
+  private void addConnection(HttpConnection connection) {
+    if (!reachable) {
+      LOG.info("{} is reachable again", endpoint.url());
+      reachable = true;
+    }
+    exchangesPerConnection = connection.getMaxExchangeCount();
+    connections.add(connection);
+    connection.setCapacityListener(() -> offerConnection(connection));
+    var _ =
+        connection
+            .channel
+            .closeFuture()
+            .addListener(
+                _ -> {
+                  connections.remove(connection);
+                  candidates.remove(connection);
+                  changeListener.run();
+                });
+    offerConnection(connection);
+  }
+
+  private void offerConnection(HttpConnection connection) {
+    if (!connection.canSend(System.nanoTime())) {
+      return;
+    }
+    // HTTP/1.1 connections are reused last in, first out, so that the surplus becomes idle and
+    // closes. An HTTP/2 connection waits its turn, so that one write fills many free streams.
+    if (connection.getMaxExchangeCount() == 1) {
+      candidates.addFirst(connection);
+    } else {
+      candidates.add(connection);
+    }
+    changeListener.run();
+  }
+
+  private void handleConnectFailure(Throwable cause) {
+    long nowNanos = System.nanoTime();
+    nextConnectAtNanos = nowNanos + RECONNECT_DELAY_NANOS;
+    if (reachable
+        && connections.stream()
+            .noneMatch(connection -> nowNanos - connection.lastReadAtNanos < RECENT_READ_NANOS)) {
+      LOG.warn("{} is unreachable: {}", endpoint.url(), cause.toString());
+      reachable = false;
+      changeListener.run();
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package dev.baton.gateway.http;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.gateway.config.ProviderConfig;
+import dev.baton.gateway.config.ProviderTlsConfig;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolNames;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A server and the settings for connections to it.
+ *
+ * @param httpVersion "1.1" or "2"; null selects ALPN with TLS and HTTP/1.1 without
+ */
+public record Endpoint(
+    URI url,
+    @Nullable String httpVersion,
+    @Nullable SslContext sslContext,
+    Duration connectTimeout,
+    Duration requestTimeout,
+    Duration idleTimeout,
+    int maxConnectionCount) {
+
+  /**
+   * Reads the TLS files of {@code config}, and throws IllegalArgumentException if they are invalid.
+   */
+  public static Endpoint createEndpoint(
+      URI url, @Nullable String httpVersion, ProviderConfig config) {
+    SslContext sslContext =
+        url.getScheme().equals("https") ? createSslContext(httpVersion, config.tls()) : null;
+    return new Endpoint(
+        url,
+        httpVersion,
+        sslContext,
+        config.connectTimeout(),
+        config.requestTimeout(),
+        config.idleTimeout(),
+        config.maxConnectionsPerServer());
+  }
+
+  int getPort() {
+    int defaultPort = sslContext == null ? 80 : 443;
+    return url.getPort() < 0 ? defaultPort : url.getPort();
+  }
+
+  private static SslContext createSslContext(
+      @Nullable String httpVersion, @Nullable ProviderTlsConfig tls) {
+    List<String> protocols =
+        switch (httpVersion) {
+          case null -> List.of(ApplicationProtocolNames.HTTP_2, ApplicationProtocolNames.HTTP_1_1);
+          case "2" -> List.of(ApplicationProtocolNames.HTTP_2);
+          default -> List.of(ApplicationProtocolNames.HTTP_1_1);
+        };
+    SslContextBuilder builder =
+        SslContextBuilder.forClient()
+            .endpointIdentificationAlgorithm("HTTPS")
+            .applicationProtocolConfig(
+                new ApplicationProtocolConfig(
+                    ApplicationProtocolConfig.Protocol.ALPN,
+                    ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                    ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                    protocols));
+    try {
+      if (tls != null && tls.caFile() != null) {
+        builder.trustManager(tls.caFile().toFile());
+      }
+      if (tls != null && tls.certificateFile() != null) {
+        builder.keyManager(
+            tls.certificateFile().toFile(), requireNonNull(tls.privateKeyFile()).toFile());
+      }
+      return builder.build();
+    } catch (IOException | IllegalArgumentException e) {
+      throw new IllegalArgumentException("tls: " + e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,275 @@
+package dev.baton.gateway.http;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.primitives.Ints;
+import dev.baton.gateway.spi.OutboundRequest;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2ConnectionHandlerBuilder;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2EventAdapter;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.handler.codec.http2.Http2Stream;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+
+/** An HTTP/2 connection, which carries one exchange on each stream. */
+final class Http2Connection extends HttpConnection {
+  /** Bounds the outcomes that one lost connection makes unknown, and the cost of flow control. */
+  static final int MAX_STREAM_COUNT = 128;
+
+  private static final int MAX_STREAM_ID = 1 << 30;
+  private static final int MAX_HEADER_BYTES = 64 << 10;
+  private static final int RECEIVE_WINDOW_BYTES = 4 << 20;
+  private static final int MIN_SEND_WINDOW_BYTES = 16 << 10;
+  private static final long PING_AFTER_SILENCE_NANOS = SECONDS.toNanos(1);
+  private static final long MAX_SILENCE_FOR_SEND_NANOS = SECONDS.toNanos(2);
+  private static final long PING_TIMEOUT_NANOS = SECONDS.toNanos(10);
+
+  // By stream ID, in the order of the writes and so of the request timeouts.
+  private final SequencedMap<Integer, Exchange> exchanges = new LinkedHashMap<>();
+  private final Consumer<HttpConnection> settingsListener;
+  private final Http2ConnectionHandler codec;
+  private final ChannelHandlerContext codecContext;
+  private long pingSentAtNanos = lastReadAtNanos;
+  private int unwrittenBodyBytes;
+
+  /**
+   * The connection is usable once {@code settingsListener} has run, because it then knows the
+   * server's limits.
+   */
+  Http2Connection(Channel channel, Endpoint endpoint, Consumer<HttpConnection> settingsListener) {
+    super(channel, endpoint);
+    this.settingsListener = settingsListener;
+    var listener = new FrameListener();
+    codec =
+        new Http2ConnectionHandlerBuilder()
+            .server(false)
+            .initialSettings(
+                new Http2Settings()
+                    .pushEnabled(false)
+                    .initialWindowSize(RECEIVE_WINDOW_BYTES)
+                    .maxHeaderListSize(MAX_HEADER_BYTES))
+            .gracefulShutdownTimeoutMillis(0)
+            .frameListener(listener)
+            .build();
+    codec.connection().addListener(listener);
+    codecContext = channel.pipeline().addLast(codec, this).context(codec);
+  }
+
+  @Override
+  int getMaxExchangeCount() {
+    return Math.clamp(codec.connection().local().maxActiveStreams(), 1, MAX_STREAM_COUNT);
+  }
+
+  @Override
+  boolean hasExchanges() {
+    return !exchanges.isEmpty();
+  }
+
+  @Override
+  boolean hasCapacity(long nowNanos) {
+    var connection = codec.connection();
+    int sendWindowBytes =
+        codec.encoder().flowController().windowSize(connection.connectionStream());
+    return exchanges.size() < MAX_STREAM_COUNT
+        && connection.local().canOpenStream()
+        && connection.local().lastStreamCreated() < MAX_STREAM_ID
+        && !connection.goAwayReceived()
+        && !connection.goAwaySent()
+        && sendWindowBytes - unwrittenBodyBytes >= MIN_SEND_WINDOW_BYTES
+        && nowNanos - lastReadAtNanos < MAX_SILENCE_FOR_SEND_NANOS;
+  }
+
+  @Override
+  void writeRequest(Exchange exchange, long nowNanos) {
+    OutboundRequest request = exchange.takeRequest(nowNanos);
+    int streamId = codec.connection().local().incrementAndGetNextStreamId();
+    exchanges.put(streamId, exchange);
+    int bodyBytes = request.body().size();
+    Http2Headers headers =
+        new DefaultHttp2Headers(false)
+            .method(request.method())
+            .scheme(endpoint.url().getScheme())
+            .authority(endpoint.url().getRawAuthority())
+            .path(request.target());
+    request.headers().forEach(headers::add);
+    if (bodyBytes > 0 || !request.method().equals("GET")) {
+      headers.addInt("content-length", bodyBytes);
+    }
+    // The codec closes the stream or the connection if a write fails, which ends the exchange.
+    var _ =
+        codec
+            .encoder()
+            .writeHeaders(codecContext, streamId, headers, 0, bodyBytes == 0, channel.newPromise());
+    if (bodyBytes > 0) {
+      unwrittenBodyBytes += bodyBytes;
+      ByteBuf body = Unpooled.wrappedBuffer(request.body().asReadOnlyByteBuffer());
+      var _ =
+          codec
+              .encoder()
+              .writeData(codecContext, streamId, body, 0, true, channel.newPromise())
+              .addListener(_ -> unwrittenBodyBytes -= bodyBytes);
+    }
+  }
+
+  @Override
+  void enforceTimeouts(long nowNanos) {
+    while (hasExchanges() && isRequestTimeoutExpired(exchanges.firstEntry().getValue(), nowNanos)) {
+      int streamId = exchanges.firstEntry().getKey();
+      removeExchange(streamId, exchange -> exchange.abortReply(REQUEST_TIMEOUT));
+      cancelStream(streamId);
+    }
+    boolean isPingUnanswered = pingSentAtNanos - lastReadAtNanos > 0;
+    if (isPingUnanswered && nowNanos - pingSentAtNanos > PING_TIMEOUT_NANOS) {
+      abortConnection(CONNECTION_LOST);
+    } else if (!isPingUnanswered && nowNanos - lastReadAtNanos > PING_AFTER_SILENCE_NANOS) {
+      pingSentAtNanos = nowNanos;
+      var _ = codec.encoder().writePing(codecContext, false, nowNanos, channel.newPromise());
+      channel.flush();
+    }
+  }
+
+  @Override
+  void abortExchanges(String reason) {
+    while (hasExchanges()) {
+      exchanges.pollFirstEntry().getValue().abortReply(reason);
+    }
+  }
+
+  private void removeExchange(int streamId, Consumer<Exchange> finisher) {
+    Exchange exchange = exchanges.remove(streamId);
+    if (exchange != null) {
+      lastUsedAtNanos = System.nanoTime();
+      finisher.accept(exchange);
+    }
+  }
+
+  private void reportUnprocessed(int streamId) {
+    removeExchange(
+        streamId,
+        exchange -> exchange.finishWith(new ExchangeResult.Unprocessed("stream_refused")));
+  }
+
+  private void cancelStream(int streamId) {
+    var _ =
+        codec.resetStream(codecContext, streamId, Http2Error.CANCEL.code(), channel.newPromise());
+    channel.flush();
+  }
+
+  private void finishStream(int streamId) {
+    removeExchange(streamId, Exchange::finishReply);
+    // A server can answer before it has read the whole request.
+    Http2Stream stream = codec.connection().stream(streamId);
+    if (stream != null && stream.state().localSideOpen()) {
+      cancelStream(streamId);
+    }
+  }
+
+  private final class FrameListener extends Http2EventAdapter {
+    @Override
+    public void onSettingsRead(ChannelHandlerContext context, Http2Settings settings)
+        throws Http2Exception {
+      var flowController = codec.decoder().flowController();
+      Http2Stream connectionStream = codec.connection().connectionStream();
+      flowController.incrementWindowSize(
+          connectionStream,
+          RECEIVE_WINDOW_BYTES - flowController.initialWindowSize(connectionStream));
+      settingsListener.accept(Http2Connection.this);
+    }
+
+    @Override
+    public void onHeadersRead(
+        ChannelHandlerContext context,
+        int streamId,
+        Http2Headers headers,
+        int streamDependency,
+        short weight,
+        boolean exclusive,
+        int padding,
+        boolean endOfStream) {
+      onHeadersRead(context, streamId, headers, padding, endOfStream);
+    }
+
+    @Override
+    public void onHeadersRead(
+        ChannelHandlerContext context,
+        int streamId,
+        Http2Headers headers,
+        int padding,
+        boolean endOfStream) {
+      Exchange exchange = exchanges.get(streamId);
+      if (exchange == null) {
+        return;
+      }
+      // Interim (1xx) responses and trailers are skipped.
+      Integer statusCode = Ints.tryParse(String.valueOf(headers.status()));
+      if (!exchange.hasStatus() && statusCode != null && statusCode >= 200) {
+        exchange.startReply(statusCode, headers);
+      }
+      if (endOfStream && exchange.hasStatus()) {
+        finishStream(streamId);
+      }
+    }
+
+    @Override
+    public int onDataRead(
+        ChannelHandlerContext context,
+        int streamId,
+        ByteBuf data,
+        int padding,
+        boolean endOfStream) {
+      int consumedBytes = data.readableBytes() + padding;
+      Exchange exchange = exchanges.get(streamId);
+      if (exchange == null || !exchange.hasStatus()) {
+        return consumedBytes;
+      }
+      if (!exchange.appendBody(data)) {
+        exchanges.remove(streamId);
+        cancelStream(streamId);
+      } else if (endOfStream) {
+        finishStream(streamId);
+      }
+      return consumedBytes;
+    }
+
+    @Override
+    public void onRstStreamRead(ChannelHandlerContext context, int streamId, long errorCode) {
+      Exchange exchange = exchanges.get(streamId);
+      if (errorCode == Http2Error.REFUSED_STREAM.code()
+          && exchange != null
+          && !exchange.hasStatus()) {
+        reportUnprocessed(streamId);
+      }
+    }
+
+    @Override
+    public void onGoAwayRead(
+        ChannelHandlerContext context, int lastStreamId, long errorCode, ByteBuf debugData) {
+      // A resend depends on lastStreamId, so it is not trusted from a server that reports an error.
+      if (errorCode == Http2Error.NO_ERROR.code()) {
+        exchanges.entrySet().stream()
+            .filter(entry -> entry.getKey() > lastStreamId && !entry.getValue().hasStatus())
+            .map(Map.Entry::getKey)
+            .toList()
+            .forEach(Http2Connection.this::reportUnprocessed);
+      }
+    }
+
+    @Override
+    public void onStreamClosed(Http2Stream stream) {
+      removeExchange(
+          stream.id(),
+          exchange -> exchange.abortReply(channel.isActive() ? "stream_reset" : CONNECTION_LOST));
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package dev.baton.gateway.http;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.baton.core.port.SendPermit;
+import dev.baton.gateway.spi.OutboundRequest;
+import io.netty.channel.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+
+/**
+ * Sends requests to one endpoint. It never retries and never follows a redirect. Its callers bound
+ * the number of open requests. Public methods are thread-safe.
+ */
+public final class HttpSender {
+  private static final long TICK_MILLIS = 100;
+  private static final long HOLD_RETRY_MILLIS = 3;
+  private static final long QUEUE_TIMEOUT_NANOS = SECONDS.toNanos(10);
+  private static final long SATURATED_WAIT_NANOS = SECONDS.toNanos(1);
+  private static final int MAX_REPLY_BUFFER_BYTES = 256 << 20;
+
+  /** Bounds the time between the permit check of a request and its socket write. */
+  private static final int MAX_REQUESTS_PER_FLUSH = 16;
+
+  private final EventLoop eventLoop;
+  private final ConnectionPool pool;
+  private final Deque<Exchange> queue = new ArrayDeque<>();
+  private final Semaphore replyBufferBytes = new Semaphore(MAX_REPLY_BUFFER_BYTES);
+  private boolean dispatchScheduled;
+  private boolean tickScheduled;
+  private volatile boolean saturated;
+  private volatile boolean probingEnabled = true;
+
+  public HttpSender(EventLoop eventLoop, Endpoint endpoint) {
+    this.eventLoop = eventLoop;
+    pool = new ConnectionPool(eventLoop, endpoint, this::scheduleDispatch);
+  }
+
+  /** Writes {@code request} at most once, directly after {@code permit} has allowed it. */
+  public void sendRequest(
+      OutboundRequest request, SendPermit permit, Consumer<ExchangeResult> callback) {
+    if (!eventLoop.inEventLoop()) {
+      eventLoop.execute(() -> sendRequest(request, permit, callback));
+      return;
+    }
+    queue.add(new Exchange(request, permit, callback, replyBufferBytes));
+    scheduleDispatch();
+    scheduleTick();
+  }
+
+  /** Returns false from a failed connection attempt until one of the periodic probes connects. */
+  public boolean isReachable() {
+    return pool.isReachable();
+  }
+
+  /** Returns whether a further request would only wait for a connection. */
+  public boolean isSaturated() {
+    return saturated;
+  }
+
+  /**
+   * Lets the sender become garbage once its requests have finished and its connections are idle.
+   */
+  public void stopProbing() {
+    probingEnabled = false;
+  }
+
+  /** Reports every request that has not been written as not sent. */
+  public void cancelQueuedRequests(String reason) {
+    eventLoop.execute(() -> failQueue(reason));
+  }
+
+  // Dispatch is a separate task, so that the requests of one log entry share a write, and so that a
+  // GOAWAY or a close that has already arrived is processed first.
+  private void scheduleDispatch() {
+    if (!dispatchScheduled && !queue.isEmpty()) {
+      dispatchScheduled = true;
+      eventLoop.execute(this::dispatchQueue);
+    }
+  }
+
+  private void dispatchQueue() {
+    Deque<Exchange> held = new ArrayDeque<>();
+    while (!queue.isEmpty()) {
+      long nowNanos = System.nanoTime();
+      HttpConnection connection = pool.findWritableConnection(nowNanos);
+      if (connection != null) {
+        writeBatch(connection, held, nowNanos);
+      } else if (pool.isReachable()) {
+        pool.openConnections(queue.size(), nowNanos);
+        break;
+      } else {
+        failQueue("connect_failed");
+      }
+    }
+    saturated =
+        !queue.isEmpty()
+            && (pool.isFull()
+                || queue.getFirst().getWaitNanos(System.nanoTime()) > SATURATED_WAIT_NANOS);
+    dispatchScheduled = !held.isEmpty();
+    if (dispatchScheduled) {
+      held.reversed().forEach(queue::addFirst);
+      var _ = eventLoop.schedule(this::dispatchQueue, HOLD_RETRY_MILLIS, MILLISECONDS);
+    }
+  }
+
+  private void writeBatch(HttpConnection connection, Deque<Exchange> held, long nowNanos) {
+    int writtenCount = 0;
+    while (writtenCount < MAX_REQUESTS_PER_FLUSH
+        && !queue.isEmpty()
+        && connection.canSend(nowNanos)) {
+      Exchange exchange = queue.removeFirst();
+      switch (exchange.tryConsumePermit()) {
+        case SEND -> {
+          connection.writeRequest(exchange, nowNanos);
+          writtenCount++;
+        }
+        case HOLD -> held.add(exchange);
+        case DROP -> exchange.finishWith(new ExchangeResult.NotSent("permit_revoked"));
+      }
+    }
+    connection.channel.flush();
+  }
+
+  private void failQueue(String reason) {
+    while (!queue.isEmpty()) {
+      queue.removeFirst().finishWith(new ExchangeResult.NotSent(reason));
+    }
+  }
+
+  private void scheduleTick() {
+    if (!tickScheduled) {
+      tickScheduled = true;
+      var _ = eventLoop.schedule(this::runTick, TICK_MILLIS, MILLISECONDS);
+    }
+  }
+
+  private void runTick() {
+    boolean isProbing = probingEnabled && !pool.isReachable();
+    tickScheduled = false;
+    if (isProbing || !queue.isEmpty() || !pool.isEmpty()) {
+      scheduleTick();
+    }
+    long nowNanos = System.nanoTime();
+    pool.enforceTimeouts(nowNanos);
+    while (!queue.isEmpty() && queue.getFirst().getWaitNanos(nowNanos) > QUEUE_TIMEOUT_NANOS) {
+      queue.removeFirst().finishWith(new ExchangeResult.NotSent("queue_timeout"));
+    }
+    if (queue.isEmpty()) {
+      saturated = false;
+    }
+    if (isProbing) {
+      pool.openConnections(1, nowNanos);
+    }
+    scheduleDispatch();
+  }
+}

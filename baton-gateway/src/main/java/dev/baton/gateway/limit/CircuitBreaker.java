@@ -1,0 +1,123 @@
+package dev.baton.gateway.limit;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.baton.core.port.MonotonicClock;
+import java.time.Duration;
+
+/**
+ * Throttles requests to a provider while most of them fail. An open breaker admits a few probes a
+ * second and two more requests for each success, so traffic returns exponentially. It is
+ * thread-safe.
+ */
+public final class CircuitBreaker {
+  private static final long BUCKET_NANOS = SECONDS.toNanos(1);
+  private static final int MIN_FAILURE_COUNT = 20;
+  private static final int PROBES_PER_SECOND = 10;
+  private static final int PROBES_PER_SUCCESS = 2;
+  private static final Duration MAX_SUSPENSION = Duration.ofSeconds(60);
+
+  private static final class Counts {
+    int started;
+    int succeeded;
+    int failed;
+  }
+
+  private final MonotonicClock clock;
+  private Counts current = new Counts();
+  private Counts previous = new Counts();
+  private long bucketStartedAtNanos;
+  private long latestSuccessStartedAtNanos;
+  private long suspendedUntilNanos;
+  private long nextProbeAtNanos;
+  private int earnedProbeCount;
+  private boolean open;
+
+  public CircuitBreaker(MonotonicClock clock) {
+    this.clock = clock;
+    long nowNanos = clock.getNanos();
+    bucketStartedAtNanos = nowNanos;
+    latestSuccessStartedAtNanos = nowNanos;
+    suspendedUntilNanos = nowNanos;
+    nextProbeAtNanos = nowNanos;
+  }
+
+  public synchronized boolean isOpen() {
+    return open || clock.getNanos() - suspendedUntilNanos < 0;
+  }
+
+  public synchronized boolean tryAdmitRequest() {
+    long nowNanos = clock.getNanos();
+    if (nowNanos - suspendedUntilNanos < 0) {
+      return false;
+    }
+    if (!open) {
+      return true;
+    }
+    if (earnedProbeCount > 0) {
+      earnedProbeCount--;
+      return true;
+    }
+    if (nowNanos - nextProbeAtNanos < 0) {
+      return false;
+    }
+    nextProbeAtNanos = nowNanos + SECONDS.toNanos(1) / PROBES_PER_SECOND;
+    return true;
+  }
+
+  /** Returns the start time to pass to {@link #recordSuccess} or {@link #recordFailure}. */
+  public synchronized long recordStart() {
+    long nowNanos = rotateBuckets();
+    current.started++;
+    return nowNanos;
+  }
+
+  public synchronized void recordSuccess(long startedAtNanos) {
+    rotateBuckets();
+    current.succeeded++;
+    if (startedAtNanos - latestSuccessStartedAtNanos > 0) {
+      latestSuccessStartedAtNanos = startedAtNanos;
+    }
+    open &= hasFailureMajority();
+    earnedProbeCount = open ? earnedProbeCount + PROBES_PER_SUCCESS : 0;
+  }
+
+  public synchronized void recordFailure(long startedAtNanos) {
+    // A later request has succeeded, so this timeout or lost connection describes the past.
+    if (startedAtNanos - latestSuccessStartedAtNanos < 0) {
+      return;
+    }
+    rotateBuckets();
+    current.failed++;
+    // Failures return sooner than successes. Comparing them with the starts too keeps the first few
+    // failures of a burst from opening the breaker.
+    int failedCount = current.failed + previous.failed;
+    open |=
+        failedCount >= MIN_FAILURE_COUNT
+            && hasFailureMajority()
+            && 2 * failedCount > current.started + previous.started;
+  }
+
+  /** Admits nothing for {@code duration}, or for a minute if that is shorter. */
+  public synchronized void suspendRequests(Duration duration) {
+    long untilNanos = clock.getNanos() + Math.min(duration.toNanos(), MAX_SUSPENSION.toNanos());
+    if (untilNanos - suspendedUntilNanos > 0) {
+      suspendedUntilNanos = untilNanos;
+    }
+  }
+
+  private boolean hasFailureMajority() {
+    return current.failed + previous.failed > current.succeeded + previous.succeeded;
+  }
+
+  private long rotateBuckets() {
+    long nowNanos = clock.getNanos();
+    long ageNanos = nowNanos - bucketStartedAtNanos;
+    if (ageNanos >= BUCKET_NANOS) {
+      previous = ageNanos < 2 * BUCKET_NANOS ? current : new Counts();
+      current = new Counts();
+      bucketStartedAtNanos = nowNanos;
+    }
+    return nowNanos;
+  }
+}

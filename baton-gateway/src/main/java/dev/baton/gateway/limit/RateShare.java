@@ -1,0 +1,192 @@
+package dev.baton.gateway.limit;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.baton.core.port.MonotonicClock;
+import dev.baton.core.port.SendPermit;
+import dev.baton.protocol.RateShareGrant;
+import dev.baton.protocol.RateShareRequest;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One gateway's leased share of one cluster-wide rate limit. It is thread-safe.
+ *
+ * <p>Invariant: a request is sent only if the lease is valid and fewer than {@code share} requests
+ * were sent in the latest window.
+ */
+public final class RateShare {
+  /** One second, plus a margin for requests that take unequal times to reach the provider. */
+  static final long WINDOW_NANOS = MILLISECONDS.toNanos(1_070);
+
+  static final long LEASE_NANOS = SECONDS.toNanos(1);
+
+  private static final long MIN_REQUEST_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+  private static final long REQUEST_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+  private static final long BACKLOG_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
+  private static final double BURST_SECONDS = 0.05;
+  private static final double QUEUE_SECONDS = 0.25;
+  private static final int MIN_QUEUE_LENGTH = 2;
+
+  private final String limitName;
+  private final long holderId;
+  private final MonotonicClock clock;
+  private final BiConsumer<RateShareRequest, Consumer<RateShareGrant>> coordinator;
+  private final Deque<Long> sentAtNanos = new ArrayDeque<>();
+  private int maxPerSecond;
+  private int waitingCount;
+  private int share;
+  private long sequence;
+  private boolean awaitingGrant;
+  private boolean registered;
+  private long requestedAtNanos;
+  private long leaseDeadlineNanos;
+  private long backlogDeadlineNanos;
+  private double pacingTokens;
+  private long pacedAtNanos;
+
+  RateShare(
+      String limitName,
+      long holderId,
+      MonotonicClock clock,
+      BiConsumer<RateShareRequest, Consumer<RateShareGrant>> coordinator) {
+    this.limitName = limitName;
+    this.holderId = holderId;
+    this.clock = clock;
+    this.coordinator = coordinator;
+    long pastNanos = clock.getNanos() - WINDOW_NANOS;
+    requestedAtNanos = pastNanos;
+    leaseDeadlineNanos = pastNanos;
+    backlogDeadlineNanos = pastNanos;
+    pacedAtNanos = pastNanos;
+  }
+
+  /** A request that counts as demand until it is sent or released. */
+  public final class Ticket {
+    private boolean waiting = true;
+
+    /**
+     * Consults {@code permit} only if the share allows a request now, and counts the request if it
+     * is sent.
+     */
+    public SendPermit.Decision tryConsume(SendPermit permit) {
+      synchronized (RateShare.this) {
+        long nowNanos = clock.getNanos();
+        if (!canSend(nowNanos)) {
+          return SendPermit.Decision.HOLD;
+        }
+        SendPermit.Decision decision = permit.tryConsume();
+        if (decision == SendPermit.Decision.SEND) {
+          sentAtNanos.add(nowNanos);
+          pacingTokens--;
+          releaseDemand();
+        }
+        return decision;
+      }
+    }
+
+    /** Idempotent. */
+    public void releaseDemand() {
+      synchronized (RateShare.this) {
+        if (waiting) {
+          waiting = false;
+          waitingCount--;
+        }
+      }
+    }
+  }
+
+  /** Returns null if enough requests are waiting already. The refusal counts as a backlog. */
+  public @Nullable Ticket tryIssueTicket(int maxPerSecond) {
+    boolean needsLargerShare;
+    synchronized (this) {
+      this.maxPerSecond = maxPerSecond;
+      long nowNanos = clock.getNanos();
+      if (waitingCount >= MIN_QUEUE_LENGTH + maxPerSecond * QUEUE_SECONDS) {
+        backlogDeadlineNanos = nowNanos + BACKLOG_TIMEOUT_NANOS;
+        return null;
+      }
+      waitingCount++;
+      removeExpiredState(nowNanos);
+      needsLargerShare = sentAtNanos.size() + waitingCount > share;
+    }
+    if (needsLargerShare) {
+      renewLease();
+    }
+    return new Ticket();
+  }
+
+  /** Reports the demand to the coordinator, unless there is none or a report was sent just now. */
+  void renewLease() {
+    RateShareRequest request = createRequestIfDue();
+    if (request != null) {
+      coordinator.accept(request, this::applyGrant);
+    }
+  }
+
+  private synchronized @Nullable RateShareRequest createRequestIfDue() {
+    long nowNanos = clock.getNanos();
+    if (nowNanos - requestedAtNanos
+        < (awaitingGrant ? REQUEST_TIMEOUT_NANOS : MIN_REQUEST_INTERVAL_NANOS)) {
+      return null;
+    }
+    removeExpiredState(nowNanos);
+    int demand =
+        nowNanos - backlogDeadlineNanos < 0
+            ? maxPerSecond
+            : Math.min(maxPerSecond, sentAtNanos.size() + waitingCount);
+    if (demand == 0) {
+      if (!registered) {
+        return null;
+      }
+      share = 0;
+    }
+    registered = demand > 0;
+    awaitingGrant = true;
+    requestedAtNanos = nowNanos;
+    return RateShareRequest.newBuilder()
+        .setLimitName(limitName)
+        .setMaxPerSecond(maxPerSecond)
+        .setHolderId(holderId)
+        .setSequence(++sequence)
+        .setCurrentShare(share)
+        .setSentCount(sentAtNanos.size())
+        .setDemand(demand)
+        .build();
+  }
+
+  private synchronized void applyGrant(RateShareGrant grant) {
+    // A later request has told the coordinator that this grant is not in use.
+    if (grant.getSequence() != sequence) {
+      return;
+    }
+    awaitingGrant = false;
+    share = grant.getShare();
+    // Measured from the request, so that a delayed grant cannot extend the lease.
+    leaseDeadlineNanos = requestedAtNanos + LEASE_NANOS;
+  }
+
+  private boolean canSend(long nowNanos) {
+    removeExpiredState(nowNanos);
+    if (sentAtNanos.size() >= share) {
+      return false;
+    }
+    double elapsedSeconds = (nowNanos - pacedAtNanos) / 1e9;
+    pacedAtNanos = nowNanos;
+    pacingTokens = Math.min(pacingTokens + elapsedSeconds * share, 1 + BURST_SECONDS * share);
+    return pacingTokens >= 1;
+  }
+
+  private void removeExpiredState(long nowNanos) {
+    if (nowNanos - leaseDeadlineNanos >= 0) {
+      share = 0;
+    }
+    while (!sentAtNanos.isEmpty() && nowNanos - sentAtNanos.getFirst() >= WINDOW_NANOS) {
+      sentAtNanos.removeFirst();
+    }
+  }
+}
