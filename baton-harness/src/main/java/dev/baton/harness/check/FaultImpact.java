@@ -1,0 +1,21 @@
+package dev.baton.harness.check;
+
+/** What a fault does to its regions, which determines what the checker permits and requires. */
+public enum FaultImpact {
+  /** Servers stop abruptly: a crash, a kill, a power loss or a disk fault. */
+  SERVER_CRASH,
+  /** Servers are frozen, so an admitted call may arrive late. */
+  SERVER_PAUSE,
+  /** Servers reach clients and providers but no other region, so they must refuse writes. */
+  ISOLATION,
+  /** Some traffic between the regions is lost, so leaders may change at any time. */
+  LINK_CUT,
+  /** The regions reach their peers but no provider. */
+  PROVIDER_CUT,
+  /** No majority can commit, so no progress is required until the fault is healed. */
+  QUORUM_LOSS,
+  /** One provider is slow, down or throttled. */
+  PROVIDER_FAULT,
+  /** No outcome may become unknown: a worker fault, a clock error or a graceful restart. */
+  NO_EXPOSURE
+}
