@@ -1,5 +1,6 @@
 package dev.baton.protocol;
 
+import java.util.Iterator;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.escape.Escaper;
@@ -19,8 +20,16 @@ public final class PathTemplate {
 
   private PathTemplate() {}
 
-  public static List<String> listPlaceholders(String template) {
-    return PLACEHOLDER.matcher(template).results().map(match -> match.group(1)).toList();
+  /** Replaces each placeholder with the next of {@code values}, percent-encoded. */
+  public static String expandPath(String template, List<?> values) {
+    Iterator<?> iterator = values.iterator();
+    String path = expandPath(template, name -> {
+      Object value = iterator.hasNext() ? iterator.next() : null;
+      checkArgument(value != null, "The value for {%s} in path %s is missing or null", name, template);
+      return value.toString();
+    });
+    checkArgument(!iterator.hasNext(), "Path %s has fewer than %s placeholders", template, values.size());
+    return path;
   }
 
   /** Replaces the placeholders, from left to right, with their percent-encoded values. */

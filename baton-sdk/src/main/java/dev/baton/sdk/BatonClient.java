@@ -1,0 +1,117 @@
+package dev.baton.sdk;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import dev.baton.protocol.json.JsonCodec;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import dev.baton.protocol.PathTemplate;
+import dev.baton.sdk.runtime.Payloads;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import com.google.protobuf.UnsafeByteOperations;
+import com.fasterxml.jackson.databind.util.RawValue;
+import java.net.HttpURLConnection;
+
+/**
+ * A thread-safe client of the HTTP API. Every request is idempotent, so after a failure or a
+ * timeout it is repeated at the next server. Refusals are thrown as {@link BatonException}.
+ */
+public final class BatonClient implements AutoCloseable {
+  private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(30);
+  private static final long MIN_POLL_INTERVAL_MILLIS = 20;
+  private static final long MAX_POLL_INTERVAL_MILLIS = 1_000;
+  private static final Set<String> UNSUCCESSFUL_STATES = Set.of("failed", "cancelled", "compensation_failed");
+
+  private final FailoverHttpClient httpClient;
+
+  public BatonClient(ClusterEndpoint endpoint) {
+    this(endpoint, DEFAULT_RETRY_TIMEOUT);
+  }
+
+  /** After {@code retryTimeout}, a request starts no further round of attempts. */
+  public BatonClient(ClusterEndpoint endpoint, Duration retryTimeout) {
+    httpClient = new FailoverHttpClient(endpoint, retryTimeout);
+  }
+
+  /** Returns once the task is saved. Repeating a start with the same type and input is harmless. */
+  public void startTask(String taskId, String type, Object input) throws InterruptedException {
+    startTask(taskId, type, input, StartOptions.DEFAULT);
+  }
+
+  public void startTask(String taskId, String type, Object input, StartOptions options) throws InterruptedException {
+    Map<String, Object> body = new LinkedHashMap<>();
+    body.put("type", type);
+    body.put("input", JsonCodec.PAYLOAD.readTree(Payloads.encodeValue(input)));
+    body.put("labels", options.labels());
+    if (options.timeout() != null) {
+      body.put("timeout", options.timeout().toMillis() + "ms");
+    }
+    if (options.typeVersion() != 0) {
+      body.put("type_version", options.typeVersion());
+    }
+    httpClient.sendRequest("PUT", createTaskPath(taskId), JsonCodec.ENVELOPE.writeValue(body));
+  }
+
+  /** Saves the task's only signal of this name. */
+  public void signalTask(String taskId, String signalName, Object value) throws InterruptedException {
+    String path = PathTemplate.expandPath("/signals/{name}", List.of(signalName));
+    httpClient.sendRequest("PUT", createTaskPath(taskId) + path, Payloads.encodeValue(value));
+  }
+
+  /** Appends a signal to the task's queue of this name, unless {@code signalId} is a repeat. */
+  public void signalTask(String taskId, String signalName, String signalId, Object value) throws InterruptedException {
+    String path = PathTemplate.expandPath("/signals/{name}/{id}", List.of(signalName, signalId));
+    httpClient.sendRequest("PUT", createTaskPath(taskId) + path, Payloads.encodeValue(value));
+  }
+
+  /** Returns once the request is saved. The task then runs its compensations. */
+  public void cancelTask(String taskId) throws InterruptedException {
+    httpClient.sendRequest("POST", createTaskPath(taskId) + "/cancel", ByteString.EMPTY);
+  }
+
+  public TaskStatus getStatus(String taskId) throws InterruptedException {
+    return fetchStatus(createTaskPath(taskId));
+  }
+
+  /**
+   * Waits until the task has completed. It keeps waiting for a suspended task.
+   *
+   * @throws TaskNotCompletedException if the task ends in another state
+   */
+  public <T> T awaitResult(String taskId, Class<T> resultType, Duration timeout) throws InterruptedException, TimeoutException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      TaskStatus status = fetchStatus(createTaskPath(taskId) + "?include_payloads=false");
+      if (status.state().equals("completed")) {
+        return Payloads.decodeValue(JsonCodec.PAYLOAD.writeValue(getStatus(taskId).result()), resultType);
+      }
+      if (UNSUCCESSFUL_STATES.contains(status.state())) {
+        throw new TaskNotCompletedException(status);
+      }
+      long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+      long remainingMillis = TimeUnit.MILLISECONDS.convert(timeout) - elapsedMillis;
+      if (remainingMillis <= 0) {
+        throw new TimeoutException("Task \"%s\" is still %s after %s".formatted(taskId, status.state(), timeout));
+      }
+      long intervalMillis = Math.clamp(elapsedMillis / 10, MIN_POLL_INTERVAL_MILLIS, MAX_POLL_INTERVAL_MILLIS);
+      Thread.sleep(Math.min(intervalMillis, remainingMillis));
+    }
+  }
+
+  @Override
+  public void close() {
+    httpClient.close();
+  }
+
+  private TaskStatus fetchStatus(String path) throws InterruptedException {
+    byte[] body = httpClient.sendRequest("GET", path, ByteString.EMPTY).body();
+    return JsonCodec.ENVELOPE.readValue(UnsafeByteOperations.unsafeWrap(body), TaskStatus.class);
+  }
+
+  private static String createTaskPath(String taskId) {
+    return PathTemplate.expandPath("/v1/tasks/{id}", List.of(taskId));
+  }
+}

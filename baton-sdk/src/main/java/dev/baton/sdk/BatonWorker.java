@@ -1,0 +1,104 @@
+package dev.baton.sdk;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.baton.sdk.connection.ConnectionPool;
+import java.time.Duration;
+import java.time.InstantSource;
+import dev.baton.sdk.runtime.TaskRegistry;
+import dev.baton.sdk.runtime.TaskRuntime;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Runs the tasks that a cluster assigns to this process.
+ *
+ * <pre>{@code
+ * BatonWorker worker =
+ *     BatonWorker.builder(ClusterEndpoint.of("http://127.0.0.1:7100"), "a")
+ *         .registerTaskType("book-trip", 1, Trip.class, new BookTrip())
+ *         .start();
+ * worker.runUntilShutdown();
+ * }</pre>
+ */
+public final class BatonWorker implements AutoCloseable {
+  private final TaskRuntime runtime;
+  private final ConnectionPool connections;
+  private final Thread maintenanceThread;
+
+  private BatonWorker(Builder builder) {
+    runtime = new TaskRuntime(builder.registry, InstantSource.system(), builder.cacheLimitBytes, builder.codeTimeout);
+    connections = new ConnectionPool(builder.endpoint, runtime.createHello(builder.name, builder.region), runtime);
+    maintenanceThread = Thread.ofPlatform().name("baton-maintenance").start(runtime::runMaintenanceLoop);
+    connections.start();
+  }
+
+  /** {@code region} is the region in which this process runs, as named in the cluster. */
+  public static Builder builder(ClusterEndpoint endpoint, String region) {
+    return new Builder(endpoint, region);
+  }
+
+  /** Returns the number of servers with which this worker has a session, for health checks. */
+  public int getSessionCount() {
+    return connections.getSessionCount();
+  }
+
+  /** Blocks until the worker is closed, and closes it when the JVM shuts down, as on SIGTERM. */
+  public void runUntilShutdown() throws InterruptedException {
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close, "baton-drain"));
+    maintenanceThread.join();
+  }
+
+  /** Waits up to 20 seconds while the servers move this worker's tasks, then disconnects. */
+  @Override
+  public void close() {
+    connections.close();
+    maintenanceThread.interrupt();
+  }
+
+  /** Configures a {@link BatonWorker}. */
+  public static final class Builder {
+    private final ClusterEndpoint endpoint;
+    private final String region;
+    private final String name;
+    private TaskRegistry registry = TaskRegistry.EMPTY;
+    private long cacheLimitBytes = TaskRuntime.DEFAULT_CACHE_LIMIT_BYTES;
+    private Duration codeTimeout = TaskRuntime.DEFAULT_CODE_TIMEOUT;
+
+    private Builder(ClusterEndpoint endpoint, String region) {
+      checkArgument(!region.isBlank(), "region must not be blank");
+      this.endpoint = endpoint;
+      this.region = region;
+      name = "worker-%d-%08x".formatted(ProcessHandle.current().pid(), ThreadLocalRandom.current().nextInt());
+    }
+
+    /** Offers one version of a task type. A task stays on the version with which it started. */
+    @CanIgnoreReturnValue
+    public <I> Builder registerTaskType(String type, int version, Class<I> inputType, TaskDefinition<I, ?> definition) {
+      registry = registry.withTaskType(type, version, inputType, definition);
+      return this;
+    }
+
+    /** Sets the estimated heap use above which idle tasks are evicted, to be replayed later. */
+    @CanIgnoreReturnValue
+    public Builder setCacheLimitBytes(long cacheLimitBytes) {
+      checkArgument(cacheLimitBytes >= 0, "cacheLimitBytes=%s is negative", cacheLimitBytes);
+      this.cacheLimitBytes = cacheLimitBytes;
+      return this;
+    }
+
+    /** Sets how long task code or one local step may run before its task is suspended. */
+    @CanIgnoreReturnValue
+    public Builder setCodeTimeout(Duration codeTimeout) {
+      checkArgument(codeTimeout.isPositive(), "codeTimeout=%s is not positive", codeTimeout);
+      this.codeTimeout = codeTimeout;
+      return this;
+    }
+
+    /** Returns at once. The worker connects, and reconnects, in the background. */
+    public BatonWorker start() {
+      checkState(!registry.getTaskTypes().isEmpty(), "No task type is registered");
+      return new BatonWorker(this);
+    }
+  }
+}

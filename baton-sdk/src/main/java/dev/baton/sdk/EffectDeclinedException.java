@@ -1,0 +1,24 @@
+package dev.baton.sdk;
+
+
+/** The provider definitely declined an effect or query. */
+public final class EffectDeclinedException extends TaskFailedException {
+  private static final long serialVersionUID = 1;
+
+  private final String stepName;
+  private final transient ProviderReply reply;
+
+  public EffectDeclinedException(String stepName, ProviderReply reply) {
+    super("Step \"" + stepName + "\" was declined with status code " + reply.statusCode());
+    this.stepName = stepName;
+    this.reply = reply;
+  }
+
+  public String getStepName() {
+    return stepName;
+  }
+
+  public ProviderReply getReply() {
+    return reply;
+  }
+}

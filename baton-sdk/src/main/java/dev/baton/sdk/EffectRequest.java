@@ -1,0 +1,121 @@
+package dev.baton.sdk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.Arrays;
+import com.google.protobuf.ByteString;
+import java.util.stream.Collectors;
+import java.time.Duration;
+import java.util.function.Function;
+import dev.baton.protocol.Header;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import dev.baton.protocol.PathTemplate;
+import dev.baton.sdk.runtime.Payloads;
+import dev.baton.protocol.ProviderRequest;
+import java.util.TreeMap;
+import java.net.URLEncoder;
+
+/**
+ * An immutable HTTP request to a configured provider.
+ *
+ * <p>The path is relative to the provider's {@code base_url}. Each {@code {placeholder}} in it is
+ * replaced by the next path value, percent-encoded. The reply type is a class that Jackson maps,
+ * {@link Void} to ignore the body, or {@link ProviderReply}.
+ */
+public final class EffectRequest<T> {
+  private final ProviderRequest request;
+  private final Class<T> replyType;
+  private final @Nullable Duration timeout;
+  private final @Nullable Function<? super T, EffectRequest<?>> compensation;
+
+  private EffectRequest(ProviderRequest request, Class<T> replyType, @Nullable Duration timeout,
+      @Nullable Function<? super T, EffectRequest<?>> compensation) {
+    Payloads.checkSize(request.getBody());
+    this.request = request;
+    this.replyType = replyType;
+    this.timeout = timeout;
+    this.compensation = compensation;
+  }
+
+  public static <T> EffectRequest<T> of(ProviderRequest request, Class<T> replyType) {
+    return new EffectRequest<>(request, replyType, null, null);
+  }
+
+  /** Returns a request with any method and no body. */
+  public static <T> EffectRequest<T> of(String method, String provider, String path, Class<T> replyType, Object... pathValues) {
+    return of(ProviderRequest.newBuilder().setMethod(method).setProvider(provider)
+        .setPath(PathTemplate.expandPath(path, Arrays.asList(pathValues))).build(), replyType);
+  }
+
+  public static <T> EffectRequest<T> post(String provider, String path, Object jsonBody, Class<T> replyType, Object... pathValues) {
+    return of("POST", provider, path, replyType, pathValues).withJsonBody(jsonBody);
+  }
+
+  public static <T> EffectRequest<T> put(String provider, String path, Object jsonBody, Class<T> replyType, Object... pathValues) {
+    return of("PUT", provider, path, replyType, pathValues).withJsonBody(jsonBody);
+  }
+
+  public static <T> EffectRequest<T> get(String provider, String path, Class<T> replyType, Object... pathValues) {
+    return of("GET", provider, path, replyType, pathValues);
+  }
+
+  public static EffectRequest<ProviderReply> delete(String provider, String path, Object... pathValues) {
+    return of("DELETE", provider, path, ProviderReply.class, pathValues);
+  }
+
+  public EffectRequest<T> withJsonBody(Object value) {
+    return withRequest(request.toBuilder().clearContentType().setBody(Payloads.encodeValue(value)));
+  }
+
+  /** Encodes {@code fields} in the order of their names, which is the same on every replay. */
+  public EffectRequest<T> withFormBody(Map<String, String> fields) {
+    String form =
+        new TreeMap<>(fields).entrySet().stream()
+            .map(field -> URLEncoder.encode(field.getKey(), UTF_8) + "=" + URLEncoder.encode(field.getValue(), UTF_8))
+            .collect(Collectors.joining("&"));
+    return withBody("application/x-www-form-urlencoded", form.getBytes(UTF_8));
+  }
+
+  /** Sends {@code body} byte for byte. */
+  public EffectRequest<T> withBody(String contentType, byte[] body) {
+    return withRequest(request.toBuilder().setContentType(contentType).setBody(ByteString.copyFrom(body)));
+  }
+
+  /** Adds a header. It is journaled, so credentials belong in the provider's configuration. */
+  public EffectRequest<T> withHeader(String name, String value) {
+    return withRequest(request.toBuilder().addHeaders(Header.newBuilder().setName(name).setValue(value)));
+  }
+
+  /** Stops trying after {@code timeout}, but only once the call is known to have had no effect. */
+  public EffectRequest<T> withTimeout(Duration timeout) {
+    return new EffectRequest<>(request, replyType, timeout, compensation);
+  }
+
+  /**
+   * Declares the effect that reverses this one. If this one succeeds and the task then fails, is
+   * cancelled or times out, {@code compensation} is called with the reply.
+   */
+  public EffectRequest<T> withCompensation(Function<? super T, EffectRequest<?>> compensation) {
+    return new EffectRequest<>(request, replyType, timeout, compensation);
+  }
+
+  public ProviderRequest getProviderRequest() {
+    return request;
+  }
+
+  public Class<T> getReplyType() {
+    return replyType;
+  }
+
+  public @Nullable Duration getTimeout() {
+    return timeout;
+  }
+
+  public @Nullable Function<? super T, EffectRequest<?>> getCompensation() {
+    return compensation;
+  }
+
+  private EffectRequest<T> withRequest(ProviderRequest.Builder changedRequest) {
+    return new EffectRequest<>(changedRequest.build(), replyType, timeout, compensation);
+  }
+}

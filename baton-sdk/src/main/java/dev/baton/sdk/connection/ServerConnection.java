@@ -1,0 +1,134 @@
+package dev.baton.sdk.connection;
+
+import dev.baton.sdk.ClusterEndpoint;
+import java.util.function.Consumer;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
+import java.net.http.HttpClient;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ThreadLocalRandom;
+import java.net.URI;
+import java.net.http.WebSocket;
+import java.net.http.WebSocketHandshakeException;
+import dev.baton.protocol.Welcome;
+import com.google.common.util.concurrent.Uninterruptibles;
+
+/** Keeps a session with one server, on its own thread, until it is drained. */
+final class ServerConnection {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ServerConnection.class);
+  private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(5);
+  private static final long MIN_BACKOFF_MILLIS = 50;
+  private static final long MAX_BACKOFF_MILLIS = 1_000;
+
+  private final URI serverUrl;
+  private final ClusterEndpoint endpoint;
+  private final Function<Consumer<Welcome>, SocketSession> sessionFactory;
+  private final Runnable welcomeListener;
+  private final Thread thread;
+  private @Nullable SocketSession session;
+  private volatile @Nullable Welcome welcome;
+  private volatile boolean draining;
+
+  ServerConnection(URI serverUrl, ClusterEndpoint endpoint, Function<Consumer<Welcome>, SocketSession> sessionFactory, Runnable welcomeListener) {
+    this.serverUrl = serverUrl;
+    this.endpoint = endpoint;
+    this.sessionFactory = sessionFactory;
+    this.welcomeListener = welcomeListener;
+    thread = Thread.ofPlatform().daemon().name("baton-session-" + serverUrl.getAuthority()).unstarted(this::runSessions);
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  /** Returns null unless a session is established. */
+  @Nullable Welcome getWelcome() {
+    return welcome;
+  }
+
+  /** Asks the server to move the session's tasks and close it. No new session follows. */
+  synchronized void requestDrain() {
+    draining = true;
+    if (session != null && welcome != null) {
+      session.requestDrain();
+    } else {
+      thread.interrupt();
+    }
+  }
+
+  /** Waits for the drain until {@code deadlineNanos}, then disconnects. */
+  void close(long deadlineNanos) {
+    Uninterruptibles.joinUninterruptibly(thread, Duration.ofNanos(deadlineNanos - System.nanoTime()));
+    thread.interrupt();
+    Uninterruptibles.joinUninterruptibly(thread);
+  }
+
+  private void runSessions() {
+    // The direct executor dispatches messages on the selector thread, without a handoff.
+    HttpClient httpClient = endpoint.createHttpClientBuilder().executor(Runnable::run).build();
+    try {
+      long backoffMillis = MIN_BACKOFF_MILLIS;
+      String previousCause = "";
+      while (!draining) {
+        String cause = runSession(httpClient);
+        boolean wasEstablished = welcome != null;
+        welcome = null;
+        if (draining) {
+          return;
+        }
+        if (wasEstablished || !cause.equals(previousCause)) {
+          LOGGER.warn("No session with {}, retrying: {}", serverUrl, cause);
+        }
+        previousCause = cause;
+        backoffMillis = wasEstablished ? MIN_BACKOFF_MILLIS : Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
+        Thread.sleep(ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis));
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      welcome = null;
+      httpClient.shutdownNow();
+    }
+  }
+
+  /** Returns why the session ended or could not be opened. */
+  private String runSession(HttpClient httpClient) throws InterruptedException {
+    WebSocket.Builder builder = httpClient.newWebSocketBuilder().connectTimeout(HANDSHAKE_TIMEOUT);
+    endpoint.getHeaders().forEach(builder::header);
+    URI socketUrl = URI.create(serverUrl.toString().replaceFirst("^http", "ws") + "/v1/worker");
+    try (SocketSession newSession = createSession()) {
+      WebSocket socket = builder.buildAsync(socketUrl, newSession).get();
+      try {
+        return newSession.runWriter(socket);
+      } finally {
+        socket.abort();
+      }
+      
+    } catch (ExecutionException e) {
+      return e.getCause() instanceof WebSocketHandshakeException refusal ? describeRefusal(refusal) : String.valueOf(e.getCause());
+    } 
+  }
+
+  private synchronized SocketSession createSession() {
+    session = sessionFactory.apply(this::handleWelcome);
+    return session;
+  }
+
+  private void handleWelcome(Welcome message) {
+    if (welcome == null) {
+      LOGGER.info("Connected to node {} at {}", message.getNodeName(), serverUrl);
+    }
+    welcome = message;
+    welcomeListener.run();
+  }
+
+  private static String describeRefusal(WebSocketHandshakeException refusal) {
+    int statusCode = refusal.getResponse().statusCode();
+    boolean isUnauthorized = statusCode == 401 || statusCode == 403;
+    return "HTTP status " + statusCode + (isUnauthorized ? "; a token with the worker role is required" : "");
+  }
+}

@@ -1,0 +1,138 @@
+package dev.baton.sdk.connection;
+
+import static java.util.Objects.requireNonNull;
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import com.google.protobuf.ByteString;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import dev.baton.protocol.Hello;
+import java.io.IOException;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import dev.baton.sdk.runtime.RuntimeSession;
+import dev.baton.protocol.ServerFrame;
+import dev.baton.protocol.ServerMessage;
+import dev.baton.sdk.runtime.TaskRuntime;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.io.UncheckedIOException;
+import java.net.http.WebSocket;
+import dev.baton.protocol.Welcome;
+import dev.baton.protocol.WorkerFrame;
+import dev.baton.protocol.WorkerMessage;
+
+/**
+ * One WebSocket connection. Its reader and its writer are platform threads, so that pings are
+ * answered however busy the virtual threads are.
+ */
+final class SocketSession implements WebSocket.Listener, AutoCloseable {
+  private static final Duration WELCOME_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration IDLE_CHECK_INTERVAL = Duration.ofMillis(300);
+
+  /** Under load, the messages of one interval share a frame and a system call. */
+  private static final Duration MIN_FRAME_INTERVAL = Duration.ofMillis(1);
+
+  private final Outbox outbox = new Outbox();
+  private final RuntimeSession runtimeSession;
+  private final Consumer<Welcome> welcomeListener;
+  private final List<ByteString> messageParts = new ArrayList<>();
+  private volatile long receivedAtNanos = System.nanoTime();
+  private volatile Duration idleTimeout = WELCOME_TIMEOUT;
+  private volatile @Nullable String closeCause;
+
+  SocketSession(Hello hello, TaskRuntime runtime, Consumer<Welcome> welcomeListener) {
+    this.welcomeListener = welcomeListener;
+    runtimeSession = runtime.openSession(outbox::addMessage);
+    outbox.addMessage(WorkerMessage.newBuilder().setHello(hello).build());
+  }
+
+  /** Writes frames until the connection ends, and returns the cause. */
+  String runWriter(WebSocket socket) throws ExecutionException, InterruptedException {
+    while (isAlive()) {
+      WorkerFrame frame = outbox.takeFrame(IDLE_CHECK_INTERVAL);
+      if (frame.getMessagesCount() > 0) {
+        awaitWrite(socket.sendBinary(ByteBuffer.wrap(frame.toByteArray()), true));
+        if (!Outbox.isFull(frame)) {
+          Thread.sleep(MIN_FRAME_INTERVAL);
+        }
+      }
+    }
+    return requireNonNull(closeCause);
+  }
+
+  void requestDrain() {
+    outbox.addMessage(WorkerMessage.newBuilder().setDrain(true).build());
+  }
+
+  @Override
+  public void close() {
+    runtimeSession.close();
+  }
+
+  @Override
+  public @Nullable CompletionStage<?> onBinary(WebSocket socket, ByteBuffer data, boolean last) {
+    messageParts.add(ByteString.copyFrom(data));
+    if (last) {
+      try {
+        ServerFrame.parseFrom(ByteString.copyFrom(messageParts)).getMessagesList().forEach(this::handleMessage);
+      } catch (InvalidProtocolBufferException e) {
+        throw new UncheckedIOException(e); // Reported to onError.
+      }
+      messageParts.clear();
+    }
+    receivedAtNanos = System.nanoTime();
+    socket.request(1);
+    return null;
+  }
+
+  @Override
+  public @Nullable CompletionStage<?> onClose(WebSocket socket, int statusCode, String reason) {
+    reportClose(("closed with status " + statusCode + " " + reason).strip());
+    return null;
+  }
+
+  @Override
+  public void onError(WebSocket socket, Throwable error) {
+    reportClose(error.toString());
+  }
+
+  private void handleMessage(ServerMessage message) {
+    switch (message.getKindCase()) {
+      case PING -> outbox.setPong(message.getPing());
+      case WELCOME -> {
+        welcomeListener.accept(message.getWelcome());
+        receivedAtNanos = System.nanoTime();
+        idleTimeout = Duration.ofMillis(message.getWelcome().getIdleTimeoutMillis());
+      }
+      default -> runtimeSession.handleMessage(message);
+    }
+  }
+
+  private void awaitWrite(CompletableFuture<?> write) throws ExecutionException, InterruptedException {
+    while (isAlive()) {
+      try {
+        write.get(IDLE_CHECK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+        return;
+      } catch (TimeoutException e) {
+        // The socket buffer is full. Only the idle timeout decides that the server is lost.
+      }
+    }
+  }
+
+  private void reportClose(String cause) {
+    closeCause = cause;
+    outbox.wakeWriter();
+  }
+
+  private boolean isAlive() {
+    if (idleTimeout.toNanos() < System.nanoTime() - receivedAtNanos) {
+      reportClose("nothing received for " + idleTimeout.toMillis() + " ms");
+    }
+    return closeCause == null;
+  }
+}

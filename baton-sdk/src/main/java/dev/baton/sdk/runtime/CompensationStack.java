@@ -1,0 +1,62 @@
+package dev.baton.sdk.runtime;
+
+import java.util.ArrayList;
+import dev.baton.sdk.EffectRequest;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import dev.baton.protocol.Outcome;
+import dev.baton.protocol.StepRules;
+import java.util.function.Supplier;
+
+/** The compensations of one execution. Replay registers them again, so they are not journaled. */
+final class CompensationStack {
+  private record Compensation(Step effect, Supplier<EffectRequest<?>> requestSupplier) {}
+
+  private final StepScheduler scheduler;
+  private final List<Compensation> compensations = new ArrayList<>();
+  private int remainingRetryCount;
+
+  /** {@code retryCount} is the number of failed compensations that an operator has retried. */
+  CompensationStack(StepScheduler scheduler, int retryCount) {
+    this.scheduler = scheduler;
+    remainingRetryCount = retryCount;
+  }
+
+  void addCompensation(Step effect, Supplier<EffectRequest<?>> requestSupplier) {
+    compensations.add(new Compensation(effect, requestSupplier));
+  }
+
+  boolean isEmpty() {
+    return compensations.isEmpty();
+  }
+
+  /** Compensates the successful effects, latest first. Returns the step that failed, or null. */
+  @Nullable Step runCompensations() {
+    while (!compensations.isEmpty()) {
+      Compensation compensation = compensations.removeLast();
+      if (hasSucceeded(compensation.effect())) {
+        Step lastAttempt = runAttempts(compensation);
+        if (!hasSucceeded(lastAttempt)) {
+          return lastAttempt;
+        }
+      }
+    }
+    return null;
+  }
+
+  /** A retry is a new step with a new key, which is safe because the last one had no effect. */
+  private Step runAttempts(Compensation compensation) {
+    for (int attempt = 1; ; attempt++) {
+      String name = StepRules.deriveCompensationName(compensation.effect().getName(), attempt);
+      Step step = scheduler.scheduleCompensation(name, compensation.requestSupplier());
+      if (hasSucceeded(step) || remainingRetryCount == 0) {
+        return step;
+      }
+      remainingRetryCount--;
+    }
+  }
+
+  private boolean hasSucceeded(Step step) {
+    return scheduler.awaitResult(step).getOutcome() == Outcome.OUTCOME_SUCCEEDED;
+  }
+}

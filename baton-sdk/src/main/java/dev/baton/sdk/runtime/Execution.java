@@ -1,0 +1,249 @@
+package dev.baton.sdk.runtime;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import dev.baton.protocol.ExecutionId;
+import dev.baton.protocol.HistoryEvent;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.Semaphore;
+import dev.baton.protocol.StateChanged;
+import dev.baton.protocol.StepDefinition;
+import dev.baton.protocol.TaskNotification;
+import dev.baton.protocol.TaskState;
+
+/**
+ * One run of a task's code: the state that its thread shares with the session's thread.
+ *
+ * <p>Invariant: every update is sent under this monitor after a check that the execution has not
+ * ended, so nothing is sent after {@link #discard} returns, whatever the task's code catches.
+ */
+final class Execution {
+  /** The thread's stack and the runtime's objects. It also bounds the number of executions. */
+  private static final int BASE_RETAINED_BYTES = 4 << 10;
+
+  /** Code that has caught this many {@link ExecutionEndedError}s is in a retry loop. */
+  private static final int MAX_UNWIND_COUNT = 100;
+
+  private final ExecutionId id;
+  private final RuntimeSession session;
+  private final RuntimeActivity activity;
+  private final StepTable steps = new StepTable();
+  private final UpdateBuffer updates;
+
+  /** Watchdog ticks since the thread last resumed, or -1 while it waits for a carrier thread. */
+  private final AtomicInteger runningTickCount = new AtomicInteger(-1);
+
+  private @Nullable List<TaskNotification> notificationsDuringLoad = new ArrayList<>();
+  private @Nullable Thread thread;
+  private volatile @Nullable BooleanSupplier resumeCondition;
+  private volatile boolean ended;
+  private volatile long idleSinceNanos;
+  private long retainedBytes;
+  private int unwindCount;
+
+  Execution(ExecutionId id, RuntimeSession session, RuntimeActivity activity) {
+    this.id = id;
+    this.session = session;
+    this.activity = activity;
+    updates = new UpdateBuffer(id, session.getSender());
+  }
+
+  ExecutionId getId() {
+    return id;
+  }
+
+  RuntimeSession getSession() {
+    return session;
+  }
+
+  boolean isEnded() {
+    return ended;
+  }
+
+  /** Returns true until the execution has received a notification or has been started. */
+  synchronized boolean isNew() {
+    return notificationsDuringLoad != null && notificationsDuringLoad.isEmpty();
+  }
+
+  long getIdleSinceNanos() {
+    return idleSinceNanos;
+  }
+
+  synchronized @Nullable Thread getThread() {
+    return thread;
+  }
+
+  /**
+   * Runs {@code code} on a new virtual thread. Returns false, and does not, if the execution has
+   * ended or {@code events} is older than a notification that was received during the load.
+   */
+  synchronized boolean start(List<HistoryEvent> events, Consumer<RecordedHistory> code) {
+    if (ended) {
+      return false;
+    }
+    var history = new RecordedHistory(events, steps);
+    for (TaskNotification notification : requireNonNull(notificationsDuringLoad)) {
+      if (!steps.applyNotification(notification)) {
+        return false;
+      }
+    }
+    notificationsDuringLoad = null;
+    activity.runningExecutions.add(this);
+    thread = Thread.startVirtualThread(() -> {
+      runningTickCount.set(0);
+      try {
+        code.accept(history);
+      } finally {
+        activity.runningExecutions.remove(this);
+      }
+    });
+    return true;
+  }
+
+  /** Returns false if this execution is behind the journal and must be loaded again. */
+  synchronized boolean applyNotification(TaskNotification notification) {
+    if (notificationsDuringLoad != null) {
+      notificationsDuringLoad.add(notification);
+    } else if (!ended) {
+      if (!steps.applyNotification(notification)) {
+        return false;
+      }
+      BooleanSupplier condition = resumeCondition;
+      if (condition != null && condition.getAsBoolean()) {
+        resumeThread();
+      }
+    }
+    return true;
+  }
+
+  synchronized void discard() {
+    addRetainedBytes(-retainedBytes);
+    ended = true;
+    if (resumeCondition != null) {
+      resumeThread();
+    }
+  }
+
+  synchronized boolean discardIfBlockedBefore(long timeNanos) {
+    boolean isIdle = resumeCondition != null && steps.isCommitted() && idleSinceNanos - timeNanos < 0;
+    if (isIdle) {
+      discard();
+    }
+    return isIdle;
+  }
+
+  /** Sends the last update, unless the execution has ended. A suspension sends no steps. */
+  synchronized void finish(StateChanged change) {
+    if (ended) {
+      return;
+    }
+    if (change.getState() == TaskState.TASK_STATE_SUSPENDED) {
+      updates.dropSteps();
+    }
+    updates.flushWithStateChange(steps.getStepCount(), change);
+    discard();
+    idleSinceNanos = System.nanoTime();
+    activity.finishedExecutions.add(this);
+  }
+
+  synchronized Step addStep(StepDefinition definition) {
+    checkNotEnded();
+    updates.addStep(steps.getStepCount(), definition);
+    return steps.addNewStep(definition);
+  }
+
+  synchronized void changeState(StateChanged change) {
+    checkNotEnded();
+    updates.flushWithStateChange(steps.getStepCount(), change);
+  }
+
+  synchronized List<Step> listStepsWithRequiredOutcome() {
+    return steps.listStepsWithRequiredOutcome();
+  }
+
+  /** Blocks until {@code condition}, which depends only on step results, is true. */
+  void awaitSteps(BooleanSupplier condition) {
+    synchronized (this) {
+      checkNotEnded();
+      if (condition.getAsBoolean()) {
+        return;
+      }
+      updates.flushAsBlocked(steps.getCompletedCount());
+      markBlocked(condition);
+    }
+    parkUntilResumed();
+  }
+
+  /** Sends the buffered steps, and blocks until every known result is committed. */
+  void awaitCommit() {
+    synchronized (this) {
+      checkNotEnded();
+      updates.flush();
+      if (!steps.isCommitted()) {
+        markBlocked(steps::isCommitted);
+      }
+    }
+    parkUntilResumed();
+  }
+
+  /** Throws unless the caller is the thread of this execution and may continue. */
+  void checkCaller() {
+    checkState(Thread.currentThread().equals(getThread()), "Only the task's own thread may use its TaskContext");
+    if (ended && ++unwindCount > MAX_UNWIND_COUNT) {
+      activity.runningExecutions.remove(this);
+      new Semaphore(0).acquireUninterruptibly(); // A leaked thread costs less than a spinning one.
+    }
+    checkNotEnded();
+  }
+
+  synchronized void setRetainedPayloadBytes(long byteCount) {
+    addRetainedBytes(BASE_RETAINED_BYTES + byteCount - retainedBytes);
+  }
+
+  synchronized void addRetainedBytes(long byteCount) {
+    if (!ended) {
+      retainedBytes += byteCount;
+      activity.retainedBytes.addAndGet(byteCount);
+    }
+  }
+
+  /** Returns the number of watchdog ticks for which the thread has run without blocking. */
+  int countRunningTick() {
+    return runningTickCount.updateAndGet(count -> count < 0 ? count : count + 1);
+  }
+
+  private void markBlocked(BooleanSupplier condition) {
+    resumeCondition = condition;
+    idleSinceNanos = System.nanoTime();
+    runningTickCount.set(-1);
+    activity.runningExecutions.remove(this);
+  }
+
+  private void resumeThread() {
+    activity.runningExecutions.add(this);
+    resumeCondition = null;
+    LockSupport.unpark(thread);
+  }
+
+  /** Parks outside the monitor, which would pin the carrier thread before Java 24. */
+  private void parkUntilResumed() {
+    while (resumeCondition != null) {
+      Thread.interrupted(); // An interrupt is not journaled, so it must not end the wait.
+      LockSupport.park(this);
+    }
+    runningTickCount.set(0);
+    checkNotEnded();
+  }
+
+  private void checkNotEnded() {
+    if (ended) {
+      throw new ExecutionEndedError();
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package dev.baton.sdk.runtime;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import com.google.protobuf.ByteString;
+import dev.baton.protocol.json.JsonCodec;
+import dev.baton.sdk.JsonPayload;
+import dev.baton.protocol.Limits;
+import org.jspecify.annotations.Nullable;
+
+/** Converts between task code's values and payload bytes. */
+public final class Payloads {
+  private static final ByteString JSON_NULL = ByteString.copyFromUtf8("null");
+
+  private Payloads() {}
+
+  public static ByteString encodeValue(@Nullable Object value) {
+    ByteString json = value instanceof JsonPayload payload ? payload.bytes() : JsonCodec.PAYLOAD.writeValue(value);
+    checkSize(json);
+    return json;
+  }
+
+  public static <T> T decodeValue(ByteString json, Class<T> type) {
+    if (type == JsonPayload.class) {
+      return type.cast(new JsonPayload(json));
+    }
+    return JsonCodec.PAYLOAD.readValue(type == Void.class ? JSON_NULL : json, type);
+  }
+
+  public static void checkSize(ByteString payload) {
+    checkArgument(
+        payload.size() <= Limits.MAX_PAYLOAD_BYTES,
+        "A payload of %s bytes exceeds the limit of %s bytes", payload.size(), Limits.MAX_PAYLOAD_BYTES);
+  }
+}

@@ -1,0 +1,85 @@
+package dev.baton.sdk.runtime;
+
+import com.google.protobuf.ByteString;
+import dev.baton.protocol.HistoryEvent;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import dev.baton.protocol.StateChanged;
+import dev.baton.protocol.StepDefinition;
+import dev.baton.protocol.TaskSpecification;
+import dev.baton.protocol.TaskState;
+import dev.baton.protocol.TaskType;
+
+/** The part of a loaded history that the task's code has not yet replayed. */
+final class RecordedHistory {
+  /** A step of the history, with the definition under which it was scheduled. */
+  record RecordedStep(StepDefinition definition, Step step) {}
+
+  private final TaskType taskType;
+  private final Map<String, RecordedStep> stepsByName = new LinkedHashMap<>();
+  private ByteString input;
+  private @Nullable String compensationReason;
+  private int compensationFailureCount;
+
+  /** Also adds the history's steps and results to {@code steps}. */
+  RecordedHistory(List<HistoryEvent> events, StepTable steps) {
+    TaskSpecification specification = events.getFirst().getStarted();
+    taskType = TaskType.newBuilder().setName(specification.getType()).setVersion(specification.getTypeVersion()).build();
+    input = specification.getInput();
+    for (HistoryEvent event : events) {
+      switch (event.getKindCase()) {
+        case STEP_SCHEDULED -> {
+          StepDefinition definition = event.getStepScheduled().getDefinition();
+          stepsByName.put(definition.getName(), new RecordedStep(definition, steps.addRecordedStep(definition)));
+        }
+        case STEP_COMPLETED -> steps.completeStep(event.getStepCompleted().getStepIndex(), event.getStepCompleted().getResult());
+        case STATE_CHANGED -> applyStateChange(event.getStateChanged());
+        default -> {}
+      }
+    }
+  }
+
+  TaskType getTaskType() {
+    return taskType;
+  }
+
+  /** Returns the input once, so that only the task's code retains it. */
+  ByteString takeInput() {
+    ByteString taken = input;
+    input = ByteString.EMPTY;
+    return taken;
+  }
+
+  boolean hasStep(String stepName) {
+    return stepsByName.containsKey(stepName);
+  }
+
+  @Nullable RecordedStep takeStep(String stepName) {
+    return stepsByName.remove(stepName);
+  }
+
+  /** Returns null when the replay is complete. */
+  @Nullable String getNextStepName() {
+    return stepsByName.isEmpty() ? null : stepsByName.keySet().iterator().next();
+  }
+
+  /** Returns null unless the task has started to compensate. */
+  @Nullable String getCompensationReason() {
+    return compensationReason;
+  }
+
+  /** The task is running again, so an operator has retried each of these failures. */
+  int getCompensationFailureCount() {
+    return compensationFailureCount;
+  }
+
+  private void applyStateChange(StateChanged change) {
+    if (change.getState() == TaskState.TASK_STATE_COMPENSATING && compensationReason == null) {
+      compensationReason = change.getReason();
+    } else if (change.getState() == TaskState.TASK_STATE_COMPENSATION_FAILED) {
+      compensationFailureCount++;
+    }
+  }
+}

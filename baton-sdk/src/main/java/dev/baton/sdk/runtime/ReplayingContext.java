@@ -1,0 +1,164 @@
+package dev.baton.sdk.runtime;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+import java.util.concurrent.Callable;
+import java.util.Comparator;
+import java.time.Duration;
+import dev.baton.sdk.EffectRequest;
+import java.util.HashMap;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import dev.baton.protocol.StepDefinition;
+import dev.baton.sdk.StepFuture;
+import dev.baton.protocol.StepKind;
+import dev.baton.protocol.StepRules;
+import dev.baton.sdk.TaskContext;
+import java.util.UUID;
+
+/** The {@link TaskContext} of one execution. */
+final class ReplayingContext implements TaskContext {
+  /** Keeps the names that the SDK generates apart from users' step names. */
+  private static final String GENERATED_NAME_PREFIX = "baton:";
+
+  private final StepScheduler scheduler;
+  private final RecordedHistory history;
+  private final CompensationStack compensations;
+  private final InstantSource clock;
+  private final Map<String, Integer> occurrenceCountsByName = new HashMap<>();
+  private final Map<String, Integer> versionsByChangeId = new HashMap<>();
+
+  ReplayingContext(StepScheduler scheduler, RecordedHistory history, CompensationStack compensations, InstantSource clock) {
+    this.scheduler = scheduler;
+    this.history = history;
+    this.compensations = compensations;
+    this.clock = clock;
+  }
+
+  @Override
+  public String getTaskId() {
+    return scheduler.getExecution().getId().getTaskId();
+  }
+
+  @Override
+  public boolean isReplaying() {
+    return history.getNextStepName() != null;
+  }
+
+  @Override
+  public <T> StepFuture<T> startEffect(String stepName, EffectRequest<T> request) {
+    ScheduledStep<T> future = startStep(StepDefinitions.createCall(stepName, StepKind.STEP_KIND_EFFECT, request), request.getReplyType());
+    var compensation = request.getCompensation();
+    if (compensation != null) {
+      compensations.addCompensation(future.step(), () -> compensation.apply(future.get()));
+    }
+    return future;
+  }
+
+  @Override
+  public <T> StepFuture<T> startQuery(String stepName, EffectRequest<T> request) {
+    checkArgument(request.getCompensation() == null, "Query \"%s\" must not have a compensation", stepName);
+    return startStep(StepDefinitions.createCall(stepName, StepKind.STEP_KIND_QUERY, request), request.getReplyType());
+  }
+
+  @Override
+  public <T> T runLocalStep(String stepName, Class<T> resultType, Callable<T> code) {
+    return scheduler.recordValue(stepName, resultType, () -> {
+      scheduler.getExecution().awaitCommit();
+      return code.call();
+    });
+  }
+
+  @Override
+  public StepFuture<?> startSleep(String stepName, Duration duration) {
+    return startStep(StepDefinitions.createStep(stepName, StepKind.STEP_KIND_SLEEP, requireNonNull(duration)), Void.class);
+  }
+
+  @Override
+  public <T> T awaitSignal(String signalName, Class<T> valueType, @Nullable Duration timeout) {
+    return startSignalWait(generateStepName("", signalName), signalName, valueType, timeout).get();
+  }
+
+  @Override
+  public <T> StepFuture<T> startSignalWait(String stepName, String signalName, Class<T> valueType, @Nullable Duration timeout) {
+    StepRules.checkName(signalName);
+    return startStep(StepDefinitions.createStep(stepName, StepKind.STEP_KIND_SIGNAL, timeout).setSignalName(signalName), valueType);
+  }
+
+  @Override
+  public void awaitAll(List<? extends StepFuture<?>> futures) {
+    scheduler.awaitAll(listSteps(futures));
+    futures.forEach(future -> unwrapFuture(future).awaitSuccess());
+  }
+
+  @Override
+  public <F extends StepFuture<?>> F awaitAny(List<F> futures) {
+    checkArgument(!futures.isEmpty(), "awaitAny requires at least one future");
+    List<Step> steps = listSteps(futures);
+    String stepName = generateStepName(GENERATED_NAME_PREFIX, "await-any");
+    scheduler.awaitCondition(() -> steps.stream().anyMatch(Step::isCompleted));
+    String winnerName = scheduler.recordValue(stepName, String.class, () -> findFirstCompleted(steps).getName());
+    return futures.stream()
+        .filter(future -> future.getStepName().equals(winnerName))
+        .findFirst()
+        .orElseThrow(() -> scheduler.suspendAfterMismatch("step \"%s\" recorded the winner \"%s\", which is not among the futures".formatted(stepName, winnerName)));
+  }
+
+  @Override
+  public Instant getCurrentTime() {
+    return scheduler.recordValue(generateStepName(GENERATED_NAME_PREFIX, "time"), Instant.class, clock::instant);
+  }
+
+  @Override
+  public UUID generateUuid() {
+    return scheduler.recordValue(generateStepName(GENERATED_NAME_PREFIX, "uuid"), UUID.class, UUID::randomUUID);
+  }
+
+  @Override
+  public int getVersion(String changeId, int latestVersion) {
+    scheduler.checkCaller();
+    checkArgument(latestVersion > INITIAL_VERSION, "latestVersion=%s must be at least 1", latestVersion);
+    String stepName = StepRules.deriveName(GENERATED_NAME_PREFIX + "version:", changeId, 1);
+    int version = versionsByChangeId.computeIfAbsent(changeId, unused ->
+        isReplaying() && !history.hasStep(stepName)
+            ? INITIAL_VERSION
+            : scheduler.recordValue(stepName, Integer.class, () -> latestVersion));
+    if (version > latestVersion) {
+      throw scheduler.suspendAfterMismatch("step \"%s\" recorded version %d, but latestVersion=%d".formatted(stepName, version, latestVersion));
+    }
+    return version;
+  }
+
+  @Override
+  public void reportRetainedBytes(long byteCount) {
+    checkArgument(byteCount >= 0, "byteCount=%s is negative", byteCount);
+    scheduler.getExecution().setRetainedPayloadBytes(byteCount);
+  }
+
+  private <T> ScheduledStep<T> startStep(StepDefinition.Builder definition, Class<T> valueType) {
+    return new ScheduledStep<>(scheduler, scheduler.scheduleStep(definition.build()), valueType);
+  }
+
+  private String generateStepName(String prefix, String baseName) {
+    scheduler.checkCaller();
+    return StepRules.deriveName(prefix, baseName, occurrenceCountsByName.merge(prefix + baseName, 1, Integer::sum));
+  }
+
+  private List<Step> listSteps(List<? extends StepFuture<?>> futures) {
+    return futures.stream().map(future -> unwrapFuture(future).step()).toList();
+  }
+
+  private ScheduledStep<?> unwrapFuture(StepFuture<?> future) {
+    if (future instanceof ScheduledStep<?> scheduled && scheduled.scheduler().equals(scheduler)) {
+      return scheduled;
+    }
+    throw new IllegalArgumentException("Step \"" + future.getStepName() + "\" was not started by this TaskContext");
+  }
+
+  private static Step findFirstCompleted(List<Step> steps) {
+    return steps.stream().filter(Step::isCompleted).min(Comparator.comparingInt(Step::getCompletionOrder)).orElseThrow();
+  }
+}

@@ -1,0 +1,104 @@
+package dev.baton.sdk.runtime;
+
+import java.util.function.Consumer;
+import dev.baton.protocol.EpochsRevoked;
+import dev.baton.protocol.HistoryEvent;
+import java.util.List;
+import dev.baton.protocol.ServerMessage;
+import java.util.Set;
+import dev.baton.protocol.TaskHistory;
+import dev.baton.protocol.TaskNotification;
+import dev.baton.protocol.WorkerMessage;
+
+/** Dispatches one session's task messages. Its executions end when it is closed. */
+public final class RuntimeSession implements AutoCloseable {
+  private final TaskRuntime runtime;
+  private final ExecutionCache cache;
+  private final Consumer<WorkerMessage> sender;
+  private final HistoryLoader loader;
+  private boolean closed;
+
+  RuntimeSession(TaskRuntime runtime, ExecutionCache cache, Consumer<WorkerMessage> sender) {
+    this.runtime = runtime;
+    this.cache = cache;
+    this.sender = sender;
+    loader = new HistoryLoader(sender);
+  }
+
+  /** Runs no task code and does not block. Ignores the messages of the transport. */
+  public synchronized void handleMessage(ServerMessage message) {
+    if (closed) {
+      return;
+    }
+    switch (message.getKindCase()) {
+      case NOTIFICATION -> handleNotification(message.getNotification());
+      case HISTORY -> handleHistory(message.getHistory());
+      case REVOKED -> handleRevocation(message.getRevoked());
+      default -> {}
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    cache.discardExecutions(ownership -> ownership.session().equals(this));
+  }
+
+  Consumer<WorkerMessage> getSender() {
+    return sender;
+  }
+
+  private void handleNotification(TaskNotification notification) {
+    Execution execution = cache.getOrCreateExecution(notification.getExecution(), this);
+    if (execution == null) {
+      return;
+    }
+    if (notification.hasDiscard()) {
+      cache.discardExecution(execution);
+      return;
+    }
+    boolean isNew = execution.isNew();
+    if (isNew && notification.hasStarted()) {
+      var started = HistoryEvent.newBuilder().setStarted(notification.getStarted()).build();
+      execution.start(List.of(started), history -> runtime.runTask(execution, history));
+    } else if (!execution.applyNotification(notification)) {
+      reloadExecution(execution);
+    } else if (isNew) {
+      loader.enqueueLoad(execution);
+    }
+  }
+
+  private void handleHistory(TaskHistory message) {
+    Execution execution = loader.takeRequestedExecution(message.getExecution());
+    if (execution == null) {
+      return;
+    }
+    if (message.getEventsCount() == 0) {
+      loader.finishLoad();
+      cache.discardExecution(execution);
+      return;
+    }
+    boolean isStarted = execution.start(message.getEventsList(), history -> {
+      loader.finishLoad();
+      runtime.runTask(execution, history);
+    });
+    if (!isStarted) {
+      loader.finishLoad();
+      reloadExecution(execution);
+    }
+  }
+
+  /** Recovers from a history that lacked the last update of an evicted execution. */
+  private void reloadExecution(Execution execution) {
+    if (!execution.isEnded()) {
+      cache.discardExecution(execution);
+      handleNotification(TaskNotification.newBuilder().setExecution(execution.getId()).setWake(true).build());
+    }
+  }
+
+  private void handleRevocation(EpochsRevoked revoked) {
+    Set<Long> epochs = Set.copyOf(revoked.getEpochsList());
+    cache.discardExecutions(ownership -> ownership.shard() == revoked.getShard() && epochs.contains(ownership.epoch()));
+    loader.cancelEndedLoads();
+  }
+}

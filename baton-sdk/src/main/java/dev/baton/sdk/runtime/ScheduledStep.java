@@ -1,0 +1,71 @@
+package dev.baton.sdk.runtime;
+
+import com.google.protobuf.ByteString;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.baton.sdk.EffectDeclinedException;
+import dev.baton.sdk.EffectNotAppliedException;
+import dev.baton.protocol.json.InvalidJsonException;
+import dev.baton.protocol.Outcome;
+import dev.baton.sdk.ProviderReply;
+import dev.baton.protocol.ProviderResponse;
+import dev.baton.sdk.StepFuture;
+import dev.baton.protocol.StepResult;
+import dev.baton.sdk.StepTimeoutException;
+import dev.baton.sdk.TaskCancelledException;
+
+/** Converts a step's result to the value or the exception that task code sees. */
+record ScheduledStep<T>(StepScheduler scheduler, Step step, Class<T> valueType) implements StepFuture<T> {
+  @Override
+  public String getStepName() {
+    return step.getName();
+  }
+
+  @Override
+  public T get() {
+    StepResult result = awaitSuccess();
+    ByteString payload = result.hasResponse() ? result.getResponse().getBody() : result.getValue();
+    scheduler.getExecution().addRetainedBytes(payload.size());
+    if (valueType == ProviderReply.class) {
+      return valueType.cast(convertReply(result));
+    }
+    try {
+      return Payloads.decodeValue(payload, valueType);
+    } catch (InvalidJsonException e) {
+      String cause = result.getResponse().getBodyOmitted() ? "the reply body was too large or truncated" : e.getMessage();
+      throw new IllegalStateException("Step \"%s\" succeeded, but its value is not a %s: %s".formatted(step.getName(), valueType.getName(), cause), e);
+    }
+  }
+
+  @Override
+  public void detach() {
+    step.detach();
+  }
+
+  @CanIgnoreReturnValue
+  StepResult awaitSuccess() {
+    StepResult result = scheduler.awaitResult(step);
+    if (result.getOutcome() == Outcome.OUTCOME_SUCCEEDED) {
+      return result;
+    }
+    throw createFailure(step);
+  }
+
+  /** Returns the exception for a step that has completed without success. */
+  static RuntimeException createFailure(Step step) {
+    StepResult result = step.getResult();
+    if (result.getOutcome() == Outcome.OUTCOME_DECLINED) {
+      return new EffectDeclinedException(step.getName(), convertReply(result));
+    }
+    return switch (result.getInterruption()) {
+      case INTERRUPTION_TASK_STOPPING -> new TaskCancelledException(step.getName());
+      case INTERRUPTION_STEP_TIMEOUT -> new StepTimeoutException(step.getName());
+      default -> new EffectNotAppliedException(step.getName());
+    };
+  }
+
+  private static ProviderReply convertReply(StepResult result) {
+    ProviderResponse response = result.getResponse();
+    String contentType = response.getContentType().isEmpty() ? "application/json" : response.getContentType();
+    return new ProviderReply(response.getStatusCode(), contentType, response.getBody(), response.getBodyOmitted());
+  }
+}

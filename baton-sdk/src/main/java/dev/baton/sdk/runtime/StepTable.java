@@ -1,0 +1,89 @@
+package dev.baton.sdk.runtime;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import dev.baton.protocol.Outcome;
+import dev.baton.protocol.StepCompleted;
+import dev.baton.protocol.StepDefinition;
+import dev.baton.protocol.StepKind;
+import dev.baton.protocol.StepResult;
+import dev.baton.protocol.TaskNotification;
+
+/** Which of an execution's steps are open or uncommitted. Guarded by the execution's monitor. */
+final class StepTable {
+  private final Map<Integer, Step> openStepsByIndex = HashMap.newHashMap(1);
+  private final BitSet uncommittedIndexes = new BitSet();
+  private int stepCount;
+  private int completedCount;
+
+  Step addRecordedStep(StepDefinition definition) {
+    var step = new Step(definition);
+    openStepsByIndex.put(stepCount++, step);
+    return step;
+  }
+
+  Step addNewStep(StepDefinition definition) {
+    int index = stepCount;
+    Step step = addRecordedStep(definition);
+    if (definition.getKind() == StepKind.STEP_KIND_LOCAL) {
+      completeUncommitted(index, StepResult.newBuilder().setOutcome(Outcome.OUTCOME_SUCCEEDED).setValue(definition.getLocalValue()).build());
+    }
+    return step;
+  }
+
+  /** Returns false if the notification concerns a step or result that this table lacks. */
+  boolean applyNotification(TaskNotification notification) {
+    return switch (notification.getKindCase()) {
+      case COMPLETED -> {
+        StepCompleted completed = notification.getCompleted();
+        completeStep(completed.getStepIndex(), completed.getResult());
+        yield confirmStep(completed.getStepIndex());
+      }
+      case SPECULATIVE -> {
+        StepCompleted speculative = notification.getSpeculative();
+        completeUncommitted(speculative.getStepIndex(), speculative.getResult());
+        yield speculative.getStepIndex() < stepCount;
+      }
+      case CONFIRMED_STEP_INDEX -> confirmStep(notification.getConfirmedStepIndex());
+      default -> true;
+    };
+  }
+
+  /** Ignores a repeated result, since a history overlaps the notifications around its load. */
+  void completeStep(int index, StepResult result) {
+    Step step = openStepsByIndex.remove(index);
+    if (step != null) {
+      step.complete(result, completedCount++);
+    }
+  }
+
+  int getStepCount() {
+    return stepCount;
+  }
+
+  int getCompletedCount() {
+    return completedCount;
+  }
+
+  boolean isCommitted() {
+    return uncommittedIndexes.isEmpty();
+  }
+
+  List<Step> listStepsWithRequiredOutcome() {
+    return openStepsByIndex.values().stream().filter(Step::isOutcomeRequired).toList();
+  }
+
+  private void completeUncommitted(int index, StepResult result) {
+    if (openStepsByIndex.containsKey(index)) {
+      uncommittedIndexes.set(index);
+      completeStep(index, result);
+    }
+  }
+
+  private boolean confirmStep(int index) {
+    uncommittedIndexes.clear(index);
+    return index < stepCount && !openStepsByIndex.containsKey(index);
+  }
+}

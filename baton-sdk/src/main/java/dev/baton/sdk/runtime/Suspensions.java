@@ -1,0 +1,27 @@
+package dev.baton.sdk.runtime;
+
+import dev.baton.protocol.json.JsonCodec;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
+import dev.baton.protocol.TaskState;
+
+/** Suspends tasks whose code cannot continue. */
+final class Suspensions {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Suspensions.class);
+
+  private Suspensions() {}
+
+  /** Does nothing if the execution has already ended. */
+  static void suspendTask(Execution execution, String reason, @Nullable Throwable cause) {
+    if (!execution.isEnded()) {
+      execution.finish(StateChanges.createChange(TaskState.TASK_STATE_SUSPENDED, reason));
+      LOGGER.warn("Suspended task {}: {}", quoteText(execution.getId().getTaskId()), quoteText(reason), cause);
+    }
+  }
+
+  /** Escapes line breaks, with which a task ID could forge a log record. */
+  private static String quoteText(String text) {
+    return JsonCodec.PAYLOAD.writeValue(text).toStringUtf8();
+  }
+}

@@ -1,0 +1,42 @@
+package dev.baton.sdk.runtime;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+import com.google.protobuf.ByteString;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import dev.baton.protocol.StepRules;
+import dev.baton.sdk.TaskDefinition;
+import dev.baton.protocol.TaskType;
+
+/** An immutable set of task types with their code. */
+public final class TaskRegistry {
+  public static final TaskRegistry EMPTY = new TaskRegistry(Map.of());
+
+  private final Map<TaskType, TaskDefinition<ByteString, ?>> definitions;
+
+  private TaskRegistry(Map<TaskType, TaskDefinition<ByteString, ?>> definitions) {
+    this.definitions = definitions;
+  }
+
+  public <I> TaskRegistry withTaskType(String name, int version, Class<I> inputType, TaskDefinition<I, ?> definition) {
+    StepRules.checkName(name);
+    checkArgument(version >= 1, "version=%s of task type \"%s\" must be at least 1", version, name);
+    TaskType type = TaskType.newBuilder().setName(name).setVersion(version).build();
+    checkArgument(!definitions.containsKey(type), "Version %s of task type \"%s\" is already registered", version, name);
+    Map<TaskType, TaskDefinition<ByteString, ?>> extended = new LinkedHashMap<>(definitions);
+    extended.put(type, (context, input) -> definition.run(context, Payloads.decodeValue(input, inputType)));
+    return new TaskRegistry(extended);
+  }
+
+  public List<TaskType> getTaskTypes() {
+    return List.copyOf(definitions.keySet());
+  }
+
+  TaskDefinition<ByteString, ?> getDefinition(TaskType type) {
+    TaskDefinition<ByteString, ?> definition = definitions.get(type);
+    checkState(definition != null, "Version %s of task type \"%s\" is not registered", type.getVersion(), type.getName());
+    return definition;
+  }
+}

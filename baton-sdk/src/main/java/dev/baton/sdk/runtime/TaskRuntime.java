@@ -1,0 +1,69 @@
+package dev.baton.sdk.runtime;
+
+import java.util.function.Consumer;
+import java.time.Duration;
+import dev.baton.protocol.FormatVersions;
+import dev.baton.protocol.Hello;
+import java.time.InstantSource;
+import dev.baton.protocol.WorkerMessage;
+
+/** The executions of one worker, across all its sessions. */
+public final class TaskRuntime {
+  /** Leaves the collector and the estimate's error half of the heap. */
+  public static final long DEFAULT_CACHE_LIMIT_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 2, 2L << 30);
+
+  public static final Duration DEFAULT_CODE_TIMEOUT = Duration.ofMinutes(1);
+
+  private final TaskRegistry registry;
+  private final InstantSource clock;
+  private final RuntimeActivity activity = new RuntimeActivity();
+  private final ExecutionCache cache;
+  private final CodeWatchdog watchdog;
+
+  public TaskRuntime(TaskRegistry registry, InstantSource clock, long cacheLimitBytes, Duration codeTimeout) {
+    this.registry = registry;
+    this.clock = clock;
+    cache = new ExecutionCache(activity, cacheLimitBytes);
+    watchdog = new CodeWatchdog(activity, codeTimeout);
+  }
+
+  public Hello createHello(String workerName, String region) {
+    return Hello.newBuilder()
+        .setFormatVersion(FormatVersions.WORKER_PROTOCOL)
+        .setWorkerName(workerName)
+        .setRegion(region)
+        .addAllTaskTypes(registry.getTaskTypes())
+        .build();
+  }
+
+  /** {@code sender} is called from many threads, and must neither block nor call back. */
+  public RuntimeSession openSession(Consumer<WorkerMessage> sender) {
+    return new RuntimeSession(this, cache, sender);
+  }
+
+  /** Returns true if no task code will run before the next message arrives. */
+  public boolean isIdle() {
+    return activity.runningExecutions.isEmpty();
+  }
+
+  /** Evicts executions and watches task code until the calling thread is interrupted. */
+  public void runMaintenanceLoop() {
+    try {
+      while (true) {
+        Thread.sleep(CodeWatchdog.TICK_INTERVAL);
+        runMaintenance(System.nanoTime());
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  void runMaintenance(long nowNanos) {
+    cache.evictExecutions(nowNanos);
+    watchdog.checkExecutions();
+  }
+
+  void runTask(Execution execution, RecordedHistory history) {
+    new TaskRunner(execution, history).runTask(registry, clock);
+  }
+}

@@ -1,0 +1,70 @@
+package dev.baton.sdk.runtime;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+import java.util.function.Consumer;
+import dev.baton.protocol.ExecutionId;
+import dev.baton.protocol.Limits;
+import org.jspecify.annotations.Nullable;
+import dev.baton.protocol.StateChanged;
+import dev.baton.protocol.StepDefinition;
+import dev.baton.protocol.TaskUpdate;
+import dev.baton.protocol.WorkerMessage;
+
+/** The steps that an execution has not yet sent. Guarded by the execution's monitor. */
+final class UpdateBuffer {
+  private final ExecutionId executionId;
+  private final Consumer<WorkerMessage> sender;
+  private TaskUpdate.@Nullable Builder update;
+  private int byteCount;
+
+  UpdateBuffer(ExecutionId executionId, Consumer<WorkerMessage> sender) {
+    this.executionId = executionId;
+    this.sender = sender;
+  }
+
+  void addStep(int stepIndex, StepDefinition definition) {
+    int stepBytes = definition.getSerializedSize();
+    checkArgument(stepBytes <= Limits.MAX_UPDATE_BYTES, "Step \"%s\" exceeds the limit of %s bytes", definition.getName(), Limits.MAX_UPDATE_BYTES);
+    checkState(stepIndex < Limits.MAX_STEP_COUNT, "Step \"%s\" exceeds the limit of %s steps", definition.getName(), Limits.MAX_STEP_COUNT);
+    if (byteCount + stepBytes > Limits.MAX_UPDATE_BYTES) {
+      flush();
+    }
+    openUpdate(stepIndex).addSteps(definition);
+    byteCount += stepBytes;
+  }
+
+  /** Sends nothing without steps: a stale count costs only one load after a takeover. */
+  void flushAsBlocked(int completedCount) {
+    if (update != null) {
+      update.setBlockedAtCompletedCount(completedCount);
+      flush();
+    }
+  }
+
+  void flushWithStateChange(int stepCount, StateChanged change) {
+    openUpdate(stepCount).setStateChange(change);
+    flush();
+  }
+
+  void flush() {
+    if (update != null) {
+      sender.accept(WorkerMessage.newBuilder().setUpdate(update).build());
+      update = null;
+      byteCount = 0;
+    }
+  }
+
+  void dropSteps() {
+    if (update != null) {
+      update.clearSteps();
+    }
+  }
+
+  private TaskUpdate.Builder openUpdate(int nextStepIndex) {
+    if (update == null) {
+      update = TaskUpdate.newBuilder().setExecution(executionId).setFirstStepIndex(nextStepIndex);
+    }
+    return update;
+  }
+}
