@@ -1,11 +1,11 @@
 package dev.baton.cli;
 
 import dev.baton.sdk.ClusterEndpoint;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -13,17 +13,29 @@ import picocli.CommandLine.Spec;
 
 /** The options of every command that connects to a cluster. */
 public final class ConnectionOptions {
-  @Spec(Spec.Target.MIXEE) private CommandSpec command;
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec command;
 
-  @Option(names = "--server", split = ",", paramLabel = "URL",
-      defaultValue = "${env:BATON_SERVER:-http://127.0.0.1:7100,http://127.0.0.1:7200,http://127.0.0.1:7300}",
-      description = "HTTP API addresses, nearest first. Default: BATON_SERVER, or those of baton dev.")
+  @Option(
+      names = "--server",
+      split = ",",
+      paramLabel = "URL",
+      defaultValue =
+          "${env:BATON_SERVER:-http://127.0.0.1:7100,http://127.0.0.1:7200,http://127.0.0.1:7300}",
+      description =
+          "HTTP API addresses, nearest first. Default: BATON_SERVER, or those of baton dev.")
   private List<String> serverUrls;
 
-  @Option(names = "--token-file", paramLabel = "FILE", description = "A file that holds the bearer token. Default: the value of BATON_TOKEN.")
+  @Option(
+      names = "--token-file",
+      paramLabel = "FILE",
+      description = "A file that holds the bearer token. Default: the value of BATON_TOKEN.")
   private @Nullable Path tokenFile;
 
-  @Option(names = "--ca-file", paramLabel = "FILE", defaultValue = "${env:BATON_CA_FILE}",
+  @Option(
+      names = "--ca-file",
+      paramLabel = "FILE",
+      defaultValue = "${env:BATON_CA_FILE}",
       description = "The PEM certificate of the cluster's CA. Default: BATON_CA_FILE.")
   private @Nullable Path caFile;
 

@@ -1,19 +1,25 @@
 package dev.baton.cli;
 
-import dev.baton.sdk.BatonWorker;
-import java.util.concurrent.Callable;
-import dev.baton.sdk.JsonPayload;
 import dev.baton.protocol.plan.Plan;
+import dev.baton.sdk.BatonWorker;
+import dev.baton.sdk.JsonPayload;
 import dev.baton.sdk.plan.PlanTask;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "worker", description = "Runs a worker for the built-in plan task type. SIGTERM drains it.")
+@Command(
+    name = "worker",
+    description = "Runs a worker for the built-in plan task type. SIGTERM drains it.")
 final class WorkerCommand implements Callable<Integer> {
   @Mixin private ConnectionOptions connection;
 
-  @Option(names = "--region", required = true, paramLabel = "NAME", description = "The region in which this worker runs.")
+  @Option(
+      names = "--region",
+      required = true,
+      paramLabel = "NAME",
+      description = "The region in which this worker runs.")
   private String region;
 
   @Override

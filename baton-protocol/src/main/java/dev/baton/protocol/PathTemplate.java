@@ -1,10 +1,10 @@
 package dev.baton.protocol;
 
-import java.util.Iterator;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.escape.Escaper;
 import com.google.common.net.PercentEscaper;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -23,12 +23,20 @@ public final class PathTemplate {
   /** Replaces each placeholder with the next of {@code values}, percent-encoded. */
   public static String expandPath(String template, List<?> values) {
     Iterator<?> iterator = values.iterator();
-    String path = expandPath(template, name -> {
-      Object value = iterator.hasNext() ? iterator.next() : null;
-      checkArgument(value != null, "The value for {%s} in path %s is missing or null", name, template);
-      return value.toString();
-    });
-    checkArgument(!iterator.hasNext(), "Path %s has fewer than %s placeholders", template, values.size());
+    String path =
+        expandPath(
+            template,
+            name -> {
+              Object value = iterator.hasNext() ? iterator.next() : null;
+              checkArgument(
+                  value != null,
+                  "The value for {%s} in path %s is missing or null",
+                  name,
+                  template);
+              return value.toString();
+            });
+    checkArgument(
+        !iterator.hasNext(), "Path %s has fewer than %s placeholders", template, values.size());
     return path;
   }
 

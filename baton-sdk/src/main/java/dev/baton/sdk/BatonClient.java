@@ -1,19 +1,17 @@
 package dev.baton.sdk;
 
 import com.google.protobuf.ByteString;
-import java.time.Duration;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.baton.protocol.PathTemplate;
 import dev.baton.protocol.json.JsonCodec;
+import dev.baton.sdk.runtime.Payloads;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import dev.baton.protocol.PathTemplate;
-import dev.baton.sdk.runtime.Payloads;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import com.google.protobuf.UnsafeByteOperations;
-import com.fasterxml.jackson.databind.util.RawValue;
-import java.net.HttpURLConnection;
 
 /**
  * A thread-safe client of the HTTP API. Every request is idempotent, so after a failure or a
@@ -23,7 +21,8 @@ public final class BatonClient implements AutoCloseable {
   private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(30);
   private static final long MIN_POLL_INTERVAL_MILLIS = 20;
   private static final long MAX_POLL_INTERVAL_MILLIS = 1_000;
-  private static final Set<String> UNSUCCESSFUL_STATES = Set.of("failed", "cancelled", "compensation_failed");
+  private static final Set<String> UNSUCCESSFUL_STATES =
+      Set.of("failed", "cancelled", "compensation_failed");
 
   private final FailoverHttpClient httpClient;
 
@@ -41,7 +40,8 @@ public final class BatonClient implements AutoCloseable {
     startTask(taskId, type, input, StartOptions.DEFAULT);
   }
 
-  public void startTask(String taskId, String type, Object input, StartOptions options) throws InterruptedException {
+  public void startTask(String taskId, String type, Object input, StartOptions options)
+      throws InterruptedException {
     Map<String, Object> body = new LinkedHashMap<>();
     body.put("type", type);
     body.put("input", JsonCodec.PAYLOAD.readTree(Payloads.encodeValue(input)));
@@ -56,13 +56,15 @@ public final class BatonClient implements AutoCloseable {
   }
 
   /** Saves the task's only signal of this name. */
-  public void signalTask(String taskId, String signalName, Object value) throws InterruptedException {
+  public void signalTask(String taskId, String signalName, Object value)
+      throws InterruptedException {
     String path = PathTemplate.expandPath("/signals/{name}", List.of(signalName));
     httpClient.sendRequest("PUT", createTaskPath(taskId) + path, Payloads.encodeValue(value));
   }
 
   /** Appends a signal to the task's queue of this name, unless {@code signalId} is a repeat. */
-  public void signalTask(String taskId, String signalName, String signalId, Object value) throws InterruptedException {
+  public void signalTask(String taskId, String signalName, String signalId, Object value)
+      throws InterruptedException {
     String path = PathTemplate.expandPath("/signals/{name}/{id}", List.of(signalName, signalId));
     httpClient.sendRequest("PUT", createTaskPath(taskId) + path, Payloads.encodeValue(value));
   }
@@ -81,12 +83,14 @@ public final class BatonClient implements AutoCloseable {
    *
    * @throws TaskNotCompletedException if the task ends in another state
    */
-  public <T> T awaitResult(String taskId, Class<T> resultType, Duration timeout) throws InterruptedException, TimeoutException {
+  public <T> T awaitResult(String taskId, Class<T> resultType, Duration timeout)
+      throws InterruptedException, TimeoutException {
     long startNanos = System.nanoTime();
     while (true) {
       TaskStatus status = fetchStatus(createTaskPath(taskId) + "?include_payloads=false");
       if (status.state().equals("completed")) {
-        return Payloads.decodeValue(JsonCodec.PAYLOAD.writeValue(getStatus(taskId).result()), resultType);
+        return Payloads.decodeValue(
+            JsonCodec.PAYLOAD.writeValue(getStatus(taskId).result()), resultType);
       }
       if (UNSUCCESSFUL_STATES.contains(status.state())) {
         throw new TaskNotCompletedException(status);
@@ -94,9 +98,11 @@ public final class BatonClient implements AutoCloseable {
       long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
       long remainingMillis = TimeUnit.MILLISECONDS.convert(timeout) - elapsedMillis;
       if (remainingMillis <= 0) {
-        throw new TimeoutException("Task \"%s\" is still %s after %s".formatted(taskId, status.state(), timeout));
+        throw new TimeoutException(
+            "Task \"%s\" is still %s after %s".formatted(taskId, status.state(), timeout));
       }
-      long intervalMillis = Math.clamp(elapsedMillis / 10, MIN_POLL_INTERVAL_MILLIS, MAX_POLL_INTERVAL_MILLIS);
+      long intervalMillis =
+          Math.clamp(elapsedMillis / 10, MIN_POLL_INTERVAL_MILLIS, MAX_POLL_INTERVAL_MILLIS);
       Thread.sleep(Math.min(intervalMillis, remainingMillis));
     }
   }

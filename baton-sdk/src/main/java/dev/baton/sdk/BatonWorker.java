@@ -2,12 +2,13 @@ package dev.baton.sdk;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.baton.sdk.connection.ConnectionPool;
-import java.time.Duration;
-import java.time.InstantSource;
 import dev.baton.sdk.runtime.TaskRegistry;
 import dev.baton.sdk.runtime.TaskRuntime;
+import java.time.Duration;
+import java.time.InstantSource;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -27,9 +28,14 @@ public final class BatonWorker implements AutoCloseable {
   private final Thread maintenanceThread;
 
   private BatonWorker(Builder builder) {
-    runtime = new TaskRuntime(builder.registry, InstantSource.system(), builder.cacheLimitBytes, builder.codeTimeout);
-    connections = new ConnectionPool(builder.endpoint, runtime.createHello(builder.name, builder.region), runtime);
-    maintenanceThread = Thread.ofPlatform().name("baton-maintenance").start(runtime::runMaintenanceLoop);
+    runtime =
+        new TaskRuntime(
+            builder.registry, InstantSource.system(), builder.cacheLimitBytes, builder.codeTimeout);
+    connections =
+        new ConnectionPool(
+            builder.endpoint, runtime.createHello(builder.name, builder.region), runtime);
+    maintenanceThread =
+        Thread.ofPlatform().name("baton-maintenance").start(runtime::runMaintenanceLoop);
     connections.start();
   }
 
@@ -69,12 +75,15 @@ public final class BatonWorker implements AutoCloseable {
       checkArgument(!region.isBlank(), "region must not be blank");
       this.endpoint = endpoint;
       this.region = region;
-      name = "worker-%d-%08x".formatted(ProcessHandle.current().pid(), ThreadLocalRandom.current().nextInt());
+      name =
+          "worker-%d-%08x"
+              .formatted(ProcessHandle.current().pid(), ThreadLocalRandom.current().nextInt());
     }
 
     /** Offers one version of a task type. A task stays on the version with which it started. */
     @CanIgnoreReturnValue
-    public <I> Builder registerTaskType(String type, int version, Class<I> inputType, TaskDefinition<I, ?> definition) {
+    public <I> Builder registerTaskType(
+        String type, int version, Class<I> inputType, TaskDefinition<I, ?> definition) {
       registry = registry.withTaskType(type, version, inputType, definition);
       return this;
     }

@@ -1,24 +1,25 @@
 package dev.baton.sdk;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import java.util.Collection;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.net.http.HttpClient;
+
+import com.google.common.base.CharMatcher;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 import java.net.URI;
-import com.google.common.base.CharMatcher;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
 
 /** The immutable addresses and credentials with which a client or worker reaches a cluster. */
 public final class ClusterEndpoint {
@@ -29,7 +30,8 @@ public final class ClusterEndpoint {
   private final Map<String, String> headers;
   private final @Nullable SSLContext sslContext;
 
-  private ClusterEndpoint(List<URI> serverUrls, Map<String, String> headers, @Nullable SSLContext sslContext) {
+  private ClusterEndpoint(
+      List<URI> serverUrls, Map<String, String> headers, @Nullable SSLContext sslContext) {
     this.serverUrls = serverUrls;
     this.headers = headers;
     this.sslContext = sslContext;
@@ -42,15 +44,20 @@ public final class ClusterEndpoint {
 
   public static ClusterEndpoint of(Collection<String> serverUrls) {
     checkArgument(!serverUrls.isEmpty(), "At least one server URL is required");
-    return new ClusterEndpoint(serverUrls.stream().map(ClusterEndpoint::parseServerUrl).distinct().toList(), Map.of(), null);
+    return new ClusterEndpoint(
+        serverUrls.stream().map(ClusterEndpoint::parseServerUrl).distinct().toList(),
+        Map.of(),
+        null);
   }
 
   /** Parses a base URL and removes its trailing slashes. */
   public static URI parseServerUrl(String text) {
     URI url = URI.create(CharMatcher.is('/').trimTrailingFrom(text.strip()));
     checkArgument(
-        ("http".equals(url.getScheme()) || "https".equals(url.getScheme())) && url.getHost() != null,
-        "Server URL \"%s\" must have the form http://HOST:PORT or https://HOST:PORT", text);
+        ("http".equals(url.getScheme()) || "https".equals(url.getScheme()))
+            && url.getHost() != null,
+        "Server URL \"%s\" must have the form http://HOST:PORT or https://HOST:PORT",
+        text);
     return url;
   }
 
@@ -68,11 +75,13 @@ public final class ClusterEndpoint {
     try (InputStream input = Files.newInputStream(caFile)) {
       KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
       trustStore.load(null, null);
-      for (Certificate certificate : CertificateFactory.getInstance("X.509").generateCertificates(input)) {
+      for (Certificate certificate :
+          CertificateFactory.getInstance("X.509").generateCertificates(input)) {
         trustStore.setCertificateEntry("ca-" + trustStore.size(), certificate);
       }
       checkArgument(trustStore.size() > 0, "CA file %s contains no certificate", caFile);
-      var trustManagers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      var trustManagers =
+          TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
       trustManagers.init(trustStore);
       SSLContext context = SSLContext.getInstance("TLS");
       context.init(null, trustManagers.getTrustManagers(), null);
@@ -92,7 +101,10 @@ public final class ClusterEndpoint {
   }
 
   public HttpClient.Builder createHttpClientBuilder() {
-    var builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT_TIMEOUT);
+    var builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(CONNECT_TIMEOUT);
     return sslContext == null ? builder : builder.sslContext(sslContext);
   }
 }

@@ -1,6 +1,5 @@
 package dev.baton.sdk;
 
-
 /** The provider definitely declined an effect or query. */
 public final class EffectDeclinedException extends TaskFailedException {
   private static final long serialVersionUID = 1;

@@ -1,19 +1,20 @@
 package dev.baton.sdk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.Arrays;
+
 import com.google.protobuf.ByteString;
-import java.util.stream.Collectors;
-import java.time.Duration;
-import java.util.function.Function;
 import dev.baton.protocol.Header;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import dev.baton.protocol.PathTemplate;
-import dev.baton.sdk.runtime.Payloads;
 import dev.baton.protocol.ProviderRequest;
-import java.util.TreeMap;
+import dev.baton.sdk.runtime.Payloads;
 import java.net.URLEncoder;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable HTTP request to a configured provider.
@@ -28,7 +29,10 @@ public final class EffectRequest<T> {
   private final @Nullable Duration timeout;
   private final @Nullable Function<? super T, EffectRequest<?>> compensation;
 
-  private EffectRequest(ProviderRequest request, Class<T> replyType, @Nullable Duration timeout,
+  private EffectRequest(
+      ProviderRequest request,
+      Class<T> replyType,
+      @Nullable Duration timeout,
       @Nullable Function<? super T, EffectRequest<?>> compensation) {
     Payloads.checkSize(request.getBody());
     this.request = request;
@@ -42,24 +46,34 @@ public final class EffectRequest<T> {
   }
 
   /** Returns a request with any method and no body. */
-  public static <T> EffectRequest<T> of(String method, String provider, String path, Class<T> replyType, Object... pathValues) {
-    return of(ProviderRequest.newBuilder().setMethod(method).setProvider(provider)
-        .setPath(PathTemplate.expandPath(path, Arrays.asList(pathValues))).build(), replyType);
+  public static <T> EffectRequest<T> of(
+      String method, String provider, String path, Class<T> replyType, Object... pathValues) {
+    return of(
+        ProviderRequest.newBuilder()
+            .setMethod(method)
+            .setProvider(provider)
+            .setPath(PathTemplate.expandPath(path, Arrays.asList(pathValues)))
+            .build(),
+        replyType);
   }
 
-  public static <T> EffectRequest<T> post(String provider, String path, Object jsonBody, Class<T> replyType, Object... pathValues) {
+  public static <T> EffectRequest<T> post(
+      String provider, String path, Object jsonBody, Class<T> replyType, Object... pathValues) {
     return of("POST", provider, path, replyType, pathValues).withJsonBody(jsonBody);
   }
 
-  public static <T> EffectRequest<T> put(String provider, String path, Object jsonBody, Class<T> replyType, Object... pathValues) {
+  public static <T> EffectRequest<T> put(
+      String provider, String path, Object jsonBody, Class<T> replyType, Object... pathValues) {
     return of("PUT", provider, path, replyType, pathValues).withJsonBody(jsonBody);
   }
 
-  public static <T> EffectRequest<T> get(String provider, String path, Class<T> replyType, Object... pathValues) {
+  public static <T> EffectRequest<T> get(
+      String provider, String path, Class<T> replyType, Object... pathValues) {
     return of("GET", provider, path, replyType, pathValues);
   }
 
-  public static EffectRequest<ProviderReply> delete(String provider, String path, Object... pathValues) {
+  public static EffectRequest<ProviderReply> delete(
+      String provider, String path, Object... pathValues) {
     return of("DELETE", provider, path, ProviderReply.class, pathValues);
   }
 
@@ -70,20 +84,27 @@ public final class EffectRequest<T> {
   /** Encodes {@code fields} in the order of their names, which is the same on every replay. */
   public EffectRequest<T> withFormBody(Map<String, String> fields) {
     String form =
-        new TreeMap<>(fields).entrySet().stream()
-            .map(field -> URLEncoder.encode(field.getKey(), UTF_8) + "=" + URLEncoder.encode(field.getValue(), UTF_8))
-            .collect(Collectors.joining("&"));
+        new TreeMap<>(fields)
+            .entrySet().stream()
+                .map(
+                    field ->
+                        URLEncoder.encode(field.getKey(), UTF_8)
+                            + "="
+                            + URLEncoder.encode(field.getValue(), UTF_8))
+                .collect(Collectors.joining("&"));
     return withBody("application/x-www-form-urlencoded", form.getBytes(UTF_8));
   }
 
   /** Sends {@code body} byte for byte. */
   public EffectRequest<T> withBody(String contentType, byte[] body) {
-    return withRequest(request.toBuilder().setContentType(contentType).setBody(ByteString.copyFrom(body)));
+    return withRequest(
+        request.toBuilder().setContentType(contentType).setBody(ByteString.copyFrom(body)));
   }
 
   /** Adds a header. It is journaled, so credentials belong in the provider's configuration. */
   public EffectRequest<T> withHeader(String name, String value) {
-    return withRequest(request.toBuilder().addHeaders(Header.newBuilder().setName(name).setValue(value)));
+    return withRequest(
+        request.toBuilder().addHeaders(Header.newBuilder().setName(name).setValue(value)));
   }
 
   /** Stops trying after {@code timeout}, but only once the call is known to have had no effect. */

@@ -1,27 +1,27 @@
 package dev.baton.sdk;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
-import java.time.Duration;
-import java.util.concurrent.ExecutionException;
+import dev.baton.protocol.json.InvalidJsonException;
+import dev.baton.protocol.json.JsonCodec;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import dev.baton.protocol.json.InvalidJsonException;
-import dev.baton.protocol.json.JsonCodec;
-import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.net.URI;
-import com.google.common.primitives.Longs;
 
 /** Sends idempotent API requests to one server after another until one gives a definite reply. */
-final class FailoverHttpClient implements AutoCloseable {
+public final class FailoverHttpClient implements AutoCloseable {
   /** A server without a quorum answers within 2 seconds. */
   private static final Duration FIRST_ATTEMPT_TIMEOUT = Duration.ofMillis(2_500);
 
@@ -35,14 +35,15 @@ final class FailoverHttpClient implements AutoCloseable {
   private int currentServerIndex;
   private long preferredServerTriedAtNanos = System.nanoTime();
 
-  FailoverHttpClient(ClusterEndpoint endpoint, Duration retryTimeout) {
+  public FailoverHttpClient(ClusterEndpoint endpoint, Duration retryTimeout) {
     this.endpoint = endpoint;
     this.retryTimeout = retryTimeout;
     httpClient = endpoint.createHttpClientBuilder().build();
   }
 
-  /** Returns a 2xx reply or throws {@link BatonException}. */
-  HttpResponse<byte[]> sendRequest(String method, String path, ByteString body) throws InterruptedException {
+  /** Returns a 2xx reply or throws {@link BatonException}. {@code path} is percent-encoded. */
+  public HttpResponse<byte[]> sendRequest(String method, String path, ByteString body)
+      throws InterruptedException {
     long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
     List<URI> serverUrls = endpoint.getServerUrls();
     HttpRequest.Builder request =
@@ -60,7 +61,8 @@ final class FailoverHttpClient implements AutoCloseable {
         int index = (firstIndex + offset) % serverUrls.size();
         URI serverUrl = serverUrls.get(index);
         try {
-          HttpResponse<byte[]> response = sendAttempt(request.uri(URI.create(serverUrl + path)).build());
+          HttpResponse<byte[]> response =
+              sendAttempt(request.uri(URI.create(serverUrl + path)).build());
           if (!RETRYABLE_STATUS_CODES.contains(response.statusCode())) {
             setCurrentServerIndex(index);
             return requireSuccess(response);
@@ -72,7 +74,10 @@ final class FailoverHttpClient implements AutoCloseable {
         }
       }
       if (TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime()) <= backoffMillis) {
-        throw new BatonException(BatonException.UNAVAILABLE, "No server confirmed %s %s: %s".formatted(method, path, failures), null);
+        throw new BatonException(
+            BatonException.UNAVAILABLE,
+            "No server confirmed %s %s: %s".formatted(method, path, failures),
+            null);
       }
       Thread.sleep(backoffMillis);
     }
@@ -84,7 +89,8 @@ final class FailoverHttpClient implements AutoCloseable {
   }
 
   /** The request's own timeout ends with the reply's headers, so it misses a stalled body. */
-  private HttpResponse<byte[]> sendAttempt(HttpRequest request) throws InterruptedException, ExecutionException, TimeoutException {
+  private HttpResponse<byte[]> sendAttempt(HttpRequest request)
+      throws InterruptedException, ExecutionException, TimeoutException {
     var response = httpClient.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
     try {
       return response.get(request.timeout().orElseThrow().toNanos(), TimeUnit.NANOSECONDS);
@@ -96,7 +102,8 @@ final class FailoverHttpClient implements AutoCloseable {
   /** After a failover, one request per interval tests whether the nearest server has returned. */
   private synchronized int selectServerIndex() {
     long nowNanos = System.nanoTime();
-    if (currentServerIndex != 0 && nowNanos - preferredServerTriedAtNanos < PREFERRED_SERVER_RETRY_INTERVAL.toNanos()) {
+    if (currentServerIndex != 0
+        && nowNanos - preferredServerTriedAtNanos < PREFERRED_SERVER_RETRY_INTERVAL.toNanos()) {
       return currentServerIndex;
     }
     preferredServerTriedAtNanos = nowNanos;
@@ -115,16 +122,19 @@ final class FailoverHttpClient implements AutoCloseable {
   }
 
   private static long getRetryAfterMillis(HttpResponse<?> response) {
-    return TimeUnit.SECONDS.toMillis(response.headers().firstValue("Retry-After").map(Longs::tryParse).orElse(0L));
+    return TimeUnit.SECONDS.toMillis(
+        response.headers().firstValue("Retry-After").map(Longs::tryParse).orElse(0L));
   }
 
   private static BatonException parseProblem(HttpResponse<byte[]> response) {
     String defaultCode = "HTTP_" + response.statusCode();
     try {
       JsonNode problem = JsonCodec.ENVELOPE.readTree(ByteString.copyFrom(response.body()));
-      return new BatonException(problem.path("code").asText(defaultCode), problem.path("detail").asText(), null);
+      return new BatonException(
+          problem.path("code").asText(defaultCode), problem.path("detail").asText(), null);
     } catch (InvalidJsonException e) {
-      return new BatonException(defaultCode, "The reply of " + response.uri() + " is not a problem document", e);
+      return new BatonException(
+          defaultCode, "The reply of " + response.uri() + " is not a problem document", e);
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.baton.sdk;
 
 import static com.google.common.base.Preconditions.checkState;
+
 import com.google.protobuf.ByteString;
 import dev.baton.sdk.runtime.Payloads;
 
@@ -9,7 +10,8 @@ import dev.baton.sdk.runtime.Payloads;
  *
  * @param bodyOmitted the body exceeded the payload limit or was truncated, and was not saved
  */
-public record ProviderReply(int statusCode, String contentType, ByteString body, boolean bodyOmitted) {
+public record ProviderReply(
+    int statusCode, String contentType, ByteString body, boolean bodyOmitted) {
   /** Maps the JSON body to {@code type}. */
   public <T> T readBody(Class<T> type) {
     checkState(!bodyOmitted, "The reply body exceeded the payload limit or was truncated");

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param timeout after which the task is compensated and fails
  * @param typeVersion 0 selects the highest version that a worker offers
  */
-public record StartOptions(Map<String, String> labels, @Nullable Duration timeout, int typeVersion) {
+public record StartOptions(
+    Map<String, String> labels, @Nullable Duration timeout, int typeVersion) {
   public static final StartOptions DEFAULT = new StartOptions(Map.of(), null, 0);
 
   public StartOptions withLabels(Map<String, String> labels) {

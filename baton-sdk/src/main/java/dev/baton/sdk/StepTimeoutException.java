@@ -1,6 +1,5 @@
 package dev.baton.sdk;
 
-
 /** A step's timeout passed: its signal did not arrive, or its call certainly had no effect. */
 public final class StepTimeoutException extends TaskFailedException {
   private static final long serialVersionUID = 1;

@@ -1,6 +1,5 @@
 package dev.baton.sdk;
 
-
 /**
  * The task was cancelled or has timed out. Let it propagate, so that the compensations run: every
  * later step, except a local one, throws it again.

@@ -1,12 +1,12 @@
 package dev.baton.sdk;
 
-import java.util.concurrent.Callable;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.UUID;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The durable operations of one task. Only the task's own thread may call them.
@@ -73,7 +73,8 @@ public interface TaskContext {
   @CanIgnoreReturnValue
   <T> T awaitSignal(String signalName, Class<T> valueType, @Nullable Duration timeout);
 
-  <T> StepFuture<T> startSignalWait(String stepName, String signalName, Class<T> valueType, @Nullable Duration timeout);
+  <T> StepFuture<T> startSignalWait(
+      String stepName, String signalName, Class<T> valueType, @Nullable Duration timeout);
 
   /** Waits until all steps have completed, then throws the failure of the first that has one. */
   void awaitAll(List<? extends StepFuture<?>> futures);

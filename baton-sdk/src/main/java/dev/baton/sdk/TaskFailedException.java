@@ -1,6 +1,5 @@
 package dev.baton.sdk;
 
-
 /** When it leaves task code, the task runs its compensations and fails with this message. */
 public class TaskFailedException extends RuntimeException {
   private static final long serialVersionUID = 1;

@@ -1,9 +1,9 @@
 package dev.baton.sdk;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.annotation.JsonProperty;
 
 /** A task's status document. States, kinds and outcomes are spelled as in the HTTP API. */
 public record TaskStatus(
@@ -16,5 +16,10 @@ public record TaskStatus(
     @Nullable JsonNode result) {
 
   /** One step; {@code result} is absent until it has completed. */
-  public record StepStatus(String name, String kind, String state, @JsonProperty("effect_key") @Nullable String effectKey, @Nullable JsonNode result) {}
+  public record StepStatus(
+      String name,
+      String kind,
+      String state,
+      @JsonProperty("effect_key") @Nullable String effectKey,
+      @Nullable JsonNode result) {}
 }

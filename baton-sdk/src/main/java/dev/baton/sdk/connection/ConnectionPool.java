@@ -1,17 +1,18 @@
 package dev.baton.sdk.connection;
 
 import static java.util.Objects.requireNonNull;
+
+import dev.baton.protocol.Hello;
+import dev.baton.protocol.Welcome;
 import dev.baton.sdk.ClusterEndpoint;
+import dev.baton.sdk.runtime.TaskRuntime;
+import java.net.URI;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
-import dev.baton.protocol.Hello;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import dev.baton.sdk.runtime.TaskRuntime;
-import java.net.URI;
-import dev.baton.protocol.Welcome;
 
 /** Keeps one connection with each configured server and each server that a Welcome names. */
 public final class ConnectionPool implements AutoCloseable {
@@ -34,7 +35,10 @@ public final class ConnectionPool implements AutoCloseable {
   }
 
   public synchronized int getSessionCount() {
-    return (int) connectionsByUrl.values().stream().filter(connection -> connection.getWelcome() != null).count();
+    return (int)
+        connectionsByUrl.values().stream()
+            .filter(connection -> connection.getWelcome() != null)
+            .count();
   }
 
   /** Drains all sessions in parallel. */
@@ -61,7 +65,12 @@ public final class ConnectionPool implements AutoCloseable {
       }
     }
     for (URI url : serverUrls) {
-      var connection = new ServerConnection(url, endpoint, listener -> new SocketSession(hello, runtime, listener), this::reconcileConnections);
+      var connection =
+          new ServerConnection(
+              url,
+              endpoint,
+              listener -> new SocketSession(hello, runtime, listener),
+              this::reconcileConnections);
       connectionsByUrl.put(url, connection);
       connection.start();
     }
@@ -71,15 +80,16 @@ public final class ConnectionPool implements AutoCloseable {
   private Set<URI> listServerUrls() {
     Map<String, String> urlsByNodeName = new HashMap<>();
     Set<String> configuredNodeNames = new HashSet<>();
-    connectionsByUrl.forEach((url, connection) -> {
-      Welcome welcome = connection.getWelcome();
-      if (welcome != null) {
-        urlsByNodeName.putAll(welcome.getServerUrlsMap());
-        if (endpoint.getServerUrls().contains(url)) {
-          configuredNodeNames.add(welcome.getNodeName());
-        }
-      }
-    });
+    connectionsByUrl.forEach(
+        (url, connection) -> {
+          Welcome welcome = connection.getWelcome();
+          if (welcome != null) {
+            urlsByNodeName.putAll(welcome.getServerUrlsMap());
+            if (endpoint.getServerUrls().contains(url)) {
+              configuredNodeNames.add(welcome.getNodeName());
+            }
+          }
+        });
     urlsByNodeName.keySet().removeAll(configuredNodeNames);
     Set<URI> serverUrls = new HashSet<>(endpoint.getServerUrls());
     urlsByNodeName.values().forEach(url -> serverUrls.add(ClusterEndpoint.parseServerUrl(url)));

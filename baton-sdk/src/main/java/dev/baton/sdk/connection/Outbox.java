@@ -1,14 +1,14 @@
 package dev.baton.sdk.connection;
 
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.time.Duration;
-import org.jspecify.annotations.Nullable;
-import java.util.Queue;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import dev.baton.protocol.WorkerFrame;
 import dev.baton.protocol.WorkerMessage;
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One session's unsent messages. The executions bound its size: each blocks for a reply after its

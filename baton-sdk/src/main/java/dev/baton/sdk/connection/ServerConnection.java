@@ -1,21 +1,20 @@
 package dev.baton.sdk.connection;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.baton.protocol.Welcome;
 import dev.baton.sdk.ClusterEndpoint;
-import java.util.function.Consumer;
-import java.time.Duration;
-import java.util.concurrent.ExecutionException;
-import java.util.function.Function;
-import java.net.http.HttpClient;
-import java.io.IOException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.ThreadLocalRandom;
 import java.net.URI;
+import java.net.http.HttpClient;
 import java.net.http.WebSocket;
 import java.net.http.WebSocketHandshakeException;
-import dev.baton.protocol.Welcome;
-import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Keeps a session with one server, on its own thread, until it is drained. */
 final class ServerConnection {
@@ -33,12 +32,20 @@ final class ServerConnection {
   private volatile @Nullable Welcome welcome;
   private volatile boolean draining;
 
-  ServerConnection(URI serverUrl, ClusterEndpoint endpoint, Function<Consumer<Welcome>, SocketSession> sessionFactory, Runnable welcomeListener) {
+  ServerConnection(
+      URI serverUrl,
+      ClusterEndpoint endpoint,
+      Function<Consumer<Welcome>, SocketSession> sessionFactory,
+      Runnable welcomeListener) {
     this.serverUrl = serverUrl;
     this.endpoint = endpoint;
     this.sessionFactory = sessionFactory;
     this.welcomeListener = welcomeListener;
-    thread = Thread.ofPlatform().daemon().name("baton-session-" + serverUrl.getAuthority()).unstarted(this::runSessions);
+    thread =
+        Thread.ofPlatform()
+            .daemon()
+            .name("baton-session-" + serverUrl.getAuthority())
+            .unstarted(this::runSessions);
   }
 
   void start() {
@@ -62,7 +69,8 @@ final class ServerConnection {
 
   /** Waits for the drain until {@code deadlineNanos}, then disconnects. */
   void close(long deadlineNanos) {
-    Uninterruptibles.joinUninterruptibly(thread, Duration.ofNanos(deadlineNanos - System.nanoTime()));
+    Uninterruptibles.joinUninterruptibly(
+        thread, Duration.ofNanos(deadlineNanos - System.nanoTime()));
     thread.interrupt();
     Uninterruptibles.joinUninterruptibly(thread);
   }
@@ -84,7 +92,8 @@ final class ServerConnection {
           LOGGER.warn("No session with {}, retrying: {}", serverUrl, cause);
         }
         previousCause = cause;
-        backoffMillis = wasEstablished ? MIN_BACKOFF_MILLIS : Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
+        backoffMillis =
+            wasEstablished ? MIN_BACKOFF_MILLIS : Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
         Thread.sleep(ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis));
       }
     } catch (InterruptedException e) {
@@ -107,10 +116,12 @@ final class ServerConnection {
       } finally {
         socket.abort();
       }
-      
+
     } catch (ExecutionException e) {
-      return e.getCause() instanceof WebSocketHandshakeException refusal ? describeRefusal(refusal) : String.valueOf(e.getCause());
-    } 
+      return e.getCause() instanceof WebSocketHandshakeException refusal
+          ? describeRefusal(refusal)
+          : String.valueOf(e.getCause());
+    }
   }
 
   private synchronized SocketSession createSession() {
@@ -129,6 +140,8 @@ final class ServerConnection {
   private static String describeRefusal(WebSocketHandshakeException refusal) {
     int statusCode = refusal.getResponse().statusCode();
     boolean isUnauthorized = statusCode == 401 || statusCode == 403;
-    return "HTTP status " + statusCode + (isUnauthorized ? "; a token with the worker role is required" : "");
+    return "HTTP status "
+        + statusCode
+        + (isUnauthorized ? "; a token with the worker role is required" : "");
   }
 }

@@ -1,30 +1,30 @@
 package dev.baton.sdk.connection;
 
 import static java.util.Objects.requireNonNull;
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
+
 import com.google.protobuf.ByteString;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionStage;
-import java.util.function.Consumer;
-import java.time.Duration;
-import java.util.concurrent.ExecutionException;
-import dev.baton.protocol.Hello;
-import java.io.IOException;
 import com.google.protobuf.InvalidProtocolBufferException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.baton.sdk.runtime.RuntimeSession;
+import dev.baton.protocol.Hello;
 import dev.baton.protocol.ServerFrame;
 import dev.baton.protocol.ServerMessage;
-import dev.baton.sdk.runtime.TaskRuntime;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.io.UncheckedIOException;
-import java.net.http.WebSocket;
 import dev.baton.protocol.Welcome;
 import dev.baton.protocol.WorkerFrame;
 import dev.baton.protocol.WorkerMessage;
+import dev.baton.sdk.runtime.RuntimeSession;
+import dev.baton.sdk.runtime.TaskRuntime;
+import java.io.UncheckedIOException;
+import java.net.http.WebSocket;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One WebSocket connection. Its reader and its writer are platform threads, so that pings are
@@ -79,7 +79,9 @@ final class SocketSession implements WebSocket.Listener, AutoCloseable {
     messageParts.add(ByteString.copyFrom(data));
     if (last) {
       try {
-        ServerFrame.parseFrom(ByteString.copyFrom(messageParts)).getMessagesList().forEach(this::handleMessage);
+        ServerFrame.parseFrom(ByteString.copyFrom(messageParts))
+            .getMessagesList()
+            .forEach(this::handleMessage);
       } catch (InvalidProtocolBufferException e) {
         throw new UncheckedIOException(e); // Reported to onError.
       }
@@ -113,7 +115,8 @@ final class SocketSession implements WebSocket.Listener, AutoCloseable {
     }
   }
 
-  private void awaitWrite(CompletableFuture<?> write) throws ExecutionException, InterruptedException {
+  private void awaitWrite(CompletableFuture<?> write)
+      throws ExecutionException, InterruptedException {
     while (isAlive()) {
       try {
         write.get(IDLE_CHECK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);

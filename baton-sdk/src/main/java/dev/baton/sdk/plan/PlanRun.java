@@ -2,27 +2,28 @@ package dev.baton.sdk.plan;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.baton.protocol.json.JsonCodec;
+import dev.baton.protocol.plan.Plan;
+import dev.baton.protocol.plan.PlanStep;
+import dev.baton.protocol.plan.RequestTemplate;
+import dev.baton.protocol.plan.ValueReference;
 import dev.baton.sdk.EffectDeclinedException;
 import dev.baton.sdk.EffectNotAppliedException;
 import dev.baton.sdk.EffectRequest;
-import java.util.HashMap;
-import dev.baton.protocol.json.JsonCodec;
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.baton.sdk.JsonPayload;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.baton.protocol.plan.Plan;
-import dev.baton.protocol.plan.PlanStep;
-import java.util.Queue;
-import dev.baton.protocol.plan.RequestTemplate;
-import java.util.Set;
 import dev.baton.sdk.StepFuture;
 import dev.baton.sdk.TaskContext;
 import dev.baton.sdk.TaskFailedException;
-import dev.baton.protocol.plan.ValueReference;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** One execution of a plan. It retains only later stages and results that requests refer to. */
 final class PlanRun {
@@ -33,6 +34,7 @@ final class PlanRun {
   private final Set<String> referencedStepNames;
   private final Queue<List<PlanStep>> remainingStages;
   private final Map<String, StepFuture<JsonPayload>> referencedSteps = new HashMap<>();
+  private final List<String> declinedStepNames = new ArrayList<>();
   private long retainedBytes;
 
   /** A scheduled step; {@code isRetained} if a reference or compensation keeps its result. */
@@ -48,13 +50,15 @@ final class PlanRun {
     }
   }
 
-  void runStages() {
+  /** Returns the names of the steps after whose decline the plan continued. */
+  List<String> runStages() {
     while (!remainingStages.isEmpty()) {
       for (StartedStep step : startStage(remainingStages.remove())) {
         context.reportRetainedBytes(retainedBytes);
         awaitStep(step);
       }
     }
+    return declinedStepNames;
   }
 
   private List<StartedStep> startStage(List<PlanStep> stage) {
@@ -66,7 +70,8 @@ final class PlanRun {
         future.detach();
       } else {
         boolean hasCompensation = step instanceof PlanStep.Call call && call.compensation() != null;
-        awaitedSteps.add(new StartedStep(future, hasCompensation || referencedStepNames.contains(step.name())));
+        awaitedSteps.add(
+            new StartedStep(future, hasCompensation || referencedStepNames.contains(step.name())));
       }
     }
     return awaitedSteps;
@@ -76,7 +81,9 @@ final class PlanRun {
     return switch (step) {
       case PlanStep.Sleep sleep -> context.startSleep(sleep.name(), sleep.duration());
       case PlanStep.Signal signal ->
-          retainIfReferenced(context.startSignalWait(signal.name(), signal.signalName(), JsonPayload.class, signal.timeout()));
+          retainIfReferenced(
+              context.startSignalWait(
+                  signal.name(), signal.signalName(), JsonPayload.class, signal.timeout()));
       case PlanStep.Call call -> retainIfReferenced(startCall(call));
     };
   }
@@ -111,6 +118,7 @@ final class PlanRun {
       if (!continueOnDecline) {
         throw e;
       }
+      declinedStepNames.add(step.future().getStepName());
     }
   }
 
@@ -118,14 +126,19 @@ final class PlanRun {
     try {
       return EffectRequest.of(template.resolveRequest(this::resolveValue), JsonPayload.class);
     } catch (IllegalArgumentException | TaskFailedException e) {
-      throw new TaskFailedException("Cannot build a request of step \"%s\": %s".formatted(stepName, e.getMessage()), e);
+      throw new TaskFailedException(
+          "Cannot build a request of step \"%s\": %s".formatted(stepName, e.getMessage()), e);
     }
   }
 
   private JsonNode resolveValue(ValueReference reference) {
     JsonPayload result = requireNonNull(referencedSteps.get(reference.stepName())).get();
     JsonNode value = JsonCodec.PAYLOAD.readTree(result.bytes()).at(reference.pointer());
-    checkArgument(!value.isMissingNode(), "the result of step \"%s\" has no value at \"%s\"", reference.stepName(), reference.pointer());
+    checkArgument(
+        !value.isMissingNode(),
+        "the result of step \"%s\" has no value at \"%s\"",
+        reference.stepName(),
+        reference.pointer());
     return value;
   }
 

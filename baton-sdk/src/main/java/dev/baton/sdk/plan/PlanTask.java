@@ -1,18 +1,21 @@
 package dev.baton.sdk.plan;
 
-import dev.baton.sdk.JsonPayload;
-import org.jspecify.annotations.Nullable;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.baton.protocol.plan.PlanParser;
+import dev.baton.sdk.JsonPayload;
 import dev.baton.sdk.TaskContext;
 import dev.baton.sdk.TaskDefinition;
+import java.util.List;
 
 /** Runs the steps that the task's input lists. */
-public final class PlanTask implements TaskDefinition<JsonPayload, @Nullable Void> {
+public final class PlanTask implements TaskDefinition<JsonPayload, PlanTask.Result> {
   public static final int VERSION = 1;
 
+  /** The result of a completed plan. */
+  public record Result(@JsonProperty("declined_steps") List<String> declinedSteps) {}
+
   @Override
-  public @Nullable Void run(TaskContext context, JsonPayload input) {
-    new PlanRun(context, PlanParser.parsePlan(input.bytes())).runStages();
-    return null;
+  public Result run(TaskContext context, JsonPayload input) {
+    return new Result(new PlanRun(context, PlanParser.parsePlan(input.bytes())).runStages());
   }
 }

@@ -1,12 +1,12 @@
 package dev.baton.sdk.runtime;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.lang.management.ManagementFactory;
 import javax.management.Attribute;
 import javax.management.JMException;
 import javax.management.MBeanServer;
 import javax.management.ObjectName;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Resizes the JVM's virtual thread scheduler. Virtual threads are not preempted, so a few spinning
@@ -34,11 +34,14 @@ final class CarrierPool {
     try {
       MBeanServer server = ManagementFactory.getPlatformMBeanServer();
       var name = new ObjectName(SCHEDULER_NAME);
-      server.setAttribute(name, new Attribute(PARALLELISM, (int) server.getAttribute(name, PARALLELISM) + change));
+      server.setAttribute(
+          name, new Attribute(PARALLELISM, (int) server.getAttribute(name, PARALLELISM) + change));
       // The scheduler starts a carrier thread only when work is submitted.
       Thread.startVirtualThread(() -> {});
     } catch (JMException e) {
-      LOGGER.warn("Cannot replace a carrier thread that task code occupies; this requires Java 24: {}", e.toString());
+      LOGGER.warn(
+          "Cannot replace a carrier thread that task code occupies; this requires Java 24: {}",
+          e.toString());
     }
   }
 }

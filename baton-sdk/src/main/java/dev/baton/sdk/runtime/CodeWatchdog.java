@@ -1,9 +1,10 @@
 package dev.baton.sdk.runtime;
 
 import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.stream.Collectors;
-import java.time.Duration;
 
 /**
  * Isolates and then suspends task code that does not block. It counts ticks instead of reading a
@@ -37,8 +38,16 @@ final class CodeWatchdog {
         occupiedCarrierCount++;
       }
       if (tickCount > maxTickCount && !execution.isEnded()) {
-        String location = Arrays.stream(thread.getStackTrace()).limit(10).map(String::valueOf).collect(Collectors.joining(", "));
-        Suspensions.suspendTask(execution, "Task code exceeded codeTimeout=%d ms at %s".formatted(codeTimeout.toMillis(), location), null);
+        String location =
+            Arrays.stream(thread.getStackTrace())
+                .limit(10)
+                .map(String::valueOf)
+                .collect(Collectors.joining(", "));
+        Suspensions.suspendTask(
+            execution,
+            "Task code exceeded codeTimeout=%d ms at %s"
+                .formatted(codeTimeout.toMillis(), location),
+            null);
         thread.interrupt();
       }
     }

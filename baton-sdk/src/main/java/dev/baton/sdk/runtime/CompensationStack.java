@@ -1,12 +1,12 @@
 package dev.baton.sdk.runtime;
 
-import java.util.ArrayList;
-import dev.baton.sdk.EffectRequest;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import dev.baton.protocol.Outcome;
 import dev.baton.protocol.StepRules;
+import dev.baton.sdk.EffectRequest;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The compensations of one execution. Replay registers them again, so they are not journaled. */
 final class CompensationStack {

@@ -2,20 +2,21 @@ package dev.baton.sdk.runtime;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
+
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.HistoryEvent;
-import java.util.List;
-import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.Semaphore;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.TaskNotification;
 import dev.baton.protocol.TaskState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run of a task's code: the state that its thread shares with the session's thread.
@@ -95,14 +96,16 @@ final class Execution {
     }
     notificationsDuringLoad = null;
     activity.runningExecutions.add(this);
-    thread = Thread.startVirtualThread(() -> {
-      runningTickCount.set(0);
-      try {
-        code.accept(history);
-      } finally {
-        activity.runningExecutions.remove(this);
-      }
-    });
+    thread =
+        Thread.startVirtualThread(
+            () -> {
+              runningTickCount.set(0);
+              try {
+                code.accept(history);
+              } finally {
+                activity.runningExecutions.remove(this);
+              }
+            });
     return true;
   }
 
@@ -131,7 +134,8 @@ final class Execution {
   }
 
   synchronized boolean discardIfBlockedBefore(long timeNanos) {
-    boolean isIdle = resumeCondition != null && steps.isCommitted() && idleSinceNanos - timeNanos < 0;
+    boolean isIdle =
+        resumeCondition != null && steps.isCommitted() && idleSinceNanos - timeNanos < 0;
     if (isIdle) {
       discard();
     }
@@ -194,7 +198,9 @@ final class Execution {
 
   /** Throws unless the caller is the thread of this execution and may continue. */
   void checkCaller() {
-    checkState(Thread.currentThread().equals(getThread()), "Only the task's own thread may use its TaskContext");
+    checkState(
+        Thread.currentThread().equals(getThread()),
+        "Only the task's own thread may use its TaskContext");
     if (ended && ++unwindCount > MAX_UNWIND_COUNT) {
       activity.runningExecutions.remove(this);
       new Semaphore(0).acquireUninterruptibly(); // A leaked thread costs less than a spinning one.

@@ -1,17 +1,17 @@
 package dev.baton.sdk.runtime;
 
-import java.util.Comparator;
-import java.time.Duration;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import dev.baton.protocol.ExecutionId;
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
 import java.util.Queue;
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The current execution of each task. Its monitor is taken before an execution's, never after. */
 final class ExecutionCache {
@@ -35,7 +35,8 @@ final class ExecutionCache {
 
   private final RuntimeActivity activity;
   private final long limitBytes;
-  private final Map<String, Execution> executionsByTaskId = new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+  private final Map<String, Execution> executionsByTaskId =
+      new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
   private final SetMultimap<Ownership, Execution> executionsByOwnership = HashMultimap.create();
 
   ExecutionCache(RuntimeActivity activity, long limitBytes) {
@@ -76,7 +77,8 @@ final class ExecutionCache {
   /** Removes finished executions, then idle ones in LRU order while the limit is exceeded. */
   synchronized void evictExecutions(long nowNanos) {
     Queue<Execution> finished = activity.finishedExecutions;
-    while (!finished.isEmpty() && nowNanos - finished.element().getIdleSinceNanos() > FINISHED_RETENTION.toNanos()) {
+    while (!finished.isEmpty()
+        && nowNanos - finished.element().getIdleSinceNanos() > FINISHED_RETENTION.toNanos()) {
       discardExecution(finished.remove());
     }
     Iterator<Execution> iterator = executionsByTaskId.values().iterator();
@@ -90,6 +92,9 @@ final class ExecutionCache {
   }
 
   private synchronized List<Execution> listExecutions(Predicate<Ownership> filter) {
-    return executionsByOwnership.keySet().stream().filter(filter).flatMap(ownership -> executionsByOwnership.get(ownership).stream()).toList();
+    return executionsByOwnership.keySet().stream()
+        .filter(filter)
+        .flatMap(ownership -> executionsByOwnership.get(ownership).stream())
+        .toList();
   }
 }

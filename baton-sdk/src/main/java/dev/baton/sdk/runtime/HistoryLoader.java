@@ -1,13 +1,13 @@
 package dev.baton.sdk.runtime;
 
-import java.util.ArrayDeque;
-import java.util.function.Consumer;
 import dev.baton.protocol.ExecutionId;
+import dev.baton.protocol.WorkerMessage;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Queue;
-import dev.baton.protocol.WorkerMessage;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Pipelines one session's history requests. A load counts until its replay has a carrier thread, so

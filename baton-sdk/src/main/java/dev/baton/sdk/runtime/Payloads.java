@@ -1,10 +1,11 @@
 package dev.baton.sdk.runtime;
 
 import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.protobuf.ByteString;
+import dev.baton.protocol.Limits;
 import dev.baton.protocol.json.JsonCodec;
 import dev.baton.sdk.JsonPayload;
-import dev.baton.protocol.Limits;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between task code's values and payload bytes. */
@@ -14,7 +15,10 @@ public final class Payloads {
   private Payloads() {}
 
   public static ByteString encodeValue(@Nullable Object value) {
-    ByteString json = value instanceof JsonPayload payload ? payload.bytes() : JsonCodec.PAYLOAD.writeValue(value);
+    ByteString json =
+        value instanceof JsonPayload payload
+            ? payload.bytes()
+            : JsonCodec.PAYLOAD.writeValue(value);
     checkSize(json);
     return json;
   }
@@ -29,6 +33,8 @@ public final class Payloads {
   public static void checkSize(ByteString payload) {
     checkArgument(
         payload.size() <= Limits.MAX_PAYLOAD_BYTES,
-        "A payload of %s bytes exceeds the limit of %s bytes", payload.size(), Limits.MAX_PAYLOAD_BYTES);
+        "A payload of %s bytes exceeds the limit of %s bytes",
+        payload.size(),
+        Limits.MAX_PAYLOAD_BYTES);
   }
 }

@@ -2,15 +2,15 @@ package dev.baton.sdk.runtime;
 
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.HistoryEvent;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.TaskSpecification;
 import dev.baton.protocol.TaskState;
 import dev.baton.protocol.TaskType;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The part of a loaded history that the task's code has not yet replayed. */
 final class RecordedHistory {
@@ -26,15 +26,23 @@ final class RecordedHistory {
   /** Also adds the history's steps and results to {@code steps}. */
   RecordedHistory(List<HistoryEvent> events, StepTable steps) {
     TaskSpecification specification = events.getFirst().getStarted();
-    taskType = TaskType.newBuilder().setName(specification.getType()).setVersion(specification.getTypeVersion()).build();
+    taskType =
+        TaskType.newBuilder()
+            .setName(specification.getType())
+            .setVersion(specification.getTypeVersion())
+            .build();
     input = specification.getInput();
     for (HistoryEvent event : events) {
       switch (event.getKindCase()) {
         case STEP_SCHEDULED -> {
           StepDefinition definition = event.getStepScheduled().getDefinition();
-          stepsByName.put(definition.getName(), new RecordedStep(definition, steps.addRecordedStep(definition)));
+          stepsByName.put(
+              definition.getName(),
+              new RecordedStep(definition, steps.addRecordedStep(definition)));
         }
-        case STEP_COMPLETED -> steps.completeStep(event.getStepCompleted().getStepIndex(), event.getStepCompleted().getResult());
+        case STEP_COMPLETED ->
+            steps.completeStep(
+                event.getStepCompleted().getStepIndex(), event.getStepCompleted().getResult());
         case STATE_CHANGED -> applyStateChange(event.getStateChanged());
         default -> {}
       }

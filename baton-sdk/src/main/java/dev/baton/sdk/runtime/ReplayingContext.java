@@ -2,22 +2,23 @@ package dev.baton.sdk.runtime;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
-import java.util.concurrent.Callable;
-import java.util.Comparator;
-import java.time.Duration;
-import dev.baton.sdk.EffectRequest;
-import java.util.HashMap;
-import java.time.Instant;
-import java.time.InstantSource;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
+
 import dev.baton.protocol.StepDefinition;
-import dev.baton.sdk.StepFuture;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepRules;
+import dev.baton.sdk.EffectRequest;
+import dev.baton.sdk.StepFuture;
 import dev.baton.sdk.TaskContext;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link TaskContext} of one execution. */
 final class ReplayingContext implements TaskContext {
@@ -31,7 +32,11 @@ final class ReplayingContext implements TaskContext {
   private final Map<String, Integer> occurrenceCountsByName = new HashMap<>();
   private final Map<String, Integer> versionsByChangeId = new HashMap<>();
 
-  ReplayingContext(StepScheduler scheduler, RecordedHistory history, CompensationStack compensations, InstantSource clock) {
+  ReplayingContext(
+      StepScheduler scheduler,
+      RecordedHistory history,
+      CompensationStack compensations,
+      InstantSource clock) {
     this.scheduler = scheduler;
     this.history = history;
     this.compensations = compensations;
@@ -50,7 +55,10 @@ final class ReplayingContext implements TaskContext {
 
   @Override
   public <T> StepFuture<T> startEffect(String stepName, EffectRequest<T> request) {
-    ScheduledStep<T> future = startStep(StepDefinitions.createCall(stepName, StepKind.STEP_KIND_EFFECT, request), request.getReplyType());
+    ScheduledStep<T> future =
+        startStep(
+            StepDefinitions.createCall(stepName, StepKind.STEP_KIND_EFFECT, request),
+            request.getReplyType());
     var compensation = request.getCompensation();
     if (compensation != null) {
       compensations.addCompensation(future.step(), () -> compensation.apply(future.get()));
@@ -60,21 +68,29 @@ final class ReplayingContext implements TaskContext {
 
   @Override
   public <T> StepFuture<T> startQuery(String stepName, EffectRequest<T> request) {
-    checkArgument(request.getCompensation() == null, "Query \"%s\" must not have a compensation", stepName);
-    return startStep(StepDefinitions.createCall(stepName, StepKind.STEP_KIND_QUERY, request), request.getReplyType());
+    checkArgument(
+        request.getCompensation() == null, "Query \"%s\" must not have a compensation", stepName);
+    return startStep(
+        StepDefinitions.createCall(stepName, StepKind.STEP_KIND_QUERY, request),
+        request.getReplyType());
   }
 
   @Override
   public <T> T runLocalStep(String stepName, Class<T> resultType, Callable<T> code) {
-    return scheduler.recordValue(stepName, resultType, () -> {
-      scheduler.getExecution().awaitCommit();
-      return code.call();
-    });
+    return scheduler.recordValue(
+        stepName,
+        resultType,
+        () -> {
+          scheduler.getExecution().awaitCommit();
+          return code.call();
+        });
   }
 
   @Override
   public StepFuture<?> startSleep(String stepName, Duration duration) {
-    return startStep(StepDefinitions.createStep(stepName, StepKind.STEP_KIND_SLEEP, requireNonNull(duration)), Void.class);
+    return startStep(
+        StepDefinitions.createStep(stepName, StepKind.STEP_KIND_SLEEP, requireNonNull(duration)),
+        Void.class);
   }
 
   @Override
@@ -83,9 +99,13 @@ final class ReplayingContext implements TaskContext {
   }
 
   @Override
-  public <T> StepFuture<T> startSignalWait(String stepName, String signalName, Class<T> valueType, @Nullable Duration timeout) {
+  public <T> StepFuture<T> startSignalWait(
+      String stepName, String signalName, Class<T> valueType, @Nullable Duration timeout) {
     StepRules.checkName(signalName);
-    return startStep(StepDefinitions.createStep(stepName, StepKind.STEP_KIND_SIGNAL, timeout).setSignalName(signalName), valueType);
+    return startStep(
+        StepDefinitions.createStep(stepName, StepKind.STEP_KIND_SIGNAL, timeout)
+            .setSignalName(signalName),
+        valueType);
   }
 
   @Override
@@ -100,34 +120,47 @@ final class ReplayingContext implements TaskContext {
     List<Step> steps = listSteps(futures);
     String stepName = generateStepName(GENERATED_NAME_PREFIX, "await-any");
     scheduler.awaitCondition(() -> steps.stream().anyMatch(Step::isCompleted));
-    String winnerName = scheduler.recordValue(stepName, String.class, () -> findFirstCompleted(steps).getName());
+    String winnerName =
+        scheduler.recordValue(stepName, String.class, () -> findFirstCompleted(steps).getName());
     return futures.stream()
         .filter(future -> future.getStepName().equals(winnerName))
         .findFirst()
-        .orElseThrow(() -> scheduler.suspendAfterMismatch("step \"%s\" recorded the winner \"%s\", which is not among the futures".formatted(stepName, winnerName)));
+        .orElseThrow(
+            () ->
+                scheduler.suspendAfterMismatch(
+                    "step \"%s\" recorded the winner \"%s\", which is not among the futures"
+                        .formatted(stepName, winnerName)));
   }
 
   @Override
   public Instant getCurrentTime() {
-    return scheduler.recordValue(generateStepName(GENERATED_NAME_PREFIX, "time"), Instant.class, clock::instant);
+    return scheduler.recordValue(
+        generateStepName(GENERATED_NAME_PREFIX, "time"), Instant.class, clock::instant);
   }
 
   @Override
   public UUID generateUuid() {
-    return scheduler.recordValue(generateStepName(GENERATED_NAME_PREFIX, "uuid"), UUID.class, UUID::randomUUID);
+    return scheduler.recordValue(
+        generateStepName(GENERATED_NAME_PREFIX, "uuid"), UUID.class, UUID::randomUUID);
   }
 
   @Override
   public int getVersion(String changeId, int latestVersion) {
     scheduler.checkCaller();
-    checkArgument(latestVersion > INITIAL_VERSION, "latestVersion=%s must be at least 1", latestVersion);
+    checkArgument(
+        latestVersion > INITIAL_VERSION, "latestVersion=%s must be at least 1", latestVersion);
     String stepName = StepRules.deriveName(GENERATED_NAME_PREFIX + "version:", changeId, 1);
-    int version = versionsByChangeId.computeIfAbsent(changeId, unused ->
-        isReplaying() && !history.hasStep(stepName)
-            ? INITIAL_VERSION
-            : scheduler.recordValue(stepName, Integer.class, () -> latestVersion));
+    int version =
+        versionsByChangeId.computeIfAbsent(
+            changeId,
+            unused ->
+                isReplaying() && !history.hasStep(stepName)
+                    ? INITIAL_VERSION
+                    : scheduler.recordValue(stepName, Integer.class, () -> latestVersion));
     if (version > latestVersion) {
-      throw scheduler.suspendAfterMismatch("step \"%s\" recorded version %d, but latestVersion=%d".formatted(stepName, version, latestVersion));
+      throw scheduler.suspendAfterMismatch(
+          "step \"%s\" recorded version %d, but latestVersion=%d"
+              .formatted(stepName, version, latestVersion));
     }
     return version;
   }
@@ -144,7 +177,8 @@ final class ReplayingContext implements TaskContext {
 
   private String generateStepName(String prefix, String baseName) {
     scheduler.checkCaller();
-    return StepRules.deriveName(prefix, baseName, occurrenceCountsByName.merge(prefix + baseName, 1, Integer::sum));
+    return StepRules.deriveName(
+        prefix, baseName, occurrenceCountsByName.merge(prefix + baseName, 1, Integer::sum));
   }
 
   private List<Step> listSteps(List<? extends StepFuture<?>> futures) {
@@ -155,10 +189,14 @@ final class ReplayingContext implements TaskContext {
     if (future instanceof ScheduledStep<?> scheduled && scheduled.scheduler().equals(scheduler)) {
       return scheduled;
     }
-    throw new IllegalArgumentException("Step \"" + future.getStepName() + "\" was not started by this TaskContext");
+    throw new IllegalArgumentException(
+        "Step \"" + future.getStepName() + "\" was not started by this TaskContext");
   }
 
   private static Step findFirstCompleted(List<Step> steps) {
-    return steps.stream().filter(Step::isCompleted).min(Comparator.comparingInt(Step::getCompletionOrder)).orElseThrow();
+    return steps.stream()
+        .filter(Step::isCompleted)
+        .min(Comparator.comparingInt(Step::getCompletionOrder))
+        .orElseThrow();
   }
 }

@@ -1,14 +1,14 @@
 package dev.baton.sdk.runtime;
 
-import java.util.function.Consumer;
 import dev.baton.protocol.EpochsRevoked;
 import dev.baton.protocol.HistoryEvent;
-import java.util.List;
 import dev.baton.protocol.ServerMessage;
-import java.util.Set;
 import dev.baton.protocol.TaskHistory;
 import dev.baton.protocol.TaskNotification;
 import dev.baton.protocol.WorkerMessage;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
 
 /** Dispatches one session's task messages. Its executions end when it is closed. */
 public final class RuntimeSession implements AutoCloseable {
@@ -78,10 +78,13 @@ public final class RuntimeSession implements AutoCloseable {
       cache.discardExecution(execution);
       return;
     }
-    boolean isStarted = execution.start(message.getEventsList(), history -> {
-      loader.finishLoad();
-      runtime.runTask(execution, history);
-    });
+    boolean isStarted =
+        execution.start(
+            message.getEventsList(),
+            history -> {
+              loader.finishLoad();
+              runtime.runTask(execution, history);
+            });
     if (!isStarted) {
       loader.finishLoad();
       reloadExecution(execution);
@@ -92,13 +95,15 @@ public final class RuntimeSession implements AutoCloseable {
   private void reloadExecution(Execution execution) {
     if (!execution.isEnded()) {
       cache.discardExecution(execution);
-      handleNotification(TaskNotification.newBuilder().setExecution(execution.getId()).setWake(true).build());
+      handleNotification(
+          TaskNotification.newBuilder().setExecution(execution.getId()).setWake(true).build());
     }
   }
 
   private void handleRevocation(EpochsRevoked revoked) {
     Set<Long> epochs = Set.copyOf(revoked.getEpochsList());
-    cache.discardExecutions(ownership -> ownership.shard() == revoked.getShard() && epochs.contains(ownership.epoch()));
+    cache.discardExecutions(
+        ownership -> ownership.shard() == revoked.getShard() && epochs.contains(ownership.epoch()));
     loader.cancelEndedLoads();
   }
 }

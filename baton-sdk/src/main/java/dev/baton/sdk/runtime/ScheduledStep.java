@@ -1,20 +1,21 @@
 package dev.baton.sdk.runtime;
 
-import com.google.protobuf.ByteString;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import dev.baton.protocol.Outcome;
+import dev.baton.protocol.ProviderResponse;
+import dev.baton.protocol.StepResult;
+import dev.baton.protocol.json.InvalidJsonException;
 import dev.baton.sdk.EffectDeclinedException;
 import dev.baton.sdk.EffectNotAppliedException;
-import dev.baton.protocol.json.InvalidJsonException;
-import dev.baton.protocol.Outcome;
 import dev.baton.sdk.ProviderReply;
-import dev.baton.protocol.ProviderResponse;
 import dev.baton.sdk.StepFuture;
-import dev.baton.protocol.StepResult;
 import dev.baton.sdk.StepTimeoutException;
 import dev.baton.sdk.TaskCancelledException;
 
 /** Converts a step's result to the value or the exception that task code sees. */
-record ScheduledStep<T>(StepScheduler scheduler, Step step, Class<T> valueType) implements StepFuture<T> {
+record ScheduledStep<T>(StepScheduler scheduler, Step step, Class<T> valueType)
+    implements StepFuture<T> {
   @Override
   public String getStepName() {
     return step.getName();
@@ -31,8 +32,14 @@ record ScheduledStep<T>(StepScheduler scheduler, Step step, Class<T> valueType) 
     try {
       return Payloads.decodeValue(payload, valueType);
     } catch (InvalidJsonException e) {
-      String cause = result.getResponse().getBodyOmitted() ? "the reply body was too large or truncated" : e.getMessage();
-      throw new IllegalStateException("Step \"%s\" succeeded, but its value is not a %s: %s".formatted(step.getName(), valueType.getName(), cause), e);
+      String cause =
+          result.getResponse().getBodyOmitted()
+              ? "the reply body was too large or truncated"
+              : e.getMessage();
+      throw new IllegalStateException(
+          "Step \"%s\" succeeded, but its value is not a %s: %s"
+              .formatted(step.getName(), valueType.getName(), cause),
+          e);
     }
   }
 
@@ -65,7 +72,9 @@ record ScheduledStep<T>(StepScheduler scheduler, Step step, Class<T> valueType) 
 
   private static ProviderReply convertReply(StepResult result) {
     ProviderResponse response = result.getResponse();
-    String contentType = response.getContentType().isEmpty() ? "application/json" : response.getContentType();
-    return new ProviderReply(response.getStatusCode(), contentType, response.getBody(), response.getBodyOmitted());
+    String contentType =
+        response.getContentType().isEmpty() ? "application/json" : response.getContentType();
+    return new ProviderReply(
+        response.getStatusCode(), contentType, response.getBody(), response.getBodyOmitted());
   }
 }

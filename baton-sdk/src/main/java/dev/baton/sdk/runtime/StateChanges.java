@@ -1,8 +1,8 @@
 package dev.baton.sdk.runtime;
 
+import com.google.common.base.Ascii;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.TaskState;
-import com.google.common.base.Ascii;
 
 /** Creates the state changes that a worker reports. */
 final class StateChanges {
@@ -11,8 +11,9 @@ final class StateChanges {
   private StateChanges() {}
 
   static StateChanged createChange(TaskState state, String reason) {
-    return StateChanged.newBuilder().setState(state).setReason(Ascii.truncate(reason, MAX_REASON_LENGTH, "...")).build();
+    return StateChanged.newBuilder()
+        .setState(state)
+        .setReason(Ascii.truncate(reason, MAX_REASON_LENGTH, "..."))
+        .build();
   }
-
-  
 }

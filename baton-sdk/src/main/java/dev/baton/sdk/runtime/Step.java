@@ -1,10 +1,11 @@
 package dev.baton.sdk.runtime;
 
 import static java.util.Objects.requireNonNull;
-import org.jspecify.annotations.Nullable;
+
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepResult;
+import org.jspecify.annotations.Nullable;
 
 /** A scheduled step. Once it has completed, only futures and compensations retain it. */
 final class Step {
@@ -15,7 +16,8 @@ final class Step {
 
   Step(StepDefinition definition) {
     name = definition.getName();
-    outcomeRequired = definition.getKind() == StepKind.STEP_KIND_EFFECT && !definition.getCompensation();
+    outcomeRequired =
+        definition.getKind() == StepKind.STEP_KIND_EFFECT && !definition.getCompensation();
   }
 
   String getName() {
@@ -37,7 +39,7 @@ final class Step {
 
   void complete(StepResult result, int completionOrder) {
     this.completionOrder = completionOrder;
-this.result = result;
+    this.result = result;
   }
 
   /** Returns whether a failing task must wait for this step before it compensates. */

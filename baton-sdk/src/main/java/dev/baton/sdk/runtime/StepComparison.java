@@ -1,11 +1,11 @@
 package dev.baton.sdk.runtime;
 
 import com.google.protobuf.ByteString;
+import dev.baton.protocol.ProviderRequest;
+import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.json.InvalidJsonException;
 import dev.baton.protocol.json.JsonCodec;
 import org.jspecify.annotations.Nullable;
-import dev.baton.protocol.ProviderRequest;
-import dev.baton.protocol.StepDefinition;
 
 /** Compares the step that code requests with the recorded step of the same name. */
 final class StepComparison {
@@ -16,7 +16,8 @@ final class StepComparison {
    * Values are not quoted, because the text is shown to users who may not read payloads.
    */
   static @Nullable String findDifference(StepDefinition recorded, StepDefinition requested) {
-    if (recorded.getKind() != requested.getKind() || recorded.getCompensation() != requested.getCompensation()) {
+    if (recorded.getKind() != requested.getKind()
+        || recorded.getCompensation() != requested.getCompensation()) {
       return "kind";
     }
     if (!recorded.getSignalName().equals(requested.getSignalName())) {
@@ -25,14 +26,16 @@ final class StepComparison {
     return findDifference(recorded.getRequest(), requested.getRequest());
   }
 
-  private static @Nullable String findDifference(ProviderRequest recorded, ProviderRequest requested) {
+  private static @Nullable String findDifference(
+      ProviderRequest recorded, ProviderRequest requested) {
     if (recorded.equals(requested)) {
       return null;
     }
     for (var field : ProviderRequest.getDescriptor().getFields()) {
       boolean isEquivalent =
           recorded.getField(field).equals(requested.getField(field))
-              || (field.getNumber() == ProviderRequest.BODY_FIELD_NUMBER && isSameJson(recorded.getBody(), requested.getBody()));
+              || (field.getNumber() == ProviderRequest.BODY_FIELD_NUMBER
+                  && isSameJson(recorded.getBody(), requested.getBody()));
       if (!isEquivalent) {
         return "request " + field.getName();
       }

@@ -1,24 +1,29 @@
 package dev.baton.sdk.runtime;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import java.time.Duration;
-import dev.baton.sdk.EffectRequest;
-import org.jspecify.annotations.Nullable;
+
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepRules;
+import dev.baton.sdk.EffectRequest;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** Creates validated step definitions. */
 final class StepDefinitions {
   private StepDefinitions() {}
 
-  static StepDefinition.Builder createStep(String name, StepKind kind, @Nullable Duration duration) {
+  static StepDefinition.Builder createStep(
+      String name, StepKind kind, @Nullable Duration duration) {
     StepRules.checkName(name);
     StepDefinition.Builder definition = StepDefinition.newBuilder().setName(name).setKind(kind);
     if (duration != null) {
       checkArgument(
           duration.compareTo(StepRules.MAX_DURATION) <= 0,
-          "The duration %s of step \"%s\" exceeds %s days", duration, name, StepRules.MAX_DURATION.toDays());
+          "The duration %s of step \"%s\" exceeds %s days",
+          duration,
+          name,
+          StepRules.MAX_DURATION.toDays());
       // A duration that is computed from a deadline is negative once that has passed.
       definition.setDurationMillis(duration.isNegative() ? 0 : duration.toMillis());
     }

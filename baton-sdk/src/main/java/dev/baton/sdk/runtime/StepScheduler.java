@@ -1,24 +1,21 @@
 package dev.baton.sdk.runtime;
 
-import java.util.concurrent.Callable;
-import dev.baton.sdk.EffectRequest;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
-import java.util.ArrayDeque;
-import java.util.function.BooleanSupplier;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import java.util.HashSet;
-import dev.baton.protocol.json.JsonCodec;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import java.util.Queue;
-import java.util.Set;
+
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepResult;
+import dev.baton.sdk.EffectRequest;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Matches the steps that code requests against the history, and schedules new ones.
@@ -26,7 +23,6 @@ import java.util.function.Supplier;
  * <p>Invariant: nothing but a suspension is sent while a recorded step remains unmatched.
  */
 final class StepScheduler {
-  
 
   private final Execution execution;
   private final RecordedHistory history;
@@ -53,38 +49,45 @@ final class StepScheduler {
     if (recorded != null) {
       return recorded.step();
     }
-    return scheduleStep(StepDefinitions.createCall(stepName, StepKind.STEP_KIND_EFFECT, requestSupplier.get()).setCompensation(true).build());
+    return scheduleStep(
+        StepDefinitions.createCall(stepName, StepKind.STEP_KIND_EFFECT, requestSupplier.get())
+            .setCompensation(true)
+            .build());
   }
 
   /** Returns the recorded value of a local step, or records the one that is supplied. */
   <T> T recordValue(String stepName, Class<T> type, Callable<?> supplier) {
-    StepDefinition.Builder definition = StepDefinitions.createStep(stepName, StepKind.STEP_KIND_LOCAL, null);
+    StepDefinition.Builder definition =
+        StepDefinitions.createStep(stepName, StepKind.STEP_KIND_LOCAL, null);
     Step step = matchRecordedStep(definition.build());
     if (step == null) {
       runningLocalStepName = stepName;
       try {
-        step = execution.addStep(definition.setLocalValue(Payloads.encodeValue(supplier.call())).build());
+        step =
+            execution.addStep(
+                definition.setLocalValue(Payloads.encodeValue(supplier.call())).build());
       } catch (Throwable e) {
         // The failure is not journaled, so code that caught it would diverge on replay.
         Suspensions.suspendTask(execution, "Local step \"" + stepName + "\" threw " + e, e);
-throw new ExecutionEndedError();
+        throw new ExecutionEndedError();
       } finally {
         runningLocalStepName = null;
       }
     }
     execution.addRetainedBytes(step.getResult().getValue().size());
-// Decoded on the first run too, so that the code sees the same value as on replay.
+    // Decoded on the first run too, so that the code sees the same value as on replay.
     return Payloads.decodeValue(step.getResult().getValue(), type);
   }
 
   void awaitAll(List<Step> steps) {
     Queue<Step> openSteps = new ArrayDeque<>(steps);
-    awaitCondition(() -> {
-      while (!openSteps.isEmpty() && openSteps.element().isCompleted()) {
-        openSteps.remove();
-      }
-      return openSteps.isEmpty();
-    });
+    awaitCondition(
+        () -> {
+          while (!openSteps.isEmpty() && openSteps.element().isCompleted()) {
+            openSteps.remove();
+          }
+          return openSteps.isEmpty();
+        });
   }
 
   StepResult awaitResult(Step step) {
@@ -104,20 +107,22 @@ throw new ExecutionEndedError();
   void requireReplayComplete(String action) {
     String skippedName = history.getNextStepName();
     if (skippedName != null) {
-      throw suspendAfterMismatch("the code %s instead of requesting recorded step \"%s\"".formatted(action, skippedName));
+      throw suspendAfterMismatch(
+          "the code %s instead of requesting recorded step \"%s\"".formatted(action, skippedName));
     }
   }
 
   ExecutionEndedError suspendAfterMismatch(String difference) {
     Suspensions.suspendTask(execution, "Replay mismatch: " + difference, null);
-return new ExecutionEndedError();
+    return new ExecutionEndedError();
   }
-
-  
 
   void checkCaller() {
     execution.checkCaller();
-    checkState(runningLocalStepName == null, "Local step \"%s\" must not use the TaskContext", runningLocalStepName);
+    checkState(
+        runningLocalStepName == null,
+        "Local step \"%s\" must not use the TaskContext",
+        runningLocalStepName);
   }
 
   /** Returns null if the step is new. */
@@ -130,11 +135,14 @@ return new ExecutionEndedError();
     }
     RecordedHistory.RecordedStep recorded = history.takeStep(name);
     if (recorded == null) {
-      throw suspendAfterMismatch("the code requested step \"%s\" instead of recorded step \"%s\"".formatted(name, history.getNextStepName()));
+      throw suspendAfterMismatch(
+          "the code requested step \"%s\" instead of recorded step \"%s\""
+              .formatted(name, history.getNextStepName()));
     }
     String difference = StepComparison.findDifference(recorded.definition(), definition);
     if (difference != null) {
-      throw suspendAfterMismatch("step \"%s\" was recorded with a different %s".formatted(name, difference));
+      throw suspendAfterMismatch(
+          "step \"%s\" was recorded with a different %s".formatted(name, difference));
     }
     return recorded.step();
   }

@@ -1,15 +1,15 @@
 package dev.baton.sdk.runtime;
 
-import java.util.BitSet;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import dev.baton.protocol.Outcome;
 import dev.baton.protocol.StepCompleted;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepResult;
 import dev.baton.protocol.TaskNotification;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /** Which of an execution's steps are open or uncommitted. Guarded by the execution's monitor. */
 final class StepTable {
@@ -28,7 +28,12 @@ final class StepTable {
     int index = stepCount;
     Step step = addRecordedStep(definition);
     if (definition.getKind() == StepKind.STEP_KIND_LOCAL) {
-      completeUncommitted(index, StepResult.newBuilder().setOutcome(Outcome.OUTCOME_SUCCEEDED).setValue(definition.getLocalValue()).build());
+      completeUncommitted(
+          index,
+          StepResult.newBuilder()
+              .setOutcome(Outcome.OUTCOME_SUCCEEDED)
+              .setValue(definition.getLocalValue())
+              .build());
     }
     return step;
   }

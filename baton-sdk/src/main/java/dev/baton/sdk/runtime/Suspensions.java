@@ -1,10 +1,10 @@
 package dev.baton.sdk.runtime;
 
+import dev.baton.protocol.TaskState;
 import dev.baton.protocol.json.JsonCodec;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import dev.baton.protocol.TaskState;
 
 /** Suspends tasks whose code cannot continue. */
 final class Suspensions {
@@ -16,7 +16,11 @@ final class Suspensions {
   static void suspendTask(Execution execution, String reason, @Nullable Throwable cause) {
     if (!execution.isEnded()) {
       execution.finish(StateChanges.createChange(TaskState.TASK_STATE_SUSPENDED, reason));
-      LOGGER.warn("Suspended task {}: {}", quoteText(execution.getId().getTaskId()), quoteText(reason), cause);
+      LOGGER.warn(
+          "Suspended task {}: {}",
+          quoteText(execution.getId().getTaskId()),
+          quoteText(reason),
+          cause);
     }
   }
 

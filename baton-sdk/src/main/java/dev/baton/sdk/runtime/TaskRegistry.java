@@ -2,13 +2,14 @@ package dev.baton.sdk.runtime;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
+
 import com.google.protobuf.ByteString;
+import dev.baton.protocol.StepRules;
+import dev.baton.protocol.TaskType;
+import dev.baton.sdk.TaskDefinition;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import dev.baton.protocol.StepRules;
-import dev.baton.sdk.TaskDefinition;
-import dev.baton.protocol.TaskType;
 
 /** An immutable set of task types with their code. */
 public final class TaskRegistry {
@@ -20,13 +21,19 @@ public final class TaskRegistry {
     this.definitions = definitions;
   }
 
-  public <I> TaskRegistry withTaskType(String name, int version, Class<I> inputType, TaskDefinition<I, ?> definition) {
+  public <I> TaskRegistry withTaskType(
+      String name, int version, Class<I> inputType, TaskDefinition<I, ?> definition) {
     StepRules.checkName(name);
     checkArgument(version >= 1, "version=%s of task type \"%s\" must be at least 1", version, name);
     TaskType type = TaskType.newBuilder().setName(name).setVersion(version).build();
-    checkArgument(!definitions.containsKey(type), "Version %s of task type \"%s\" is already registered", version, name);
+    checkArgument(
+        !definitions.containsKey(type),
+        "Version %s of task type \"%s\" is already registered",
+        version,
+        name);
     Map<TaskType, TaskDefinition<ByteString, ?>> extended = new LinkedHashMap<>(definitions);
-    extended.put(type, (context, input) -> definition.run(context, Payloads.decodeValue(input, inputType)));
+    extended.put(
+        type, (context, input) -> definition.run(context, Payloads.decodeValue(input, inputType)));
     return new TaskRegistry(extended);
   }
 
@@ -36,7 +43,11 @@ public final class TaskRegistry {
 
   TaskDefinition<ByteString, ?> getDefinition(TaskType type) {
     TaskDefinition<ByteString, ?> definition = definitions.get(type);
-    checkState(definition != null, "Version %s of task type \"%s\" is not registered", type.getVersion(), type.getName());
+    checkState(
+        definition != null,
+        "Version %s of task type \"%s\" is not registered",
+        type.getVersion(),
+        type.getName());
     return definition;
   }
 }

@@ -1,13 +1,13 @@
 package dev.baton.sdk.runtime;
 
 import com.google.protobuf.ByteString;
-import java.time.InstantSource;
-import java.util.List;
 import dev.baton.protocol.StateChanged;
+import dev.baton.protocol.TaskState;
 import dev.baton.sdk.TaskCancelledException;
 import dev.baton.sdk.TaskDefinition;
 import dev.baton.sdk.TaskFailedException;
-import dev.baton.protocol.TaskState;
+import java.time.InstantSource;
+import java.util.List;
 
 /** Runs a task's code on the execution's thread, and reports how it ended. */
 final class TaskRunner {
@@ -37,7 +37,9 @@ final class TaskRunner {
     Object result;
     try {
       // No variable holds the input, so it is collected once the code has parsed it.
-      result = definition.run(new ReplayingContext(scheduler, history, compensations, clock), takeInput());
+      result =
+          definition.run(
+              new ReplayingContext(scheduler, history, compensations, clock), takeInput());
     } catch (TaskFailedException e) {
       return compensateTask(TaskState.TASK_STATE_FAILED, String.valueOf(e.getMessage()));
     } catch (TaskCancelledException e) {
@@ -48,7 +50,10 @@ final class TaskRunner {
       // Changed code no longer fails, but the journaled decision to compensate stands.
       return compensateTask(TaskState.TASK_STATE_FAILED, recordedReason);
     }
-    return StateChanged.newBuilder().setState(TaskState.TASK_STATE_COMPLETED).setResult(Payloads.encodeValue(result)).build();
+    return StateChanged.newBuilder()
+        .setState(TaskState.TASK_STATE_COMPLETED)
+        .setResult(Payloads.encodeValue(result))
+        .build();
   }
 
   private ByteString takeInput() {
@@ -59,7 +64,8 @@ final class TaskRunner {
 
   private StateChanged compensateTask(TaskState finalState, String reason) {
     List<Step> openEffects = execution.listStepsWithRequiredOutcome();
-    if (history.getCompensationReason() == null && !(openEffects.isEmpty() && compensations.isEmpty())) {
+    if (history.getCompensationReason() == null
+        && !(openEffects.isEmpty() && compensations.isEmpty())) {
       scheduler.requireReplayComplete("failed");
       execution.changeState(StateChanges.createChange(TaskState.TASK_STATE_COMPENSATING, reason));
     }
@@ -70,6 +76,7 @@ final class TaskRunner {
     }
     return StateChanges.createChange(
         TaskState.TASK_STATE_COMPENSATION_FAILED,
-        "%s. Cause of the compensation: %s".formatted(ScheduledStep.createFailure(failedStep).getMessage(), reason));
+        "%s. Cause of the compensation: %s"
+            .formatted(ScheduledStep.createFailure(failedStep).getMessage(), reason));
   }
 }

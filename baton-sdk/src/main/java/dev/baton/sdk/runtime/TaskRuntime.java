@@ -1,16 +1,17 @@
 package dev.baton.sdk.runtime;
 
-import java.util.function.Consumer;
-import java.time.Duration;
 import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.Hello;
-import java.time.InstantSource;
 import dev.baton.protocol.WorkerMessage;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.function.Consumer;
 
 /** The executions of one worker, across all its sessions. */
 public final class TaskRuntime {
   /** Leaves the collector and the estimate's error half of the heap. */
-  public static final long DEFAULT_CACHE_LIMIT_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 2, 2L << 30);
+  public static final long DEFAULT_CACHE_LIMIT_BYTES =
+      Math.min(Runtime.getRuntime().maxMemory() / 2, 2L << 30);
 
   public static final Duration DEFAULT_CODE_TIMEOUT = Duration.ofMinutes(1);
 
@@ -20,7 +21,8 @@ public final class TaskRuntime {
   private final ExecutionCache cache;
   private final CodeWatchdog watchdog;
 
-  public TaskRuntime(TaskRegistry registry, InstantSource clock, long cacheLimitBytes, Duration codeTimeout) {
+  public TaskRuntime(
+      TaskRegistry registry, InstantSource clock, long cacheLimitBytes, Duration codeTimeout) {
     this.registry = registry;
     this.clock = clock;
     cache = new ExecutionCache(activity, cacheLimitBytes);

@@ -2,14 +2,15 @@ package dev.baton.sdk.runtime;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
-import java.util.function.Consumer;
+
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.Limits;
-import org.jspecify.annotations.Nullable;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.TaskUpdate;
 import dev.baton.protocol.WorkerMessage;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The steps that an execution has not yet sent. Guarded by the execution's monitor. */
 final class UpdateBuffer {
@@ -25,8 +26,16 @@ final class UpdateBuffer {
 
   void addStep(int stepIndex, StepDefinition definition) {
     int stepBytes = definition.getSerializedSize();
-    checkArgument(stepBytes <= Limits.MAX_UPDATE_BYTES, "Step \"%s\" exceeds the limit of %s bytes", definition.getName(), Limits.MAX_UPDATE_BYTES);
-    checkState(stepIndex < Limits.MAX_STEP_COUNT, "Step \"%s\" exceeds the limit of %s steps", definition.getName(), Limits.MAX_STEP_COUNT);
+    checkArgument(
+        stepBytes <= Limits.MAX_UPDATE_BYTES,
+        "Step \"%s\" exceeds the limit of %s bytes",
+        definition.getName(),
+        Limits.MAX_UPDATE_BYTES);
+    checkState(
+        stepIndex < Limits.MAX_STEP_COUNT,
+        "Step \"%s\" exceeds the limit of %s steps",
+        definition.getName(),
+        Limits.MAX_STEP_COUNT);
     if (byteCount + stepBytes > Limits.MAX_UPDATE_BYTES) {
       flush();
     }
