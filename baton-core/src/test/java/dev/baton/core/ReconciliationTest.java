@@ -1,0 +1,277 @@
+package dev.baton.core;
+
+import static dev.baton.core.RecordingGateway.DEDUPLICATING;
+import static dev.baton.core.RecordingGateway.DEDUPLICATING_AND_QUERYABLE;
+import static dev.baton.core.RecordingGateway.PLAIN;
+import static dev.baton.core.RecordingGateway.QUERYABLE;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_DECLINED;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_DECLINED_STORED;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_APPLIED;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_SENT;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_UNKNOWN;
+import static dev.baton.protocol.Outcome.OUTCOME_DECLINED;
+import static dev.baton.protocol.Outcome.OUTCOME_NOT_APPLIED;
+import static dev.baton.protocol.Outcome.OUTCOME_SUCCEEDED;
+import static dev.baton.protocol.Outcome.OUTCOME_UNSPECIFIED;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_DUPLICATE;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_OK;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_OUTCOME_CONFLICT;
+import static dev.baton.protocol.TaskState.TASK_STATE_FAILED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.port.ReconciliationStrategy;
+import dev.baton.core.port.StatusQueryResult;
+import dev.baton.protocol.AttemptResult;
+import dev.baton.protocol.AttemptStatus;
+import dev.baton.protocol.Command;
+import dev.baton.protocol.EffectSummary;
+import dev.baton.protocol.SetProviderPaused;
+import dev.baton.protocol.StepResult;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class ReconciliationTest extends ShardFixture {
+  private static final Duration ONE_SECOND = Duration.ofSeconds(1);
+  private static final StatusQueryResult FOUND =
+      new StatusQueryResult.Completed(
+          StepResult.newBuilder().setOutcome(OUTCOME_SUCCEEDED).build());
+
+  @Test
+  void otherTasksKeepMovingWhileABacklogIsReconciled() {
+    int backlogCount = 1_000;
+    for (int index = 0; index < backlogCount; index++) {
+      startTask("exposed-" + index);
+      scheduleStep("exposed-" + index, 0, buildEffect(DEDUPLICATING_AND_QUERYABLE));
+    }
+    gateway.statusQueryBudget = 0;
+    takeOver();
+    startTask(TASK_ID);
+
+    int stepCount = 20;
+    for (int stepIndex = 0; stepIndex < stepCount; stepIndex++) {
+      gateway.statusQueryBudget++;
+      scheduleStep(
+          TASK_ID,
+          stepIndex,
+          buildEffect(DEDUPLICATING_AND_QUERYABLE).setName("step-" + stepIndex));
+      gateway.calls.get(backlogCount + stepIndex).sendAndCompleteWith(ATTEMPT_STATUS_SUCCEEDED);
+      gateway.statusQueries.get(stepIndex).accept(FOUND);
+      settle();
+    }
+
+    assertThat(getOutcomes()).hasSize(stepCount).containsOnly(OUTCOME_SUCCEEDED);
+    assertThat(listEffects(false)).hasSize(backlogCount - stepCount);
+  }
+
+  @Test
+  void neverResendsToAProviderThatDoesNotDeduplicate() {
+    loseReply(PLAIN);
+
+    takeOver();
+    runFor(Duration.ofDays(1));
+
+    assertThat(gateway.calls).hasSize(1);
+    assertThat(getSnapshot(TASK_ID).getUnresolvedEffectsList())
+        .extracting(EffectSummary::getStepName)
+        .containsExactly("capture");
+  }
+
+  @Test
+  void resendsTheSameRequestAndKeyToAProviderThatDeduplicates() {
+    loseReply(DEDUPLICATING);
+
+    assertThat(gateway.calls).hasSize(2);
+    assertThat(gateway.calls.getLast().call()).isEqualTo(gateway.calls.getFirst().call());
+  }
+
+  @Test
+  void doesNotResendAfterTheKeyRetention() {
+    startEffect(DEDUPLICATING);
+
+    advanceClock(RecordingGateway.KEY_RETENTION.minusSeconds(30));
+    takeOver();
+
+    assertThat(gateway.calls).hasSize(1);
+    assertThat(listEffects(false)).hasSize(1);
+  }
+
+  @Test
+  void doesNotResendToAnotherEndpoint() {
+    startEffect(DEDUPLICATING);
+
+    gateway.endpointFingerprint++;
+    takeOver();
+
+    assertThat(gateway.calls).hasSize(1);
+  }
+
+  @Test
+  void notFoundPermitsNoResendWithoutDeduplication() {
+    loseReply(QUERYABLE);
+
+    answerStatusQuery(new StatusQueryResult.NotFound());
+    answerStatusQuery(FOUND);
+
+    assertThat(gateway.calls).hasSize(1);
+    assertThat(gateway.statusQueries).hasSize(2);
+    assertThat(getOutcomes()).containsExactly(OUTCOME_SUCCEEDED);
+  }
+
+  @Test
+  void queryStrategyResendsOnlyAfterNotFound() {
+    loseReply(DEDUPLICATING_AND_QUERYABLE);
+
+    answerStatusQuery(new StatusQueryResult.InProgress());
+    assertThat(gateway.calls).hasSize(1);
+    answerStatusQuery(new StatusQueryResult.NotFound());
+    assertThat(gateway.calls).hasSize(2);
+  }
+
+  @Test
+  void autoStrategyResendsWhenTheQueryBudgetIsSpent() {
+    gateway.strategy = ReconciliationStrategy.AUTO;
+    gateway.statusQueryBudget = 0;
+
+    loseReply(DEDUPLICATING_AND_QUERYABLE);
+
+    assertThat(gateway.calls).hasSize(2);
+  }
+
+  @Test
+  void declineOfAResendIsFinalOnlyIfItIsTheStoredResult() {
+    loseReply(DEDUPLICATING);
+
+    completeLastCall(ATTEMPT_STATUS_DECLINED);
+    assertThat(getOutcomes()).isEmpty();
+    completeLastCall(ATTEMPT_STATUS_DECLINED_STORED);
+    assertThat(getOutcomes()).containsExactly(OUTCOME_DECLINED);
+  }
+
+  @Test
+  void acceptsAResultFromTheGatewayOfAnEarlierTerm() {
+    RecordingGateway.Call call = startEffect(PLAIN);
+    Shard isolatedShard = shard;
+    takeOver();
+    isolatedShard.stopLeading();
+    call.completeWith(ATTEMPT_STATUS_SUCCEEDED);
+    settle();
+    isolatedShard.tick();
+
+    executeCommand(forwardedCommands.getFirst().toBuilder());
+
+    assertThat(getOutcomes()).containsExactly(OUTCOME_SUCCEEDED);
+    assertThat(listEffects(false)).isEmpty();
+  }
+
+  @Test
+  void callWithoutGatewayCapacityIsNotExposedToACrash() {
+    gateway.hasCapacity = false;
+    startTask(TASK_ID);
+    scheduleStep(TASK_ID, 0, buildEffect(PLAIN));
+
+    gateway.hasCapacity = true;
+    takeOver();
+
+    assertThat(gateway.calls).hasSize(1);
+    assertThat(listEffects(false)).isEmpty();
+  }
+
+  @Test
+  void listsACallThatHasWaitedForAPausedProviderForAMinute() {
+    setProviderPaused(true);
+    startTask(TASK_ID);
+    scheduleStep(TASK_ID, 0, buildEffect(PLAIN));
+
+    runFor(Duration.ofSeconds(61));
+
+    assertThat(gateway.calls).isEmpty();
+    assertThat(listEffects(false))
+        .extracting(EffectSummary::getReason)
+        .containsExactly("provider_paused");
+    setProviderPaused(false);
+    assertThat(gateway.calls).hasSize(1);
+  }
+
+  @Test
+  void waitsForRetryAfter() {
+    startEffect(PLAIN)
+        .callback()
+        .accept(
+            AttemptResult.newBuilder()
+                .setStatus(ATTEMPT_STATUS_NOT_APPLIED)
+                .setRetryAfterMillis(5_000)
+                .build());
+
+    runFor(Duration.ofSeconds(4));
+    assertThat(gateway.calls).hasSize(1);
+    runFor(Duration.ofSeconds(2));
+    assertThat(gateway.calls).hasSize(2);
+  }
+
+  @Test
+  void cancellationWaitsForACallThatMayHaveBeenSent() {
+    RecordingGateway.Call call = startEffect(PLAIN);
+
+    cancelTask();
+    assertThat(getOutcomes()).isEmpty();
+    call.completeWith(ATTEMPT_STATUS_NOT_SENT);
+    runFor(ONE_SECOND);
+
+    assertThat(getOutcomes()).containsExactly(OUTCOME_NOT_APPLIED);
+    assertThat(gateway.calls).hasSize(1);
+  }
+
+  @Test
+  void lateSuccessStaysListedAsConflictedUntilItIsAcknowledged() {
+    RecordingGateway.Call call = startEffect(PLAIN);
+    executeCommand(buildResolution(OUTCOME_NOT_APPLIED));
+    changeState(TASK_ID, 1, TASK_STATE_FAILED);
+
+    call.completeWith(ATTEMPT_STATUS_SUCCEEDED);
+    settle();
+    runFor(ID_RETENTION.multipliedBy(2));
+
+    assertThat(getOutcomes()).containsExactly(OUTCOME_NOT_APPLIED);
+    assertThat(listEffects(true))
+        .extracting(EffectSummary::getSavedOutcome)
+        .containsExactly(OUTCOME_NOT_APPLIED);
+    Command.Builder acknowledgement = buildResolution(OUTCOME_UNSPECIFIED);
+    acknowledgement.getResolveEffectBuilder().setAcknowledgeConflict(true);
+    assertThat(executeCommand(acknowledgement)).isEqualTo(RESULT_CODE_OK);
+    assertThat(listEffects(true)).isEmpty();
+  }
+
+  @Test
+  void firstFinalOutcomeStands() {
+    loseReply(PLAIN);
+
+    assertThat(executeCommand(buildResolution(OUTCOME_SUCCEEDED))).isEqualTo(RESULT_CODE_OK);
+    assertThat(executeCommand(buildResolution(OUTCOME_SUCCEEDED))).isEqualTo(RESULT_CODE_DUPLICATE);
+    assertThat(executeCommand(buildResolution(OUTCOME_DECLINED)))
+        .isEqualTo(RESULT_CODE_OUTCOME_CONFLICT);
+    assertThat(getOutcomes()).containsExactly(OUTCOME_SUCCEEDED);
+  }
+
+  private void loseReply(String provider) {
+    startEffect(provider);
+    completeLastCall(ATTEMPT_STATUS_UNKNOWN);
+  }
+
+  private void completeLastCall(AttemptStatus status) {
+    gateway.calls.getLast().completeWith(status);
+    runFor(ONE_SECOND);
+  }
+
+  private void answerStatusQuery(StatusQueryResult result) {
+    gateway.statusQueries.getLast().accept(result);
+    runFor(ONE_SECOND);
+  }
+
+  private void setProviderPaused(boolean paused) {
+    executeCommand(
+        Command.newBuilder()
+            .setSetProviderPaused(
+                SetProviderPaused.newBuilder().setProvider(PLAIN).setPaused(paused)));
+  }
+}

@@ -1,0 +1,48 @@
+package dev.baton.core;
+
+import dev.baton.core.port.WorkerSession;
+import dev.baton.protocol.ExecutionId;
+import dev.baton.protocol.Hello;
+import dev.baton.protocol.ServerMessage;
+import dev.baton.protocol.TaskNotification;
+import dev.baton.protocol.TaskType;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A worker session that records its notifications. */
+final class RecordingWorker implements WorkerSession {
+  static final String TASK_TYPE = "booking";
+
+  final List<TaskNotification> notifications = new ArrayList<>();
+  private final Map<String, ExecutionId> executions = new HashMap<>();
+  private final Hello hello;
+
+  RecordingWorker(String name, String region, int version) {
+    hello =
+        Hello.newBuilder()
+            .setWorkerName(name)
+            .setRegion(region)
+            .addTaskTypes(TaskType.newBuilder().setName(TASK_TYPE).setVersion(version))
+            .build();
+  }
+
+  ExecutionId getExecution(String taskId) {
+    return executions.get(taskId);
+  }
+
+  @Override
+  public Hello getHello() {
+    return hello;
+  }
+
+  @Override
+  public void sendMessage(ServerMessage message) {
+    if (message.hasNotification()) {
+      TaskNotification notification = message.getNotification();
+      notifications.add(notification);
+      executions.put(notification.getExecution().getTaskId(), notification.getExecution());
+    }
+  }
+}

@@ -1,0 +1,266 @@
+package dev.baton.core;
+
+import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
+import static dev.baton.protocol.StepKind.STEP_KIND_SLEEP;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import dev.baton.core.port.ShardEnvironment;
+import dev.baton.core.port.ShardMetrics;
+import dev.baton.core.port.ShardSettings;
+import dev.baton.core.state.InMemoryStateStore;
+import dev.baton.protocol.CancelTask;
+import dev.baton.protocol.Command;
+import dev.baton.protocol.CommandResult;
+import dev.baton.protocol.EffectSummary;
+import dev.baton.protocol.GetTask;
+import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.ListEffects;
+import dev.baton.protocol.LogEntry;
+import dev.baton.protocol.Outcome;
+import dev.baton.protocol.ProviderRequest;
+import dev.baton.protocol.Query;
+import dev.baton.protocol.QueryResult;
+import dev.baton.protocol.ResolveEffect;
+import dev.baton.protocol.ResultCode;
+import dev.baton.protocol.StartTask;
+import dev.baton.protocol.StateChanged;
+import dev.baton.protocol.StepDefinition;
+import dev.baton.protocol.StepId;
+import dev.baton.protocol.StepResult;
+import dev.baton.protocol.TaskSnapshot;
+import dev.baton.protocol.TaskSpecification;
+import dev.baton.protocol.TaskState;
+import dev.baton.protocol.TaskUpdate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+
+/** A shard leader on a manual clock, whose log commits only when the test says so. */
+abstract class ShardFixture {
+  static final String TASK_ID = "trip-1";
+  static final Duration HISTORY_RETENTION = Duration.ofHours(1);
+  static final Duration ID_RETENTION = Duration.ofHours(3);
+
+  final RecordingGateway gateway = new RecordingGateway();
+  final List<LogEntry> committedEntries = new ArrayList<>();
+  final List<Command> forwardedCommands = new ArrayList<>();
+  RecordingWorker worker;
+  Shard shard;
+  InMemoryStateStore store = new InMemoryStateStore();
+  long term;
+  long wallClockOffsetMillis = 1_800_000_000_000L;
+
+  private final Deque<LogEntry> proposedEntries = new ArrayDeque<>();
+  private final Deque<Runnable> shardQueue = new ArrayDeque<>();
+  private long nowNanos;
+
+  @BeforeEach
+  void startFirstLeader() {
+    takeOver();
+  }
+
+  /** Elects a new process that has the committed state. The old leader is not told. */
+  void electLeader() {
+    proposedEntries.clear();
+    store = store.createCopy();
+    shard =
+        new Shard(
+            new ShardSettings("test", 0, "a", HISTORY_RETENTION, ID_RETENTION),
+            new ShardEnvironment(
+                () -> nowNanos,
+                () -> Instant.ofEpochMilli(wallClockOffsetMillis).plusNanos(nowNanos),
+                gateway,
+                (shardIndex, command, callback) -> forwardedCommands.add(command),
+                shardQueue::add,
+                Runnable::run,
+                new ShardMetrics() {}));
+    shard.loadState(store);
+    replaceWorker(1);
+    shard.startLeading((unusedTerm, entry) -> proposedEntries.add(entry), ++term, nowNanos);
+  }
+
+  void takeOver() {
+    electLeader();
+    settle();
+    runFor(Duration.ofSeconds(1));
+  }
+
+  void replaceWorker(int version) {
+    worker = new RecordingWorker("worker", "a", version);
+    shard.setWorkers(List.of(worker));
+  }
+
+  void advanceClock(Duration duration) {
+    nowNanos += duration.toNanos();
+  }
+
+  void runFor(Duration duration) {
+    int stepCount = 20;
+    for (int step = 0; step < stepCount; step++) {
+      advanceClock(duration.dividedBy(stepCount));
+      settle();
+    }
+  }
+
+  /** Runs the queued callbacks and proposes their commands, but commits nothing. */
+  void proposeCommands() {
+    while (!shardQueue.isEmpty()) {
+      shardQueue.remove().run();
+    }
+    shard.tick();
+  }
+
+  void commitEntries() {
+    while (!proposedEntries.isEmpty()) {
+      commitEntry(proposedEntries.remove());
+    }
+  }
+
+  void commitEntry(LogEntry entry) {
+    committedEntries.add(entry);
+    shard.applyEntry(committedEntries.size(), term, entry);
+  }
+
+  /** Commits a command that has bypassed the leader's own checks, which ends the leadership. */
+  void commitUncheckedCommand(Command.Builder command) {
+    LogEntry last = committedEntries.getLast();
+    commitEntry(
+        last.toBuilder()
+            .setSequence(last.getSequence() + 1)
+            .clearCommands()
+            .addCommands(command)
+            .build());
+  }
+
+  void settle() {
+    proposeCommands();
+    while (!proposedEntries.isEmpty()) {
+      commitEntries();
+      proposeCommands();
+    }
+  }
+
+  ResultCode executeCommand(Command.Builder command) {
+    List<CommandResult> results = new ArrayList<>();
+    shard.submitCommand(command.build(), results::add);
+    settle();
+    return Iterables.getOnlyElement(results).getCode();
+  }
+
+  QueryResult executeQuery(Query.Builder query) {
+    List<QueryResult> results = new ArrayList<>();
+    shard.submitQuery(query.build(), results::add);
+    return Iterables.getOnlyElement(results);
+  }
+
+  static StartTask.Builder buildStart(String taskId) {
+    return StartTask.newBuilder()
+        .setTaskId(taskId)
+        .setDigest(ByteString.copyFromUtf8("digest"))
+        .setSpecification(TaskSpecification.newBuilder().setType(RecordingWorker.TASK_TYPE));
+  }
+
+  ResultCode startTask(String taskId) {
+    return executeCommand(Command.newBuilder().setStartTask(buildStart(taskId)));
+  }
+
+  ResultCode cancelTask() {
+    return executeCommand(
+        Command.newBuilder().setCancelTask(CancelTask.newBuilder().setTaskId(TASK_ID)));
+  }
+
+  Command.Builder buildResolution(Outcome outcome) {
+    String effectKey = getSnapshot(TASK_ID).getEvents(1).getStepScheduled().getEffectKey();
+    StepId step = executeQuery(Query.newBuilder().setFindEffectKey(effectKey)).getEffectStep();
+    return Command.newBuilder()
+        .setResolveEffect(
+            ResolveEffect.newBuilder()
+                .setStep(step)
+                .setResult(StepResult.newBuilder().setOutcome(outcome)));
+  }
+
+  static StepDefinition.Builder buildEffect(String provider) {
+    return StepDefinition.newBuilder()
+        .setName("capture")
+        .setKind(STEP_KIND_EFFECT)
+        .setRequest(
+            ProviderRequest.newBuilder()
+                .setProvider(provider)
+                .setPath("/captures")
+                .setBody(ByteString.copyFromUtf8("19.90")));
+  }
+
+  static StepDefinition.Builder buildSleep(Duration duration) {
+    return StepDefinition.newBuilder()
+        .setName("delay")
+        .setKind(STEP_KIND_SLEEP)
+        .setDurationMillis(duration.toMillis());
+  }
+
+  /** Builds the update of a sequential task, whose earlier steps have all completed. */
+  TaskUpdate buildUpdate(String taskId, int stepIndex, StepDefinition.Builder step) {
+    return TaskUpdate.newBuilder()
+        .setExecution(worker.getExecution(taskId))
+        .setFirstStepIndex(stepIndex)
+        .setBlockedAtCompletedCount(stepIndex)
+        .addSteps(step)
+        .build();
+  }
+
+  void scheduleStep(String taskId, int stepIndex, StepDefinition.Builder step) {
+    shard.submitUpdate(worker, buildUpdate(taskId, stepIndex, step));
+    settle();
+  }
+
+  /** Starts the default task with one effect, and returns the call that the gateway was given. */
+  RecordingGateway.Call startEffect(String provider) {
+    startTask(TASK_ID);
+    scheduleStep(TASK_ID, 0, buildEffect(provider));
+    return gateway.calls.getLast();
+  }
+
+  void changeState(String taskId, int stepCount, TaskState state) {
+    shard.submitUpdate(
+        worker,
+        TaskUpdate.newBuilder()
+            .setExecution(worker.getExecution(taskId))
+            .setFirstStepIndex(stepCount)
+            .setStateChange(StateChanged.newBuilder().setState(state))
+            .build());
+    settle();
+  }
+
+  QueryResult queryTask(String taskId) {
+    return executeQuery(Query.newBuilder().setGetTask(GetTask.newBuilder().setTaskId(taskId)));
+  }
+
+  TaskSnapshot getSnapshot(String taskId) {
+    return queryTask(taskId).getTask();
+  }
+
+  List<StepResult> getResults(String taskId) {
+    return getSnapshot(taskId).getEventsList().stream()
+        .filter(HistoryEvent::hasStepCompleted)
+        .map(event -> event.getStepCompleted().getResult())
+        .toList();
+  }
+
+  List<Outcome> getOutcomes() {
+    return Lists.transform(getResults(TASK_ID), StepResult::getOutcome);
+  }
+
+  List<EffectSummary> listEffects(boolean conflicted) {
+    return executeQuery(
+            Query.newBuilder()
+                .setListEffects(
+                    ListEffects.newBuilder().setConflicted(conflicted).setLimit(10_000)))
+        .getEffects()
+        .getEffectsList();
+  }
+}

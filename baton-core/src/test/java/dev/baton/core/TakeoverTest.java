@@ -1,0 +1,106 @@
+package dev.baton.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.port.SendPermit;
+import dev.baton.protocol.EffectSummary;
+import dev.baton.protocol.LogEntry;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class TakeoverTest extends ShardFixture {
+  private record JournalCost(int entryCount, long commandCount) {}
+
+  @Test
+  void writesTheSameRecordsForOneHundredAndTenThousandWaitingTasks() {
+    startWaitingTasks(0, 100);
+    JournalCost smallCost = measureTakeover();
+    startWaitingTasks(100, 10_000);
+    long epochBefore = getSnapshot("task-9999").getSummary().getOwnerEpoch();
+
+    JournalCost largeCost = measureTakeover();
+
+    assertThat(largeCost).isEqualTo(smallCost).isEqualTo(new JournalCost(1, 1));
+    assertThat(getSnapshot("task-9999").getSummary().getOwnerEpoch()).isGreaterThan(epochBefore);
+  }
+
+  @Test
+  void wakesOnlyTasksThatCanMakeProgress() {
+    startWaitingTasks(0, 100);
+    startTask(TASK_ID);
+
+    takeOver();
+
+    assertThat(worker.notifications)
+        .extracting(notification -> notification.getExecution().getTaskId())
+        .containsExactly(TASK_ID);
+  }
+
+  @Test
+  void keepsTheEpochUntilThePreviousSendLeaseHasExpired() {
+    RecordingGateway.Call call = startEffect(RecordingGateway.PLAIN);
+
+    electLeader();
+    runFor(Duration.ofMillis(600));
+
+    assertThat(getSnapshot(TASK_ID).getSummary().getOwnerEpoch())
+        .isEqualTo(call.call().ownerEpoch());
+    assertThat(call.permit().tryConsume()).isEqualTo(SendPermit.Decision.HOLD);
+  }
+
+  @Test
+  void plannedHandoverWaivesTheWaitAndKeepsOpenCallsPending() {
+    RecordingGateway.Call call = startEffect(RecordingGateway.PLAIN);
+    assertThat(shard.prepareHandover(() -> {})).isTrue();
+    settle();
+
+    electLeader();
+    settle();
+
+    assertThat(getSnapshot(TASK_ID).getSummary().getOwnerEpoch())
+        .isGreaterThan(call.call().ownerEpoch());
+    assertThat(call.permit().tryConsume()).isEqualTo(SendPermit.Decision.DROP);
+    assertThat(listEffects(false)).isEmpty();
+    runFor(Duration.ofSeconds(3));
+    assertThat(listEffects(false))
+        .extracting(EffectSummary::getReason)
+        .containsExactly("gateway_unreachable");
+  }
+
+  @Test
+  void prefersLocalWorkersAndSpreadsGroupsOverThem() {
+    startWaitingTasks(0, 200);
+
+    shard.setWorkers(
+        List.of(
+            worker, new RecordingWorker("second", "a", 1), new RecordingWorker("remote", "b", 1)));
+    runFor(Duration.ofSeconds(20));
+
+    Map<String, Long> groupCounts =
+        IntStream.range(0, 200)
+            .mapToObj(index -> getSnapshot("task-" + index).getSummary())
+            .map(summary -> Map.entry(summary.getOwnerEpoch(), summary.getOwner().getWorkerName()))
+            .distinct()
+            .collect(Collectors.groupingBy(Map.Entry::getValue, Collectors.counting()));
+    assertThat(groupCounts).isEqualTo(Map.of("worker", 8L, "second", 8L));
+  }
+
+  private void startWaitingTasks(int fromIndex, int toIndex) {
+    for (int index = fromIndex; index < toIndex; index++) {
+      startTask("task-" + index);
+      scheduleStep("task-" + index, 0, buildSleep(Duration.ofHours(1)));
+    }
+  }
+
+  private JournalCost measureTakeover() {
+    int entryCountBefore = committedEntries.size();
+    takeOver();
+    List<LogEntry> entries = committedEntries.subList(entryCountBefore, committedEntries.size());
+    return new JournalCost(
+        entries.size(), entries.stream().mapToLong(LogEntry::getCommandsCount).sum());
+  }
+}
