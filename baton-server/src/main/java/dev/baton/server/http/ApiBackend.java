@@ -1,0 +1,19 @@
+package dev.baton.server.http;
+
+import dev.baton.core.port.EffectGateway;
+import dev.baton.server.cluster.ClusterMonitor;
+import dev.baton.server.routing.ShardRouter;
+import io.vertx.core.Handler;
+import io.vertx.ext.web.RoutingContext;
+
+/**
+ * The parts of a server that the HTTP API calls.
+ *
+ * @param workerHandler upgrades an authorized request to a worker session
+ */
+public record ApiBackend(
+    ShardRouter router,
+    ClusterMonitor monitor,
+    EffectGateway gateway,
+    Handler<RoutingContext> workerHandler,
+    Handler<RoutingContext> metricsHandler) {}

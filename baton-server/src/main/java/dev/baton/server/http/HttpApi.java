@@ -1,0 +1,99 @@
+package dev.baton.server.http;
+
+import dev.baton.server.config.ClusterConfig;
+import dev.baton.server.http.endpoint.ClusterEndpoints;
+import dev.baton.server.http.endpoint.EffectEndpoints;
+import dev.baton.server.http.endpoint.ProviderEndpoints;
+import dev.baton.server.http.endpoint.ShardClient;
+import dev.baton.server.http.endpoint.TaskCommandEndpoints;
+import dev.baton.server.http.endpoint.TaskQueryEndpoints;
+import dev.baton.server.http.exchange.AccessControl;
+import dev.baton.server.http.exchange.ConnectionGuard;
+import dev.baton.server.http.exchange.HttpLimits;
+import dev.baton.server.http.exchange.RequestPipeline;
+import dev.baton.server.security.ServerSecurity;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpServer;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.net.ServerSSLOptions;
+import io.vertx.ext.web.Router;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The HTTP API of one process. The servers of its event loops share its limits. */
+public final class HttpApi {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HttpApi.class);
+  private static final int MAX_REQUEST_HEAD_BYTES = 32 << 10;
+  private static final int HTTP2_STREAM_WINDOW_BYTES = 1 << 20;
+  private static final int HTTP2_CONNECTION_WINDOW_BYTES = 8 << 20;
+
+  private final ServerSecurity security;
+  private final ConnectionGuard connections;
+  private final RequestPipeline pipeline;
+  private final RouteTable routes;
+  private final Map<HttpServer, ServerSSLOptions> tlsServers = new ConcurrentHashMap<>();
+  private volatile Set<String> providerNames;
+
+  public HttpApi(ApiBackend backend, ClusterConfig config, ServerSecurity security) {
+    this(backend, config, security, HttpLimits.DEFAULT);
+  }
+
+  HttpApi(ApiBackend backend, ClusterConfig config, ServerSecurity security, HttpLimits limits) {
+    this.security = security;
+    providerNames = config.providers().keySet();
+    connections = new ConnectionGuard(limits);
+    pipeline = new RequestPipeline(new AccessControl(security, config), connections, limits);
+
+    var shards = new ShardClient(backend.router(), config.shardCount());
+    routes = new RouteTable(pipeline);
+    routes.addTaskRoutes(
+        new TaskCommandEndpoints(shards, backend.gateway()), new TaskQueryEndpoints(shards));
+    routes.addEffectRoutes(new EffectEndpoints(shards));
+    routes.addProviderRoutes(new ProviderEndpoints(shards, () -> providerNames));
+    routes.addServerRoutes(new ClusterEndpoints(config.clusterName(), backend.monitor()), backend);
+  }
+
+  /** Returns a server that is ready to listen, with TLS and limits added to {@code baseOptions}. */
+  public HttpServer createServer(Vertx vertx, HttpServerOptions baseOptions) {
+    var options =
+        new HttpServerOptions(baseOptions)
+            .setMaxInitialLineLength(MAX_REQUEST_HEAD_BYTES)
+            .setMaxHeaderSize(MAX_REQUEST_HEAD_BYTES)
+            .setUseSemicolonAsQueryParamDelimiter(false)
+            .setHttp2ConnectionWindowSize(HTTP2_CONNECTION_WINDOW_BYTES);
+    options
+        .getInitialSettings()
+        .setMaxConcurrentStreams(ConnectionGuard.MAX_REQUESTS_PER_CONNECTION)
+        .setMaxHeaderListSize(MAX_REQUEST_HEAD_BYTES)
+        .setInitialWindowSize(HTTP2_STREAM_WINDOW_BYTES);
+    if (security.isSecure()) {
+      options.setSsl(true).setUseAlpn(true).setKeyCertOptions(security.getHttpKeyCertificate());
+    }
+    Router router = routes.createRouter(vertx);
+    HttpServer server =
+        vertx
+            .createHttpServer(options)
+            .connectionHandler(connections::registerConnection)
+            .exceptionHandler(failure -> LOGGER.debug("HTTP connection failed", failure))
+            .invalidRequestHandler(pipeline::rejectMalformedRequest)
+            .requestHandler(request -> pipeline.admitRequest(request, router));
+    if (security.isSecure()) {
+      tlsServers.put(server, options.getSslOptions());
+    }
+    return server;
+  }
+
+  /** Adopts the providers of {@code config} and the current certificate. This call blocks. */
+  public void applyConfig(ClusterConfig config) {
+    providerNames = config.providers().keySet();
+    tlsServers.forEach(
+        (server, options) ->
+            server
+                .updateSSLOptions(
+                    options.copy().setKeyCertOptions(security.getHttpKeyCertificate()), true)
+                .await());
+  }
+}

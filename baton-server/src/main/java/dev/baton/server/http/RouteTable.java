@@ -1,0 +1,127 @@
+package dev.baton.server.http;
+
+import static com.google.common.collect.Sets.immutableEnumSet;
+import static dev.baton.server.config.Role.CLIENT;
+import static dev.baton.server.config.Role.OPERATOR;
+import static dev.baton.server.config.Role.VIEWER;
+import static dev.baton.server.config.Role.WEBHOOK;
+import static dev.baton.server.config.Role.WORKER;
+import static io.vertx.core.http.HttpMethod.GET;
+import static io.vertx.core.http.HttpMethod.POST;
+import static io.vertx.core.http.HttpMethod.PUT;
+
+import com.google.common.base.Joiner;
+import dev.baton.server.config.Role;
+import dev.baton.server.http.endpoint.ClusterEndpoints;
+import dev.baton.server.http.endpoint.EffectEndpoints;
+import dev.baton.server.http.endpoint.ProviderEndpoints;
+import dev.baton.server.http.endpoint.TaskCommandEndpoints;
+import dev.baton.server.http.endpoint.TaskQueryEndpoints;
+import dev.baton.server.http.exchange.ApiException;
+import dev.baton.server.http.exchange.ErrorCode;
+import dev.baton.server.http.exchange.RequestPipeline;
+import dev.baton.server.http.exchange.RequestPipeline.Endpoint;
+import io.vertx.core.Handler;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.ext.web.Router;
+import io.vertx.ext.web.RoutingContext;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+
+/** Every route of the HTTP port, with the roles that may use it. */
+final class RouteTable {
+  private static final Set<Role> TASK_WRITERS = immutableEnumSet(CLIENT, OPERATOR);
+  private static final Set<Role> TASK_READERS = immutableEnumSet(CLIENT, VIEWER, OPERATOR);
+  private static final Set<Role> CLUSTER_READERS = immutableEnumSet(VIEWER, OPERATOR);
+  private static final Set<Role> OUTCOME_WRITERS = immutableEnumSet(WEBHOOK, OPERATOR);
+  private static final Set<Role> OPERATORS = immutableEnumSet(OPERATOR);
+  private static final Set<Role> WORKERS = immutableEnumSet(WORKER);
+
+  private final RequestPipeline pipeline;
+
+  /** Paths are tried in insertion order, so the busiest are added first. */
+  private final Map<String, Map<HttpMethod, Handler<RoutingContext>>> handlersByPath =
+      new LinkedHashMap<>();
+
+  RouteTable(RequestPipeline pipeline) {
+    this.pipeline = pipeline;
+  }
+
+  void addTaskRoutes(TaskCommandEndpoints commands, TaskQueryEndpoints queries) {
+    addEndpoint(PUT, "/v1/tasks/:id", TASK_WRITERS, commands::startTask);
+    addEndpoint(GET, "/v1/tasks/:id", TASK_READERS, queries::getStatus);
+    addEndpoint(PUT, "/v1/tasks/:id/signals/:name", TASK_WRITERS, commands::signalTask);
+    addEndpoint(PUT, "/v1/tasks/:id/signals/:name/:signal_id", TASK_WRITERS, commands::signalTask);
+    addEndpoint(POST, "/v1/tasks/:id/cancel", TASK_WRITERS, commands::cancelTask);
+    addEndpoint(POST, "/v1/tasks/:id/retry", OPERATORS, commands::retryTask);
+    addEndpoint(POST, "/v1/tasks/:id/terminate", OPERATORS, commands::terminateTask);
+    addEndpoint(GET, "/v1/tasks/:id/events", TASK_READERS, queries::streamEvents);
+    addEndpoint(GET, "/v1/tasks/:id/history", TASK_READERS, queries::exportHistory);
+    addEndpoint(GET, "/v1/tasks", TASK_READERS, queries::listTasks);
+  }
+
+  void addEffectRoutes(EffectEndpoints effects) {
+    addEndpoint(GET, "/v1/effects", CLUSTER_READERS, effects::listEffects);
+    addEndpoint(POST, "/v1/effects/outcomes", OPERATORS, effects::resolveEffects);
+    addEndpoint(GET, "/v1/effects/:effect_key", CLUSTER_READERS, effects::getEffect);
+    addEndpoint(PUT, "/v1/effects/:effect_key/outcome", OUTCOME_WRITERS, effects::resolveEffect);
+  }
+
+  void addProviderRoutes(ProviderEndpoints providers) {
+    addEndpoint(GET, "/v1/providers", CLUSTER_READERS, _ -> providers.listProviders());
+    addEndpoint(POST, "/v1/providers/:name/pause", OPERATORS, providers::pauseProvider);
+    addEndpoint(POST, "/v1/providers/:name/resume", OPERATORS, providers::resumeProvider);
+  }
+
+  void addServerRoutes(ClusterEndpoints cluster, ApiBackend backend) {
+    addEndpoint(GET, "/v1/cluster", CLUSTER_READERS, _ -> cluster.getCluster());
+    addHandler(GET, "/v1/worker", pipeline.protectSession(WORKERS, backend.workerHandler()));
+    addHandler(GET, "/metrics", pipeline.protectHandler(CLUSTER_READERS, backend.metricsHandler()));
+    addHandler(GET, "/healthz", pipeline.createPublicHandler(cluster::getHealth));
+    addHandler(GET, "/readyz", pipeline.createPublicHandler(cluster::getReadiness));
+  }
+
+  Router createRouter(Vertx vertx) {
+    Router router = Router.router(vertx);
+    // Normalization would decode and then remove an ID such as "%2E%2E".
+    handlersByPath.forEach(
+        (path, handlers) ->
+            router
+                .route(path)
+                .useNormalizedPath(false)
+                .handler(context -> dispatchMethod(context, handlers)));
+    router.route().handler(RouteTable::rejectPath).failureHandler(pipeline::handleFailure);
+    return router;
+  }
+
+  private void addEndpoint(HttpMethod method, String path, Set<Role> roles, Endpoint endpoint) {
+    addHandler(method, path, pipeline.createHandler(roles, endpoint));
+  }
+
+  private void addHandler(HttpMethod method, String path, Handler<RoutingContext> handler) {
+    handlersByPath.computeIfAbsent(path, _ -> new LinkedHashMap<>()).put(method, handler);
+  }
+
+  private static void dispatchMethod(
+      RoutingContext context, Map<HttpMethod, Handler<RoutingContext>> handlers) {
+    HttpMethod method = context.request().method();
+    Handler<RoutingContext> handler = handlers.get(method);
+    if (handler == null) {
+      String allowedMethods = Joiner.on(", ").join(handlers.keySet());
+      context.response().putHeader(HttpHeaders.ALLOW, allowedMethods);
+      throw new ApiException(
+          ErrorCode.METHOD_NOT_ALLOWED,
+          "method=%s is not allowed for this path, expected %s".formatted(method, allowedMethods));
+    }
+    handler.handle(context);
+  }
+
+  private static void rejectPath(RoutingContext context) {
+    throw new ApiException(
+        ErrorCode.NOT_FOUND,
+        "There is no path=%s. /openapi.json lists the paths.".formatted(context.request().path()));
+  }
+}

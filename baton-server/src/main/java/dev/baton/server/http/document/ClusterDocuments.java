@@ -1,0 +1,53 @@
+package dev.baton.server.http.document;
+
+import dev.baton.protocol.TaskType;
+import dev.baton.server.cluster.ClusterStatus;
+import dev.baton.server.cluster.ClusterStatus.NodeInfo;
+import dev.baton.server.cluster.ClusterStatus.ShardInfo;
+import dev.baton.server.cluster.ClusterStatus.WorkerInfo;
+import java.io.IOException;
+
+/** The nodes, shards and workers of the cluster. */
+public final class ClusterDocuments {
+  private ClusterDocuments() {}
+
+  public static void writeCluster(JsonOutput json, String clusterName, ClusterStatus status)
+      throws IOException {
+    json.writeStringField("cluster_name", clusterName);
+    json.writeStringField("observer", status.observerName());
+    json.writeObjects("nodes", status.nodes(), ClusterDocuments::writeNode);
+    json.writeObjects("shards", status.shards(), ClusterDocuments::writeShard);
+    json.writeObjects("workers", status.workers(), ClusterDocuments::writeWorker);
+  }
+
+  private static void writeNode(JsonOutput json, NodeInfo node) throws IOException {
+    json.writeStringField("name", node.name());
+    json.writeStringField("region", node.region());
+    json.writeStringField("address", node.address());
+    json.writeBooleanField("reachable", node.reachable());
+    json.writeBooleanField("ready", node.ready());
+    json.writeBooleanField("draining", node.draining());
+    json.writeNumberField("replica_count", node.replicaCount());
+    json.writeNumberField("leader_count", node.leaderCount());
+    json.writeScalars("unreachable_providers", node.unreachableProviders());
+  }
+
+  private static void writeShard(JsonOutput json, ShardInfo shard) throws IOException {
+    json.writeNumberField("index", shard.index());
+    json.writeStringField("leader", shard.leaderName());
+    json.writeNumberField("term", shard.term());
+    json.writeScalars("replicas", shard.replicaNames());
+  }
+
+  private static void writeWorker(JsonOutput json, WorkerInfo worker) throws IOException {
+    json.writeStringField("name", worker.name());
+    json.writeStringField("region", worker.region());
+    json.writeObjects("task_types", worker.taskTypes(), ClusterDocuments::writeTaskType);
+    json.writeScalars("nodes", worker.nodeNames());
+  }
+
+  private static void writeTaskType(JsonOutput json, TaskType type) throws IOException {
+    json.writeStringField("name", type.getName());
+    json.writeNumberField("version", type.getVersion());
+  }
+}

@@ -1,0 +1,40 @@
+package dev.baton.server.http.document;
+
+import dev.baton.protocol.EffectSummary;
+import dev.baton.protocol.Outcome;
+import dev.baton.protocol.TaskSnapshot;
+import java.io.IOException;
+
+/** An effect's entry in a listing, and the evidence for deciding its outcome. */
+public final class EffectDocuments {
+  private EffectDocuments() {}
+
+  public static void writeSummary(JsonOutput json, EffectSummary effect) throws IOException {
+    json.writeStringField("task_id", effect.getStep().getTaskId());
+    json.writeStringField("step_name", effect.getStepName());
+    json.writeStringField("provider", effect.getProvider());
+    json.writeStringField("effect_key", effect.getEffectKey());
+    json.writeStringField("reason", effect.getReason());
+    json.writeOptionalTime("unresolved_at", effect.getListedAtMillis());
+    json.writeNumberField("attempt_count", effect.getAttemptCount());
+    json.writeOptionalNumber("last_status_code", effect.getLastStatusCode());
+    if (effect.getSavedOutcome() != Outcome.OUTCOME_UNSPECIFIED) {
+      json.writeStringField("saved_outcome", EnumNames.OUTCOMES.getName(effect.getSavedOutcome()));
+    }
+  }
+
+  /** Writes the state of step {@code stepIndex} and its events, which include the request. */
+  public static void writeEvidence(JsonOutput json, TaskSnapshot task, int stepIndex)
+      throws IOException {
+    json.writeStringField("task_id", task.getSummary().getTaskId());
+    json.writeObjectFieldStart("step");
+    StepView.foldSteps(task).get(stepIndex).writeFields(json, true);
+    json.writeEndObject();
+    json.writeObjects(
+        "events",
+        task.getEventsList().stream()
+            .filter(event -> EventDocuments.getStepIndex(event) == stepIndex)
+            .toList(),
+        (output, event) -> EventDocuments.writeEvent(output, event, true));
+  }
+}

@@ -1,0 +1,102 @@
+package dev.baton.server.http.document;
+
+import com.google.common.base.Ascii;
+import dev.baton.protocol.EffectConflicted;
+import dev.baton.protocol.EffectProgressed;
+import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.ProviderRequest;
+import dev.baton.protocol.StateChanged;
+import dev.baton.protocol.StepScheduled;
+import dev.baton.protocol.TaskSpecification;
+import java.io.IOException;
+
+/** The events of a task's history. */
+public final class EventDocuments {
+  private static final int NO_STEP = -1;
+
+  private EventDocuments() {}
+
+  public static void writeEvent(JsonOutput json, HistoryEvent event, boolean includePayloads)
+      throws IOException {
+    json.writeNumberField("sequence", event.getSequence());
+    json.writeStringField("event", Ascii.toLowerCase(event.getKindCase().name()));
+    json.writeOptionalTime("time", event.getTimeMillis());
+    json.writeNumberField("owner_epoch", event.getOwnerEpoch());
+    if (getStepIndex(event) != NO_STEP) {
+      json.writeNumberField("step_index", getStepIndex(event));
+    }
+    switch (event.getKindCase()) {
+      case STARTED -> writeStart(json, event.getStarted(), includePayloads);
+      case STEP_SCHEDULED -> writeSchedule(json, event.getStepScheduled(), includePayloads);
+      case STEP_COMPLETED ->
+          StepFields.writeCompletion(json, event.getStepCompleted(), includePayloads);
+      case EFFECT_PROGRESSED -> writeProgress(json, event.getEffectProgressed());
+      case SIGNAL_RECEIVED -> {
+        json.writeStringField("signal", event.getSignalReceived().getName());
+        json.writeOptionalText("signal_id", event.getSignalReceived().getSignalId());
+      }
+      case CANCEL_REQUESTED -> {
+        json.writeBooleanField("timed_out", event.getCancelRequested().getTimedOut());
+        json.writeAttribution("requested_by", event.getCancelRequested().getAttribution());
+      }
+      case STATE_CHANGED -> writeStateChange(json, event.getStateChanged(), includePayloads);
+      case EFFECT_CONFLICTED -> writeConflict(json, event.getEffectConflicted(), includePayloads);
+      case KIND_NOT_SET -> {}
+    }
+  }
+
+  /** Returns a negative value for an event that concerns no step. */
+  static int getStepIndex(HistoryEvent event) {
+    return switch (event.getKindCase()) {
+      case STEP_SCHEDULED -> event.getStepScheduled().getStepIndex();
+      case STEP_COMPLETED -> event.getStepCompleted().getStepIndex();
+      case EFFECT_PROGRESSED -> event.getEffectProgressed().getStepIndex();
+      case EFFECT_CONFLICTED -> event.getEffectConflicted().getStepIndex();
+      default -> NO_STEP;
+    };
+  }
+
+  private static void writeStart(JsonOutput json, TaskSpecification task, boolean includePayloads)
+      throws IOException {
+    json.writeStringField("type", task.getType());
+    json.writeTextMap("labels", task.getLabelsMap());
+    json.writeOptionalNumber("timeout_ms", task.getTimeoutMillis());
+    json.writeOptionalText("traceparent", task.getTraceParent());
+    if (includePayloads) {
+      json.writeValidatedJson("input", task.getInput());
+    }
+  }
+
+  private static void writeSchedule(JsonOutput json, StepScheduled step, boolean includePayloads)
+      throws IOException {
+    ProviderRequest request = step.getDefinition().getRequest();
+    StepFields.writeDefinition(json, step);
+    json.writeOptionalText("content_type", request.getContentType());
+    if (includePayloads) {
+      json.writePayload("body", request.getBody());
+    }
+  }
+
+  private static void writeProgress(JsonOutput json, EffectProgressed progress) throws IOException {
+    json.writeStringField("state", EnumNames.STEP_STATES.getName(progress.getState()));
+    json.writeNumberField("attempt", progress.getAttempt());
+    json.writeOptionalText("reason", progress.getReason());
+    json.writeOptionalNumber("status_code", progress.getStatusCode());
+  }
+
+  private static void writeStateChange(
+      JsonOutput json, StateChanged change, boolean includePayloads) throws IOException {
+    json.writeStringField("state", EnumNames.TASK_STATES.getName(change.getState()));
+    json.writeOptionalText("reason", change.getReason());
+    json.writeAttribution("requested_by", change.getAttribution());
+    if (includePayloads) {
+      json.writePayload("value", change.getResult());
+    }
+  }
+
+  private static void writeConflict(
+      JsonOutput json, EffectConflicted conflict, boolean includePayloads) throws IOException {
+    StepFields.writeResponse(json, conflict.getResponse(), includePayloads);
+    json.writeAttribution("reported_by", conflict.getAttribution());
+  }
+}

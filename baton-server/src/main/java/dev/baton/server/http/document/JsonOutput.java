@@ -1,0 +1,188 @@
+package dev.baton.server.http.document;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
+import com.fasterxml.jackson.core.util.JsonGeneratorDelegate;
+import com.google.protobuf.ByteString;
+import dev.baton.protocol.Attribution;
+import dev.baton.protocol.Limits;
+import io.vertx.core.buffer.Buffer;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** A JSON generator that copies payloads into the document without decoding them. */
+public final class JsonOutput extends JsonGeneratorDelegate {
+  private static final int DEFAULT_CAPACITY_BYTES = 256;
+
+  // With charset detection, UTF-16 would pass as JSON and then corrupt the enclosing document.
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.CHARSET_DETECTION)
+          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+          .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
+          .build();
+
+  private final OutputStream output;
+
+  /** Writes the fields of an object. */
+  @FunctionalInterface
+  public interface Content {
+    void writeFields(JsonOutput json) throws IOException;
+  }
+
+  /** Writes the fields of the object that represents a {@code T}. */
+  @FunctionalInterface
+  public interface Format<T> {
+    void writeFields(JsonOutput json, T value) throws IOException;
+  }
+
+  private JsonOutput(OutputStream output) throws IOException {
+    super(FACTORY.createGenerator(output));
+    this.output = output;
+  }
+
+  /** Returns a parser that accepts only UTF-8, so that what it accepts can be embedded. */
+  public static JsonParser createParser(ByteString json) throws IOException {
+    return FACTORY.createParser(json.toByteArray());
+  }
+
+  public static Buffer renderObject(Content content) {
+    return renderObject(DEFAULT_CAPACITY_BYTES, content);
+  }
+
+  public static Buffer renderObject(int capacityBytes, Content content) {
+    Buffer buffer = Buffer.buffer(capacityBytes);
+    try (var json = new JsonOutput(new BufferOutputStream(buffer))) {
+      json.writeStartObject();
+      content.writeFields(json);
+      json.writeEndObject();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return buffer;
+  }
+
+  public <T> void writeObjects(String name, Collection<T> values, Format<T> format)
+      throws IOException {
+    writeArrayFieldStart(name);
+    for (T value : values) {
+      writeStartObject();
+      format.writeFields(this, value);
+      writeEndObject();
+    }
+    writeEndArray();
+  }
+
+  /** Writes an array of strings or numbers. */
+  public void writeScalars(String name, Collection<?> values) throws IOException {
+    writeArrayFieldStart(name);
+    for (Object value : values) {
+      writeObject(value);
+    }
+    writeEndArray();
+  }
+
+  /** Omits an empty attribution. */
+  public void writeAttribution(String name, Attribution attribution) throws IOException {
+    if (!attribution.getActor().isEmpty()) {
+      writeObjectFieldStart(name);
+      writeStringField("actor", attribution.getActor());
+      writeOptionalText("reason", attribution.getReason());
+      writeEndObject();
+    }
+  }
+
+  void writeTextMap(String name, Map<String, String> entries) throws IOException {
+    writeObjectFieldStart(name);
+    for (Map.Entry<String, String> entry : new TreeMap<>(entries).entrySet()) {
+      writeStringField(entry.getKey(), entry.getValue());
+    }
+    writeEndObject();
+  }
+
+  void writeOptionalText(String name, String text) throws IOException {
+    if (!text.isEmpty()) {
+      writeStringField(name, text);
+    }
+  }
+
+  void writeOptionalNumber(String name, long number) throws IOException {
+    if (number != 0) {
+      writeNumberField(name, number);
+    }
+  }
+
+  void writeOptionalTime(String name, long epochMillis) throws IOException {
+    if (epochMillis != 0) {
+      writeStringField(name, Instant.ofEpochMilli(epochMillis).toString());
+    }
+  }
+
+  /** Embeds {@code json}, which this API has validated. */
+  void writeValidatedJson(String name, ByteString json) throws IOException {
+    writeFieldName(name);
+    writeRawValue("");
+    flush();
+    json.writeTo(output);
+  }
+
+  /**
+   * Embeds bytes from a provider or a worker. If they are not JSON, the field is a string, and the
+   * field {@code name_encoding} is "text" or "base64". An empty payload is omitted.
+   */
+  void writePayload(String name, ByteString payload) throws IOException {
+    if (payload.isEmpty()) {
+      return;
+    }
+    if (!payload.isValidUtf8()) {
+      writeBinaryField(name, payload.toByteArray());
+      writeStringField(name + "_encoding", "base64");
+    } else if (isOneJsonValue(payload)) {
+      writeValidatedJson(name, payload);
+    } else {
+      writeStringField(name, payload.toStringUtf8());
+      writeStringField(name + "_encoding", "text");
+    }
+  }
+
+  private static boolean isOneJsonValue(ByteString payload) {
+    try (JsonParser parser = createParser(payload)) {
+      int depth;
+      do {
+        JsonToken token = parser.nextToken();
+        depth = parser.getParsingContext().getNestingDepth();
+        if (token == null || depth > Limits.MAX_JSON_DEPTH) {
+          return false;
+        }
+      } while (depth > 0);
+      return parser.nextToken() == null;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private static final class BufferOutputStream extends OutputStream {
+    private final Buffer buffer;
+
+    BufferOutputStream(Buffer buffer) {
+      this.buffer = buffer;
+    }
+
+    @Override
+    public void write(int value) {
+      buffer.appendByte((byte) value);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) {
+      buffer.appendBytes(bytes, offset, length);
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package dev.baton.server.http.document;
+
+import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.StateChanged;
+import dev.baton.protocol.TaskSnapshot;
+import dev.baton.protocol.TaskState;
+import dev.baton.protocol.TaskSummary;
+import java.io.IOException;
+
+/** A task's entry in a listing, and its status. */
+public final class TaskDocuments {
+  private TaskDocuments() {}
+
+  public static void writeSummary(JsonOutput json, TaskSummary task) throws IOException {
+    json.writeStringField("id", task.getTaskId());
+    json.writeStringField("type", task.getType());
+    json.writeOptionalNumber("type_version", task.getTypeVersion());
+    json.writeStringField("state", EnumNames.TASK_STATES.getName(task.getState()));
+    json.writeNumberField("owner_epoch", task.getOwnerEpoch());
+    json.writeStringField("owner_region", task.hasOwner() ? task.getOwner().getRegion() : null);
+    json.writeOptionalText("owner_worker", task.getOwner().getWorkerName());
+    json.writeTextMap("labels", task.getLabelsMap());
+    json.writeOptionalTime("started_at", task.getStartedAtMillis());
+    json.writeOptionalTime("finished_at", task.getFinishedAtMillis());
+  }
+
+  /** {@code task} must hold the whole history. */
+  public static void writeStatus(JsonOutput json, TaskSnapshot task, boolean includePayloads)
+      throws IOException {
+    StateChanged lastChange = StateChanged.getDefaultInstance();
+    boolean isCancelRequested = false;
+    for (HistoryEvent event : task.getEventsList()) {
+      isCancelRequested |= event.hasCancelRequested();
+      if (event.hasStateChanged()) {
+        lastChange = event.getStateChanged();
+      }
+    }
+    writeSummary(json, task.getSummary());
+    json.writeOptionalText("reason", describeReason(task.getSummary(), lastChange));
+    if (isCancelRequested) {
+      json.writeBooleanField("cancel_requested", true);
+    }
+    if (includePayloads) {
+      json.writeValidatedJson("input", task.getEvents(0).getStarted().getInput());
+      json.writePayload("result", lastChange.getResult());
+    }
+    json.writeObjects(
+        "steps",
+        StepView.foldSteps(task),
+        (output, step) -> step.writeFields(output, includePayloads));
+    json.writeObjects(
+        "unresolved_effects", task.getUnresolvedEffectsList(), EffectDocuments::writeSummary);
+  }
+
+  private static String describeReason(TaskSummary task, StateChanged lastChange) {
+    boolean needsWorker =
+        task.getState() == TaskState.TASK_STATE_RUNNING
+            || task.getState() == TaskState.TASK_STATE_COMPENSATING;
+    if (needsWorker && !task.hasOwner()) {
+      return "Waiting for a worker: no worker offers type="
+          + task.getType()
+          + (task.getTypeVersion() == 0 ? "" : " type_version=" + task.getTypeVersion());
+    }
+    return lastChange.getReason();
+  }
+}

@@ -1,0 +1,189 @@
+package dev.baton.server.http.endpoint;
+
+import dev.baton.protocol.Command;
+import dev.baton.protocol.EffectSummary;
+import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.Limits;
+import dev.baton.protocol.ListEffects;
+import dev.baton.protocol.Outcome;
+import dev.baton.protocol.ProviderResponse;
+import dev.baton.protocol.Query;
+import dev.baton.protocol.ResolveEffect;
+import dev.baton.protocol.StepId;
+import dev.baton.protocol.StepResult;
+import dev.baton.protocol.TaskSnapshot;
+import dev.baton.server.http.document.EffectDocuments;
+import dev.baton.server.http.document.EnumNames;
+import dev.baton.server.http.document.JsonOutput;
+import dev.baton.server.http.exchange.ApiException;
+import dev.baton.server.http.exchange.ApiRequest;
+import dev.baton.server.http.exchange.ApiResponse;
+import dev.baton.server.http.exchange.ErrorCode;
+import dev.baton.server.http.exchange.JsonBody;
+import dev.baton.server.http.exchange.Offloading;
+import io.vertx.core.Future;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The requests that list, inspect and resolve effects. */
+public final class EffectEndpoints {
+  /** The number of effects that one request may resolve. */
+  public static final int MAX_BULK_EFFECT_COUNT = 500;
+
+  private static final ShardListing.ItemType<EffectSummary> EFFECTS =
+      new ShardListing.ItemType<>(
+          "effects",
+          result -> result.getEffects().getEffectsList(),
+          result -> result.getEffects().getNextCursor(),
+          EffectSummary::getCursor,
+          Comparator.comparingLong(EffectSummary::getListedAtMillis),
+          EffectDocuments::writeSummary);
+
+  private final ShardClient shards;
+
+  public EffectEndpoints(ShardClient shards) {
+    this.shards = shards;
+  }
+
+  public Future<ApiResponse> listEffects(ApiRequest request) {
+    request.checkQueryNames(List.of("state", "provider", "page_size", "page_token"));
+    String state = request.getQueryChoice("state", List.of("unresolved", "conflicted"));
+    ListEffects filter =
+        ListEffects.newBuilder()
+            .setConflicted(state.equals("conflicted"))
+            .setProvider(request.getQueryValue("provider", ""))
+            .build();
+    return ShardListing.listPage(
+        shards,
+        request,
+        EFFECTS,
+        (cursor, limit) ->
+            Query.newBuilder().setListEffects(filter.toBuilder().setAfter(cursor).setLimit(limit)));
+  }
+
+  public Future<ApiResponse> getEffect(ApiRequest request) {
+    return shards
+        .findEffect(request.getPathParameter("effect_key"))
+        .compose(
+            step -> shards.readTask(step.getTaskId()).compose(task -> renderEvidence(task, step)));
+  }
+
+  public Future<ApiResponse> resolveEffect(ApiRequest request) {
+    String effectKey = request.getPathParameter("effect_key");
+    JsonBody body = request.parseFields(List.of("outcome", "status_code", "body", "reason"));
+    ResolveEffect resolution = parseResolution(request, body, body.getOptionalText("reason"));
+    String allowedProvider = request.getPrincipal().provider();
+    Future<StepId> lookup = shards.findEffect(effectKey);
+    if (allowedProvider != null) {
+      lookup = lookup.compose(step -> checkProvider(step, effectKey, allowedProvider));
+    }
+    return lookup
+        .compose(step -> submitResolution(step, resolution))
+        .map(step -> ApiResponse.createJson(200, json -> writeResolved(json, effectKey, step)));
+  }
+
+  /** Gives many effects the same outcome. Each succeeds or fails by itself. */
+  public Future<ApiResponse> resolveEffects(ApiRequest request) {
+    JsonBody body =
+        request.parseFields(List.of("effect_keys", "outcome", "status_code", "body", "reason"));
+    List<String> effectKeys = body.getTextList("effect_keys", MAX_BULK_EFFECT_COUNT);
+    ResolveEffect resolution = parseResolution(request, body, body.getText("reason"));
+    long totalBytes = (long) body.getPayload("body").source().size() * effectKeys.size();
+    if (totalBytes > Limits.MAX_PAYLOAD_BYTES) {
+      throw new ApiException(
+          ErrorCode.PAYLOAD_TOO_LARGE,
+          "The copies of body for all effect_keys have %d bytes, and the limit is %d bytes"
+              .formatted(totalBytes, Limits.MAX_PAYLOAD_BYTES));
+    }
+    Map<String, Future<StepId>> results = new LinkedHashMap<>();
+    for (String effectKey : effectKeys) {
+      results.computeIfAbsent(
+          effectKey,
+          key -> shards.findEffect(key).compose(step -> submitResolution(step, resolution)));
+    }
+    return Future.join(List.copyOf(results.values()))
+        .otherwiseEmpty()
+        .map(
+            _ ->
+                ApiResponse.createJson(
+                    200,
+                    json ->
+                        json.writeObjects(
+                            "results", results.entrySet(), EffectEndpoints::writeBulkResult)));
+  }
+
+  private Future<StepId> checkProvider(StepId step, String effectKey, String allowedProvider) {
+    return shards
+        .readTask(step.getTaskId())
+        .map(
+            task -> {
+              if (task.getEventsList().stream()
+                  .map(HistoryEvent::getStepScheduled)
+                  .filter(scheduled -> scheduled.getEffectKey().equals(effectKey))
+                  .map(scheduled -> scheduled.getDefinition().getRequest().getProvider())
+                  .noneMatch(allowedProvider::equals)) {
+                throw new ApiException(
+                    ErrorCode.FORBIDDEN,
+                    "The token may only resolve effects of provider=" + allowedProvider);
+              }
+              return step;
+            });
+  }
+
+  private Future<StepId> submitResolution(StepId step, ResolveEffect resolution) {
+    var command = Command.newBuilder().setResolveEffect(resolution.toBuilder().setStep(step));
+    return shards.submitCommand(step.getTaskId(), command).map(step);
+  }
+
+  private static ResolveEffect parseResolution(ApiRequest request, JsonBody body, String reason) {
+    String outcomeName = body.getText("outcome");
+    Outcome outcome = EnumNames.OUTCOMES.findConstant(outcomeName);
+    if (outcome == null) {
+      throw ApiException.rejectRequest(
+          "outcome=%s must be one of %s".formatted(outcomeName, EnumNames.OUTCOMES.listNames()));
+    }
+    var response =
+        ProviderResponse.newBuilder()
+            .setStatusCode(body.getOptionalInteger("status_code", 100, 599));
+    if (body.hasField("body")) {
+      response.setBody(body.getPayload("body").source());
+    }
+    return ResolveEffect.newBuilder()
+        .setResult(StepResult.newBuilder().setOutcome(outcome).setResponse(response))
+        .setAttribution(request.createAttribution(reason))
+        .build();
+  }
+
+  private static Future<ApiResponse> renderEvidence(TaskSnapshot task, StepId step) {
+    return Offloading.processBytes(
+        task.getSerializedSize(),
+        () ->
+            ApiResponse.createJson(
+                200, json -> EffectDocuments.writeEvidence(json, task, step.getStepIndex())));
+  }
+
+  private static void writeResolved(JsonOutput json, String effectKey, StepId step)
+      throws IOException {
+    json.writeStringField("effect_key", effectKey);
+    json.writeBooleanField("saved", true);
+    json.writeStringField("task_id", step.getTaskId());
+  }
+
+  private static void writeBulkResult(JsonOutput json, Map.Entry<String, Future<StepId>> entry)
+      throws IOException {
+    Future<StepId> result = entry.getValue();
+    if (result.succeeded()) {
+      writeResolved(json, entry.getKey(), result.result());
+    } else if (result.cause() instanceof ApiException refusal) {
+      json.writeStringField("effect_key", entry.getKey());
+      json.writeBooleanField("saved", false);
+      json.writeStringField("code", refusal.getCode().name());
+      json.writeStringField("detail", refusal.getMessage());
+    } else {
+      throw new IllegalStateException("Cannot resolve effectKey=" + entry.getKey(), result.cause());
+    }
+  }
+}

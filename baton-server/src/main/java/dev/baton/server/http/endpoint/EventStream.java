@@ -1,0 +1,121 @@
+package dev.baton.server.http.endpoint;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.baton.protocol.GetTask;
+import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.Query;
+import dev.baton.protocol.TaskSnapshot;
+import dev.baton.server.http.document.EventDocuments;
+import dev.baton.server.http.document.JsonOutput;
+import dev.baton.server.http.exchange.ApiResponse;
+import dev.baton.server.http.exchange.ApiResponse.ChunkSink;
+import dev.baton.server.http.exchange.Offloading;
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+
+/**
+ * One task's history as server-sent events. An event's ID is its sequence number, which is the same
+ * on every replica. The next poll starts only after the previous events are written.
+ */
+final class EventStream {
+  private static final String CONTENT_TYPE = "text/event-stream";
+  private static final long POLL_INTERVAL_MILLIS = 200;
+
+  /** A heartbeat's read needs a quorum, so a server that is cut off ends its streams. */
+  private static final int POLLS_PER_HEARTBEAT = 25;
+
+  private final ShardClient shards;
+  private final String taskId;
+  private final boolean includePayloads;
+  private final Promise<Void> completion = Promise.promise();
+  private int nextSequence;
+  private long instance;
+  private long pollCount;
+
+  EventStream(ShardClient shards, String taskId, int firstSequence, boolean includePayloads) {
+    this.shards = shards;
+    this.taskId = taskId;
+    this.nextSequence = firstSequence;
+    this.includePayloads = includePayloads;
+  }
+
+  Future<ApiResponse> openStream() {
+    return readEvents().map(this::createResponse);
+  }
+
+  private ApiResponse createResponse(TaskSnapshot task) {
+    if (isFinished(task) && task.getEventsCount() == 0) {
+      // This status code tells an EventSource not to reconnect.
+      return new ApiResponse.Complete(204, CONTENT_TYPE, Buffer.buffer());
+    }
+    instance = task.getSummary().getInstance();
+    return new ApiResponse.Streamed(
+        CONTENT_TYPE,
+        sink -> {
+          continueStream(sink, task);
+          return completion.future();
+        });
+  }
+
+  private void continueStream(ChunkSink sink, TaskSnapshot task) {
+    if (task.getSummary().getInstance() != instance) {
+      completion.complete();
+    } else if (isFinished(task)) {
+      writeEvents(sink, task).onComplete(completion);
+    } else {
+      writeEvents(sink, task)
+          .compose(_ -> Vertx.currentContext().owner().timer(POLL_INTERVAL_MILLIS, MILLISECONDS))
+          .compose(
+              _ -> {
+                pollCount++;
+                return readEvents();
+              })
+          .onSuccess(update -> continueStream(sink, update))
+          .onFailure(completion::fail);
+    }
+  }
+
+  private Future<TaskSnapshot> readEvents() {
+    return shards.readTask(
+        Query.newBuilder()
+            .setAllowStale(!isHeartbeatDue())
+            .setGetTask(GetTask.newBuilder().setTaskId(taskId).setFirstSequence(nextSequence)));
+  }
+
+  private Future<Void> writeEvents(ChunkSink sink, TaskSnapshot task) {
+    if (task.getEventsCount() == 0 && !isHeartbeatDue()) {
+      return Future.succeededFuture();
+    }
+    nextSequence += task.getEventsCount();
+    return Offloading.processBytes(task.getSerializedSize(), () -> renderEvents(task))
+        .compose(sink::writeChunk);
+  }
+
+  private Buffer renderEvents(TaskSnapshot task) {
+    if (task.getEventsCount() == 0) {
+      return Buffer.buffer(": heartbeat\n\n");
+    }
+    Buffer chunk = Buffer.buffer();
+    for (HistoryEvent event : task.getEventsList()) {
+      // A line break would end the data field. In valid JSON it can only be whitespace.
+      String data =
+          JsonOutput.renderObject(json -> EventDocuments.writeEvent(json, event, includePayloads))
+              .toString()
+              .replace('\n', ' ')
+              .replace('\r', ' ');
+      chunk.appendString("id: " + event.getSequence() + "\ndata: " + data + "\n\n");
+    }
+    return chunk;
+  }
+
+  private boolean isHeartbeatDue() {
+    return pollCount % POLLS_PER_HEARTBEAT == 0;
+  }
+
+  private static boolean isFinished(TaskSnapshot task) {
+    return task.getSummary().getFinishedAtMillis() != 0;
+  }
+}

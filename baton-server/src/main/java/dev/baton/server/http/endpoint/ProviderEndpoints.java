@@ -1,0 +1,129 @@
+package dev.baton.server.http.endpoint;
+
+import dev.baton.protocol.Attribution;
+import dev.baton.protocol.Command;
+import dev.baton.protocol.Query;
+import dev.baton.protocol.QueryResult;
+import dev.baton.protocol.SetProviderPaused;
+import dev.baton.protocol.ShardSummary;
+import dev.baton.server.http.document.JsonOutput;
+import dev.baton.server.http.exchange.ApiException;
+import dev.baton.server.http.exchange.ApiRequest;
+import dev.baton.server.http.exchange.ApiResponse;
+import dev.baton.server.http.exchange.ErrorCode;
+import io.vertx.core.Future;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** The requests that concern a provider. Each shard keeps its own pause flag and backlog. */
+public final class ProviderEndpoints {
+  private final ShardClient shards;
+  private final Supplier<Set<String>> configuredNames;
+
+  public ProviderEndpoints(ShardClient shards, Supplier<Set<String>> configuredNames) {
+    this.shards = shards;
+    this.configuredNames = configuredNames;
+  }
+
+  public Future<ApiResponse> listProviders() {
+    Map<Integer, Query.Builder> queries = new HashMap<>();
+    for (int shard = 0; shard < shards.getShardCount(); shard++) {
+      queries.put(shard, Query.newBuilder().setGetSummary(true));
+    }
+    return ShardResults.queryShards(shards, queries)
+        .map(results -> ApiResponse.createJson(200, json -> writeProviders(json, results)));
+  }
+
+  public Future<ApiResponse> pauseProvider(ApiRequest request) {
+    return submitToAllShards(parseChange(request).setPaused(true).build());
+  }
+
+  public Future<ApiResponse> resumeProvider(ApiRequest request) {
+    return submitToAllShards(parseChange(request).setPaused(false).build());
+  }
+
+  private SetProviderPaused.Builder parseChange(ApiRequest request) {
+    String name = request.getPathParameter("name");
+    if (!configuredNames.get().contains(name)) {
+      throw new ApiException(
+          ErrorCode.PROVIDER_NOT_FOUND,
+          "provider=%s is not one of %s".formatted(name, configuredNames.get()));
+    }
+    String reason = request.parseFields(List.of("reason")).getText("reason");
+    return SetProviderPaused.newBuilder()
+        .setProvider(name)
+        .setAttribution(request.createAttribution(reason));
+  }
+
+  private Future<ApiResponse> submitToAllShards(SetProviderPaused change) {
+    Command command = Command.newBuilder().setSetProviderPaused(change).build();
+    List<Future<Boolean>> replies =
+        IntStream.range(0, shards.getShardCount())
+            .mapToObj(shard -> shards.submitCommand(shard, command))
+            .toList();
+    return Future.join(replies)
+        .recover(failure -> Future.failedFuture(describeFailure(replies, failure)))
+        .map(
+            ApiResponse.createJson(
+                200,
+                json -> {
+                  json.writeStringField("name", change.getProvider());
+                  json.writeBooleanField("paused", change.getPaused());
+                }));
+  }
+
+  /** NO_QUORUM promises that nothing was saved, which holds only if every shard has said so. */
+  private static Throwable describeFailure(List<Future<Boolean>> replies, Throwable firstFailure) {
+    if (replies.stream()
+        .allMatch(
+            reply ->
+                reply.cause() instanceof ApiException refusal
+                    && refusal.getCode() == ErrorCode.NO_QUORUM)) {
+      return firstFailure;
+    }
+    return new ApiException(
+        ErrorCode.COMMIT_UNKNOWN,
+        "Only %d of %d shards confirmed the change. Repeat the request."
+            .formatted(replies.stream().filter(Future::succeeded).count(), replies.size()));
+  }
+
+  private void writeProviders(JsonOutput json, ShardResults results) throws IOException {
+    List<ShardSummary> summaries =
+        results.resultsByShard().values().stream().map(QueryResult::getSummary).toList();
+    // A provider that was removed from the configuration may still have unresolved effects.
+    Set<String> names = new TreeSet<>(configuredNames.get());
+    summaries.forEach(shard -> names.addAll(shard.getUnresolvedCountsByProviderMap().keySet()));
+    json.writeObjects("providers", names, (output, name) -> writeProvider(output, name, summaries));
+    json.writeNumberField(
+        "live_task_count", summaries.stream().mapToLong(ShardSummary::getLiveTaskCount).sum());
+    ShardResults.writeCompleteness(json, results.unreachableShards());
+  }
+
+  private static void writeProvider(JsonOutput json, String name, List<ShardSummary> summaries)
+      throws IOException {
+    List<Attribution> pauses =
+        summaries.stream()
+            .filter(shard -> shard.containsPausedProviders(name))
+            .map(shard -> shard.getPausedProvidersOrThrow(name))
+            .toList();
+    json.writeStringField("name", name);
+    if (pauses.isEmpty()) {
+      json.writeStringField("state", "active");
+    } else {
+      json.writeStringField(
+          "state", pauses.size() == summaries.size() ? "paused" : "partially_paused");
+      json.writeAttribution("paused_by", pauses.getFirst());
+    }
+    json.writeNumberField(
+        "unresolved_count",
+        summaries.stream()
+            .mapToLong(shard -> shard.getUnresolvedCountsByProviderOrDefault(name, 0))
+            .sum());
+  }
+}

@@ -1,0 +1,111 @@
+package dev.baton.server.http.endpoint;
+
+import dev.baton.protocol.Command;
+import dev.baton.protocol.CommandResult;
+import dev.baton.protocol.EffectKeys;
+import dev.baton.protocol.GetTask;
+import dev.baton.protocol.Query;
+import dev.baton.protocol.QueryResult;
+import dev.baton.protocol.ResultCode;
+import dev.baton.protocol.StepId;
+import dev.baton.protocol.TaskHash;
+import dev.baton.protocol.TaskSnapshot;
+import dev.baton.server.http.exchange.ApiException;
+import dev.baton.server.http.exchange.ErrorCode;
+import dev.baton.server.routing.ShardRouter;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Calls shards from a Vert.x context, on which its futures complete. A refusal fails the future
+ * with an {@link ApiException}.
+ */
+public final class ShardClient {
+  private final ShardRouter router;
+  private final int shardCount;
+
+  public ShardClient(ShardRouter router, int shardCount) {
+    this.router = router;
+    this.shardCount = shardCount;
+  }
+
+  int getShardCount() {
+    return shardCount;
+  }
+
+  /** Yields whether the same change had already been saved. */
+  Future<Boolean> submitCommand(String taskId, Command.Builder command) {
+    return submitCommand(getShard(taskId), command.build());
+  }
+
+  Future<Boolean> submitCommand(int shard, Command command) {
+    var reply = new CompletableFuture<CommandResult>();
+    router.submitCommand(shard, command, reply::complete);
+    return Future.fromCompletionStage(reply, Vertx.currentContext())
+        .map(
+            result ->
+                switch (result.getCode()) {
+                  case RESULT_CODE_OK -> false;
+                  case RESULT_CODE_DUPLICATE -> true;
+                  default -> throw convertRefusal(result.getCode(), result.getMessage());
+                });
+  }
+
+  Future<QueryResult> submitQuery(int shard, Query.Builder query) {
+    var reply = new CompletableFuture<QueryResult>();
+    router.submitQuery(shard, query.build(), reply::complete);
+    return Future.fromCompletionStage(reply, Vertx.currentContext())
+        .map(
+            result -> {
+              if (result.getCode() != ResultCode.RESULT_CODE_OK) {
+                throw convertRefusal(result.getCode(), result.getMessage());
+              }
+              return result;
+            });
+  }
+
+  /** Reads the whole history, linearizably. */
+  Future<TaskSnapshot> readTask(String taskId) {
+    return readTask(Query.newBuilder().setGetTask(GetTask.newBuilder().setTaskId(taskId)));
+  }
+
+  Future<TaskSnapshot> readTask(Query.Builder query) {
+    return submitQuery(getShard(query.getGetTask().getTaskId()), query).map(QueryResult::getTask);
+  }
+
+  Future<StepId> findEffect(String effectKey) {
+    if (!EffectKeys.isWellFormed(effectKey)) {
+      return Future.failedFuture(
+          new ApiException(
+              ErrorCode.EFFECT_NOT_FOUND,
+              "effect_key=%s is not 20 lower-case base32 characters".formatted(effectKey)));
+    }
+    int shard = TaskHash.getShard(EffectKeys.getSlot(effectKey), shardCount);
+    return submitQuery(shard, Query.newBuilder().setFindEffectKey(effectKey))
+        .map(QueryResult::getEffectStep);
+  }
+
+  private int getShard(String taskId) {
+    return TaskHash.getShard(TaskHash.computeSlot(taskId), shardCount);
+  }
+
+  private static ApiException convertRefusal(ResultCode resultCode, String message) {
+    ErrorCode code =
+        switch (resultCode) {
+          case RESULT_CODE_NOT_LEADER, RESULT_CODE_NO_QUORUM -> ErrorCode.NO_QUORUM;
+          case RESULT_CODE_COMMIT_UNKNOWN -> ErrorCode.COMMIT_UNKNOWN;
+          case RESULT_CODE_OVERLOADED -> ErrorCode.OVERLOADED;
+          case RESULT_CODE_TASK_NOT_FOUND -> ErrorCode.TASK_NOT_FOUND;
+          case RESULT_CODE_TASK_ID_CONFLICT -> ErrorCode.TASK_ID_CONFLICT;
+          case RESULT_CODE_SIGNAL_CONFLICT -> ErrorCode.SIGNAL_CONFLICT;
+          case RESULT_CODE_INVALID_TASK_STATE, RESULT_CODE_STALE_COMMAND ->
+              ErrorCode.INVALID_TASK_STATE;
+          case RESULT_CODE_EFFECT_NOT_FOUND -> ErrorCode.EFFECT_NOT_FOUND;
+          case RESULT_CODE_OUTCOME_CONFLICT -> ErrorCode.OUTCOME_CONFLICT;
+          case RESULT_CODE_LIMIT_EXCEEDED -> ErrorCode.LIMIT_EXCEEDED;
+          default -> ErrorCode.INTERNAL_ERROR;
+        };
+    return new ApiException(code, message.isEmpty() ? "The shard answered " + resultCode : message);
+  }
+}

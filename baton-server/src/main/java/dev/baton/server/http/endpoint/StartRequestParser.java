@@ -1,0 +1,117 @@
+package dev.baton.server.http.endpoint;
+
+import static dev.baton.server.http.exchange.ApiException.rejectRequest;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import dev.baton.core.port.EffectGateway;
+import dev.baton.protocol.StartTask;
+import dev.baton.protocol.StepRules;
+import dev.baton.protocol.TaskSpecification;
+import dev.baton.protocol.plan.Plan;
+import dev.baton.protocol.plan.PlanParser;
+import dev.baton.server.config.Durations;
+import dev.baton.server.http.exchange.ApiException;
+import dev.baton.server.http.exchange.ApiRequest;
+import dev.baton.server.http.exchange.ErrorCode;
+import dev.baton.server.http.exchange.JsonBody;
+import dev.baton.server.http.exchange.JsonPayload;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/** Validates a start request, so that a task that can never run is not saved. */
+final class StartRequestParser {
+  private static final List<String> FIELD_NAMES =
+      List.of("type", "input", "labels", "timeout", "type_version");
+  private static final int MAX_LABEL_COUNT = 32;
+  private static final Pattern TRACE_PARENT =
+      Pattern.compile("00-(?!0{32})[0-9a-f]{32}-(?!0{16})[0-9a-f]{16}-[0-9a-f]{2}");
+
+  private final EffectGateway gateway;
+
+  StartRequestParser(EffectGateway gateway) {
+    this.gateway = gateway;
+  }
+
+  StartTask parseRequest(String taskId, ApiRequest request) {
+    JsonBody body = request.parseFields(FIELD_NAMES);
+    String type = body.getName("type");
+    JsonPayload input = body.getPayload("input");
+    var specification =
+        TaskSpecification.newBuilder()
+            .setType(type)
+            .setTypeVersion(body.getOptionalInteger("type_version", 1, Integer.MAX_VALUE))
+            .setInput(input.source())
+            .putAllLabels(parseLabels(body));
+    if (body.hasField("timeout")) {
+      specification.setTimeoutMillis(parseTimeout(body.getText("timeout")).toMillis());
+    }
+    // W3C Trace Context requires a malformed header to be ignored.
+    String traceParent = request.getHeader("traceparent");
+    if (TRACE_PARENT.matcher(traceParent).matches()) {
+      specification.setTraceParent(traceParent);
+    }
+    if (type.equals(Plan.TASK_TYPE)) {
+      validatePlan(input.source());
+    }
+    return StartTask.newBuilder()
+        .setTaskId(taskId)
+        .setSpecification(specification)
+        .setDigest(computeDigest(type, input))
+        .build();
+  }
+
+  private void validatePlan(ByteString input) {
+    List<Plan.PlannedRequest> requests;
+    try {
+      requests = PlanParser.parsePlan(input).listRequests();
+    } catch (IllegalArgumentException e) {
+      throw new ApiException(ErrorCode.INVALID_PLAN, String.valueOf(e.getMessage()));
+    }
+    for (Plan.PlannedRequest planned : requests) {
+      String error = gateway.findRequestError(planned.request(), planned.isEffect());
+      if (error != null) {
+        throw new ApiException(
+            ErrorCode.INVALID_PLAN,
+            "Invalid plan at step \"%s\": %s".formatted(planned.stepName(), error));
+      }
+    }
+  }
+
+  private static Map<String, String> parseLabels(JsonBody body) {
+    Map<String, String> labels = body.getOptionalNameMap("labels", MAX_LABEL_COUNT);
+    for (String key : labels.keySet()) {
+      if (key.isEmpty() || key.contains("=")) {
+        throw rejectRequest("Label key '%s' must not be empty or contain '='".formatted(key));
+      }
+    }
+    return labels;
+  }
+
+  private static Duration parseTimeout(String text) {
+    Duration timeout;
+    try {
+      timeout = Durations.parseDuration(text);
+    } catch (IllegalArgumentException e) {
+      throw rejectRequest("timeout: " + e.getMessage());
+    }
+    if (timeout.isZero() || timeout.compareTo(StepRules.MAX_DURATION) > 0) {
+      throw rejectRequest(
+          "timeout=%s must be from 1ms to %dd".formatted(text, StepRules.MAX_DURATION.toDays()));
+    }
+    return timeout;
+  }
+
+  private static ByteString computeDigest(String type, JsonPayload input) {
+    return ByteString.copyFrom(
+        Hashing.sha256()
+            .newHasher()
+            .putBytes(input.digest().toByteArray())
+            .putString(type, UTF_8)
+            .hash()
+            .asBytes());
+  }
+}

@@ -1,0 +1,91 @@
+package dev.baton.server.http.endpoint;
+
+import dev.baton.core.port.EffectGateway;
+import dev.baton.protocol.CancelRequested;
+import dev.baton.protocol.CancelTask;
+import dev.baton.protocol.Command;
+import dev.baton.protocol.RetryTask;
+import dev.baton.protocol.SignalTask;
+import dev.baton.protocol.TerminateTask;
+import dev.baton.server.http.exchange.ApiRequest;
+import dev.baton.server.http.exchange.ApiResponse;
+import dev.baton.server.http.exchange.JsonBody;
+import dev.baton.server.http.exchange.JsonPayload;
+import io.vertx.core.Future;
+import java.util.List;
+
+/** The requests that change a task. Each is answered after its command is committed. */
+public final class TaskCommandEndpoints {
+  private final ShardClient shards;
+  private final StartRequestParser startParser;
+
+  public TaskCommandEndpoints(ShardClient shards, EffectGateway gateway) {
+    this.shards = shards;
+    this.startParser = new StartRequestParser(gateway);
+  }
+
+  public Future<ApiResponse> startTask(ApiRequest request) {
+    String taskId = request.getPathParameter("id");
+    return submitCreation(
+        taskId, Command.newBuilder().setStartTask(startParser.parseRequest(taskId, request)));
+  }
+
+  public Future<ApiResponse> signalTask(ApiRequest request) {
+    String taskId = request.getPathParameter("id");
+    JsonPayload value = request.parsePayload();
+    var signal =
+        SignalTask.newBuilder()
+            .setTaskId(taskId)
+            .setName(request.getPathParameter("name"))
+            .setSignalId(request.getPathParameter("signal_id"))
+            .setValue(value.source())
+            .setDigest(value.digest());
+    return submitCreation(taskId, Command.newBuilder().setSignalTask(signal));
+  }
+
+  public Future<ApiResponse> cancelTask(ApiRequest request) {
+    String taskId = request.getPathParameter("id");
+    String reason = request.parseFields(List.of("reason")).getOptionalText("reason");
+    var cancel =
+        CancelTask.newBuilder()
+            .setTaskId(taskId)
+            .setRequest(
+                CancelRequested.newBuilder().setAttribution(request.createAttribution(reason)));
+    return submitAction(taskId, Command.newBuilder().setCancelTask(cancel));
+  }
+
+  public Future<ApiResponse> retryTask(ApiRequest request) {
+    String taskId = request.getPathParameter("id");
+    JsonBody body = request.parseFields(List.of("reason", "type_version"));
+    var retry =
+        RetryTask.newBuilder()
+            .setTaskId(taskId)
+            .setAttribution(request.createAttribution(body.getText("reason")))
+            .setTypeVersion(body.getOptionalInteger("type_version", 1, Integer.MAX_VALUE));
+    return submitAction(taskId, Command.newBuilder().setRetryTask(retry));
+  }
+
+  public Future<ApiResponse> terminateTask(ApiRequest request) {
+    String taskId = request.getPathParameter("id");
+    String reason = request.parseFields(List.of("reason")).getText("reason");
+    var terminate =
+        TerminateTask.newBuilder()
+            .setTaskId(taskId)
+            .setAttribution(request.createAttribution(reason));
+    return submitAction(taskId, Command.newBuilder().setTerminateTask(terminate));
+  }
+
+  private Future<ApiResponse> submitCreation(String taskId, Command.Builder command) {
+    return shards
+        .submitCommand(taskId, command)
+        .map(isDuplicate -> createAcknowledgement(isDuplicate ? 200 : 201, taskId));
+  }
+
+  private Future<ApiResponse> submitAction(String taskId, Command.Builder command) {
+    return shards.submitCommand(taskId, command).map(_ -> createAcknowledgement(202, taskId));
+  }
+
+  private static ApiResponse createAcknowledgement(int statusCode, String taskId) {
+    return ApiResponse.createJson(statusCode, json -> json.writeStringField("id", taskId));
+  }
+}

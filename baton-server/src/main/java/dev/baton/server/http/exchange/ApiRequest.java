@@ -1,0 +1,97 @@
+package dev.baton.server.http.exchange;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.primitives.Ints;
+import dev.baton.protocol.Attribution;
+import dev.baton.server.security.Principal;
+import io.vertx.ext.web.RoutingContext;
+import java.util.List;
+
+/** An authorized request with its body. Methods throw {@link ApiException} for invalid values. */
+public final class ApiRequest {
+  private final RoutingContext context;
+  private final Principal principal;
+  private final byte[] body;
+
+  ApiRequest(RoutingContext context, Principal principal, byte[] body) {
+    this.context = context;
+    this.principal = principal;
+    this.body = body;
+  }
+
+  public Principal getPrincipal() {
+    return principal;
+  }
+
+  public Attribution createAttribution(String reason) {
+    return Attribution.newBuilder().setActor(principal.name()).setReason(reason).build();
+  }
+
+  /** Returns an ID or name in the path, or the empty string if the route has no such parameter. */
+  public String getPathParameter(String name) {
+    return ApiException.checkNameLength(name, requireNonNullElse(context.pathParam(name), ""));
+  }
+
+  /** Returns the empty string for an absent header. */
+  public String getHeader(String name) {
+    return requireNonNullElse(context.request().getHeader(name), "");
+  }
+
+  /** Refuses other query parameters, because a misspelled filter would match everything. */
+  public void checkQueryNames(List<String> expectedNames) {
+    for (String name : context.queryParams().names()) {
+      if (!expectedNames.contains(name)) {
+        throw ApiException.rejectRequest(
+            "Unknown query parameter '%s', expected one of %s".formatted(name, expectedNames));
+      }
+    }
+  }
+
+  /** Returns the non-empty values of a query parameter. */
+  public List<String> getQueryValues(String name) {
+    return context.queryParam(name).stream().filter(value -> !value.isEmpty()).toList();
+  }
+
+  public String getQueryValue(String name, String defaultValue) {
+    List<String> values = getQueryValues(name);
+    if (values.size() > 1) {
+      throw ApiException.rejectRequest("Query parameter '%s' is repeated".formatted(name));
+    }
+    return values.isEmpty() ? defaultValue : values.getFirst();
+  }
+
+  /**
+   * Returns the value of a query parameter that is one of {@code choices}; by default the first.
+   */
+  public String getQueryChoice(String name, List<String> choices) {
+    String value = getQueryValue(name, choices.getFirst());
+    if (!choices.contains(value)) {
+      throw ApiException.rejectRequest("%s=%s must be one of %s".formatted(name, value, choices));
+    }
+    return value;
+  }
+
+  public boolean includesPayloads() {
+    return Boolean.parseBoolean(getQueryChoice("include_payloads", List.of("true", "false")));
+  }
+
+  /** Parses a body that is any JSON value. */
+  public JsonPayload parsePayload() {
+    return JsonBody.parsePayload(body);
+  }
+
+  /** Parses a body that is empty, or an object with no other fields than {@code fieldNames}. */
+  public JsonBody parseFields(List<String> fieldNames) {
+    return JsonBody.parseFields(body, fieldNames);
+  }
+
+  public static int parseInteger(String name, String text, int minimum, int maximum) {
+    Integer value = Ints.tryParse(text);
+    if (value == null || value < minimum || value > maximum) {
+      throw ApiException.rejectRequest(
+          "%s=%s must be an integer from %d to %d".formatted(name, text, minimum, maximum));
+    }
+    return value;
+  }
+}

@@ -1,0 +1,133 @@
+package dev.baton.server.http.exchange;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.vertx.core.http.HttpConnection;
+import io.vertx.core.net.impl.ConnectionBase;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Closes connections that make no progress. Progress is a complete request head or a written reply,
+ * so a client cannot keep a connection with single bytes, as it can under a socket idle timeout.
+ *
+ * <p>It works on Netty channels, because Vert.x detaches a connection at a WebSocket upgrade.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the result of a close.
+public final class ConnectionGuard {
+  /** The limit of concurrent HTTP/2 streams, and of pipelined replies that are not yet written. */
+  public static final int MAX_REQUESTS_PER_CONNECTION = 1024;
+
+  private static final int CHECKS_PER_IDLE_TIMEOUT = 15;
+
+  private final HttpLimits limits;
+  private final Map<HttpConnection, ConnectionState> states = new ConcurrentHashMap<>();
+
+  private static final class ConnectionState {
+    final Channel channel;
+    volatile long lastProgressNanos = System.nanoTime();
+    volatile @Nullable BooleanSupplier sessionCondition;
+    int unwrittenReplyCount;
+
+    ConnectionState(Channel channel) {
+      this.channel = channel;
+    }
+
+    /** Bypasses the handlers, whose graceful close would wait for a client that does not read. */
+    void closeChannel() {
+      ChannelHandlerContext firstContext = channel.pipeline().firstContext();
+      if (firstContext != null) {
+        firstContext.close();
+      }
+    }
+  }
+
+  public ConnectionGuard(HttpLimits limits) {
+    this.limits = limits;
+  }
+
+  public void registerConnection(HttpConnection connection) {
+    if (states.size() >= limits.maxConnectionCount()) {
+      evictIdlestConnection();
+    }
+    Channel channel = ((ConnectionBase) connection).channel();
+    var state = new ConnectionState(channel);
+    states.put(connection, state);
+    long periodNanos = limits.idleTimeout().toNanos() / CHECKS_PER_IDLE_TIMEOUT;
+    var timer =
+        channel
+            .eventLoop()
+            .scheduleWithFixedDelay(
+                () -> closeIfExpired(state), periodNanos, periodNanos, NANOSECONDS);
+    channel
+        .closeFuture()
+        .addListener(
+            _ -> {
+              timer.cancel(false);
+              states.remove(connection);
+            });
+  }
+
+  /** Exempts a session from timeout and eviction, and closes it once {@code condition} fails. */
+  void retainSession(HttpConnection connection, BooleanSupplier condition) {
+    ConnectionState state = states.get(connection);
+    if (state != null) {
+      state.sessionCondition = condition;
+    }
+  }
+
+  void closeConnection(HttpConnection connection) {
+    ConnectionState state = states.get(connection);
+    if (state != null) {
+      state.closeChannel();
+    }
+  }
+
+  void recordRequest(HttpConnection connection) {
+    ConnectionState state = states.get(connection);
+    if (state != null) {
+      state.lastProgressNanos = System.nanoTime();
+    }
+  }
+
+  void recordWriteStarted(HttpConnection connection) {
+    ConnectionState state = states.get(connection);
+    if (state != null && ++state.unwrittenReplyCount > MAX_REQUESTS_PER_CONNECTION) {
+      state.closeChannel();
+    }
+  }
+
+  void recordWriteFinished(HttpConnection connection) {
+    ConnectionState state = states.get(connection);
+    if (state != null) {
+      state.unwrittenReplyCount--;
+      state.lastProgressNanos = System.nanoTime();
+    }
+  }
+
+  private void closeIfExpired(ConnectionState state) {
+    BooleanSupplier condition = state.sessionCondition;
+    boolean isExpired =
+        condition == null
+            ? System.nanoTime() - state.lastProgressNanos > limits.idleTimeout().toNanos()
+            : !condition.getAsBoolean();
+    if (isExpired) {
+      state.closeChannel();
+    }
+  }
+
+  /** Refusing the new connection instead would let idle clients lock out workers and operators. */
+  private void evictIdlestConnection() {
+    long nowNanos = System.nanoTime();
+    states.entrySet().stream()
+        .filter(entry -> entry.getValue().sessionCondition == null)
+        .max(Comparator.comparingLong(entry -> nowNanos - entry.getValue().lastProgressNanos))
+        .map(entry -> states.remove(entry.getKey()))
+        .ifPresent(ConnectionState::closeChannel);
+  }
+}

@@ -1,0 +1,187 @@
+package dev.baton.server.http.exchange;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Utf8;
+import dev.baton.server.config.Role;
+import dev.baton.server.security.Principal;
+import io.vertx.core.Future;
+import io.vertx.core.Handler;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.ext.web.RoutingContext;
+import java.net.URLDecoder;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Turns endpoints into route handlers that authorize a request before they read its body. */
+public final class RequestPipeline {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RequestPipeline.class);
+  private static final long PUBLIC_BUDGET_BYTES = 16 << 20;
+  private static final byte[] EMPTY_BODY = {};
+
+  private final AccessControl access;
+  private final ConnectionGuard connections;
+  private final HttpLimits limits;
+  private final MemoryBudget budget;
+  private final Semaphore streamPermits;
+  private final ResponseWriter writer;
+
+  /** Has its own budget, so that clients without a token cannot use up that of the others. */
+  private final ResponseWriter publicWriter;
+
+  /** Serves one route. It refuses a request by throwing or failing with {@link ApiException}. */
+  @FunctionalInterface
+  public interface Endpoint {
+    Future<ApiResponse> serveRequest(ApiRequest request);
+  }
+
+  public RequestPipeline(AccessControl access, ConnectionGuard connections, HttpLimits limits) {
+    this.access = access;
+    this.connections = connections;
+    this.limits = limits;
+    this.budget = new MemoryBudget(limits.maxBufferedBytes());
+    this.streamPermits = new Semaphore(limits.maxEventStreamCount());
+    this.writer = new ResponseWriter(budget, connections, limits.transferTimeout());
+    this.publicWriter =
+        new ResponseWriter(
+            new MemoryBudget(PUBLIC_BUDGET_BYTES), connections, limits.transferTimeout());
+  }
+
+  /** Passes a request with a well-formed URI on to {@code router}. */
+  public void admitRequest(HttpServerRequest request, Handler<HttpServerRequest> router) {
+    connections.recordRequest(request.connection());
+    if (isPercentEncodedUtf8(String.valueOf(request.uri()))) {
+      router.handle(request);
+    } else {
+      writer.sendProblem(
+          request, ApiException.rejectRequest("The URI must be percent-encoded UTF-8"));
+    }
+  }
+
+  public Handler<RoutingContext> createHandler(Set<Role> roles, Endpoint endpoint) {
+    return context -> {
+      Principal principal = access.authorizeRequest(context.request(), roles);
+      callEndpoint(context, principal, endpoint)
+          .compose(response -> sendResponse(context.request(), principal, response))
+          .onFailure(failure -> sendFailure(context.request(), failure));
+    };
+  }
+
+  /** For a reply that holds no data of users, and so needs no token. */
+  public Handler<RoutingContext> createPublicHandler(Supplier<ApiResponse.Complete> endpoint) {
+    return context -> publicWriter.sendResponse(context.request(), endpoint.get());
+  }
+
+  /** For a handler that writes its own reply. */
+  public Handler<RoutingContext> protectHandler(Set<Role> roles, Handler<RoutingContext> handler) {
+    return context -> {
+      access.authorizeRequest(context.request(), roles);
+      handler.handle(context);
+    };
+  }
+
+  /** For a handler that upgrades to a WebSocket, which stays open while its token is valid. */
+  public Handler<RoutingContext> protectSession(Set<Role> roles, Handler<RoutingContext> handler) {
+    return context -> {
+      HttpServerRequest request = context.request();
+      Principal principal = access.authorizeRequest(request, roles);
+      if (!request.canUpgradeToWebSocket()) {
+        throw ApiException.rejectRequest(request.path() + " requires a WebSocket upgrade");
+      }
+      connections.retainSession(
+          request.connection(), access.createRevocationCheck(request, principal));
+      handler.handle(context);
+    };
+  }
+
+  /** Answers a request that the HTTP decoder has refused. */
+  public void rejectMalformedRequest(HttpServerRequest request) {
+    String cause = request.decoderResult().cause().getMessage();
+    writer.sendProblem(request, ApiException.rejectRequest("Malformed HTTP request: " + cause));
+    request.connection().close();
+  }
+
+  /** Answers a request for which a route handler has thrown, or that the router has refused. */
+  public void handleFailure(RoutingContext context) {
+    Throwable failure = context.failure();
+    if (failure == null || context.statusCode() == 400) {
+      String cause = failure == null ? "invalid request target" : failure.getMessage();
+      failure = ApiException.rejectRequest("Malformed HTTP request: " + cause);
+    }
+    sendFailure(context.request(), failure);
+  }
+
+  private Future<ApiResponse> callEndpoint(
+      RoutingContext context, Principal principal, Endpoint endpoint) {
+    if (context.request().method().equals(HttpMethod.GET)) {
+      return endpoint.serveRequest(new ApiRequest(context, principal, EMPTY_BODY));
+    }
+    var reader = new BodyReader(budget);
+    return reader
+        .readBody(context, limits.transferTimeout())
+        .compose(
+            body ->
+                Offloading.processBytes(
+                    body.length,
+                    () -> endpoint.serveRequest(new ApiRequest(context, principal, body))))
+        .compose(response -> response)
+        .andThen(_ -> reader.releaseMemory());
+  }
+
+  private Future<Void> sendResponse(
+      HttpServerRequest request, Principal principal, ApiResponse response) {
+    return switch (response) {
+      case ApiResponse.Complete complete -> {
+        writer.sendResponse(request, complete);
+        yield Future.succeededFuture();
+      }
+      case ApiResponse.Streamed stream ->
+          sendStream(request, stream, access.createRevocationCheck(request, principal));
+    };
+  }
+
+  private Future<Void> sendStream(
+      HttpServerRequest request, ApiResponse.Streamed stream, BooleanSupplier isAuthorized) {
+    if (!streamPermits.tryAcquire()) {
+      throw new ApiException(
+          ErrorCode.OVERLOADED,
+          "The server has its limit of %d event streams".formatted(limits.maxEventStreamCount()));
+    }
+    ApiResponse.ChunkSink sink =
+        chunk ->
+            isAuthorized.getAsBoolean()
+                ? writer.sendChunk(request, stream.contentType(), chunk)
+                : Future.failedFuture(
+                    new ApiException(ErrorCode.UNAUTHENTICATED, "The token was revoked"));
+    return Future.succeededFuture(sink)
+        .compose(stream.producer())
+        .andThen(_ -> streamPermits.release())
+        .compose(_ -> request.response().end());
+  }
+
+  private void sendFailure(HttpServerRequest request, Throwable failure) {
+    if (failure instanceof ApiException problem) {
+      writer.sendProblem(request, problem);
+    } else if (!request.response().closed()) {
+      LOGGER.error("Request failed: method={} path={}", request.method(), request.path(), failure);
+      writer.sendProblem(
+          request, new ApiException(ErrorCode.INTERNAL_ERROR, "The server's log has the cause"));
+    }
+  }
+
+  /** The router would replace malformed bytes, so that different IDs would name one task. */
+  private static boolean isPercentEncodedUtf8(String uri) {
+    try {
+      return CharMatcher.ascii().matchesAllOf(uri)
+          && Utf8.isWellFormed(URLDecoder.decode(uri, ISO_8859_1).getBytes(ISO_8859_1));
+    } catch (IllegalArgumentException e) {
+      return false;
+    }
+  }
+}

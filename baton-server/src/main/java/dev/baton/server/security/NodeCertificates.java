@@ -1,0 +1,98 @@
+package dev.baton.server.security;
+
+import dev.baton.server.config.ConfigException;
+import dev.baton.server.config.TlsConfig;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.vertx.core.net.KeyCertOptions;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.cert.CertPathValidator;
+import java.security.cert.CertificateFactory;
+import java.security.cert.PKIXParameters;
+import java.security.cert.TrustAnchor;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.stream.Collectors;
+import javax.net.ssl.KeyManagerFactory;
+
+/** The TLS contexts of one server, from files that were checked to work together. */
+record NodeCertificates(
+    KeyCertOptions httpKeyCertificate, SslContext peerServerContext, SslContext peerClientContext) {
+  private static final String PEER_PROTOCOL = "TLSv1.3";
+  private static final char[] IN_MEMORY_PASSWORD = {};
+
+  /** Throws {@link ConfigException} for files with which every handshake would fail. */
+  static NodeCertificates loadCertificates(TlsConfig files) {
+    List<X509Certificate> authorities = PemFiles.readCertificates(files.caFile());
+    List<X509Certificate> chain = PemFiles.readCertificates(files.certificateFile());
+    PrivateKey key = PemFiles.readPrivateKey(files.privateKeyFile());
+    try {
+      if (!isKeyOfCertificate(key, chain.getFirst())) {
+        throw new ConfigException(
+            files.privateKeyFile(), "the key does not match " + files.certificateFile());
+      }
+      validateChain(chain, authorities);
+      KeyManagerFactory keyManagers = createKeyManagers(key, chain);
+      return new NodeCertificates(
+          KeyCertOptions.wrap(keyManagers),
+          SslContextBuilder.forServer(keyManagers)
+              .trustManager(authorities)
+              .clientAuth(ClientAuth.REQUIRE)
+              .protocols(PEER_PROTOCOL)
+              .build(),
+          SslContextBuilder.forClient()
+              .keyManager(keyManagers)
+              .trustManager(authorities)
+              .endpointIdentificationAlgorithm("HTTPS")
+              .protocols(PEER_PROTOCOL)
+              .build());
+    } catch (GeneralSecurityException | IOException e) {
+      throw new ConfigException(
+          files.certificateFile(),
+          "the certificate cannot be used with %s and %s: %s"
+              .formatted(files.caFile(), files.privateKeyFile(), e.getMessage()));
+    }
+  }
+
+  private static boolean isKeyOfCertificate(PrivateKey key, X509Certificate certificate)
+      throws GeneralSecurityException {
+    var signature =
+        Signature.getInstance(
+            switch (key.getAlgorithm()) {
+              case "EC" -> "SHA256withECDSA";
+              case "RSA" -> "SHA256withRSA";
+              default -> key.getAlgorithm();
+            });
+    signature.initSign(key);
+    byte[] signatureBytes = signature.sign();
+    signature.initVerify(certificate.getPublicKey());
+    return signature.verify(signatureBytes);
+  }
+
+  private static void validateChain(List<X509Certificate> chain, List<X509Certificate> authorities)
+      throws GeneralSecurityException {
+    var parameters =
+        new PKIXParameters(
+            authorities.stream()
+                .map(authority -> new TrustAnchor(authority, null))
+                .collect(Collectors.toSet()));
+    parameters.setRevocationEnabled(false);
+    CertPathValidator.getInstance("PKIX")
+        .validate(CertificateFactory.getInstance("X.509").generateCertPath(chain), parameters);
+  }
+
+  private static KeyManagerFactory createKeyManagers(PrivateKey key, List<X509Certificate> chain)
+      throws GeneralSecurityException, IOException {
+    var store = KeyStore.getInstance("PKCS12");
+    store.load(null, null);
+    store.setKeyEntry("node", key, IN_MEMORY_PASSWORD, chain.toArray(X509Certificate[]::new));
+    var factory = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+    factory.init(store, IN_MEMORY_PASSWORD);
+    return factory;
+  }
+}

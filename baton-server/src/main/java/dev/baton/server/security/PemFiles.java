@@ -1,0 +1,68 @@
+package dev.baton.server.security;
+
+import dev.baton.server.config.ConfigException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.PrivateKey;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.x9.X9ObjectIdentifiers;
+import org.bouncycastle.openssl.PEMKeyPair;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import org.bouncycastle.util.encoders.DecoderException;
+import org.bouncycastle.util.io.pem.PemObject;
+import org.bouncycastle.util.io.pem.PemWriter;
+
+/** Reads and formats PEM text. A file that cannot be used causes a {@link ConfigException}. */
+final class PemFiles {
+  private PemFiles() {}
+
+  static List<X509Certificate> readCertificates(Path file) {
+    try (InputStream input = Files.newInputStream(file)) {
+      var certificates = CertificateFactory.getInstance("X.509").generateCertificates(input);
+      if (certificates.isEmpty()) {
+        throw new ConfigException(file, "the file contains no certificate");
+      }
+      return certificates.stream().map(X509Certificate.class::cast).toList();
+    } catch (IOException | CertificateException e) {
+      throw new ConfigException(file, "cannot read the certificates: " + e);
+    }
+  }
+
+  static PrivateKey readPrivateKey(Path file) {
+    // The JDK calls the algorithm EC, not ECDSA.
+    var converter =
+        new JcaPEMKeyConverter().setAlgorithmMapping(X9ObjectIdentifiers.id_ecPublicKey, "EC");
+    try (var parser = new PEMParser(Files.newBufferedReader(file))) {
+      for (Object entry = parser.readObject(); entry != null; entry = parser.readObject()) {
+        if (entry instanceof PrivateKeyInfo key) {
+          return converter.getPrivateKey(key);
+        }
+        if (entry instanceof PEMKeyPair pair) {
+          return converter.getPrivateKey(pair.getPrivateKeyInfo());
+        }
+      }
+      throw new ConfigException(file, "the file contains no unencrypted private key");
+    } catch (IOException | DecoderException e) {
+      throw new ConfigException(file, "cannot read the private key: " + e);
+    }
+  }
+
+  static String formatPem(String type, byte[] content) {
+    var text = new StringWriter();
+    try (var writer = new PemWriter(text)) {
+      writer.writeObject(new PemObject(type, content));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return text.toString();
+  }
+}

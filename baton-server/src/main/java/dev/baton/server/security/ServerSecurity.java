@@ -1,0 +1,70 @@
+package dev.baton.server.security;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toUnmodifiableMap;
+
+import dev.baton.journal.transport.TransportConfig;
+import dev.baton.server.config.ClusterConfig;
+import dev.baton.server.config.SecurityConfig;
+import dev.baton.server.config.TlsConfig;
+import dev.baton.server.config.TokenConfig;
+import io.vertx.core.net.KeyCertOptions;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The current certificates and tokens of one server. Methods are thread-safe. */
+public final class ServerSecurity {
+  private final String nodeName;
+  private final boolean isSecure;
+  private volatile Map<String, Principal> principalsByDigest = Map.of();
+  private volatile @Nullable NodeCertificates certificates;
+
+  public ServerSecurity(ClusterConfig config, String nodeName) {
+    this.nodeName = nodeName;
+    this.isSecure = config.security().mode() == SecurityConfig.Mode.SECURE;
+    loadCredentials(config.security());
+  }
+
+  /** Replaces the certificates and tokens, or throws and keeps both. The mode never changes. */
+  public void loadCredentials(SecurityConfig config) {
+    TlsConfig tls = config.tls();
+    if (tls != null) {
+      certificates = NodeCertificates.loadCertificates(tls.resolveForNode(nodeName));
+    }
+    principalsByDigest =
+        config.tokens().stream()
+            .collect(
+                toUnmodifiableMap(
+                    TokenConfig::sha256,
+                    token -> new Principal(token.name(), Set.of(token.role()), token.provider())));
+  }
+
+  public boolean isSecure() {
+    return isSecure;
+  }
+
+  /** Returns the holder of {@code token}, or null if the token is required and not known. */
+  public @Nullable Principal findPrincipal(String token) {
+    // The lookup's timing depends on the digest, which reveals nothing about a valid token.
+    return isSecure ? principalsByDigest.get(Tokens.computeDigest(token)) : Principal.ANONYMOUS;
+  }
+
+  /** Returns the mutual TLS settings of the peer port, or null in insecure mode. */
+  public TransportConfig.@Nullable Tls getPeerTls() {
+    return isSecure
+        ? new TransportConfig.Tls(
+            () -> getCertificates().peerServerContext(),
+            () -> getCertificates().peerClientContext())
+        : null;
+  }
+
+  /** Returns the key and certificate of the HTTP port. The mode must be secure. */
+  public KeyCertOptions getHttpKeyCertificate() {
+    return getCertificates().httpKeyCertificate();
+  }
+
+  private NodeCertificates getCertificates() {
+    return requireNonNull(certificates, "There are no certificates in insecure mode");
+  }
+}
