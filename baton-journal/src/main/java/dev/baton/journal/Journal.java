@@ -1,0 +1,212 @@
+package dev.baton.journal;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.Closer;
+import dev.baton.journal.log.FileSegmentStore;
+import dev.baton.journal.log.Marker;
+import dev.baton.journal.log.SegmentStore;
+import dev.baton.journal.log.SharedLog;
+import dev.baton.journal.raft.ReplicaContext;
+import dev.baton.journal.rpc.RpcDispatcher;
+import dev.baton.journal.store.StoreResources;
+import dev.baton.journal.transport.PeerTransport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URLEncoder;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One server's shard replicas, with the log, memory budget and threads that they share. */
+public final class Journal implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(Journal.class);
+  private static final long TICK_INTERVAL_MILLIS = 20;
+  // A longer gap between ticks is a stall of this process, during which it could not hear a leader.
+  private static final long MAX_TICK_GAP_MILLIS = 60;
+  private static final long MAINTENANCE_INTERVAL_MILLIS = 250;
+  private static final long MIN_SEGMENT_BYTES = 64L << 10;
+  private static final long MAX_SEGMENT_BYTES = 32L << 20;
+  // Few at a time, so that each download ends before its source truncates the entries after it.
+  private static final int MAX_DOWNLOAD_COUNT = 4;
+
+  private final JournalOptions options;
+  private final Closer resources;
+  private final DataDirectory dataDirectory;
+  private final SharedLog sharedLog;
+  private final StoreResources storeResources;
+  private final RpcDispatcher dispatcher;
+  private final ExecutorService replicationExecutor;
+  private final ExecutorService blockingExecutor;
+  private final Semaphore downloadPermits = new Semaphore(MAX_DOWNLOAD_COUNT, true);
+  private final List<SupervisedReplica> replicas = new CopyOnWriteArrayList<>();
+  private long lastTickMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  private long deletablePosition;
+
+  private Journal(
+      JournalOptions options,
+      PeerTransport transport,
+      UnaryOperator<SegmentStore> segmentStoreDecorator,
+      Closer resources)
+      throws IOException {
+    this.options = options;
+    this.resources = resources;
+    dataDirectory = resources.register(DataDirectory.open(options));
+    Marker marker = resources.register(openMarker(options));
+    SegmentStore segmentStore =
+        resources.register(
+            segmentStoreDecorator.apply(new FileSegmentStore(dataDirectory.getLogDirectory())));
+    long segmentBytes =
+        Math.clamp(options.snapshotIntervalBytes() / 4, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
+    sharedLog =
+        resources.register(
+            new SharedLog(
+                segmentStore,
+                marker,
+                options.shardCount(),
+                segmentBytes,
+                options.diskConfirmedCurrent()));
+    storeResources = resources.register(new StoreResources());
+    int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8);
+    replicationExecutor =
+        Executors.newFixedThreadPool(threadCount, createThreadFactory("replication-"));
+    resources.register(replicationExecutor::close);
+    blockingExecutor = Executors.newCachedThreadPool(createThreadFactory("journal-io-"));
+    resources.register(blockingExecutor::close);
+    dispatcher = new RpcDispatcher(transport);
+    schedulePeriodicTask("journal-tick-", TICK_INTERVAL_MILLIS, this::handleTick);
+    schedulePeriodicTask("journal-maintenance-", MAINTENANCE_INTERVAL_MILLIS, this::runMaintenance);
+  }
+
+  /**
+   * Locks the data directory, recovers the log and registers the journal's handlers.
+   *
+   * @throws IOException with a message for the operator, for example if the directory belongs to
+   *     another node or is in use
+   */
+  public static Journal open(JournalOptions options, PeerTransport transport) throws IOException {
+    return open(options, transport, store -> store);
+  }
+
+  /** Opens a journal whose log files are accessed through {@code segmentStoreDecorator}. */
+  static Journal open(
+      JournalOptions options,
+      PeerTransport transport,
+      UnaryOperator<SegmentStore> segmentStoreDecorator)
+      throws IOException {
+    Closer resources = Closer.create();
+    try {
+      return new Journal(options, transport, segmentStoreDecorator, resources);
+    } catch (IOException | RuntimeException e) {
+      resources.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Starts this node's replica of {@code shard} in the background. After a failure the replica
+   * repairs its storage and starts again, with another {@link ReplicaListener#onStateLoaded}.
+   *
+   * @param voterNames every voter, this node included, in the same order on each of them. The first
+   *     campaigns first.
+   * @param shardExecutor runs tasks one at a time and in order until {@link #close} has returned
+   */
+  public Replica startReplica(
+      int shard, List<String> voterNames, Executor shardExecutor, ReplicaListener listener) {
+    checkArgument(
+        voterNames.contains(options.nodeName()),
+        "voterNames=%s must include nodeName=%s",
+        voterNames,
+        options.nodeName());
+    var context =
+        new ReplicaContext(
+            options.nodeName(),
+            List.copyOf(voterNames),
+            sharedLog.getShardLog(shard),
+            dispatcher.openChannel(shard),
+            listener,
+            shardExecutor,
+            replicationExecutor,
+            blockingExecutor);
+    var replica = new SupervisedReplica(context, dataDirectory, storeResources, downloadPermits);
+    replicas.add(replica);
+    replica.start();
+    return replica;
+  }
+
+  /** Stops every replica and releases the data directory. Must not run on a shard's executor. */
+  @Override
+  public void close() {
+    replicas.forEach(SupervisedReplica::requestClose);
+    replicas.forEach(SupervisedReplica::awaitClose);
+    try {
+      resources.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void handleTick() {
+    long nowMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    long elapsedMillis = Math.min(nowMillis - lastTickMillis, MAX_TICK_GAP_MILLIS);
+    lastTickMillis = nowMillis;
+    replicas.forEach(replica -> replica.handleTick(elapsedMillis));
+  }
+
+  private void runMaintenance() {
+    try {
+      // Deletion lags by one interval, so that a read of a just released entry still succeeds.
+      sharedLog.deleteSegmentsBefore(deletablePosition);
+      deletablePosition = sharedLog.getRetainedPosition();
+      var policy = new SnapshotPolicy(options.snapshotIntervalBytes());
+      for (SupervisedReplica replica : replicas) {
+        replica.runMaintenance(policy);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void schedulePeriodicTask(String threadNamePrefix, long intervalMillis, Runnable task) {
+    ScheduledExecutorService scheduler =
+        Executors.newSingleThreadScheduledExecutor(createThreadFactory(threadNamePrefix));
+    resources.register(scheduler::close);
+    Runnable guardedTask =
+        () -> {
+          try {
+            task.run();
+          } catch (RuntimeException e) {
+            logger.error("A periodic task failed, and runs again in {} ms", intervalMillis, e);
+          }
+        };
+    var _ =
+        scheduler.scheduleWithFixedDelay(
+            guardedTask, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+  }
+
+  // The name does not depend on the data directory, so that the node's use of another directory
+  // invalidates the marker for this one.
+  private static Marker openMarker(JournalOptions options) throws IOException {
+    String fileName =
+        "%s@%s.marker"
+            .formatted(
+                URLEncoder.encode(options.nodeName(), UTF_8),
+                URLEncoder.encode(options.clusterName(), UTF_8));
+    return new Marker(Files.createDirectories(options.markerDirectory()).resolve(fileName));
+  }
+
+  private static ThreadFactory createThreadFactory(String namePrefix) {
+    return Thread.ofPlatform().name(namePrefix, 0).daemon().factory();
+  }
+}

@@ -1,0 +1,224 @@
+package dev.baton.journal;
+
+import com.google.common.collect.Comparators;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.baton.journal.catchup.CatchUpService;
+import dev.baton.journal.catchup.CheckpointExporter;
+import dev.baton.journal.catchup.ReplicaRecovery;
+import dev.baton.journal.raft.RaftNode;
+import dev.baton.journal.raft.ReplicaContext;
+import dev.baton.journal.raft.SnapshotRequiredException;
+import dev.baton.journal.store.StoreDirectory;
+import dev.baton.journal.store.StoreResources;
+import dev.baton.protocol.LogEntry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A replica with a thread that recovers its log and store, runs a {@link RaftNode} on them, and
+ * repeats both whenever the node fails or needs a snapshot.
+ */
+final class SupervisedReplica implements Replica {
+  private static final Logger logger = LoggerFactory.getLogger(SupervisedReplica.class);
+  private static final Duration MIN_RESTART_DELAY = Duration.ofMillis(250);
+  private static final Duration MAX_RESTART_DELAY = Duration.ofSeconds(4);
+  private static final Duration MAX_PEER_SILENCE = Duration.ofSeconds(1);
+
+  private final ReplicaContext context;
+  private final StoreDirectory storeDirectory;
+  private final CheckpointExporter exporter;
+  private final ReplicaRecovery recovery;
+  private final Thread supervisorThread;
+  private final CountDownLatch closeSignal = new CountDownLatch(1);
+  private volatile CompletableFuture<Throwable> stopReason = new CompletableFuture<>();
+  private volatile @Nullable RaftNode runningNode;
+
+  SupervisedReplica(
+      ReplicaContext context,
+      DataDirectory dataDirectory,
+      StoreResources storeResources,
+      Semaphore downloadPermits) {
+    this.context = context;
+    storeDirectory =
+        new StoreDirectory(
+            dataDirectory.getShardDirectory(context.getShard()),
+            storeResources,
+            failure -> stopReason.complete(failure));
+    exporter =
+        new CheckpointExporter(
+            dataDirectory.getCheckpointsDirectory(), context.log(), storeDirectory);
+    recovery = new ReplicaRecovery(context, storeDirectory, downloadPermits, this::isClosed);
+    supervisorThread =
+        Thread.ofPlatform()
+            .name("replica-" + context.getShard())
+            .daemon()
+            .unstarted(this::superviseNode);
+  }
+
+  void start() {
+    new CatchUpService(context, this::getLastAppendedIndex).registerHandlers(exporter);
+    supervisorThread.start();
+  }
+
+  void requestClose() {
+    closeSignal.countDown();
+    stopReason.complete(new CancellationException("The replica is closed"));
+  }
+
+  void awaitClose() {
+    Uninterruptibles.joinUninterruptibly(supervisorThread);
+  }
+
+  void handleTick(long elapsedMillis) {
+    RaftNode node = runningNode;
+    if (node != null) {
+      node.handleTick(elapsedMillis);
+    }
+  }
+
+  /** Deletes abandoned checkpoints, and starts a log repair or a snapshot if one is due. */
+  void runMaintenance(SnapshotPolicy policy) throws IOException {
+    exporter.deleteIdleCheckpoints();
+    if (runningNode != null && context.log().hasCorruptEntry()) {
+      stopReason.complete(new IOException("The log has an unreadable entry"));
+    }
+    RaftNode node = runningNode;
+    if (node != null && policy.isSnapshotDue(context.log(), hasLaggingPeer())) {
+      node.startSnapshot();
+    }
+  }
+
+  @Override
+  public void propose(long term, LogEntry entry) {
+    RaftNode node = runningNode;
+    if (node != null) {
+      node.propose(term, entry);
+    }
+  }
+
+  @Override
+  public boolean hasJoined() {
+    RaftNode node = runningNode;
+    return node != null && node.hasJoined();
+  }
+
+  @Override
+  public @Nullable String getLeaderName() {
+    RaftNode node = runningNode;
+    return node == null ? null : node.getLeaderName();
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitReadIndex() {
+    RaftNode node = runningNode;
+    return node == null
+        ? CompletableFuture.failedFuture(
+            new IOException("The replica of shard=%d has not joined".formatted(context.getShard())))
+        : node.awaitReadIndex();
+  }
+
+  @Override
+  public boolean isFollowerCurrent(String nodeName) {
+    RaftNode node = runningNode;
+    return node != null && node.isFollowerCurrent(nodeName);
+  }
+
+  @Override
+  public void transferLeadership(String nodeName) {
+    RaftNode node = runningNode;
+    if (node != null) {
+      node.transferLeadership(nodeName);
+    }
+  }
+
+  private void superviseNode() {
+    Throwable reason = null;
+    Duration restartDelay = MIN_RESTART_DELAY;
+    while (true) {
+      stopReason = new CompletableFuture<>();
+      // Checked after the assignment, so that a concurrent close completes the new future.
+      if (isClosed()) {
+        break;
+      }
+      long startNanos = System.nanoTime();
+      try {
+        recoverStorage(reason);
+        reason = runNode(stopReason);
+      } catch (IOException | RuntimeException e) {
+        reason = stopReason.getNow(e);
+      }
+      if (System.nanoTime() - startNanos > MAX_RESTART_DELAY.toNanos()) {
+        restartDelay = MIN_RESTART_DELAY;
+      }
+      if (!isClosed() && !(reason instanceof SnapshotRequiredException)) {
+        logger.error(
+            "The replica of shard={} has stopped, and restarts in {} ms",
+            context.getShard(),
+            restartDelay.toMillis(),
+            reason);
+        var _ = Uninterruptibles.awaitUninterruptibly(closeSignal, restartDelay);
+        restartDelay = Comparators.min(restartDelay.multipliedBy(2), MAX_RESTART_DELAY);
+      }
+    }
+    storeDirectory.closeStore();
+  }
+
+  private void recoverStorage(@Nullable Throwable lastStopReason) throws IOException {
+    context.log().discardCorruptEntries();
+    storeDirectory.openStore();
+    recovery.joinGroup();
+    if (lastStopReason instanceof SnapshotRequiredException request) {
+      recovery.copySnapshot(request.getLeaderName(), request.getSnapshotPosition());
+    }
+    recovery.repairStore();
+    storeDirectory.deleteObsoleteFiles();
+  }
+
+  /** Runs a Raft node until {@code nodeStopReason} completes, and returns that reason. */
+  private Throwable runNode(CompletableFuture<Throwable> nodeStopReason) {
+    var node = new RaftNode(context, nodeStopReason::complete);
+    try {
+      node.start(storeDirectory.getStore());
+      // Invariant: position queries see the node for as long as it can append entries.
+      runningNode = node;
+      node.acceptRequests();
+      logger.debug(
+          "shard={} has joined at {}", context.getShard(), context.log().getLastPosition());
+      return nodeStopReason.join();
+    } finally {
+      try {
+        node.stop();
+      } finally {
+        runningNode = null;
+      }
+    }
+  }
+
+  private long getLastAppendedIndex() {
+    RaftNode node = runningNode;
+    return node == null ? 0 : node.getLastLogIndex();
+  }
+
+  private boolean hasLaggingPeer() {
+    return exporter.hasOpenCheckpoint()
+        || context.getPeerNames().stream().anyMatch(this::isPeerLagging);
+  }
+
+  // A follower cannot see its peers' progress, but keeps entries for a silent one in case it leads.
+  private boolean isPeerLagging(String peerName) {
+    return context.nodeName().equals(getLeaderName())
+        ? !isFollowerCurrent(peerName)
+        : context.channel().getSilenceDuration(peerName).compareTo(MAX_PEER_SILENCE) > 0;
+  }
+
+  private boolean isClosed() {
+    return closeSignal.getCount() == 0;
+  }
+}

@@ -1,0 +1,145 @@
+package dev.baton.journal.catchup;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.baton.core.rejoin.LogPosition;
+import dev.baton.core.rejoin.RejoinAction;
+import dev.baton.core.rejoin.RejoinProtocol;
+import dev.baton.journal.format.PositionResponse;
+import dev.baton.journal.log.ShardLog;
+import dev.baton.journal.raft.ReplicaContext;
+import dev.baton.journal.store.StoreDirectory;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings a replica's log and store to a state from which its Raft node may start. Methods block.
+ */
+public final class ReplicaRecovery {
+  private static final Logger logger = LoggerFactory.getLogger(ReplicaRecovery.class);
+  private static final Duration QUERY_RETRY_INTERVAL = Duration.ofMillis(200);
+  private static final long WARNING_INTERVAL_NANOS = Duration.ofSeconds(30).toNanos();
+
+  private final ReplicaContext context;
+  private final ShardLog log;
+  private final StoreDirectory storeDirectory;
+  private final CatchUpClient client;
+  private final CheckpointDownloader downloader;
+  private final LogCopier logCopier;
+  private long lastWarningNanos = System.nanoTime();
+
+  /**
+   * Creates the recovery of one replica.
+   *
+   * @param downloadPermits limits the concurrent checkpoint downloads of all shards
+   * @param closed once true, methods throw {@link CancellationException}
+   */
+  public ReplicaRecovery(
+      ReplicaContext context,
+      StoreDirectory storeDirectory,
+      Semaphore downloadPermits,
+      BooleanSupplier closed) {
+    this.context = context;
+    this.log = context.log();
+    this.storeDirectory = storeDirectory;
+    this.client = new CatchUpClient(context.channel(), closed);
+    this.downloader = new CheckpointDownloader(log, storeDirectory, client, downloadPermits);
+    this.logCopier = new LogCopier(log, client, downloader);
+  }
+
+  /** Carries out the {@link RejoinProtocol}. */
+  public void joinGroup() throws IOException {
+    var protocol =
+        new RejoinProtocol(context.getPeerNames(), log.hasJoined(), new SecureRandom()::nextLong);
+    while (true) {
+      switch (protocol.getNextAction(
+          log.getTerm(), !log.getVotedFor().isEmpty(), log.getLastPosition())) {
+        case RejoinAction.QueryPeers query -> queryPeers(protocol, query);
+        case RejoinAction.AdoptTerm(long term) -> log.saveVote(term, context.nodeName());
+        case RejoinAction.CopyLog copy -> copyFloor(protocol, copy);
+        case RejoinAction.Join() -> {
+          log.markJoined();
+          return;
+        }
+      }
+    }
+  }
+
+  /** Copies the log or the state of {@code leaderName} up to its snapshot. */
+  public void copySnapshot(String leaderName, LogPosition snapshotPosition) throws IOException {
+    logCopier.copyLog(leaderName, snapshotPosition);
+    if (!log.coversPosition(snapshotPosition)) {
+      // The log ends with uncommitted entries of a later term than the snapshot's last entry.
+      downloader.installCheckpoint(leaderName);
+    }
+  }
+
+  /** Replaces the store with a peer's if it lacks writes that the log can no longer supply. */
+  public void repairStore() throws IOException {
+    long appliedIndex = storeDirectory.getStore().getAppliedIndex();
+    long expectedIndex = log.getSnapshot().getStoreAppliedIndex();
+    if (appliedIndex < expectedIndex) {
+      logger.warn(
+          "The store of shard={} has appliedIndex={}, expected at least {}",
+          log.getShard(),
+          appliedIndex,
+          expectedIndex);
+      List<String> peerNames = context.getPeerNames();
+      checkState(
+          !peerNames.isEmpty(), "shard=%s has no peer to repair its store from", log.getShard());
+      downloader.installCheckpoint(
+          peerNames.get(ThreadLocalRandom.current().nextInt(peerNames.size())));
+    }
+  }
+
+  private void queryPeers(RejoinProtocol protocol, RejoinAction.QueryPeers query) {
+    var responses = new LinkedHashMap<String, CompletableFuture<PositionResponse>>();
+    query
+        .peerNames()
+        .forEach(name -> responses.put(name, client.queryPosition(name, query.nonce())));
+    responses.forEach(
+        (peerName, response) -> {
+          try {
+            PositionResponse answer = client.awaitResponse(response);
+            protocol.recordAnswer(
+                peerName,
+                answer.getNonce(),
+                answer.getTerm(),
+                new LogPosition(answer.getLastLogTerm(), answer.getLastLogIndex()));
+          } catch (CatchUpException e) {
+            delayRetry(peerName, e);
+          }
+        });
+  }
+
+  private void copyFloor(RejoinProtocol protocol, RejoinAction.CopyLog copy) throws IOException {
+    try {
+      logCopier.copyLog(copy.peerName(), copy.floor());
+    } catch (CatchUpException e) {
+      protocol.recordCopyFailure();
+      delayRetry(copy.peerName(), e);
+    }
+  }
+
+  private void delayRetry(String peerName, CatchUpException failure) {
+    if (System.nanoTime() - lastWarningNanos > WARNING_INTERVAL_NANOS) {
+      lastWarningNanos = System.nanoTime();
+      logger.warn(
+          "shard={} waits for node={}, because no marker shows that the local disk is current. {}",
+          log.getShard(),
+          peerName,
+          failure.getMessage());
+    }
+    Uninterruptibles.sleepUninterruptibly(QUERY_RETRY_INTERVAL);
+  }
+}

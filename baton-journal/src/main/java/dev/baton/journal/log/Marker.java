@@ -1,0 +1,73 @@
+package dev.baton.journal.log;
+
+import dev.baton.journal.file.FileOperations;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records, outside the data directory, how far the log has been synced and which shards have
+ * joined. A log that still holds the recorded position has lost no vote and no acknowledged entry.
+ *
+ * <p>The file holds the nonce of the last segment (8 bytes), the synced position (8) and one flag
+ * for each shard. It is never synced: its storage is memory, and a reboot deletes it.
+ */
+public final class Marker implements Closeable {
+  private static final int FLAGS_OFFSET = 2 * Long.BYTES;
+
+  /** The end of the synced log, with a nonce that tells apart logs that diverged from one copy. */
+  record SyncPoint(long segmentNonce, long position) {}
+
+  private final FileChannel channel;
+
+  public Marker(Path file) throws IOException {
+    channel =
+        FileChannel.open(
+            file,
+            StandardOpenOption.CREATE,
+            StandardOpenOption.READ,
+            StandardOpenOption.WRITE,
+            LinkOption.NOFOLLOW_LINKS);
+  }
+
+  @Nullable SyncPoint readSyncPoint() throws IOException {
+    if (channel.size() < FLAGS_OFFSET) {
+      return null;
+    }
+    ByteBuffer buffer = ByteBuffer.allocate(FLAGS_OFFSET);
+    FileOperations.readFully(channel, 0, buffer);
+    return new SyncPoint(buffer.getLong(0), buffer.getLong(Long.BYTES));
+  }
+
+  void writeSyncPoint(SyncPoint point) throws IOException {
+    ByteBuffer buffer =
+        ByteBuffer.allocate(FLAGS_OFFSET).putLong(point.segmentNonce()).putLong(point.position());
+    FileOperations.writeFully(channel, 0, buffer.flip());
+  }
+
+  boolean hasJoined(int shard) throws IOException {
+    ByteBuffer flag = ByteBuffer.allocate(1);
+    return channel.read(flag, (long) FLAGS_OFFSET + shard) == 1 && flag.get(0) == 1;
+  }
+
+  void setJoined(int shard, boolean joined) throws IOException {
+    FileOperations.writeFully(
+        channel,
+        (long) FLAGS_OFFSET + shard,
+        ByteBuffer.wrap(new byte[] {(byte) (joined ? 1 : 0)}));
+  }
+
+  void clearJoinedFlags() throws IOException {
+    channel.truncate(FLAGS_OFFSET);
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+}

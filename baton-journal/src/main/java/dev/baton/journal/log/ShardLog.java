@@ -1,0 +1,273 @@
+package dev.baton.journal.log;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.baton.core.rejoin.LogPosition;
+import dev.baton.journal.format.SnapshotDescriptor;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's durable Raft state: term, vote, snapshot descriptor and entries. Methods that write
+ * block until the sync, and getters show only synced state. Methods are thread-safe, and a caller
+ * can synchronize on this object to read several values consistently.
+ */
+public final class ShardLog {
+  /** The result of {@link #getEntryTerm} for an index that the log does not hold. */
+  public static final long UNKNOWN_TERM = -1;
+
+  private final int shard;
+  private final SharedLog sharedLog;
+  private final Marker marker;
+  private final List<EntryLocation> locations = new ArrayList<>();
+  private final AtomicLong corruptIndex = new AtomicLong();
+  private long firstLocationIndex;
+  private long term;
+  private String votedFor = "";
+  private SnapshotDescriptor snapshot = SnapshotDescriptor.getDefaultInstance();
+
+  ShardLog(int shard, SharedLog sharedLog, Marker marker) {
+    this.shard = shard;
+    this.sharedLog = sharedLog;
+    this.marker = marker;
+  }
+
+  public int getShard() {
+    return shard;
+  }
+
+  /** Returns whether the marker shows that this log holds every vote and acknowledged entry. */
+  public boolean hasJoined() throws IOException {
+    return marker.hasJoined(shard);
+  }
+
+  public void markJoined() throws IOException {
+    marker.setJoined(shard, true);
+  }
+
+  public synchronized long getTerm() {
+    return term;
+  }
+
+  /** Returns the peer that received the vote of the current term, or an empty string. */
+  public synchronized String getVotedFor() {
+    return votedFor;
+  }
+
+  public synchronized SnapshotDescriptor getSnapshot() {
+    return snapshot;
+  }
+
+  public synchronized long getFirstIndex() {
+    return locations.isEmpty() ? snapshot.getIndex() + 1 : firstLocationIndex;
+  }
+
+  public synchronized long getLastIndex() {
+    return getFirstIndex() + locations.size() - 1;
+  }
+
+  public synchronized LogPosition getLastPosition() {
+    return new LogPosition(getEntryTerm(getLastIndex()), getLastIndex());
+  }
+
+  public synchronized @Nullable EntryLocation findEntry(long index) {
+    return index < getFirstIndex() || index > getLastIndex()
+        ? null
+        : locations.get((int) (index - firstLocationIndex));
+  }
+
+  public synchronized long getEntryTerm(long index) {
+    if (index == snapshot.getIndex()) {
+      return snapshot.getTerm();
+    }
+    EntryLocation location = findEntry(index);
+    return location == null ? UNKNOWN_TERM : location.term();
+  }
+
+  /**
+   * Returns whether the log holds the entry at {@code position}, or the snapshot covers its index.
+   */
+  public synchronized boolean coversPosition(LogPosition position) {
+    return position.index() <= snapshot.getIndex()
+        || getEntryTerm(position.index()) == position.term();
+  }
+
+  /** Returns the growth of the shared log since the snapshot's entry, or else the first entry. */
+  public synchronized long getBytesSinceSnapshot() {
+    EntryLocation location = findEntry(Math.max(snapshot.getIndex(), getFirstIndex()));
+    return location == null ? 0 : sharedLog.getSyncedPosition() - location.position();
+  }
+
+  /** Reads an entry. A failure is remembered for {@link #discardCorruptEntries}. */
+  public ByteString readPayload(long index, EntryLocation location) throws IOException {
+    try {
+      return sharedLog.readPayload(location);
+    } catch (IOException e) {
+      if (location.equals(findEntry(index))) {
+        corruptIndex.set(index);
+      }
+      throw new IOException(
+          "Cannot read the log entry at index=%d of shard=%d".formatted(index, shard), e);
+    }
+  }
+
+  /** Appends consecutive entries, which replace those at and after the index of the first. */
+  public void appendEntries(List<LogRecord> entries) throws IOException {
+    long index = entries.getFirst().index();
+    checkArgument(
+        index > getSnapshot().getIndex() && index <= getLastIndex() + 1,
+        "index=%s must follow the snapshot and leave no gap in the log of shard=%s",
+        index,
+        shard);
+    sharedLog.writeRecords(entries);
+  }
+
+  public void saveVote(long newTerm, String newVotedFor) throws IOException {
+    sharedLog.writeRecords(List.of(createVoteRecord(newTerm, newVotedFor)));
+  }
+
+  /** Enters {@code minTerm} without a vote, if the current term is lower. */
+  public void raiseTerm(long minTerm) throws IOException {
+    if (getTerm() < minTerm) {
+      saveVote(minTerm, "");
+    }
+  }
+
+  /** Saves {@code newSnapshot}. Unless the log holds its last entry, every entry is removed. */
+  public void saveSnapshot(SnapshotDescriptor newSnapshot) throws IOException {
+    boolean matches = getEntryTerm(newSnapshot.getIndex()) == newSnapshot.getTerm();
+    sharedLog.writeRecords(
+        List.of(
+            createSnapshotRecord(matches ? RecordType.SNAPSHOT : RecordType.RESET, newSnapshot)));
+  }
+
+  public void truncateSuffix(long lastRetainedIndex) throws IOException {
+    sharedLog.writeRecords(
+        List.of(
+            new LogRecord(RecordType.TRUNCATION, shard, lastRetainedIndex, 0, ByteString.EMPTY)));
+  }
+
+  /** Releases entries that the snapshot covers. Recovery restores those whose segments remain. */
+  public synchronized void truncatePrefix(long firstRetainedIndex) {
+    checkArgument(
+        firstRetainedIndex <= snapshot.getIndex() + 1,
+        "firstRetainedIndex=%s leaves a gap after snapshotIndex=%s",
+        firstRetainedIndex,
+        snapshot.getIndex());
+    int removedCount = countEntriesBefore(firstRetainedIndex);
+    locations.subList(0, removedCount).clear();
+    firstLocationIndex += removedCount;
+  }
+
+  public boolean hasCorruptEntry() {
+    return corruptIndex.get() != 0;
+  }
+
+  /**
+   * Removes an unreadable entry, if there is one. Unless the snapshot covers it, the entries after
+   * it are removed too, and the shard has to join again.
+   */
+  public void discardCorruptEntries() throws IOException {
+    long index = corruptIndex.get();
+    if (index <= getSnapshot().getIndex()) {
+      truncatePrefix(index + 1);
+    } else {
+      marker.setJoined(shard, false);
+      truncateSuffix(index - 1);
+    }
+    corruptIndex.compareAndSet(index, 0);
+  }
+
+  /** Waits until the entry at {@code index} is synced. */
+  public synchronized void awaitEntry(long index, Duration timeout) throws IOException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (getLastIndex() < index) {
+      long remainingNanos = deadlineNanos - System.nanoTime();
+      if (remainingNanos <= 0) {
+        throw new IOException(
+            "index=%d of shard=%d was not synced within %s".formatted(index, shard, timeout));
+      }
+      try {
+        TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new IOException("Interrupted while waiting for index=" + index, e);
+      }
+    }
+  }
+
+  /** Removes entries that do not connect to the snapshot, which a lost segment leaves behind. */
+  void discardDetachedEntries() throws IOException {
+    if (getFirstIndex() > getSnapshot().getIndex() + 1) {
+      corruptIndex.set(getFirstIndex());
+      discardCorruptEntries();
+    }
+  }
+
+  synchronized long getRetainedPosition() {
+    return locations.isEmpty() ? Long.MAX_VALUE : locations.getFirst().position();
+  }
+
+  synchronized List<LogRecord> getStateRecords() {
+    return List.of(
+        createVoteRecord(term, votedFor), createSnapshotRecord(RecordType.SNAPSHOT, snapshot));
+  }
+
+  /** Applies a synced record, after a write and during recovery alike. */
+  synchronized void applyRecord(LogRecord record, long position) {
+    switch (record.type()) {
+      case DATA, CONFIGURATION -> {
+        removeEntriesFrom(record.index());
+        if (locations.isEmpty()) {
+          firstLocationIndex = record.index();
+        }
+        locations.add(
+            new EntryLocation(record.type(), record.term(), position, record.getSizeBytes()));
+        notifyAll();
+      }
+      case TRUNCATION -> removeEntriesFrom(record.index() + 1);
+      case VOTE -> {
+        term = record.term();
+        votedFor = record.payload().toStringUtf8();
+      }
+      case SNAPSHOT -> snapshot = parseSnapshot(record);
+      case RESET -> {
+        snapshot = parseSnapshot(record);
+        locations.clear();
+      }
+      case SEGMENT_HEADER -> throw new IllegalArgumentException("A segment header has no shard");
+    }
+  }
+
+  private void removeEntriesFrom(long index) {
+    locations.subList(countEntriesBefore(index), locations.size()).clear();
+  }
+
+  private int countEntriesBefore(long index) {
+    return Math.clamp(index - firstLocationIndex, 0, locations.size());
+  }
+
+  private LogRecord createVoteRecord(long voteTerm, String candidate) {
+    return new LogRecord(RecordType.VOTE, shard, 0, voteTerm, ByteString.copyFromUtf8(candidate));
+  }
+
+  private LogRecord createSnapshotRecord(RecordType type, SnapshotDescriptor descriptor) {
+    return new LogRecord(type, shard, 0, 0, descriptor.toByteString());
+  }
+
+  private static SnapshotDescriptor parseSnapshot(LogRecord record) {
+    try {
+      return SnapshotDescriptor.parseFrom(record.payload());
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

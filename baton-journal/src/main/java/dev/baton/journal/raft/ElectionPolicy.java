@@ -1,0 +1,85 @@
+package dev.baton.journal.raft;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a follower starts a pre-vote, and breaks ties between simultaneous ones. It affects
+ * only liveness. Time advances by ticks, so a stall of this process is not the leader's silence.
+ */
+final class ElectionPolicy {
+  /** Applies when the leader's whole server is silent. */
+  static final long SERVER_TIMEOUT_MILLIS = 500;
+
+  /** Applies when the leader's server answers, but sends nothing for this shard. */
+  static final long SHARD_TIMEOUT_MILLIS = 1500;
+
+  /** The time that another candidate gets to finish its election. */
+  static final long CANDIDATE_TIMEOUT_MILLIS = 500;
+
+  private static final long MIN_RETRY_MILLIS = 200;
+
+  private final String nodeName;
+  private final List<String> voterNames;
+  private final Function<String, Duration> serverSilence;
+  private final Set<String> solicitedPeerNames = new HashSet<>();
+  private @Nullable String lastLeaderName;
+  private long leaderSilenceMillis;
+  private long backoffMillis;
+
+  ElectionPolicy(
+      String nodeName, List<String> voterNames, Function<String, Duration> serverSilence) {
+    this.nodeName = nodeName;
+    this.voterNames = voterNames;
+    this.serverSilence = serverSilence;
+    this.leaderSilenceMillis = voterNames.getFirst().equals(nodeName) ? SHARD_TIMEOUT_MILLIS : 0;
+  }
+
+  /** Advances a follower's time, and returns whether it starts a pre-vote now. */
+  synchronized boolean advanceTime(long elapsedMillis) {
+    leaderSilenceMillis += elapsedMillis;
+    backoffMillis -= elapsedMillis;
+    if (backoffMillis > 0 || !isLeaderSuspected()) {
+      return false;
+    }
+    backoffMillis = ThreadLocalRandom.current().nextLong(MIN_RETRY_MILLIS, 2 * MIN_RETRY_MILLIS);
+    solicitedPeerNames.addAll(voterNames);
+    return true;
+  }
+
+  synchronized boolean isLeaderSuspected() {
+    return leaderSilenceMillis >= SHARD_TIMEOUT_MILLIS
+        || (leaderSilenceMillis >= SERVER_TIMEOUT_MILLIS
+            && lastLeaderName != null
+            && serverSilence.apply(lastLeaderName).toMillis() >= SERVER_TIMEOUT_MILLIS);
+  }
+
+  synchronized void recordLeaderMessage(String leaderName) {
+    lastLeaderName = leaderName;
+    leaderSilenceMillis = 0;
+    solicitedPeerNames.clear();
+  }
+
+  /** Postpones the next pre-vote, because this node supports a candidate or is not a follower. */
+  synchronized void postponeCampaign() {
+    backoffMillis = CANDIDATE_TIMEOUT_MILLIS;
+  }
+
+  synchronized void recordPreVoteRefusal(String peerName) {
+    solicitedPeerNames.remove(peerName);
+  }
+
+  /**
+   * Returns whether to refuse the pre-vote of a candidate whose log equals this node's. If both
+   * granted the other's, each would vote for itself and neither would win.
+   */
+  synchronized boolean hasPrecedenceOver(String candidateName) {
+    return solicitedPeerNames.contains(candidateName)
+        && voterNames.indexOf(nodeName) < voterNames.indexOf(candidateName);
+  }
+}

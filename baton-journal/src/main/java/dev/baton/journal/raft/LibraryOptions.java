@@ -1,0 +1,64 @@
+package dev.baton.journal.raft;
+
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import java.util.List;
+
+/**
+ * The SOFAJRaft settings of every node. journal/elections.md gives the reasons for the timeouts.
+ */
+final class LibraryOptions extends NodeOptions {
+  // ElectionPolicy starts elections. This is how long a follower refuses pre-votes after a leader's
+  // message, and how long a vote or a leadership transfer may take.
+  private static final int ELECTION_TIMEOUT_MILLIS = 400;
+  private static final int HEARTBEAT_INTERVAL_MILLIS = 100;
+  private static final int CHECK_QUORUM_TIMEOUT_MILLIS = 1000;
+
+  LibraryOptions(
+      List<String> voterNames, ListenerStateMachine stateMachine, StorageFactory storage) {
+    setInitialConf(new Configuration(voterNames.stream().map(PeerIds::toPeerId).toList()));
+    setFsm(stateMachine);
+    setServiceFactory(storage);
+    setElectionTimeoutMs(ELECTION_TIMEOUT_MILLIS);
+    setSnapshotIntervalSecs(0);
+    setSharedTimerPool(true);
+    setSharedVoteTimer(true);
+    setSharedStepDownTimer(true);
+    setSharedSnapshotTimer(true);
+    RaftOptions raftOptions = getRaftOptions();
+    raftOptions.setElectionHeartbeatFactor(ELECTION_TIMEOUT_MILLIS / HEARTBEAT_INTERVAL_MILLIS);
+    raftOptions.setMaxElectionDelayMs(ELECTION_TIMEOUT_MILLIS);
+    raftOptions.setDisruptorBufferSize(2048);
+    raftOptions.setMaxLogsInMemoryBytes(128L << 20);
+    raftOptions.setMaxAppendBufferSize(4 << 20);
+    // About 4 MiB in flight to a follower that is catching up.
+    raftOptions.setMaxReplicatorInflightMsgs(64);
+    raftOptions.setMaxBodySize(64 << 10);
+  }
+
+  /** Sets the process-wide properties, which the library reads when its classes are initialized. */
+  static void setSystemProperties() {
+    // These pools have no queue, and a rejected task stops a replicator or its heartbeats for good.
+    for (String pool : List.of("closure", "internal.closure", "rpc.closure")) {
+      System.setProperty("jraft." + pool + ".threadpool.size.max", "4096");
+    }
+    // Each thread would otherwise retain up to 256 buffers of up to 4 MiB.
+    System.setProperty("jraft.max_collector_size_per_thread", "0");
+    // Protobuf warns that crafted input can slow the library's old generated parsers
+    // (CVE-2022-3171). They parse only the local log and the messages of other servers.
+    System.setProperty("com.google.protobuf.use_unsafe_pre22_gencode", "true");
+  }
+
+  /** Only check-quorum uses this value, because there are no lease reads. */
+  @Override
+  public int getLeaderLeaseTimeoutMs() {
+    return CHECK_QUORUM_TIMEOUT_MILLIS;
+  }
+
+  /** Any value that is not blank enables snapshots. */
+  @Override
+  public String getSnapshotUri() {
+    return "shared-log";
+  }
+}

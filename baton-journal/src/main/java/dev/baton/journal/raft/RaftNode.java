@@ -1,0 +1,200 @@
+package dev.baton.journal.raft;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.State;
+import com.alipay.sofa.jraft.entity.Task;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import dev.baton.journal.Replica;
+import dev.baton.journal.store.RocksStateStore;
+import dev.baton.protocol.LogEntry;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One run of a SOFAJRaft node, from the replica's join to its first failure or its shutdown. */
+public final class RaftNode implements Replica {
+  private static final Logger logger = LoggerFactory.getLogger(RaftNode.class);
+
+  static {
+    LibraryOptions.setSystemProperties();
+  }
+
+  private final ReplicaContext context;
+  private final Consumer<Throwable> failureHandler;
+  private final NodeImpl node;
+  private final ManualTimer electionTimer = new ManualTimer();
+  private final ElectionPolicy electionPolicy;
+  private final TransportRpcClient rpcClient;
+  private final RaftRequestHandler requestHandler;
+  private final ListenerStateMachine stateMachine;
+  private final ReadIndexBatcher readIndexBatcher;
+  private final AtomicLong lastTerminatedTerm = new AtomicLong();
+
+  /**
+   * Creates a node that has not started.
+   *
+   * @param failureHandler receives, on any thread, the reasons for which the node must be stopped
+   */
+  public RaftNode(ReplicaContext context, Consumer<Throwable> failureHandler) {
+    this.context = context;
+    this.failureHandler = failureHandler;
+    node = new NodeImpl("shard-" + context.getShard(), PeerIds.toPeerId(context.nodeName()));
+    electionPolicy =
+        new ElectionPolicy(
+            context.nodeName(), context.voterNames(), context.channel()::getSilenceDuration);
+    rpcClient = new TransportRpcClient(context, electionPolicy);
+    requestHandler = new RaftRequestHandler(context, node, electionPolicy, failureHandler);
+    stateMachine =
+        new ListenerStateMachine(
+            context,
+            requestHandler::getLastForeignEntryNanos,
+            this::terminateLeadership,
+            failureHandler);
+    readIndexBatcher = new ReadIndexBatcher(context, node, stateMachine);
+  }
+
+  /** Loads {@code store} into the listener and initializes the library. Peers get no answer yet. */
+  public void start(RocksStateStore store) {
+    stateMachine.loadState(store);
+    var storage = new StorageFactory(context.log(), store, new StorageGuard(failureHandler));
+    var options = new LibraryOptions(context.voterNames(), stateMachine, storage);
+    NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
+    boolean initialized =
+        ScopedValue.where(TransportRpcFactory.STARTING_NODE_CLIENT, rpcClient)
+            .where(ElectionTimerFactory.STARTING_NODE_TIMER, electionTimer)
+            .call(() -> node.init(options));
+    checkState(initialized, "Cannot initialize the Raft node of shard=%s", context.getShard());
+  }
+
+  /** Starts to vote and to acknowledge entries. */
+  public void acceptRequests() {
+    requestHandler.registerHandlers();
+  }
+
+  /** Blocks until neither the library nor the listener uses the log or the store. */
+  public void stop() {
+    readIndexBatcher.close();
+    stateMachine.stopDelivery();
+    node.shutdown();
+    try {
+      node.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("Interrupted while stopping shard=" + context.getShard(), e);
+    }
+  }
+
+  /**
+   * Advances the timeouts without blocking. {@code elapsedMillis} excludes stalls of the process.
+   */
+  public void handleTick(long elapsedMillis) {
+    readIndexBatcher.handleTick();
+    if (node.getNodeState() != State.STATE_FOLLOWER) {
+      electionPolicy.postponeCampaign();
+    } else if (electionPolicy.advanceTime(elapsedMillis)) {
+      context.blockingExecutor().execute(electionTimer::expireTimeout);
+    }
+  }
+
+  /** Returns the index of the last entry, which may be unsynced. */
+  public long getLastLogIndex() {
+    return node.getLastLogIndex();
+  }
+
+  /** Saves a snapshot in the background, then releases the entries up to the previous snapshot. */
+  public void startSnapshot() {
+    node.snapshot(null);
+  }
+
+  @Override
+  public void propose(long term, LogEntry entry) {
+    try {
+      node.apply(
+          new Task(
+              ByteBuffer.wrap(entry.toByteArray()),
+              new Proposal(term, entry, this::terminateLeadership),
+              term));
+    } catch (RuntimeException e) {
+      failureHandler.accept(e);
+    }
+  }
+
+  @Override
+  public boolean hasJoined() {
+    return node.getNodeState().isActive();
+  }
+
+  @Override
+  public @Nullable String getLeaderName() {
+    return isLeader() ? context.nodeName() : requestHandler.getRemoteLeaderName();
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitReadIndex() {
+    return readIndexBatcher.awaitReadIndex();
+  }
+
+  @Override
+  public boolean isFollowerCurrent(String nodeName) {
+    return isLeader() && rpcClient.isFollowerCurrent(nodeName);
+  }
+
+  @Override
+  public void transferLeadership(String nodeName) {
+    long term = context.log().getTerm();
+    context
+        .blockingExecutor()
+        .execute(
+            () -> {
+              Status status = node.transferLeadershipTo(PeerIds.toPeerId(nodeName));
+              logger.debug(
+                  "Leadership transfer of shard={} to node={}: {}",
+                  context.getShard(),
+                  nodeName,
+                  status);
+              // Has no effect if the transfer has started.
+              terminateLeadership(term);
+            });
+  }
+
+  private boolean isLeader() {
+    return stateMachine.isLeading() && node.isLeader(false);
+  }
+
+  /**
+   * Steps down if this node still leads in {@code term}, and campaigns again. The library has no
+   * such operation, but TimeoutNow does the first for a higher term and the second for an equal
+   * one.
+   */
+  private void terminateLeadership(long term) {
+    if (!node.isLeader(false)
+        || context.log().getTerm() != term
+        || lastTerminatedTerm.getAndSet(term) == term) {
+      return;
+    }
+    logger.warn(
+        "Ending term={} of shard={} after a failed proposal or leadership transfer",
+        term,
+        context.getShard());
+    String serverId = node.getServerId().toString();
+    TimeoutNowRequest request =
+        TimeoutNowRequest.newBuilder()
+            .setGroupId(node.getGroupId())
+            .setServerId(serverId)
+            .setPeerId(serverId)
+            .setTerm(term + 1)
+            .build();
+    var _ =
+        requestHandler
+            .handleTimeoutNow(request)
+            .thenCompose(_ -> requestHandler.handleTimeoutNow(request));
+  }
+}

@@ -1,0 +1,212 @@
+package dev.baton.journal.raft;
+
+import static com.google.common.base.Preconditions.checkState;
+import static dev.baton.journal.raft.ResponseCollector.collectResponse;
+
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowResponse;
+import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
+import com.google.common.util.concurrent.MoreExecutors;
+import com.google.protobuf.Message;
+import dev.baton.core.rejoin.LogPosition;
+import dev.baton.journal.format.SnapshotDescriptor;
+import dev.baton.journal.log.ShardLog;
+import dev.baton.journal.rpc.RpcMethod;
+import dev.baton.journal.rpc.ShardChannel;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Passes peers' requests to one Raft node. After its shutdown, the library refuses them. */
+final class RaftRequestHandler {
+  private static final int MAX_QUEUED_APPEND_COUNT = 1024;
+
+  private record Leader(String name, long term) {}
+
+  private final ReplicaContext context;
+  private final ShardLog log;
+  private final NodeImpl node;
+  private final ElectionPolicy electionPolicy;
+  private final Consumer<Throwable> failureHandler;
+  private final Executor appendExecutor;
+  private final Semaphore appendQueuePermits = new Semaphore(MAX_QUEUED_APPEND_COUNT);
+  private volatile @Nullable Leader lastLeader;
+  private volatile long lastForeignEntryNanos = System.nanoTime();
+
+  RaftRequestHandler(
+      ReplicaContext context,
+      NodeImpl node,
+      ElectionPolicy electionPolicy,
+      Consumer<Throwable> failureHandler) {
+    this.context = context;
+    this.log = context.log();
+    this.node = node;
+    this.electionPolicy = electionPolicy;
+    this.failureHandler = failureHandler;
+    this.appendExecutor = MoreExecutors.newSequentialExecutor(context.replicationExecutor());
+  }
+
+  void registerHandlers() {
+    ShardChannel channel = context.channel();
+    Executor executor = context.blockingExecutor();
+    channel.setHandler(RpcMethod.APPEND_ENTRIES, this::handleAppendEntries);
+    channel.setHandler(RpcMethod.INSTALL_SNAPSHOT, this::handleInstallSnapshot);
+    channel.setHandler(RpcMethod.READ_INDEX, (_, request) -> handleReadIndex(request));
+    channel.setHandler(
+        RpcMethod.REQUEST_VOTE,
+        (senderName, request) ->
+            collectResponse(
+                RequestVoteResponse.class, executor, _ -> handleVoteRequest(senderName, request)));
+    channel.setHandler(RpcMethod.TIMEOUT_NOW, (_, request) -> handleTimeoutNow(request));
+  }
+
+  CompletableFuture<TimeoutNowResponse> handleTimeoutNow(TimeoutNowRequest request) {
+    return collectResponse(
+        TimeoutNowResponse.class,
+        context.blockingExecutor(),
+        done -> node.handleTimeoutNowRequest(request, done));
+  }
+
+  /**
+   * Returns the other node that leads in the current term, unless it is suspected to have failed.
+   */
+  @Nullable String getRemoteLeaderName() {
+    Leader leader = lastLeader;
+    return leader == null || leader.term() < log.getTerm() || electionPolicy.isLeaderSuspected()
+        ? null
+        : leader.name();
+  }
+
+  long getLastForeignEntryNanos() {
+    return lastForeignEntryNanos;
+  }
+
+  private CompletableFuture<AppendEntriesResponse> handleAppendEntries(
+      String senderName, AppendEntriesRequest request) {
+    if (request.getTerm() >= log.getTerm()) {
+      lastLeader = new Leader(senderName, request.getTerm());
+      electionPolicy.recordLeaderMessage(senderName);
+      if (request.getEntriesCount() > 0) {
+        lastForeignEntryNanos = System.nanoTime();
+      }
+    }
+    checkState(
+        appendQueuePermits.tryAcquire(),
+        "The AppendEntries queue of shard=%s is full",
+        log.getShard());
+    long previousIndex = request.getPrevLogIndex();
+    return collectResponse(
+            AppendEntriesResponse.class,
+            appendExecutor,
+            done -> {
+              appendQueuePermits.release();
+              return node.handleAppendEntriesRequest(removeCompactedEntries(request), done);
+            })
+        .thenApply(response -> skipConflictingEntries(previousIndex, response));
+  }
+
+  /**
+   * Moves the start of a request up to the snapshot, whose entries are committed and so equal the
+   * leader's. The library would report a mismatch, and the leader would search backward.
+   */
+  private AppendEntriesRequest removeCompactedEntries(AppendEntriesRequest request) {
+    SnapshotDescriptor snapshot = log.getSnapshot();
+    if (request.getPrevLogIndex() >= snapshot.getIndex()) {
+      return request;
+    }
+    List<EntryMeta> entries = request.getEntriesList();
+    int removedCount =
+        (int) Math.min(entries.size(), snapshot.getIndex() - request.getPrevLogIndex());
+    long removedBytes = entries.stream().limit(removedCount).mapToLong(EntryMeta::getDataLen).sum();
+    return request.toBuilder()
+        .setPrevLogIndex(snapshot.getIndex())
+        .setPrevLogTerm(snapshot.getTerm())
+        .clearEntries()
+        .addAllEntries(entries.subList(removedCount, entries.size()))
+        .setData(request.getData().substring(Math.toIntExact(removedBytes)))
+        .build();
+  }
+
+  /**
+   * After a term conflict, makes the leader resume at this node's commit index. The library would
+   * step back by one entry for each round trip.
+   */
+  private AppendEntriesResponse skipConflictingEntries(
+      long previousIndex, AppendEntriesResponse response) {
+    if (response.getSuccess()
+        || !response.hasLastLogIndex()
+        || response.getLastLogIndex() < previousIndex) {
+      return response;
+    }
+    return response.toBuilder().setLastLogIndex(node.getLastCommittedIndex()).build();
+  }
+
+  private Message handleVoteRequest(String candidateName, RequestVoteRequest request) {
+    if (request.getPreVote() && shouldRefusePreVote(candidateName, request)) {
+      return RequestVoteResponse.newBuilder().setTerm(log.getTerm()).setGranted(false).build();
+    }
+    Message response =
+        request.getPreVote()
+            ? node.handlePreVoteRequest(request)
+            : node.handleRequestVoteRequest(request);
+    if (response instanceof RequestVoteResponse vote && vote.getGranted()) {
+      electionPolicy.postponeCampaign();
+    }
+    return response;
+  }
+
+  // The library lets a leader grant a pre-vote when its slowest live follower has been slow to
+  // answer.
+  private boolean shouldRefusePreVote(String candidateName, RequestVoteRequest request) {
+    var candidatePosition = new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
+    return node.isLeader(false)
+        || (candidatePosition.equals(log.getLastPosition())
+            && electionPolicy.hasPrecedenceOver(candidateName));
+  }
+
+  private CompletableFuture<ReadIndexResponse> handleReadIndex(ReadIndexRequest request) {
+    var future = new CompletableFuture<ReadIndexResponse>();
+    var done =
+        new RpcResponseClosureAdapter<ReadIndexResponse>() {
+          @Override
+          public void run(Status status) {
+            if (status.isOk()) {
+              future.complete(getResponse());
+            } else {
+              future.completeExceptionally(new IOException(status.getErrorMsg()));
+            }
+          }
+        };
+    context.replicationExecutor().execute(() -> node.handleReadIndexRequest(request, done));
+    return future;
+  }
+
+  /** The copy runs while the node is stopped. The leader repeats its request until it succeeds. */
+  private CompletableFuture<InstallSnapshotResponse> handleInstallSnapshot(
+      String senderName, InstallSnapshotRequest request) {
+    var position =
+        new LogPosition(
+            request.getMeta().getLastIncludedTerm(), request.getMeta().getLastIncludedIndex());
+    boolean installed = log.coversPosition(position);
+    if (!installed && request.getTerm() >= log.getTerm()) {
+      failureHandler.accept(new SnapshotRequiredException(senderName, position));
+    }
+    return CompletableFuture.completedFuture(
+        InstallSnapshotResponse.newBuilder().setTerm(log.getTerm()).setSuccess(installed).build());
+  }
+}

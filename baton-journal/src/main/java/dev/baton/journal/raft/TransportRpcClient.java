@@ -1,0 +1,162 @@
+package dev.baton.journal.raft;
+
+import com.alipay.sofa.jraft.ReplicatorGroup;
+import com.alipay.sofa.jraft.option.RpcOptions;
+import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.alipay.sofa.jraft.rpc.InvokeContext;
+import com.alipay.sofa.jraft.rpc.RpcClient;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.util.Endpoint;
+import com.google.common.util.concurrent.MoreExecutors;
+import com.google.protobuf.Message;
+import dev.baton.journal.rpc.RpcMethod;
+import dev.baton.journal.transport.Lane;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Sends one Raft node's requests through its {@link ShardChannel}. */
+final class TransportRpcClient implements RpcClient {
+  // The library's own timeouts for heartbeats and votes are shorter than one TCP retransmission.
+  private static final Duration CONTROL_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration REPLICATION_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration MAX_CURRENT_FOLLOWER_LAG = Duration.ofMillis(500);
+
+  private final ReplicaContext context;
+  private final ElectionPolicy electionPolicy;
+  private final Map<Endpoint, Peer> peers = new ConcurrentHashMap<>();
+
+  private final class Peer {
+    final String name;
+    final Executor responseExecutor =
+        MoreExecutors.newSequentialExecutor(context.replicationExecutor());
+    volatile long currentUntilNanos = System.nanoTime();
+
+    Peer(Endpoint endpoint) {
+      name = PeerIds.toNodeName(endpoint);
+    }
+  }
+
+  TransportRpcClient(ReplicaContext context, ElectionPolicy electionPolicy) {
+    this.context = context;
+    this.electionPolicy = electionPolicy;
+  }
+
+  /** Returns whether {@code nodeName} has recently acknowledged every committed entry. */
+  boolean isFollowerCurrent(String nodeName) {
+    Peer peer = peers.get(PeerIds.toPeerId(nodeName).getEndpoint());
+    return peer != null && peer.currentUntilNanos - System.nanoTime() > 0;
+  }
+
+  // Invariant: the callback never runs on the calling thread, which holds the library's locks.
+  @Override
+  public void invokeAsync(
+      Endpoint endpoint,
+      Object request,
+      @Nullable InvokeContext invokeContext,
+      InvokeCallback callback,
+      long timeoutMillis) {
+    Peer peer = peers.computeIfAbsent(endpoint, Peer::new);
+    CompletableFuture<? extends Message> response =
+        switch (request) {
+          case AppendEntriesRequest append -> sendEntries(peer, append);
+          case RequestVoteRequest vote -> requestVote(peer, vote);
+          case TimeoutNowRequest timeout ->
+              sendControlRequest(peer, RpcMethod.TIMEOUT_NOW, timeout);
+          case ReadIndexRequest read -> sendControlRequest(peer, RpcMethod.READ_INDEX, read);
+          case InstallSnapshotRequest install ->
+              sendControlRequest(peer, RpcMethod.INSTALL_SNAPSHOT, install);
+          default ->
+              throw new IllegalArgumentException("Unsupported request " + request.getClass());
+        };
+    Executor executor =
+        request instanceof RequestVoteRequest ? context.blockingExecutor() : peer.responseExecutor;
+    var _ = response.whenCompleteAsync(callback::complete, executor);
+  }
+
+  private CompletableFuture<AppendEntriesResponse> sendEntries(
+      Peer peer, AppendEntriesRequest request) {
+    // A heartbeat refers only to acknowledged entries, so it may overtake those in flight. A probe,
+    // which has empty data, may not.
+    boolean heartbeat = request.getEntriesCount() == 0 && !request.hasData();
+    boolean reachesCommitIndex =
+        request.getPrevLogIndex() + request.getEntriesCount() >= request.getCommittedIndex();
+    CompletableFuture<AppendEntriesResponse> future =
+        heartbeat
+            ? sendControlRequest(peer, RpcMethod.APPEND_ENTRIES, request)
+            : context
+                .channel()
+                .sendRequest(
+                    peer.name,
+                    Lane.REPLICATION,
+                    RpcMethod.APPEND_ENTRIES,
+                    request,
+                    REPLICATION_TIMEOUT);
+    return future.thenApply(
+        response -> {
+          if (reachesCommitIndex && response.getSuccess()) {
+            peer.currentUntilNanos = System.nanoTime() + MAX_CURRENT_FOLLOWER_LAG.toNanos();
+          }
+          return response;
+        });
+  }
+
+  private CompletableFuture<RequestVoteResponse> requestVote(
+      Peer peer, RequestVoteRequest request) {
+    return sendControlRequest(peer, RpcMethod.REQUEST_VOTE, request)
+        .whenComplete(
+            (response, failure) -> {
+              if (failure != null || !response.getGranted()) {
+                electionPolicy.recordPreVoteRefusal(peer.name);
+              }
+            });
+  }
+
+  private <Q extends Message, R extends Message> CompletableFuture<R> sendControlRequest(
+      Peer peer, RpcMethod<Q, R> method, Q request) {
+    return context.channel().sendRequest(peer.name, Lane.CONTROL, method, request, CONTROL_TIMEOUT);
+  }
+
+  // Always true: otherwise the library connects synchronously while it holds the node's lock.
+  @Override
+  public boolean checkConnection(Endpoint endpoint) {
+    return true;
+  }
+
+  @Override
+  public boolean checkConnection(Endpoint endpoint, boolean createIfAbsent) {
+    return true;
+  }
+
+  @Override
+  public Object invokeSync(
+      Endpoint endpoint,
+      Object request,
+      @Nullable InvokeContext invokeContext,
+      long timeoutMillis) {
+    throw new UnsupportedOperationException("The library sends synchronously only to connect");
+  }
+
+  @Override
+  public void closeConnection(Endpoint endpoint) {}
+
+  @Override
+  public void registerConnectEventListener(ReplicatorGroup replicatorGroup) {}
+
+  @Override
+  public boolean init(RpcOptions options) {
+    return true;
+  }
+
+  @Override
+  public void shutdown() {}
+}

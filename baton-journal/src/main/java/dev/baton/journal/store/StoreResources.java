@@ -1,0 +1,118 @@
+package dev.baton.journal.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.baton.core.port.Keyspace;
+import java.io.Closeable;
+import java.util.ArrayList;
+import java.util.List;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.RocksDB;
+import org.rocksdb.WriteBufferManager;
+import org.rocksdb.WriteOptions;
+
+/** The RocksDB options of all shards, with the cache and write buffer budget that they share. */
+public final class StoreResources implements Closeable {
+  private static final long BLOCK_CACHE_BYTES = 256L << 20;
+  private static final long TOTAL_WRITE_BUFFER_BYTES = 1L << 30;
+  private static final long WRITE_BUFFER_BYTES = 32L << 20;
+  private static final int MAX_OPEN_FILES_PER_SHARD = 128;
+  private static final int MIN_BLOB_BYTES = 256;
+
+  static {
+    RocksDB.loadLibrary();
+  }
+
+  private final List<AbstractNativeReference> nativeObjects = new ArrayList<>();
+  private final Cache blockCache = register(new LRUCache(BLOCK_CACHE_BYTES));
+  final WriteOptions writeOptions = register(new WriteOptions()).setDisableWAL(true);
+  final DBOptions databaseOptions = createDatabaseOptions();
+
+  /** The default column family, which holds the applied index, then one for each keyspace. */
+  final List<ColumnFamilyDescriptor> columnFamilies = new ArrayList<>();
+
+  public StoreResources() {
+    columnFamilies.add(
+        new ColumnFamilyDescriptor(
+            RocksDB.DEFAULT_COLUMN_FAMILY, createFamilyOptions(createTableConfig())));
+    for (Keyspace keyspace : Keyspace.values()) {
+      columnFamilies.add(
+          new ColumnFamilyDescriptor(
+              keyspace.name().getBytes(UTF_8), createKeyspaceOptions(keyspace)));
+    }
+  }
+
+  @Override
+  public void close() {
+    nativeObjects.reversed().forEach(AbstractNativeReference::close);
+  }
+
+  private DBOptions createDatabaseOptions() {
+    // A cache of its own, because write buffers charged to the block cache would evict every block.
+    Cache writeBufferCache = register(new LRUCache(TOTAL_WRITE_BUFFER_BYTES));
+    return register(new DBOptions())
+        .setCreateIfMissing(true)
+        .setCreateMissingColumnFamilies(true)
+        // Without a WAL, only an atomic flush keeps the keyspaces and the applied index consistent.
+        .setAtomicFlush(true)
+        .setAvoidFlushDuringShutdown(true)
+        .setWriteBufferManager(
+            register(new WriteBufferManager(TOTAL_WRITE_BUFFER_BYTES, writeBufferCache)))
+        .setAllowConcurrentMemtableWrite(false)
+        .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8))
+        .setMaxOpenFiles(MAX_OPEN_FILES_PER_SHARD)
+        .setMaxFileOpeningThreads(1)
+        .setTableCacheNumshardbits(2)
+        // Incremental writeback, so that a flush does not delay the log's fsync.
+        .setBytesPerSync(1 << 20)
+        .setAllowFAllocate(false)
+        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+        .setMaxLogFileSize(1 << 20)
+        .setKeepLogFileNum(2)
+        .setStatsDumpPeriodSec(0);
+  }
+
+  private ColumnFamilyOptions createKeyspaceOptions(Keyspace keyspace) {
+    return switch (keyspace) {
+      case LIVE -> createFamilyOptions(createTableConfig());
+      case INDEX ->
+          createFamilyOptions(createTableConfig().setFilterPolicy(register(new BloomFilter())));
+      // Payloads go to blob files, so that compaction rewrites only their keys.
+      case HISTORY ->
+          createFamilyOptions(createTableConfig())
+              .setEnableBlobFiles(true)
+              .setMinBlobSize(MIN_BLOB_BYTES)
+              .setEnableBlobGarbageCollection(true)
+              .setBlobGarbageCollectionAgeCutoff(0.05);
+    };
+  }
+
+  private ColumnFamilyOptions createFamilyOptions(BlockBasedTableConfig tableConfig) {
+    return register(new ColumnFamilyOptions())
+        .setWriteBufferSize(WRITE_BUFFER_BYTES)
+        .setMaxWriteBufferNumber(3)
+        .setCompressionType(CompressionType.NO_COMPRESSION)
+        .setTableFormatConfig(tableConfig);
+  }
+
+  private BlockBasedTableConfig createTableConfig() {
+    return new BlockBasedTableConfig()
+        .setBlockCache(blockCache)
+        .setCacheIndexAndFilterBlocks(true)
+        .setPinL0FilterAndIndexBlocksInCache(true);
+  }
+
+  private <T extends AbstractNativeReference> T register(T nativeObject) {
+    nativeObjects.add(nativeObject);
+    return nativeObject;
+  }
+}

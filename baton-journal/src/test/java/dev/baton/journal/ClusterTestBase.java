@@ -1,0 +1,28 @@
+package dev.baton.journal;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Gives each test a running three-node cluster. */
+abstract class ClusterTestBase {
+  static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  @TempDir Path root;
+  TestCluster cluster;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    cluster = new TestCluster(root);
+    cluster.commitValues(5);
+    cluster.assertNoLossOnAnyNode();
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+}

@@ -1,0 +1,144 @@
+package dev.baton.journal;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.primitives.Longs;
+import dev.baton.core.port.Keyspace;
+import dev.baton.core.port.Mutation;
+import dev.baton.core.port.StateStore;
+import dev.baton.journal.transport.PeerTransport;
+import dev.baton.protocol.Command;
+import dev.baton.protocol.LogEntry;
+import dev.baton.protocol.StartTask;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** One run of a server with one shard, whose state is the list of the committed values. */
+final class TestNode implements ReplicaListener, AutoCloseable {
+  static final int PAYLOAD_BYTES = 4096;
+
+  private static final byte[] COUNT_KEY = {0};
+
+  final String name;
+  final Replica replica;
+  final AtomicInteger loadCount = new AtomicInteger();
+  final List<Long> leaderTerms = new CopyOnWriteArrayList<>();
+  final AtomicBoolean failNextEntry = new AtomicBoolean();
+  FaultySegmentStore disk;
+
+  private final Journal journal;
+  private final ExecutorService shardExecutor = Executors.newSingleThreadExecutor();
+  private final Map<Long, CompletableFuture<LogEntry>> proposals = new HashMap<>();
+  private volatile StateStore store;
+  private volatile long leaderTerm;
+
+  TestNode(JournalOptions options, PeerTransport transport, List<String> voterNames)
+      throws IOException {
+    name = options.nodeName();
+    journal =
+        Journal.open(
+            options, transport, segmentStore -> disk = new FaultySegmentStore(segmentStore));
+    replica = journal.startReplica(0, voterNames, shardExecutor, this);
+  }
+
+  static LogEntry createEntry(long value) {
+    var padding = StartTask.newBuilder().setTaskId("x".repeat(PAYLOAD_BYTES));
+    return LogEntry.newBuilder()
+        .setSequence(value)
+        .addCommands(Command.newBuilder().setStartTask(padding))
+        .build();
+  }
+
+  boolean isLeader() {
+    return leaderTerm != 0;
+  }
+
+  /** Completes with the entry as it was delivered, and fails if the leadership ends first. */
+  CompletableFuture<LogEntry> proposeEntry(LogEntry entry) {
+    var commit = new CompletableFuture<LogEntry>();
+    shardExecutor.execute(
+        () -> {
+          proposals.put(entry.getSequence(), commit);
+          if (isLeader()) {
+            replica.propose(leaderTerm, entry);
+          } else {
+            failProposals();
+          }
+        });
+    return commit;
+  }
+
+  /** Returns the values in commit order, after a ReadIndex round. */
+  CompletableFuture<List<Long>> readValues() {
+    return replica.awaitReadIndex().thenApply(_ -> getLocalValues());
+  }
+
+  List<Long> getLocalValues() {
+    var values = new ArrayList<Long>();
+    store.scan(
+        Keyspace.HISTORY,
+        Longs.toByteArray(0),
+        Longs.toByteArray(Long.MAX_VALUE),
+        (_, value) -> values.add(Longs.fromByteArray(value)));
+    return values;
+  }
+
+  @Override
+  public void onStateLoaded(StateStore loadedStore) {
+    store = loadedStore;
+    loadCount.incrementAndGet();
+  }
+
+  // Not idempotent, so that a repeated delivery shows as a repeated value.
+  @Override
+  public void onEntryCommitted(long index, long term, LogEntry entry) {
+    checkState(!failNextEntry.getAndSet(false), "Injected listener failure");
+    byte[] storedCount = store.get(Keyspace.INDEX, COUNT_KEY);
+    long count = storedCount == null ? 0 : Longs.fromByteArray(storedCount);
+    byte[] value = Arrays.copyOf(Longs.toByteArray(entry.getSequence()), PAYLOAD_BYTES);
+    store.write(
+        index,
+        List.of(
+            new Mutation(Keyspace.HISTORY, Longs.toByteArray(count), value),
+            new Mutation(Keyspace.INDEX, COUNT_KEY, Longs.toByteArray(count + 1))));
+    CompletableFuture<LogEntry> commit = proposals.remove(entry.getSequence());
+    if (commit != null) {
+      commit.complete(entry);
+    }
+  }
+
+  @Override
+  public void onLeadershipStarted(long term, long lastForeignEntryNanos) {
+    leaderTerms.add(term);
+    leaderTerm = term;
+  }
+
+  @Override
+  public void onLeadershipStopped() {
+    leaderTerm = 0;
+    failProposals();
+  }
+
+  @Override
+  public void close() {
+    journal.close();
+    shardExecutor.close();
+  }
+
+  private void failProposals() {
+    proposals
+        .values()
+        .forEach(commit -> commit.completeExceptionally(new IOException(name + " does not lead")));
+    proposals.clear();
+  }
+}
