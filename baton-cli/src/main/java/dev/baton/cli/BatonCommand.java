@@ -12,6 +12,7 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     subcommands = {
       CommandLine.HelpCommand.class,
+      ServerCommand.class,
       WorkerCommand.class,
     })
 public final class BatonCommand {

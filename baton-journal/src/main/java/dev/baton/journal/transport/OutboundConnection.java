@@ -35,7 +35,7 @@ final class OutboundConnection {
   static final Duration TICK_INTERVAL = Duration.ofMillis(100);
 
   private static final Logger logger = LoggerFactory.getLogger(OutboundConnection.class);
-  private static final int UNRESPONSIVE_TICKS = 4;
+  private static final int UNRESPONSIVE_TICKS = 3;
   private static final int SILENCE_TIMEOUT_TICKS = 15;
   private static final int HANDSHAKE_TIMEOUT_TICKS = 50;
   private static final int IDLE_KEEPALIVE_TICKS = 50;
@@ -131,8 +131,8 @@ final class OutboundConnection {
       return;
     }
     pendingRequests.failExpiredRequests();
-    boolean expectsInput = lane == Lane.CONTROL || !established || pendingRequests.getCount() > 0;
-    if (++idleTicks <= (expectsInput ? 1 : IDLE_KEEPALIVE_TICKS)) {
+    boolean expectsInput = !established || pendingRequests.getCount() > 0;
+    if (lane != Lane.CONTROL && ++idleTicks <= (expectsInput ? 1 : IDLE_KEEPALIVE_TICKS)) {
       return;
     }
     int timeoutTicks = established ? SILENCE_TIMEOUT_TICKS : HANDSHAKE_TIMEOUT_TICKS;

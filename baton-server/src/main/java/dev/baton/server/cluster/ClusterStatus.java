@@ -1,5 +1,6 @@
 package dev.baton.server.cluster;
 
+import dev.baton.protocol.CallCounters;
 import dev.baton.protocol.TaskType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,8 @@ public record ClusterStatus(
       boolean draining,
       int replicaCount,
       int leaderCount,
-      List<String> unreachableProviders) {}
+      List<String> unreachableProviders,
+      CallCounters callCounters) {}
 
   /** A shard. {@code leaderName} is null, and {@code term} 0, if no reachable server leads it. */
   public record ShardInfo(

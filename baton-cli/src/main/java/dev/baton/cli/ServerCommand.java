@@ -1,0 +1,95 @@
+package dev.baton.cli;
+
+import dev.baton.server.BatonServer;
+import dev.baton.server.ServerOptions;
+import dev.baton.server.config.ClusterConfig;
+import dev.baton.server.config.ConfigLoader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "server",
+    description = {
+      "Runs one server. SIGTERM drains it.",
+      "The same command serves the first start, a restart, and an empty or old disk."
+    })
+final class ServerCommand implements Callable<Integer> {
+  @Option(
+      names = "--config",
+      required = true,
+      paramLabel = "FILE",
+      description = "The cluster configuration.")
+  private Path configFile;
+
+  @Option(
+      names = "--node",
+      required = true,
+      paramLabel = "NAME",
+      description = "This server's name in the configuration.")
+  private String nodeName;
+
+  @Option(
+      names = "--data-dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "This server's data directory. It is created if needed.")
+  private Path dataDirectory;
+
+  @Option(
+      names = "--marker-dir",
+      paramLabel = "DIR",
+      defaultValue = "${env:BATON_MARKER_DIR}",
+      description =
+          "A directory in memory-backed storage, for the marker that shows that the data directory"
+              + " is current. Default: BATON_MARKER_DIR, or /dev/shm/baton-USER.")
+  private @Nullable Path markerDirectory;
+
+  @Option(
+      names = "--confirm-disk-current",
+      description =
+          "States that the data directory holds every write that this server acknowledged, so that"
+              + " it votes without asking its peers. Needed only after a reboot during another"
+              + " region's outage. With a restored or empty disk it can lose saved data.")
+  private boolean diskConfirmedCurrent;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ClusterConfig config = ConfigLoader.loadConfig(configFile);
+    var options =
+        new ServerOptions(nodeName, dataDirectory, selectMarkerDirectory(), diskConfirmedCurrent);
+    BatonServer server = BatonServer.start(config, options);
+    // The JVM would report the signal as its exit status, which supervisors treat as a failure.
+    Runtime runtime = Runtime.getRuntime();
+    runtime.addShutdownHook(new Thread(() -> runtime.halt(stopServer(server)), "drain"));
+    Thread.currentThread().join();
+    return ExitCode.OK;
+  }
+
+  /** Without memory-backed storage no marker is reused, so each start asks the peers. */
+  private Path selectMarkerDirectory() throws IOException {
+    if (markerDirectory != null) {
+      return markerDirectory;
+    }
+    Path sharedMemory = Path.of("/dev/shm");
+    return Files.isDirectory(sharedMemory)
+        ? sharedMemory.resolve("baton-" + System.getProperty("user.name"))
+        : Files.createTempDirectory("baton-marker-");
+  }
+
+  private static int stopServer(BatonServer server) {
+    try (server) {
+      server.drain();
+      return ExitCode.OK;
+    } catch (IOException | RuntimeException e) {
+      LoggerFactory.getLogger(ServerCommand.class).error("The server did not stop cleanly", e);
+      return ExitCode.SOFTWARE;
+    }
+  }
+}

@@ -1,0 +1,206 @@
+package dev.baton.server;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Lists;
+import com.google.common.io.Closer;
+import dev.baton.core.Shard;
+import dev.baton.core.port.ShardEnvironment;
+import dev.baton.core.port.ShardSettings;
+import dev.baton.gateway.HttpEffectGateway;
+import dev.baton.journal.Journal;
+import dev.baton.journal.JournalOptions;
+import dev.baton.journal.transport.NettyPeerTransport;
+import dev.baton.journal.transport.TransportConfig;
+import dev.baton.protocol.CallCounters;
+import dev.baton.protocol.NodeStatus;
+import dev.baton.server.cluster.ClusterDirectory;
+import dev.baton.server.cluster.LeaderBalancer;
+import dev.baton.server.cluster.NodeMonitor;
+import dev.baton.server.cluster.NodeStatusExchange;
+import dev.baton.server.cluster.Placement;
+import dev.baton.server.config.ClusterConfig;
+import dev.baton.server.config.NodeConfig;
+import dev.baton.server.http.ApiBackend;
+import dev.baton.server.http.HttpApi;
+import dev.baton.server.metrics.LeaderMetrics;
+import dev.baton.server.metrics.MetricsEndpoint;
+import dev.baton.server.metrics.StateCollector;
+import dev.baton.server.routing.ClusterRouter;
+import dev.baton.server.security.ServerSecurity;
+import dev.baton.server.shard.LocalShards;
+import dev.baton.server.shard.OverloadDetector;
+import dev.baton.server.shard.ResourceUsage;
+import dev.baton.server.worker.WorkerEndpoint;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One server: creates and connects its components, and closes them in reverse order. */
+public final class BatonServer implements Closeable {
+  private static final Logger logger = LoggerFactory.getLogger(BatonServer.class);
+  private static final Duration SAMPLING_INTERVAL = Duration.ofMillis(500);
+
+  private final ClusterConfig config;
+  private final NodeConfig node;
+  private final Closer resources;
+  private final Placement placement;
+  private final NettyPeerTransport transport;
+  private final OverloadDetector overloadDetector = new OverloadDetector();
+  private final LocalShards shards;
+  private final NodeStatusExchange exchange;
+  private final ClusterRouter router;
+  private final HttpEffectGateway gateway;
+  private final LeaderMetrics leaderMetrics;
+  private final WorkerEndpoint workers;
+  private final NodeMonitor monitor;
+
+  /**
+   * Starts a server, which listens when this returns and joins the cluster in the background.
+   *
+   * @throws IOException if the data directory or a port cannot be used
+   */
+  public static BatonServer start(ClusterConfig config, ServerOptions options) throws IOException {
+    Closer resources = Closer.create();
+    try {
+      return new BatonServer(config, options, resources);
+    } catch (IOException | RuntimeException e) {
+      resources.close();
+      throw e;
+    }
+  }
+
+  private BatonServer(ClusterConfig config, ServerOptions options, Closer resources)
+      throws IOException {
+    this.config = config;
+    this.resources = resources;
+    node = config.getNode(options.nodeName());
+    placement = new Placement(config.nodes(), config.shardCount());
+    var security = new ServerSecurity(config, node.name());
+    var metrics = new MetricsEndpoint(options.dataDirectory());
+    resources.register(metrics::close);
+    leaderMetrics = new LeaderMetrics(metrics.getRegistry());
+
+    transport = new NettyPeerTransport(createTransportConfig(security));
+    resources.register(transport::close);
+    shards = new LocalShards(overloadDetector);
+    resources.register(shards::close);
+    exchange = new NodeStatusExchange(Lists.transform(config.nodes(), NodeConfig::name), transport);
+    var directory = new ClusterDirectory(node, config.nodes(), placement, shards, exchange);
+    router = new ClusterRouter(node.name(), shards, transport, directory, System::nanoTime);
+    var rateBudget = new RateBudgetChannel(transport, directory);
+    gateway = new HttpEffectGateway(config.providers(), rateBudget);
+    resources.register(gateway::close);
+    workers = new WorkerEndpoint(node.name(), mapNodes(this::formatUrl), shards);
+    monitor = new NodeMonitor(shards, directory, exchange, createStatusSupplier());
+    metrics
+        .getRegistry()
+        .getPrometheusRegistry()
+        .register(new StateCollector(monitor, gateway, shards));
+
+    Journal journal = Journal.open(createJournalOptions(options), transport);
+    resources.register(journal::close);
+    transport.start();
+    shards.startReplicas(
+        node.name(), placement, journal, this::createShard, rateBudget.attachGateway(gateway));
+    startPeriodicTasks(Files.getFileStore(options.dataDirectory()));
+
+    var api =
+        new HttpApi(new ApiBackend(router, monitor, gateway, workers, metrics), config, security);
+    resources.register(new HttpListener()).startListening(api, node.address());
+    logger.info("Started node={} region={} url={}", node.name(), node.region(), formatUrl(node));
+  }
+
+  /** Hands over this server's shards, and blocks until its open calls' results are saved. */
+  public void drain() {
+    new ServerDrain(monitor, shards, gateway, router).run();
+  }
+
+  /** Stops at once. Without a preceding {@link #drain}, open calls become unresolved. */
+  @Override
+  public void close() throws IOException {
+    resources.close();
+  }
+
+  private void startPeriodicTasks(FileStore fileStore) {
+    var balancer = new LeaderBalancer(node.name(), placement, shards, exchange);
+    PeriodicTasks controlTasks = resources.register(new PeriodicTasks("server-control"));
+    controlTasks.scheduleTask(ClusterRouter.TICK_INTERVAL, router::tick);
+    controlTasks.scheduleTask(NodeMonitor.TICK_INTERVAL, monitor::tick);
+    controlTasks.scheduleTask(LeaderBalancer.TICK_INTERVAL, balancer::tick);
+    // Has its own thread, because a failing disk can block it.
+    resources
+        .register(new PeriodicTasks("resource-usage"))
+        .scheduleTask(
+            SAMPLING_INTERVAL,
+            () -> overloadDetector.recordUsage(ResourceUsage.measureUsage(fileStore)));
+  }
+
+  private Shard createShard(int index, Executor shardExecutor, Executor readExecutor) {
+    return new Shard(
+        new ShardSettings(
+            config.clusterName(), index, node.region(), config.retention(), config.idRetention()),
+        new ShardEnvironment(
+            System::nanoTime,
+            InstantSource.system(),
+            gateway,
+            router,
+            shardExecutor,
+            readExecutor,
+            leaderMetrics));
+  }
+
+  private Supplier<NodeStatus> createStatusSupplier() {
+    // Sampled, because every change of the status is sent to every server.
+    Supplier<CallCounters> callCounters =
+        Suppliers.memoizeWithExpiration(
+            () -> leaderMetrics.buildCallCounters(gateway.getProviderStatuses()),
+            SAMPLING_INTERVAL);
+    return () ->
+        NodeStatus.newBuilder()
+            .addAllWorkers(workers.listWorkers())
+            .addAllUnreachableProviders(
+                gateway.getUnreachableProviders().stream().sorted().toList())
+            .setCallCounters(callCounters.get())
+            .build();
+  }
+
+  private TransportConfig createTransportConfig(ServerSecurity security) {
+    Map<String, InetSocketAddress> addresses =
+        mapNodes(
+            peer ->
+                InetSocketAddress.createUnresolved(
+                    peer.address().getHost(), peer.address().getPort() + 1));
+    return new TransportConfig(
+        config.clusterName(), config.shardCount(), node.name(), addresses, security.getPeerTls());
+  }
+
+  private JournalOptions createJournalOptions(ServerOptions options) {
+    return new JournalOptions(
+        config.clusterName(),
+        node.name(),
+        config.shardCount(),
+        options.dataDirectory(),
+        options.markerDirectory(),
+        options.diskConfirmedCurrent(),
+        JournalOptions.DEFAULT_SNAPSHOT_INTERVAL_BYTES);
+  }
+
+  private String formatUrl(NodeConfig server) {
+    return config.security().getUrlScheme() + "://" + server.address();
+  }
+
+  private <V> Map<String, V> mapNodes(Function<NodeConfig, V> toValue) {
+    return config.nodes().stream().collect(ImmutableMap.toImmutableMap(NodeConfig::name, toValue));
+  }
+}

@@ -1,0 +1,48 @@
+package dev.baton.server;
+
+import com.google.common.net.HostAndPort;
+import dev.baton.protocol.Limits;
+import dev.baton.server.http.HttpApi;
+import io.vertx.core.Deployable;
+import io.vertx.core.DeploymentOptions;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.http.HttpServerOptions;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+
+/** The event loops that serve the HTTP API and the worker protocol on the node's address. */
+final class HttpListener implements Closeable {
+  private static final int MAX_THREAD_COUNT = 8;
+
+  private final int threadCount =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREAD_COUNT);
+  private final Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(threadCount));
+
+  void startListening(HttpApi api, HostAndPort address) throws IOException {
+    var options =
+        new HttpServerOptions()
+            .setMaxWebSocketFrameSize(Limits.MAX_WORKER_FRAME_BYTES)
+            .setMaxWebSocketMessageSize(Limits.MAX_WORKER_FRAME_BYTES)
+            .setPerFrameWebSocketCompressionSupported(false)
+            .setPerMessageWebSocketCompressionSupported(false);
+    Supplier<Deployable> serverFactory =
+        () -> _ -> api.createServer(vertx, options).listen(address.getPort(), address.getHost());
+    try {
+      vertx
+          .deployVerticle(serverFactory, new DeploymentOptions().setInstances(threadCount))
+          .toCompletionStage()
+          .toCompletableFuture()
+          .join();
+    } catch (CompletionException e) {
+      throw new IOException("Cannot listen on %s: %s".formatted(address, e.getCause()), e);
+    }
+  }
+
+  @Override
+  public void close() {
+    vertx.close().await();
+  }
+}

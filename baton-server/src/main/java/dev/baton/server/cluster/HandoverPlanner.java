@@ -1,0 +1,148 @@
+package dev.baton.server.cluster;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.baton.protocol.NodeStatus;
+import dev.baton.protocol.TaskType;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Decides which of one server's shards to hand over next. Servers do not coordinate: a shard moves
+ * only to its preferred leader, to a server with at least two fewer leaders, or away from a server
+ * that cannot do its work, so the moves converge.
+ */
+final class HandoverPlanner {
+  record Handover(int shard, String successorName) {}
+
+  /** Each handover makes workers reload the shard's runnable tasks. */
+  private static final long BALANCING_INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  /** Keeps balancing from competing with the takeover that follows a failure. */
+  private static final long FAILURE_COOLDOWN_NANOS = SECONDS.toNanos(10);
+
+  /** Gives other servers time to report the same providers, if those are down for everybody. */
+  private static final long PROVIDER_OUTAGE_DELAY_NANOS = SECONDS.toNanos(2);
+
+  private final String nodeName;
+  private final Placement placement;
+  private final Function<String, NodeStatus> statuses;
+  private final BiPredicate<Integer, String> isFollowerCurrent;
+  private final Map<String, StabilityTracker> trackers = new HashMap<>();
+  private long lastHandoverNanos;
+  private long providersReachedAtNanos;
+
+  HandoverPlanner(
+      String nodeName,
+      Placement placement,
+      Function<String, NodeStatus> statuses,
+      BiPredicate<Integer, String> isFollowerCurrent,
+      long nowNanos) {
+    this.nodeName = nodeName;
+    this.placement = placement;
+    this.statuses = statuses;
+    this.isFollowerCurrent = isFollowerCurrent;
+    lastHandoverNanos = nowNanos;
+    providersReachedAtNanos = nowNanos;
+    streamHandovers(placement.listShards(nodeName))
+        .forEach(handover -> trackers.put(handover.successorName(), new StabilityTracker()));
+  }
+
+  /** Called periodically with the shards that this server leads and is not yet handing over. */
+  Optional<Handover> planHandover(List<Integer> leaderShards, long nowNanos) {
+    trackers.forEach((name, tracker) -> tracker.recordHealth(isHealthy(name), nowNanos));
+    if (trackers.keySet().stream().noneMatch(this::reachesMoreProviders)) {
+      providersReachedAtNanos = nowNanos;
+    }
+    Predicate<Handover> filter;
+    if (statuses.apply(nodeName).getDraining()) {
+      filter = handover -> statuses.apply(handover.successorName()).getReady();
+    } else if (nowNanos - providersReachedAtNanos >= PROVIDER_OUTAGE_DELAY_NANOS) {
+      filter = handover -> reachesMoreProviders(handover.successorName());
+    } else if (isBalancingDue(nowNanos)) {
+      filter = handover -> improvesBalance(handover, leaderShards.size(), nowNanos);
+    } else {
+      return Optional.empty();
+    }
+    Optional<Handover> selected =
+        streamHandovers(leaderShards)
+            .filter(filter)
+            .filter(handover -> isFollowerCurrent.test(handover.shard(), handover.successorName()))
+            .min(
+                Comparator.comparing((Handover handover) -> !hasWorkers(handover.successorName()))
+                    .thenComparing(handover -> !isToPreferredLeader(handover))
+                    .thenComparingInt(handover -> getLeaderCount(handover.successorName())));
+    if (selected.isPresent()) {
+      lastHandoverNanos = nowNanos;
+    }
+    return selected;
+  }
+
+  private Stream<Handover> streamHandovers(List<Integer> shards) {
+    return shards.stream()
+        .flatMap(
+            shard ->
+                placement.getReplicaNames(shard).stream().map(name -> new Handover(shard, name)))
+        .filter(handover -> !handover.successorName().equals(nodeName));
+  }
+
+  private boolean isBalancingDue(long nowNanos) {
+    return nowNanos - lastHandoverNanos >= BALANCING_INTERVAL_NANOS
+        && trackers.values().stream()
+            .noneMatch(tracker -> tracker.hasFailedSince(nowNanos - FAILURE_COOLDOWN_NANOS));
+  }
+
+  private boolean improvesBalance(Handover handover, int leaderCount, long nowNanos) {
+    String successorName = handover.successorName();
+    boolean reducesSkew =
+        !placement.getPreferredLeader(handover.shard()).equals(nodeName)
+            && leaderCount > getLeaderCount(successorName) + 1;
+    return (isToPreferredLeader(handover) || reducesSkew)
+        && requireNonNull(trackers.get(successorName)).isStable(nowNanos)
+        && hasWorkers(successorName);
+  }
+
+  private boolean isToPreferredLeader(Handover handover) {
+    return placement.getPreferredLeader(handover.shard()).equals(handover.successorName());
+  }
+
+  private int getLeaderCount(String name) {
+    return statuses.apply(name).getLeaderTermsCount();
+  }
+
+  /** Returns whether {@code name} is ready and reaches every provider that this server reaches. */
+  private boolean isHealthy(String name) {
+    return statuses.apply(name).getReady()
+        && getUnreachableProviders(nodeName).containsAll(getUnreachableProviders(name));
+  }
+
+  private boolean reachesMoreProviders(String name) {
+    return isHealthy(name)
+        && getUnreachableProviders(name).size() < getUnreachableProviders(nodeName).size();
+  }
+
+  private List<String> getUnreachableProviders(String name) {
+    return statuses.apply(name).getUnreachableProvidersList();
+  }
+
+  /** Returns whether {@code name} has a worker for every task type that this server has one for. */
+  private boolean hasWorkers(String name) {
+    return collectTaskTypes(name).containsAll(collectTaskTypes(nodeName));
+  }
+
+  private Set<TaskType> collectTaskTypes(String name) {
+    return statuses.apply(name).getWorkersList().stream()
+        .flatMap(worker -> worker.getTaskTypesList().stream())
+        .collect(Collectors.toSet());
+  }
+}

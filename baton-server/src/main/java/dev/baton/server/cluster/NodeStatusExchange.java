@@ -1,0 +1,68 @@
+package dev.baton.server.cluster;
+
+import static dev.baton.journal.transport.PeerMessages.parseMessage;
+
+import com.google.protobuf.ByteString;
+import dev.baton.journal.transport.Lane;
+import dev.baton.journal.transport.PeerTransport;
+import dev.baton.protocol.NodeStatus;
+import dev.baton.server.routing.ServiceIds;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Sends this server's status to every other server, and keeps the latest status of each. */
+public final class NodeStatusExchange {
+  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(1);
+
+  private record Delivery(NodeStatus status, long sentAtNanos, CompletableFuture<?> reply) {}
+
+  private final List<String> nodeNames;
+  private final PeerTransport transport;
+  private final Map<String, NodeStatus> statuses = new ConcurrentHashMap<>();
+  private final Map<String, Delivery> lastDeliveries = new HashMap<>();
+
+  /** {@code nodeNames} includes this server, which receives its own status like any other. */
+  public NodeStatusExchange(List<String> nodeNames, PeerTransport transport) {
+    this.nodeNames = nodeNames;
+    this.transport = transport;
+    transport.registerHandler(
+        ServiceIds.NODE_STATUS,
+        (senderName, payload) -> {
+          statuses.put(senderName, parseMessage(NodeStatus.parser(), payload));
+          return CompletableFuture.completedFuture(ByteString.EMPTY);
+        });
+  }
+
+  boolean isReachable(String nodeName) {
+    return transport.getSilenceDuration(nodeName).compareTo(SILENCE_TIMEOUT) < 0;
+  }
+
+  /** Returns the empty status for a server that is not reachable. */
+  NodeStatus getStatus(String nodeName) {
+    NodeStatus status = isReachable(nodeName) ? statuses.get(nodeName) : null;
+    return status == null ? NodeStatus.getDefaultInstance() : status;
+  }
+
+  /** Sends {@code status} to the servers that may not have it. Called by one thread only. */
+  void publishStatus(NodeStatus status) {
+    long nowNanos = System.nanoTime();
+    for (String nodeName : nodeNames) {
+      Delivery last = lastDeliveries.get(nodeName);
+      if (last == null
+          || last.reply().isCompletedExceptionally()
+          || nowNanos - last.sentAtNanos() >= REFRESH_INTERVAL.toNanos()
+          || !last.status().equals(status)) {
+        ByteString payload = status.toByteString();
+        CompletableFuture<?> reply =
+            transport.sendRequest(
+                nodeName, Lane.CONTROL, 0, ServiceIds.NODE_STATUS, payload, REFRESH_INTERVAL);
+        lastDeliveries.put(nodeName, new Delivery(status, nowNanos, reply));
+      }
+    }
+  }
+}

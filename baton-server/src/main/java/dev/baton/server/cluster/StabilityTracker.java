@@ -1,0 +1,35 @@
+package dev.baton.server.cluster;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/** Tells whether a server has been healthy for long enough. Each failure doubles that duration. */
+final class StabilityTracker {
+  private static final long INITIAL_HOLD_DOWN_NANOS = SECONDS.toNanos(5);
+  private static final int MAX_FAILURE_COUNT = 5;
+  private static final long FAILURE_RESET_NANOS = MINUTES.toNanos(5);
+
+  private boolean healthy;
+  private long changedAtNanos;
+  private int failureCount;
+
+  void recordHealth(boolean isHealthy, long nowNanos) {
+    if (isHealthy == healthy) {
+      return;
+    }
+    if (!isHealthy) {
+      boolean isFirstFailure = nowNanos - changedAtNanos >= FAILURE_RESET_NANOS;
+      failureCount = isFirstFailure ? 1 : Math.min(failureCount + 1, MAX_FAILURE_COUNT);
+    }
+    healthy = isHealthy;
+    changedAtNanos = nowNanos;
+  }
+
+  boolean isStable(long nowNanos) {
+    return healthy && nowNanos - changedAtNanos >= INITIAL_HOLD_DOWN_NANOS << failureCount;
+  }
+
+  boolean hasFailedSince(long sinceNanos) {
+    return !healthy && failureCount > 0 && changedAtNanos - sinceNanos > 0;
+  }
+}

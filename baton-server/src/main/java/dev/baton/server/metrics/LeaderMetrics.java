@@ -1,0 +1,83 @@
+package dev.baton.server.metrics;
+
+import com.google.common.base.Stopwatch;
+import dev.baton.core.port.ShardMetrics;
+import dev.baton.gateway.ProviderStatus;
+import dev.baton.protocol.CallCounters;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/** Records the measurements of all shards that this server leads. */
+public final class LeaderMetrics implements ShardMetrics {
+  private static final List<Duration> LATENCY_BUCKETS =
+      IntStream.of(5, 10, 25, 50, 75, 100, 150, 250, 500, 1_000, 2_500, 10_000)
+          .mapToObj(Duration::ofMillis)
+          .toList();
+
+  private final Stopwatch uptime = Stopwatch.createStarted();
+  private final Timer commitLatency;
+  private final Timer sendDelay;
+  private final Counter fencedUpdates;
+  private final Counter fencedCalls;
+
+  public LeaderMetrics(MeterRegistry registry) {
+    commitLatency =
+        registerTimer(
+            registry, "baton.commit.latency", "Time from a log entry's proposal to its apply.");
+    sendDelay =
+        registerTimer(
+            registry, "baton.call.delay", "Time from the leader's receipt of a call to its send.");
+    var refusals =
+        Counter.builder("baton.stale.refusals")
+            .description("Worker updates and provider calls that fencing refused.")
+            .withRegistry(registry);
+    fencedUpdates = refusals.withTag("kind", "update");
+    fencedCalls = refusals.withTag("kind", "call");
+  }
+
+  private static Timer registerTimer(MeterRegistry registry, String name, String description) {
+    return Timer.builder(name)
+        .description(description)
+        .serviceLevelObjectives(LATENCY_BUCKETS.toArray(Duration[]::new))
+        .register(registry);
+  }
+
+  @Override
+  public void recordCommitLatency(long nanos) {
+    commitLatency.record(Duration.ofNanos(nanos));
+  }
+
+  @Override
+  public void recordSendDelay(long nanos) {
+    sendDelay.record(Duration.ofNanos(nanos));
+  }
+
+  @Override
+  public void recordFencedUpdate() {
+    fencedUpdates.increment();
+  }
+
+  @Override
+  public void recordFencedCall() {
+    fencedCalls.increment();
+  }
+
+  /** Returns the totals that this server shares with the others. */
+  public CallCounters buildCallCounters(List<ProviderStatus> providers) {
+    return CallCounters.newBuilder()
+        .setSampledAtMillis(uptime.elapsed().toMillis())
+        .setCallCount(
+            providers.stream()
+                .flatMap(provider -> provider.attemptCounts().values().stream())
+                .reduce(0L, Long::sum))
+        .setOpenCallCount(providers.stream().mapToInt(ProviderStatus::openCallCount).sum())
+        .setDelaySampleCount(sendDelay.count())
+        .setDelaySumMicros((long) sendDelay.totalTime(TimeUnit.MICROSECONDS))
+        .build();
+  }
+}

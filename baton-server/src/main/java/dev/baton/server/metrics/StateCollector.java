@@ -1,0 +1,149 @@
+package dev.baton.server.metrics;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.base.Ascii;
+import dev.baton.gateway.HttpEffectGateway;
+import dev.baton.gateway.ProviderStatus;
+import dev.baton.protocol.AttemptStatus;
+import dev.baton.protocol.ShardSummary;
+import dev.baton.server.cluster.ClusterMonitor;
+import dev.baton.server.cluster.ClusterStatus;
+import dev.baton.server.shard.LocalShards;
+import dev.baton.server.shard.ShardHost;
+import io.prometheus.metrics.model.registry.MultiCollector;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Reads the state of the cluster, the gateway and the shards at each scrape. It blocks. */
+public final class StateCollector implements MultiCollector {
+  private static final int SHARD_TIMEOUT_SECONDS = 2;
+
+  private final ClusterMonitor monitor;
+  private final HttpEffectGateway gateway;
+  private final LocalShards shards;
+
+  public StateCollector(ClusterMonitor monitor, HttpEffectGateway gateway, LocalShards shards) {
+    this.monitor = monitor;
+    this.gateway = gateway;
+    this.shards = shards;
+  }
+
+  @Override
+  public MetricSnapshots collect() {
+    var samples = new Samples();
+    collectServer(samples);
+    collectCluster(samples, monitor.getStatus());
+    gateway.getProviderStatuses().forEach(provider -> collectProvider(samples, provider));
+    // Only leaders report tasks, so that a sum over the servers counts each task once.
+    List<ShardSummary> summaries =
+        shards
+            .inspectShards(
+                shard ->
+                    shard.isLeader() ? shard.buildSummary() : ShardSummary.getDefaultInstance())
+            .completeOnTimeout(List.of(), SHARD_TIMEOUT_SECONDS, SECONDS)
+            .join();
+    if (!summaries.isEmpty()) {
+      collectTasks(samples, summaries);
+    }
+    return samples.buildSnapshots();
+  }
+
+  private void collectServer(Samples samples) {
+    samples.addGauge(
+        "baton_ready",
+        "1 while /readyz answers 200.",
+        Labels.EMPTY,
+        monitor.findNotReadyReason() == null ? 1 : 0);
+    samples.addGauge(
+        "baton_overloaded",
+        "1 while a lagging thread, the heap or the disk makes this server refuse new tasks.",
+        Labels.EMPTY,
+        shards.isOverloaded() ? 1 : 0);
+    samples.addGauge(
+        "baton_shard_thread_lag_seconds",
+        "The longest current queueing delay of a shard thread.",
+        Labels.EMPTY,
+        shards.getMaxThreadLag().toNanos() / 1e9);
+    samples.addGauge(
+        "baton_shard_leaders",
+        "Shards that this server leads.",
+        Labels.EMPTY,
+        shards.getHosts().stream().filter(ShardHost::isActiveLeader).count());
+  }
+
+  private static void collectCluster(Samples samples, ClusterStatus status) {
+    samples.addGauge(
+        "baton_leaderless_shards",
+        "Shards for which this server reaches no leader.",
+        Labels.EMPTY,
+        status.shards().stream().filter(shard -> shard.leaderName() == null).count());
+    samples.addGauge(
+        "baton_workers",
+        "Workers with a session on a reachable server.",
+        Labels.EMPTY,
+        status.workers().size());
+    for (ClusterStatus.NodeInfo node : status.nodes()) {
+      samples.addGauge(
+          "baton_peer_reachable",
+          "1 while this server reaches the peer, directly or through a relay.",
+          Labels.of("peer", node.name(), "peer_region", node.region()),
+          node.reachable() ? 1 : 0);
+    }
+  }
+
+  private static void collectProvider(Samples samples, ProviderStatus provider) {
+    Labels labels = Labels.of("provider", provider.name());
+    for (AttemptStatus status : EnumSet.complementOf(EnumSet.of(AttemptStatus.UNRECOGNIZED))) {
+      String statusName = Ascii.toLowerCase(status.name().replace("ATTEMPT_STATUS_", ""));
+      samples.addCounter(
+          "baton_calls",
+          "Finished attempts of provider calls.",
+          labels.add("status", statusName),
+          provider.attemptCounts().getOrDefault(status, 0L));
+    }
+    samples.addCounter(
+        "baton_status_queries", "Finished status queries.", labels, provider.statusQueryCount());
+    samples.addGauge(
+        "baton_open_calls",
+        "Calls that are reserved, queued or in flight.",
+        labels,
+        provider.openCallCount());
+    samples.addGauge(
+        "baton_provider_reachable",
+        "0 while this server cannot connect to the provider.",
+        labels,
+        provider.reachable() ? 1 : 0);
+    samples.addGauge(
+        "baton_provider_circuit_open",
+        "1 while failures or a Retry-After header throttle the provider's calls.",
+        labels,
+        provider.circuitOpen() ? 1 : 0);
+  }
+
+  private void collectTasks(Samples samples, List<ShardSummary> summaries) {
+    samples.addGauge(
+        "baton_live_tasks",
+        "Unfinished tasks in the shards that this server leads.",
+        Labels.EMPTY,
+        summaries.stream().mapToLong(ShardSummary::getLiveTaskCount).sum());
+    Map<String, Long> unresolvedCounts = new HashMap<>();
+    gateway.getProviderStatuses().forEach(provider -> unresolvedCounts.put(provider.name(), 0L));
+    for (ShardSummary summary : summaries) {
+      summary
+          .getUnresolvedCountsByProviderMap()
+          .forEach((provider, count) -> unresolvedCounts.merge(provider, count, Long::sum));
+    }
+    unresolvedCounts.forEach(
+        (provider, count) ->
+            samples.addGauge(
+                "baton_unresolved_effects",
+                "Unresolved effects in the shards that this server leads.",
+                Labels.of("provider", provider),
+                count));
+  }
+}

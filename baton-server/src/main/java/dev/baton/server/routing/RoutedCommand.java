@@ -1,0 +1,58 @@
+package dev.baton.server.routing;
+
+import static dev.baton.protocol.ResultCode.RESULT_CODE_COMMIT_UNKNOWN;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_NO_QUORUM;
+
+import dev.baton.core.apply.CommandResults;
+import dev.baton.protocol.Command;
+import dev.baton.protocol.CommandResult;
+import dev.baton.protocol.ResultCode;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Follows a shard's leader. Repeating an attempt is safe, because every command is idempotent. */
+final class RoutedCommand extends RoutedRequest<CommandResult> {
+  private final ReplicaClient client;
+  private final Command command;
+
+  RoutedCommand(
+      int shard, Command command, ShardLocator locator, ReplicaClient client, long nowNanos) {
+    super(shard, locator, nowNanos);
+    this.client = client;
+    this.command = command;
+  }
+
+  @Override
+  @Nullable String selectTarget(int failureCount, Duration elapsed) {
+    return locator.findLeader(shard);
+  }
+
+  @Override
+  CompletableFuture<CommandResult> sendAttempt(String nodeName) {
+    return client.sendCommand(nodeName, shard, command, QUORUM_TIMEOUT);
+  }
+
+  @Override
+  Duration getTimeout() {
+    return QUORUM_TIMEOUT;
+  }
+
+  @Override
+  ResultCode getCode(CommandResult attemptResult) {
+    return attemptResult.getCode();
+  }
+
+  @Override
+  CommandResult buildTimeoutResult(boolean mayHaveApplied) {
+    return mayHaveApplied
+        ? CommandResults.buildRejection(
+            RESULT_CODE_COMMIT_UNKNOWN,
+            "No majority of shard=%d confirmed the request in time. It may have been saved: repeat it in any region.",
+            shard)
+        : CommandResults.buildRejection(
+            RESULT_CODE_NO_QUORUM,
+            "This server reaches no leader of shard=%d. Nothing was saved: try another region.",
+            shard);
+  }
+}

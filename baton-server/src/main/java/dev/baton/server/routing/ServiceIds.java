@@ -1,0 +1,11 @@
+package dev.baton.server.routing;
+
+/** The server's services on the peer transport. IDs below 64 belong to the journal. */
+public final class ServiceIds {
+  public static final int COMMAND = 64;
+  public static final int QUERY = 65;
+  public static final int NODE_STATUS = 66;
+  public static final int RATE_BUDGET = 67;
+
+  private ServiceIds() {}
+}

@@ -1,0 +1,163 @@
+package dev.baton.server.shard;
+
+import static dev.baton.protocol.ResultCode.RESULT_CODE_NO_QUORUM;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_OVERLOADED;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.collect.Lists;
+import dev.baton.core.Shard;
+import dev.baton.core.apply.CommandResults;
+import dev.baton.core.leader.ShardLeader;
+import dev.baton.core.port.WorkerSession;
+import dev.baton.core.query.QueryPlanner;
+import dev.baton.journal.Journal;
+import dev.baton.protocol.Command;
+import dev.baton.protocol.CommandResult;
+import dev.baton.protocol.Query;
+import dev.baton.protocol.QueryResult;
+import dev.baton.server.cluster.Placement;
+import dev.baton.server.routing.ShardRouter;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** This server's replicas and their threads. As a {@link ShardRouter} it never forwards. */
+public final class LocalShards implements ShardRouter, AutoCloseable {
+  /** Creates the shard with the given index. */
+  @FunctionalInterface
+  public interface ShardFactory {
+    Shard createShard(int index, Executor shardExecutor, Executor readExecutor);
+  }
+
+  private static final int MAX_THREAD_COUNT = 8;
+  private static final int MAX_QUEUED_READ_COUNT = 8_192;
+
+  private final Map<Integer, ShardHost> hosts = new ConcurrentHashMap<>();
+  private final OverloadDetector overloadDetector;
+  private final List<ShardThread> threads;
+  private final ExecutorService readExecutor;
+
+  public LocalShards(OverloadDetector overloadDetector) {
+    this.overloadDetector = overloadDetector;
+    int threadCount =
+        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREAD_COUNT);
+    var threadFactory = new DefaultThreadFactory("shard", true);
+    threads = Stream.generate(() -> new ShardThread(threadFactory)).limit(threadCount).toList();
+    readExecutor =
+        new ThreadPoolExecutor(
+            threadCount + 1,
+            threadCount + 1,
+            0,
+            SECONDS,
+            new LinkedBlockingQueue<>(MAX_QUEUED_READ_COUNT),
+            new DefaultThreadFactory("shard-read", true));
+  }
+
+  /** Starts the replicas that {@code placement} assigns to {@code nodeName}. */
+  public void startReplicas(
+      String nodeName,
+      Placement placement,
+      Journal journal,
+      ShardFactory factory,
+      ShardHost.LeadershipListener leadershipListener) {
+    // In order of preferred leader, so that each thread gets an equal share of the leaders.
+    List<Integer> indexes =
+        placement.listShards(nodeName).stream()
+            .sorted(Comparator.comparing(placement::getPreferredLeader))
+            .toList();
+    for (int index : indexes) {
+      ShardThread thread = threads.get(hosts.size() % threads.size());
+      List<String> replicaNames = placement.getReplicaNames(index);
+      hosts.put(
+          index,
+          new ShardHost(
+              index,
+              factory.createShard(index, thread, readExecutor),
+              thread,
+              replicaNames.stream().filter(name -> !name.equals(nodeName)).toList(),
+              leadershipListener,
+              listener -> journal.startReplica(index, replicaNames, thread, listener)));
+    }
+  }
+
+  public Collection<ShardHost> getHosts() {
+    return hosts.values();
+  }
+
+  public @Nullable ShardHost findHost(int shard) {
+    return hosts.get(shard);
+  }
+
+  public Duration getMaxThreadLag() {
+    return Collections.max(Lists.transform(threads, ShardThread::getLag));
+  }
+
+  public boolean isOverloaded() {
+    return overloadDetector.findOverloadCause(getMaxThreadLag()) != null;
+  }
+
+  public void setWorkers(List<? extends WorkerSession> sessions) {
+    hosts.values().forEach(host -> host.setWorkers(sessions));
+  }
+
+  /** Applies {@code reader} to each shard on its thread, after the work that is already queued. */
+  public <T> CompletableFuture<List<T>> inspectShards(Function<Shard, T> reader) {
+    List<CompletableFuture<T>> results =
+        hosts.values().stream().map(host -> host.inspectShard(reader)).toList();
+    return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());
+  }
+
+  @Override
+  public void submitCommand(int shard, Command command, Consumer<CommandResult> callback) {
+    ShardHost host = hosts.get(shard);
+    if (host == null || !host.isActiveLeader()) {
+      callback.accept(ShardLeader.NOT_LEADER);
+      return;
+    }
+    String overloadCause =
+        command.hasStartTask() ? overloadDetector.findOverloadCause(host.getThreadLag()) : null;
+    if (overloadCause == null) {
+      host.submitCommand(command, callback);
+    } else {
+      callback.accept(
+          CommandResults.buildRejection(
+              RESULT_CODE_OVERLOADED,
+              "The leader of shard=%d accepts no new task: %s.",
+              shard,
+              overloadCause));
+    }
+  }
+
+  @Override
+  public void submitQuery(int shard, Query query, Consumer<QueryResult> callback) {
+    ShardHost host = hosts.get(shard);
+    if (host == null) {
+      callback.accept(
+          QueryPlanner.buildFailure(
+              RESULT_CODE_NO_QUORUM, "This server has no replica of shard=" + shard + "."));
+    } else {
+      host.submitQuery(query, callback);
+    }
+  }
+
+  @Override
+  public void close() {
+    threads.forEach(ShardThread::close);
+    readExecutor.close();
+  }
+}

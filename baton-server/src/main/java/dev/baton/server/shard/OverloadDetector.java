@@ -1,0 +1,38 @@
+package dev.baton.server.shard;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when to refuse new tasks, so that running tasks keep the remaining capacity. */
+public final class OverloadDetector {
+  private static final Duration MAX_THREAD_LAG = Duration.ofMillis(250);
+  private static final double MAX_LIVE_HEAP_RATIO = 0.8;
+  private static final double RESERVED_DISK_RATIO = 0.1;
+  private static final long MAX_RESERVED_DISK_BYTES = 2L << 30;
+
+  private volatile @Nullable String exhaustedResource;
+
+  public void recordUsage(ResourceUsage usage) {
+    long reservedDiskBytes =
+        Math.min((long) (usage.totalDiskBytes() * RESERVED_DISK_RATIO), MAX_RESERVED_DISK_BYTES);
+    if (usage.freeDiskBytes() < reservedDiskBytes) {
+      exhaustedResource =
+          "its disk has free_bytes=%d, minimum %d"
+              .formatted(usage.freeDiskBytes(), reservedDiskBytes);
+    } else if (usage.liveHeapRatio() > MAX_LIVE_HEAP_RATIO) {
+      exhaustedResource =
+          "its heap is %.0f%% full, limit %.0f%%"
+              .formatted(100 * usage.liveHeapRatio(), 100 * MAX_LIVE_HEAP_RATIO);
+    } else {
+      exhaustedResource = null;
+    }
+  }
+
+  /** Returns null if a shard whose thread lags by {@code threadLag} may start a task. */
+  public @Nullable String findOverloadCause(Duration threadLag) {
+    return threadLag.compareTo(MAX_THREAD_LAG) > 0
+        ? "its thread lags by %d ms, limit %d ms"
+            .formatted(threadLag.toMillis(), MAX_THREAD_LAG.toMillis())
+        : exhaustedResource;
+  }
+}

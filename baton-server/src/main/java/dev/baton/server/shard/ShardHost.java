@@ -1,0 +1,194 @@
+package dev.baton.server.shard;
+
+import static dev.baton.protocol.ResultCode.RESULT_CODE_NO_QUORUM;
+
+import dev.baton.core.Shard;
+import dev.baton.core.port.ReplicatedLog;
+import dev.baton.core.port.StateStore;
+import dev.baton.core.port.WorkerSession;
+import dev.baton.core.query.QueryPlanner;
+import dev.baton.journal.Replica;
+import dev.baton.journal.ReplicaListener;
+import dev.baton.protocol.Command;
+import dev.baton.protocol.CommandResult;
+import dev.baton.protocol.ExecutionId;
+import dev.baton.protocol.LogEntry;
+import dev.baton.protocol.Query;
+import dev.baton.protocol.QueryResult;
+import dev.baton.protocol.TaskUpdate;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Connects one {@link Shard} to its {@link Replica} and its thread. Methods are thread-safe and do
+ * not block.
+ */
+public final class ShardHost {
+  /** Called on the shard's thread. */
+  @FunctionalInterface
+  public interface LeadershipListener {
+    void onLeadershipChanged(int shard, boolean isLeader);
+  }
+
+  private static final Logger logger = LoggerFactory.getLogger(ShardHost.class);
+
+  private final int index;
+  private final Shard shard;
+  private final ShardThread thread;
+  private final List<String> peerNames;
+  private final LeadershipListener leadershipListener;
+  private final Replica replica;
+  private volatile long leaderTerm;
+  private volatile boolean handingOver;
+
+  ShardHost(
+      int index,
+      Shard shard,
+      ShardThread thread,
+      List<String> peerNames,
+      LeadershipListener leadershipListener,
+      Function<ReplicaListener, Replica> startReplica) {
+    this.index = index;
+    this.shard = shard;
+    this.thread = thread;
+    this.peerNames = peerNames;
+    this.leadershipListener = leadershipListener;
+    replica = startReplica.apply(new Listener());
+    thread.addTickListener(() -> runGuarded(shard::tick));
+  }
+
+  public int getIndex() {
+    return index;
+  }
+
+  public Replica getReplica() {
+    return replica;
+  }
+
+  /** Returns the term in which this replica leads, or 0. */
+  public long getLeaderTerm() {
+    return leaderTerm;
+  }
+
+  /** Returns whether this replica leads and has not begun a handover. */
+  public boolean isActiveLeader() {
+    return leaderTerm != 0 && !handingOver;
+  }
+
+  /** Does nothing if the shard cannot be handed over yet. */
+  public void startHandover(String successorName) {
+    execute(
+        () -> {
+          if (shard.prepareHandover(() -> replica.transferLeadership(successorName))) {
+            handingOver = true;
+            logger.info("Handing over shard={} to node={}", index, successorName);
+          }
+        });
+  }
+
+  public void submitUpdate(WorkerSession session, TaskUpdate update) {
+    execute(() -> shard.submitUpdate(session, update));
+  }
+
+  public void loadHistory(WorkerSession session, ExecutionId execution) {
+    execute(() -> shard.loadHistory(session, execution));
+  }
+
+  void setWorkers(List<? extends WorkerSession> sessions) {
+    execute(() -> shard.setWorkers(sessions));
+  }
+
+  void submitCommand(Command command, Consumer<CommandResult> callback) {
+    execute(() -> shard.submitCommand(command, callback));
+  }
+
+  void submitQuery(Query query, Consumer<QueryResult> callback) {
+    if (!replica.hasJoined()) {
+      callback.accept(buildUnavailableResult("has not caught up"));
+    } else if (query.getAllowStale()) {
+      thread.execute(() -> shard.submitQuery(query, callback));
+    } else {
+      // A stage of a future that is already complete would run on the calling thread.
+      var _ =
+          replica
+              .awaitReadIndex()
+              .thenRunAsync(() -> shard.submitQuery(query, callback), thread)
+              .exceptionally(
+                  _ -> {
+                    callback.accept(buildUnavailableResult("cannot confirm that it is current"));
+                    return null;
+                  });
+    }
+  }
+
+  private QueryResult buildUnavailableResult(String cause) {
+    return QueryPlanner.buildFailure(
+        RESULT_CODE_NO_QUORUM, "The replica of shard=%d %s.".formatted(index, cause));
+  }
+
+  Duration getThreadLag() {
+    return thread.getLag();
+  }
+
+  <T> CompletableFuture<T> inspectShard(Function<Shard, T> reader) {
+    return CompletableFuture.supplyAsync(() -> reader.apply(shard), thread);
+  }
+
+  private void execute(Runnable action) {
+    thread.execute(() -> runGuarded(action));
+  }
+
+  // Only apply changes replicated state, so a failure elsewhere can have damaged only the leader's
+  // transient state. Ending the term discards that state.
+  private void runGuarded(Runnable action) {
+    try {
+      action.run();
+    } catch (RuntimeException e) {
+      logger.error("Unexpected failure in shard={} term={}", index, leaderTerm, e);
+      if (shard.isLeader()) {
+        replica.transferLeadership(
+            peerNames.stream()
+                .filter(replica::isFollowerCurrent)
+                .findFirst()
+                .orElse(peerNames.getFirst()));
+        shard.stopLeading();
+      }
+    }
+  }
+
+  private final class Listener implements ReplicaListener {
+    @Override
+    public void onStateLoaded(StateStore store) {
+      shard.loadState(store);
+    }
+
+    @Override
+    public void onEntryCommitted(long entryIndex, long term, LogEntry entry) {
+      shard.applyEntry(entryIndex, term, entry);
+    }
+
+    @Override
+    public void onLeadershipStarted(long term, long lastForeignEntryNanos) {
+      // The constructor may not have assigned `replica` yet, but it has before the first tick.
+      ReplicatedLog log = (entryTerm, entry) -> replica.propose(entryTerm, entry);
+      shard.startLeading(log, term, lastForeignEntryNanos);
+      handingOver = false;
+      leaderTerm = term;
+      leadershipListener.onLeadershipChanged(index, true);
+      logger.info("Started leading shard={} term={}", index, term);
+    }
+
+    @Override
+    public void onLeadershipStopped() {
+      logger.info("Stopped leading shard={} term={}", index, leaderTerm);
+      leaderTerm = 0;
+      leadershipListener.onLeadershipChanged(index, false);
+      shard.stopLeading();
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package dev.baton.server.worker;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.time.Duration;
+
+/**
+ * Decides when a silent worker loses its session. Only the echo of a newer ping renews the lease,
+ * so a link that is cut in either direction lets it expire. No promise depends on the lease.
+ */
+final class SessionLease {
+  static final Duration PING_INTERVAL = Duration.ofMillis(250);
+
+  private static final long DURATION_NANOS = MILLISECONDS.toNanos(1_500);
+  private static final long STALL_THRESHOLD_NANOS = 2 * PING_INTERVAL.toNanos();
+
+  /** Assumes that a worker receives and parses at least 10 MB/s. */
+  private static final long TRANSFER_NANOS_PER_BYTE = 100;
+
+  private long deadlineNanos;
+  private long lastPingNanos;
+  private long lastPing;
+  private long lastPong;
+
+  /** The largest frame that may still be ahead of the unanswered pings, and the ping before it. */
+  private int largestFrameBytes;
+
+  private long pingBeforeLargestFrame;
+
+  SessionLease(long nowNanos) {
+    lastPingNanos = nowNanos;
+    restart(nowNanos);
+  }
+
+  void restart(long nowNanos) {
+    deadlineNanos = nowNanos + DURATION_NANOS;
+  }
+
+  /** Returns the next ping. A late call reveals a stall of this server, and restarts the lease. */
+  long createPing(long nowNanos) {
+    if (nowNanos - lastPingNanos > STALL_THRESHOLD_NANOS) {
+      restart(nowNanos);
+    }
+    lastPingNanos = nowNanos;
+    return ++lastPing;
+  }
+
+  void recordPong(long pong, long nowNanos) {
+    if (pong > lastPong && pong <= lastPing) {
+      lastPong = pong;
+      restart(nowNanos);
+      if (pong > pingBeforeLargestFrame) {
+        largestFrameBytes = 0;
+      }
+    }
+  }
+
+  /** Extends the lease by the time for which a frame of {@code sizeBytes} can delay pings. */
+  void recordSentFrame(int sizeBytes) {
+    if (sizeBytes > largestFrameBytes) {
+      largestFrameBytes = sizeBytes;
+      pingBeforeLargestFrame = lastPing;
+    }
+  }
+
+  boolean isExpired(long nowNanos) {
+    return nowNanos - deadlineNanos > largestFrameBytes * TRANSFER_NANOS_PER_BYTE;
+  }
+}

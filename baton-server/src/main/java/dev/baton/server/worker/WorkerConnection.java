@@ -1,0 +1,215 @@
+package dev.baton.server.worker;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Ascii;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.baton.core.port.WorkerSession;
+import dev.baton.protocol.ExecutionId;
+import dev.baton.protocol.Hello;
+import dev.baton.protocol.ServerFrame;
+import dev.baton.protocol.ServerMessage;
+import dev.baton.protocol.WorkerFrame;
+import dev.baton.protocol.WorkerMessage;
+import dev.baton.server.shard.LocalShards;
+import dev.baton.server.shard.ShardHost;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import io.vertx.core.Context;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.ServerWebSocket;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One worker session. Apart from {@link WorkerSession}'s methods, it runs on its event loop. */
+final class WorkerConnection implements WorkerSession {
+  private static final Logger logger = LoggerFactory.getLogger(WorkerConnection.class);
+  private static final Duration HELLO_TIMEOUT = Duration.ofSeconds(10);
+  private static final int MAX_CLOSE_REASON_LENGTH = 123;
+  private static final int MAX_WRITE_QUEUE_BYTES = 1 << 20;
+
+  /** After this much input, reading pauses until the shard threads have consumed it. */
+  private static final int INPUT_WINDOW_BYTES = 16 << 20;
+
+  private final ServerWebSocket socket;
+  private final Context context;
+  private final WorkerEndpoint endpoint;
+  private final LocalShards shards;
+  private final OutboundQueue outboundQueue = new OutboundQueue();
+  private final AtomicBoolean flushScheduled = new AtomicBoolean();
+  private final SessionLease lease = new SessionLease(System.nanoTime());
+  private volatile @Nullable Hello hello;
+  private volatile boolean closed;
+  private boolean draining;
+  private long timerId;
+  private int windowBytes;
+
+  WorkerConnection(
+      ServerWebSocket socket, Context context, WorkerEndpoint endpoint, LocalShards shards) {
+    this.socket = socket;
+    this.context = context;
+    this.endpoint = endpoint;
+    this.shards = shards;
+  }
+
+  void start() {
+    socket.setWriteQueueMaxSize(MAX_WRITE_QUEUE_BYTES);
+    socket.binaryMessageHandler(this::handleFrame);
+    socket.drainHandler(_ -> scheduleFlush());
+    socket.exceptionHandler(error -> abortSession(error.getClass().getSimpleName()));
+    socket.closeHandler(_ -> endSession(WebSocketCloseStatus.NORMAL_CLOSURE, "disconnected"));
+    timerId = context.owner().setTimer(HELLO_TIMEOUT.toMillis(), _ -> abortSession("no Hello"));
+  }
+
+  @Override
+  public Hello getHello() {
+    return requireNonNull(hello);
+  }
+
+  @Override
+  public void sendMessage(ServerMessage message) {
+    if (!closed) {
+      outboundQueue.addMessage(message);
+      scheduleFlush();
+    }
+  }
+
+  private void scheduleFlush() {
+    if (flushScheduled.compareAndSet(false, true)) {
+      context.runOnContext(_ -> flushMessages());
+    }
+  }
+
+  private void flushMessages() {
+    flushScheduled.set(false);
+    if (outboundQueue.hasOverflowed()) {
+      abortSession("over " + OutboundQueue.MAX_QUEUED_BYTES + " bytes are queued for the worker");
+    }
+    while (!closed && !socket.isClosed() && !outboundQueue.isEmpty() && !socket.writeQueueFull()) {
+      writeFrame(outboundQueue.removeFrame());
+    }
+  }
+
+  private void writeFrame(ServerFrame frame) {
+    lease.recordSentFrame(frame.getSerializedSize());
+    socket.writeFinalBinaryFrame(Buffer.buffer(frame.toByteArray()));
+  }
+
+  private void handleFrame(Buffer buffer) {
+    try {
+      for (WorkerMessage message : WorkerFrame.parseFrom(buffer.getBytes()).getMessagesList()) {
+        if (!closed) {
+          handleMessage(message);
+        }
+      }
+    } catch (InvalidProtocolBufferException | IllegalArgumentException e) {
+      abortSession("invalid frame: " + e.getMessage());
+    }
+    windowBytes += buffer.length();
+    if (isInputPaused()) {
+      socket.pause();
+      var _ = shards.inspectShards(_ -> true).thenRunAsync(this::resumeInput, this::runOnEventLoop);
+    }
+  }
+
+  private boolean isInputPaused() {
+    return windowBytes >= INPUT_WINDOW_BYTES;
+  }
+
+  private void resumeInput() {
+    windowBytes = 0;
+    socket.resume();
+  }
+
+  private void handleMessage(WorkerMessage message) {
+    checkArgument(message.hasHello() == (hello == null), "Hello must be sent once, and first");
+    switch (message.getKindCase()) {
+      case HELLO -> handleHello(message.getHello());
+      case PONG -> lease.recordPong(message.getPong(), System.nanoTime());
+      case UPDATE ->
+          getHost(message.getUpdate().getExecution()).submitUpdate(this, message.getUpdate());
+      case LOAD -> getHost(message.getLoad()).loadHistory(this, message.getLoad());
+      case DRAIN -> {
+        draining = true;
+        endpoint.removeSession(this);
+      }
+      case KIND_NOT_SET -> throw new IllegalArgumentException("unknown message kind");
+    }
+  }
+
+  private ShardHost getHost(ExecutionId execution) {
+    ShardHost host = shards.findHost(execution.getShard());
+    checkArgument(host != null, "this server has no replica of shard=%s", execution.getShard());
+    return host;
+  }
+
+  private void handleHello(Hello newHello) {
+    HelloValidator.checkHello(newHello);
+    hello = newHello;
+    context.owner().cancelTimer(timerId);
+    lease.restart(System.nanoTime());
+    endpoint.addSession(this);
+    scheduleTick();
+    logger.info(
+        "Started the session of worker={} region={}",
+        newHello.getWorkerName(),
+        newHello.getRegion());
+  }
+
+  private void scheduleTick() {
+    timerId = context.owner().setTimer(SessionLease.PING_INTERVAL.toMillis(), _ -> tick());
+  }
+
+  private void tick() {
+    long nowNanos = System.nanoTime();
+    if (isInputPaused()) {
+      lease.restart(nowNanos);
+    }
+    ServerMessage.Builder ping = ServerMessage.newBuilder().setPing(lease.createPing(nowNanos));
+    if (lease.isExpired(nowNanos)) {
+      abortSession("the lease expired");
+      return;
+    }
+    // Bypasses the outbound queue, so that a backlog does not cost the worker its lease.
+    writeFrame(ServerFrame.newBuilder().addMessages(ping).build());
+    if (draining) {
+      var _ =
+          shards
+              .inspectShards(shard -> shard.isOwner(this))
+              .thenAcceptAsync(this::completeDrain, this::runOnEventLoop);
+    }
+    scheduleTick();
+  }
+
+  private void completeDrain(List<Boolean> isOwnerByShard) {
+    if (!isOwnerByShard.contains(true)) {
+      endSession(WebSocketCloseStatus.NORMAL_CLOSURE, "drained");
+    }
+  }
+
+  private void runOnEventLoop(Runnable task) {
+    context.runOnContext(_ -> task.run());
+  }
+
+  private void abortSession(String reason) {
+    endSession(WebSocketCloseStatus.POLICY_VIOLATION, reason);
+  }
+
+  private void endSession(WebSocketCloseStatus status, String reason) {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    context.owner().cancelTimer(timerId);
+    endpoint.removeSession(this);
+    socket.close((short) status.code(), Ascii.truncate(reason, MAX_CLOSE_REASON_LENGTH, "..."));
+    logger.info(
+        "Ended the session of worker={}: {}",
+        hello == null ? socket.remoteAddress() : hello.getWorkerName(),
+        reason);
+  }
+}

@@ -1,0 +1,197 @@
+package dev.baton.server.cluster;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Maps;
+import dev.baton.protocol.Hello;
+import dev.baton.protocol.NodeStatus;
+import dev.baton.protocol.TaskType;
+import dev.baton.server.config.NodeConfig;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Runs one planner for each server, on statuses that are one tick old. */
+class HandoverPlannerTest {
+  private static final int SHARD_COUNT = 24;
+
+  private final Map<String, NodeStatus.Builder> liveNodes = new TreeMap<>();
+  private final Map<String, NodeStatus> publishedStatuses = new HashMap<>();
+  private final Map<String, HandoverPlanner> planners = new HashMap<>();
+  private final List<String> leaderNames = new ArrayList<>();
+  private final Set<String> laggingNodeNames = new HashSet<>();
+  private long nowNanos;
+  private int handoverCount;
+
+  @Test
+  void spreadsLeadersAtOneHandoverPerSecondAndThenStops() {
+    startCluster(1, "a");
+
+    runForSeconds(10);
+    assertThat(handoverCount).isBetween(1, 10);
+
+    runForSeconds(60);
+    assertThat(listLeaderCounts()).containsOnly(8);
+    assertThat(handoverCount).isEqualTo(16);
+  }
+
+  @Test
+  void spreadsLeadersOverSeveralServersInEachRegion() {
+    startCluster(2, "b");
+
+    runForSeconds(60);
+
+    assertThat(listLeaderCounts()).hasSize(6).containsOnly(4);
+  }
+
+  @Test
+  void spreadsLeadersOverSurvivorsAfterCooldown() {
+    startCluster(1, "a");
+    runForSeconds(60);
+    liveNodes.remove("c1");
+    Collections.replaceAll(leaderNames, "c1", "a1");
+
+    runForSeconds(9);
+    assertThat(listLeaderCounts()).containsExactly(16, 8);
+
+    runForSeconds(30);
+    assertThat(listLeaderCounts()).containsExactly(12, 12);
+  }
+
+  @Test
+  void evacuatesDrainingServerWithoutWaitingForStability() {
+    startCluster(1, "a");
+
+    liveNodes.get("a1").setDraining(true).setReady(false);
+    runForSeconds(5);
+
+    assertThat(listLeaderCounts()).containsExactly(0, 12, 12);
+  }
+
+  @Test
+  void evacuatesServerThatAloneCannotReachProvider() {
+    startCluster(1, "a");
+    runForSeconds(60);
+
+    liveNodes.get("b1").addUnreachableProviders("card");
+    runForSeconds(5);
+    assertThat(listLeaderCounts()).containsExactly(12, 0, 12);
+
+    handoverCount = 0;
+    runForSeconds(60);
+    assertThat(handoverCount).isZero();
+  }
+
+  @Test
+  void keepsLeadersWhenProviderIsDownForEveryServer() {
+    startCluster(1, "a");
+    runForSeconds(60);
+    handoverCount = 0;
+
+    liveNodes.get("b1").addUnreachableProviders("card");
+    runForSeconds(1);
+    liveNodes.get("a1").addUnreachableProviders("card");
+    liveNodes.get("c1").addUnreachableProviders("card");
+    runForSeconds(60);
+
+    assertThat(handoverCount).isZero();
+  }
+
+  @Test
+  void withholdsLeadersFromFlappingServer() {
+    startCluster(1, "a");
+    for (int uptimeSeconds : new int[] {1, 8, 15, 15, 15}) {
+      runForSeconds(uptimeSeconds);
+      NodeStatus.Builder status = liveNodes.remove("c1");
+      runForSeconds(15);
+      liveNodes.put("c1", status);
+    }
+    assertThat(leaderNames).doesNotContain("c1");
+
+    runForSeconds(180);
+
+    assertThat(listLeaderCounts()).containsOnly(8);
+  }
+
+  @Test
+  void skipsLaggingFollower() {
+    startCluster(1, "a");
+    laggingNodeNames.add("b1");
+
+    runForSeconds(60);
+
+    assertThat(listLeaderCounts()).containsExactly(12, 0, 12);
+  }
+
+  @Test
+  void skipsServerWithoutWorkers() {
+    startCluster(1, "a");
+    Hello worker = Hello.newBuilder().addTaskTypes(TaskType.newBuilder().setName("plan")).build();
+    liveNodes.get("a1").addWorkers(worker);
+    liveNodes.get("c1").addWorkers(worker);
+
+    runForSeconds(60);
+
+    assertThat(listLeaderCounts()).containsExactly(12, 0, 12);
+  }
+
+  private void startCluster(int nodesPerRegion, String leaderRegion) {
+    var nodes = PlacementTest.createNodes(nodesPerRegion, nodesPerRegion, nodesPerRegion);
+    var placement = new Placement(nodes, SHARD_COUNT);
+    for (NodeConfig node : nodes) {
+      liveNodes.put(node.name(), NodeStatus.newBuilder().setReady(true));
+      planners.put(
+          node.name(),
+          new HandoverPlanner(
+              node.name(),
+              placement,
+              name -> publishedStatuses.getOrDefault(name, NodeStatus.getDefaultInstance()),
+              (_, name) -> !laggingNodeNames.contains(name),
+              nowNanos));
+    }
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      placement.getReplicaNames(shard).stream()
+          .filter(name -> name.startsWith(leaderRegion))
+          .forEach(leaderNames::add);
+    }
+  }
+
+  private void runForSeconds(int seconds) {
+    long endNanos = nowNanos + SECONDS.toNanos(seconds);
+    for (; nowNanos < endNanos; nowNanos += LeaderBalancer.TICK_INTERVAL.toNanos()) {
+      publishedStatuses.clear();
+      liveNodes.forEach(
+          (name, status) -> {
+            status.clearLeaderTerms().putAllLeaderTerms(Maps.toMap(listShards(name), _ -> 1L));
+            publishedStatuses.put(name, status.build());
+          });
+      for (String name : liveNodes.keySet()) {
+        planners.get(name).planHandover(listShards(name), nowNanos).ifPresent(this::applyHandover);
+      }
+    }
+  }
+
+  private void applyHandover(HandoverPlanner.Handover handover) {
+    leaderNames.set(handover.shard(), handover.successorName());
+    handoverCount++;
+  }
+
+  private List<Integer> listShards(String leaderName) {
+    return IntStream.range(0, SHARD_COUNT)
+        .filter(shard -> leaderNames.get(shard).equals(leaderName))
+        .boxed()
+        .toList();
+  }
+
+  private List<Integer> listLeaderCounts() {
+    return liveNodes.keySet().stream().map(name -> listShards(name).size()).toList();
+  }
+}

@@ -1,0 +1,40 @@
+package dev.baton.server.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.protocol.ServerMessage;
+import dev.baton.protocol.Welcome;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class OutboundQueueTest {
+  private static final ServerMessage PING = ServerMessage.newBuilder().setPing(1).build();
+  private static final ServerMessage LARGE_MESSAGE =
+      ServerMessage.newBuilder()
+          .setWelcome(Welcome.newBuilder().setNodeName("n".repeat(1 << 20)))
+          .build();
+
+  private final OutboundQueue queue = new OutboundQueue();
+
+  @Test
+  void batchesMessagesInOrderUpToTargetSize() {
+    List.of(PING, LARGE_MESSAGE, PING).forEach(queue::addMessage);
+
+    assertThat(queue.removeFrame().getMessagesList()).containsExactly(PING, LARGE_MESSAGE);
+    assertThat(queue.removeFrame().getMessagesList()).containsExactly(PING);
+  }
+
+  @Test
+  void acceptsNoMessageAfterDroppingOne() {
+    while (!queue.hasOverflowed()) {
+      queue.addMessage(LARGE_MESSAGE);
+    }
+    while (!queue.isEmpty()) {
+      var _ = queue.removeFrame();
+    }
+
+    queue.addMessage(PING);
+
+    assertThat(queue.isEmpty()).isTrue();
+  }
+}
