@@ -4,16 +4,13 @@ import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.port.WorkerSession;
 import dev.baton.core.query.QueryPlanner;
 import dev.baton.core.state.ShardState;
-import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.GetTask;
-import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.TaskHistory;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
 
@@ -29,21 +26,20 @@ final class HistoryLoader {
     this.environment = environment;
   }
 
-  static void sendHistory(WorkerSession session, ExecutionId execution, List<HistoryEvent> events) {
-    session.sendMessage(
-        ServerMessage.newBuilder()
-            .setHistory(TaskHistory.newBuilder().setExecution(execution).addAllEvents(events))
-            .build());
+  static void sendHistory(WorkerSession session, TaskHistory.Builder history) {
+    session.sendMessage(ServerMessage.newBuilder().setHistory(history).build());
   }
 
-  void loadHistory(ShardState state, WorkerSession session, ExecutionId execution) {
+  /** Adds the events to {@code history} and sends it. */
+  void loadHistory(ShardState state, WorkerSession session, TaskHistory.Builder history) {
     Supplier<QueryResult> read =
         QueryPlanner.prepareQuery(
             state,
             Query.newBuilder()
-                .setGetTask(GetTask.newBuilder().setTaskId(execution.getTaskId()))
+                .setGetTask(GetTask.newBuilder().setTaskId(history.getExecution().getTaskId()))
                 .build());
-    waitingLoads.add(() -> sendHistory(session, execution, read.get().getTask().getEventsList()));
+    waitingLoads.add(
+        () -> sendHistory(session, history.addAllEvents(read.get().getTask().getEventsList())));
     startWaitingLoads();
   }
 

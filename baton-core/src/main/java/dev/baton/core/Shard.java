@@ -19,11 +19,13 @@ import dev.baton.core.query.QueryPlanner;
 import dev.baton.core.state.ShardState;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
+import dev.baton.protocol.CrashEvidence;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.LogEntry;
 import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.ShardSummary;
+import dev.baton.protocol.TaskHistory;
 import dev.baton.protocol.TaskUpdate;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
@@ -192,10 +194,23 @@ public final class Shard {
 
   /** Handles {@code WorkerMessage.load}. */
   public void loadHistory(WorkerSession session, ExecutionId execution) {
-    if (leader != null && leader.isOwner(session, execution)) {
-      historyLoader.loadHistory(requireNonNull(loaded).state(), session, execution);
+    answerLoad(session, execution, /* isIsolated= */ false);
+  }
+
+  /** Handles {@code WorkerMessage.isolated_load}. */
+  public void loadHistoryInIsolation(WorkerSession session, ExecutionId execution) {
+    answerLoad(session, execution, /* isIsolated= */ true);
+  }
+
+  private void answerLoad(WorkerSession session, ExecutionId execution, boolean isIsolated) {
+    TaskHistory.Builder history = TaskHistory.newBuilder().setExecution(execution);
+    CrashEvidence evidence =
+        leader == null ? null : leader.recordLoad(session, execution, isIsolated);
+    if (evidence == null) {
+      HistoryLoader.sendHistory(session, history);
     } else {
-      HistoryLoader.sendHistory(session, execution, List.of());
+      historyLoader.loadHistory(
+          requireNonNull(loaded).state(), session, history.setCrashEvidence(evidence));
     }
   }
 }

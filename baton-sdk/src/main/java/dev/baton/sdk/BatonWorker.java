@@ -84,7 +84,13 @@ public final class BatonWorker implements AutoCloseable {
     @CanIgnoreReturnValue
     public <I> Builder registerTaskType(
         String type, int version, Class<I> inputType, TaskDefinition<I, ?> definition) {
-      registry = registry.withTaskType(type, version, inputType, definition);
+      TaskRegistry extended = registry.withTaskType(type, version, inputType, definition);
+      checkArgument(
+          !extended.getTaskTypes().equals(registry.getTaskTypes()),
+          "Version %s of task type \"%s\" is already registered",
+          version,
+          type);
+      registry = extended;
       return this;
     }
 

@@ -15,6 +15,7 @@ import dev.baton.core.state.ShardState;
 import dev.baton.core.state.Task;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
+import dev.baton.protocol.CrashEvidence;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.LogEntry;
 import dev.baton.protocol.ReleaseSendLease;
@@ -23,6 +24,7 @@ import dev.baton.protocol.StepKind;
 import dev.baton.protocol.TaskSpecification;
 import dev.baton.protocol.TaskUpdate;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A replica's leadership of its shard, for one term. */
 public final class ShardLeader implements ApplyObserver {
@@ -41,6 +43,7 @@ public final class ShardLeader implements ApplyObserver {
   private final CallDispatcher dispatcher;
   private final ReconciliationScheduler reconciliation;
   private final UpdateProposer updates;
+  private final LoadTracker loads = new LoadTracker();
   private final TimerScheduler timers;
   private final InheritedPermits inheritedPermits;
 
@@ -76,7 +79,8 @@ public final class ShardLeader implements ApplyObserver {
     assigner = new GroupAssigner(context, owners, workers);
     dispatcher = new CallDispatcher(context, owners, replica.outbox());
     reconciliation = new ReconciliationScheduler(context, owners, dispatcher);
-    updates = new UpdateProposer(context, owners, dispatcher, reconciliation);
+    updates = new UpdateProposer(context, owners, dispatcher, reconciliation, loads);
+    loads.setWorkers(workers);
     timers = new TimerScheduler(context, owners);
     inheritedPermits = new InheritedPermits(context);
     // This replica holds every entry that extended an earlier lease, and received each one after
@@ -108,6 +112,7 @@ public final class ShardLeader implements ApplyObserver {
 
   public void setWorkers(WorkerDirectory workers) {
     assigner.setWorkers(workers);
+    loads.setWorkers(workers);
   }
 
   public boolean isOwner(WorkerSession session) {
@@ -115,8 +120,11 @@ public final class ShardLeader implements ApplyObserver {
         .anyMatch(group -> session.equals(owners.findOwner(group)));
   }
 
-  public boolean isOwner(WorkerSession session, ExecutionId execution) {
-    return updates.findOwnedTask(session, execution) != null;
+  /** Returns null unless {@code session} owns the task and {@code execution} is its current one. */
+  public @Nullable CrashEvidence recordLoad(
+      WorkerSession session, ExecutionId execution, boolean isIsolated) {
+    Task task = updates.findOwnedTask(session, execution);
+    return task == null ? null : loads.recordLoad(task, session, isIsolated);
   }
 
   public void submitUpdate(WorkerSession session, TaskUpdate update) {
@@ -206,6 +214,9 @@ public final class ShardLeader implements ApplyObserver {
 
   @Override
   public void onExecutionInvalidated(Task task) {
+    if (!task.isActive()) {
+      loads.removeTask(task);
+    }
     owners.restartExecution(task);
   }
 

@@ -27,16 +27,19 @@ final class UpdateProposer {
   private final OwnerNotifier owners;
   private final CallDispatcher dispatcher;
   private final ReconciliationScheduler reconciliation;
+  private final LoadTracker loads;
 
   UpdateProposer(
       LeaderContext context,
       OwnerNotifier owners,
       CallDispatcher dispatcher,
-      ReconciliationScheduler reconciliation) {
+      ReconciliationScheduler reconciliation,
+      LoadTracker loads) {
     this.context = context;
     this.owners = owners;
     this.dispatcher = dispatcher;
     this.reconciliation = reconciliation;
+    this.loads = loads;
   }
 
   /** Returns the task if {@code session} owns it and {@code execution} is its current one. */
@@ -55,6 +58,7 @@ final class UpdateProposer {
       context.environment().metrics().recordFencedUpdate();
       return;
     }
+    loads.removeTask(task);
     String error = UpdateValidator.findError(update, context.getGateway());
     if (error != null) {
       proposeSuspension(task, update, error);

@@ -128,6 +128,7 @@ final class Execution {
   synchronized void discard() {
     addRetainedBytes(-retainedBytes);
     ended = true;
+    activity.isolationQueue.releaseExecution(this);
     if (resumeCondition != null) {
       resumeThread();
     }
@@ -178,7 +179,7 @@ final class Execution {
       if (condition.getAsBoolean()) {
         return;
       }
-      updates.flushAsBlocked(steps.getCompletedCount());
+      updates.flushAsBlocked(steps.getStepCount(), steps.getCompletedCount());
       markBlocked(condition);
     }
     parkUntilResumed();
@@ -228,6 +229,7 @@ final class Execution {
     resumeCondition = condition;
     idleSinceNanos = System.nanoTime();
     runningTickCount.set(-1);
+    activity.isolationQueue.releaseExecution(this);
     activity.runningExecutions.remove(this);
   }
 

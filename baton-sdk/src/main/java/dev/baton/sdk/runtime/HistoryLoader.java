@@ -30,6 +30,10 @@ final class HistoryLoader {
     sendRequests();
   }
 
+  synchronized void requestIsolatedLoad(Execution execution) {
+    sendRequest(execution, WorkerMessage.newBuilder().setIsolatedLoad(execution.getId()));
+  }
+
   /** Unless the result is null, the caller must later call {@link #finishLoad}. */
   synchronized @Nullable Execution takeRequestedExecution(ExecutionId id) {
     return requestedExecutions.remove(id);
@@ -51,10 +55,14 @@ final class HistoryLoader {
   private void sendRequests() {
     while (activeLoadCount < MAX_CONCURRENT_LOAD_COUNT && !waitingExecutions.isEmpty()) {
       Execution execution = waitingExecutions.remove();
-      if (!execution.isEnded() && requestedExecutions.put(execution.getId(), execution) == null) {
-        activeLoadCount++;
-        sender.accept(WorkerMessage.newBuilder().setLoad(execution.getId()).build());
-      }
+      sendRequest(execution, WorkerMessage.newBuilder().setLoad(execution.getId()));
+    }
+  }
+
+  private void sendRequest(Execution execution, WorkerMessage.Builder request) {
+    if (!execution.isEnded() && requestedExecutions.put(execution.getId(), execution) == null) {
+      activeLoadCount++;
+      sender.accept(request.build());
     }
   }
 }

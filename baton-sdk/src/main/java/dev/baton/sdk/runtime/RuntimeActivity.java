@@ -15,4 +15,5 @@ final class RuntimeActivity {
   final Queue<Execution> finishedExecutions = new ConcurrentLinkedQueue<>();
 
   final AtomicLong retainedBytes = new AtomicLong();
+  final IsolationQueue isolationQueue = new IsolationQueue();
 }

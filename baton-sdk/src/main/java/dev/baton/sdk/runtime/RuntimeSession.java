@@ -1,5 +1,6 @@
 package dev.baton.sdk.runtime;
 
+import dev.baton.protocol.CrashEvidence;
 import dev.baton.protocol.EpochsRevoked;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.ServerMessage;
@@ -44,6 +45,10 @@ public final class RuntimeSession implements AutoCloseable {
     cache.discardExecutions(ownership -> ownership.session().equals(this));
   }
 
+  HistoryLoader getLoader() {
+    return loader;
+  }
+
   Consumer<WorkerMessage> getSender() {
     return sender;
   }
@@ -78,12 +83,23 @@ public final class RuntimeSession implements AutoCloseable {
       cache.discardExecution(execution);
       return;
     }
+    if (message.getCrashEvidence() == CrashEvidence.CRASH_EVIDENCE_SUSPECTED) {
+      loader.finishLoad();
+      runtime.isolateExecution(execution);
+      return;
+    }
+    boolean crashesWorkers = message.getCrashEvidence() == CrashEvidence.CRASH_EVIDENCE_CONFIRMED;
     boolean isStarted =
         execution.start(
             message.getEventsList(),
             history -> {
               loader.finishLoad();
-              runtime.runTask(execution, history);
+              if (crashesWorkers) {
+                Suspensions.suspendTask(
+                    execution, "The task's code has repeatedly crashed its worker process", null);
+              } else {
+                runtime.runTask(execution, history);
+              }
             });
     if (!isStarted) {
       loader.finishLoad();

@@ -21,16 +21,12 @@ public final class TaskRegistry {
     this.definitions = definitions;
   }
 
+  /** Adds a type version, or replaces its code. */
   public <I> TaskRegistry withTaskType(
       String name, int version, Class<I> inputType, TaskDefinition<I, ?> definition) {
     StepRules.checkName(name);
     checkArgument(version >= 1, "version=%s of task type \"%s\" must be at least 1", version, name);
     TaskType type = TaskType.newBuilder().setName(name).setVersion(version).build();
-    checkArgument(
-        !definitions.containsKey(type),
-        "Version %s of task type \"%s\" is already registered",
-        version,
-        name);
     Map<TaskType, TaskDefinition<ByteString, ?>> extended = new LinkedHashMap<>(definitions);
     extended.put(
         type, (context, input) -> definition.run(context, Payloads.decodeValue(input, inputType)));

@@ -63,6 +63,11 @@ public final class TaskRuntime {
   void runMaintenance(long nowNanos) {
     cache.evictExecutions(nowNanos);
     watchdog.checkExecutions();
+    activity.isolationQueue.releaseOverdueExecution(nowNanos);
+  }
+
+  void isolateExecution(Execution execution) {
+    activity.isolationQueue.enqueueExecution(execution);
   }
 
   void runTask(Execution execution, RecordedHistory history) {

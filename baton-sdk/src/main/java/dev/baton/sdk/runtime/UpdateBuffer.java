@@ -18,6 +18,7 @@ final class UpdateBuffer {
   private final Consumer<WorkerMessage> sender;
   private TaskUpdate.@Nullable Builder update;
   private int byteCount;
+  private boolean hasSentUpdate;
 
   UpdateBuffer(ExecutionId executionId, Consumer<WorkerMessage> sender) {
     this.executionId = executionId;
@@ -43,10 +44,13 @@ final class UpdateBuffer {
     byteCount += stepBytes;
   }
 
-  /** Sends nothing without steps: a stale count costs only one load after a takeover. */
-  void flushAsBlocked(int completedCount) {
-    if (update != null) {
-      update.setBlockedAtCompletedCount(completedCount);
+  /**
+   * Only an execution's first update may be empty: it answers the load. Later, a stale count costs
+   * less than a journal command, namely one load after a takeover.
+   */
+  void flushAsBlocked(int stepCount, int completedCount) {
+    if (update != null || !hasSentUpdate) {
+      openUpdate(stepCount).setBlockedAtCompletedCount(completedCount);
       flush();
     }
   }
@@ -61,6 +65,7 @@ final class UpdateBuffer {
       sender.accept(WorkerMessage.newBuilder().setUpdate(update).build());
       update = null;
       byteCount = 0;
+      hasSentUpdate = true;
     }
   }
 

@@ -1,0 +1,57 @@
+package dev.baton.core.leader;
+
+import dev.baton.core.port.WorkerSession;
+import dev.baton.core.state.Task;
+import dev.baton.protocol.CrashEvidence;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Finds the tasks whose code crashes its worker: those that are loaded and then send no update
+ * before the worker is lost. The evidence is not journaled, so a new leader collects it again.
+ */
+final class LoadTracker {
+  /** One crash in isolation may still be a coincidence. */
+  private static final int CONFIRMING_CRASH_COUNT = 2;
+
+  private record UnansweredLoad(
+      String workerName, boolean isIsolated, boolean isSuspected, int isolatedCrashCount) {}
+
+  private final Map<Task, UnansweredLoad> loads = new HashMap<>();
+  private Set<String> liveWorkerNames = Set.of();
+
+  void setWorkers(WorkerDirectory workers) {
+    liveWorkerNames =
+        workers.sessions().stream()
+            .map(session -> session.getHello().getWorkerName())
+            .collect(Collectors.toSet());
+  }
+
+  CrashEvidence recordLoad(Task task, WorkerSession session, boolean isIsolated) {
+    UnansweredLoad previous = loads.get(task);
+    boolean isSuspected = false;
+    int isolatedCrashCount = 0;
+    if (previous != null) {
+      boolean isWorkerLost = !liveWorkerNames.contains(previous.workerName());
+      isSuspected = previous.isSuspected() || isWorkerLost;
+      isolatedCrashCount =
+          previous.isolatedCrashCount() + (isWorkerLost && previous.isIsolated() ? 1 : 0);
+    }
+    loads.put(
+        task,
+        new UnansweredLoad(
+            session.getHello().getWorkerName(), isIsolated, isSuspected, isolatedCrashCount));
+    if (isolatedCrashCount >= CONFIRMING_CRASH_COUNT) {
+      return CrashEvidence.CRASH_EVIDENCE_CONFIRMED;
+    }
+    return isSuspected && !isIsolated
+        ? CrashEvidence.CRASH_EVIDENCE_SUSPECTED
+        : CrashEvidence.CRASH_EVIDENCE_NONE;
+  }
+
+  void removeTask(Task task) {
+    loads.remove(task);
+  }
+}

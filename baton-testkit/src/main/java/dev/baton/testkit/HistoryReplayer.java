@@ -1,0 +1,106 @@
+package dev.baton.testkit;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.reflect.Reflection;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.baton.protocol.ExecutionId;
+import dev.baton.protocol.ServerMessage;
+import dev.baton.protocol.StateChanged;
+import dev.baton.protocol.TaskHistory;
+import dev.baton.protocol.TaskNotification;
+import dev.baton.protocol.TaskSnapshot;
+import dev.baton.protocol.TaskSpecification;
+import dev.baton.protocol.TaskState;
+import dev.baton.protocol.WorkerMessage;
+import dev.baton.sdk.TaskContext;
+import dev.baton.sdk.TaskDefinition;
+import dev.baton.sdk.runtime.TaskRegistry;
+import java.lang.reflect.InvocationTargetException;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.concurrent.Callable;
+
+/** Checks, before a deployment, that new code can continue a task that old code has run. */
+public final class HistoryReplayer {
+  private final TaskSnapshot snapshot;
+  private volatile boolean hasReachedNewLocalStep;
+
+  private HistoryReplayer(byte[] exportedHistory) {
+    try {
+      snapshot = TaskSnapshot.parseFrom(exportedHistory);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalArgumentException(
+          "exportedHistory is not the output of baton task export", e);
+    }
+    checkArgument(
+        snapshot.getEventsCount() > 0 && snapshot.getEvents(0).hasStarted(),
+        "exportedHistory has no start event");
+  }
+
+  /**
+   * Replays the output of {@code baton task export} against {@code definition}. It calls no
+   * provider and runs no local step.
+   *
+   * @throws AssertionError with the reason, if the code would suspend the task
+   */
+  public static <I> void replayHistory(
+      byte[] exportedHistory, Class<I> inputType, TaskDefinition<I, ?> definition) {
+    var replayer = new HistoryReplayer(exportedHistory);
+    TaskSpecification specification = replayer.snapshot.getEvents(0).getStarted();
+    replayer.runReplay(
+        TaskRegistry.EMPTY.withTaskType(
+            specification.getType(),
+            specification.getTypeVersion(),
+            inputType,
+            (context, input) -> definition.run(replayer.disableLocalSteps(context), input)));
+  }
+
+  private void runReplay(TaskRegistry registry) {
+    var clock =
+        InstantSource.fixed(
+            Instant.ofEpochMilli(snapshot.getEventsList().getLast().getTimeMillis()));
+    var execution = ExecutionId.newBuilder().setTaskId(snapshot.getSummary().getTaskId());
+    try (var worker = new InProcessWorker("replayer", registry, clock)) {
+      worker.sendMessage(
+          ServerMessage.newBuilder()
+              .setNotification(TaskNotification.newBuilder().setExecution(execution).setWake(true))
+              .build());
+      worker.sendMessage(
+          ServerMessage.newBuilder()
+              .setHistory(
+                  TaskHistory.newBuilder()
+                      .setExecution(execution)
+                      .addAllEvents(snapshot.getEventsList()))
+              .build());
+      for (WorkerMessage message; (message = worker.pollMessage()) != null; ) {
+        StateChanged change = message.getUpdate().getStateChange();
+        if (change.getState() == TaskState.TASK_STATE_SUSPENDED && !hasReachedNewLocalStep) {
+          throw new AssertionError(change.getReason());
+        }
+      }
+    }
+  }
+
+  private TaskContext disableLocalSteps(TaskContext context) {
+    Callable<?> replacement =
+        () -> {
+          hasReachedNewLocalStep = true;
+          throw new IllegalStateException("The replay has reached the end of the history");
+        };
+    return Reflection.newProxy(
+        TaskContext.class,
+        (proxy, method, arguments) -> {
+          int codeIndex = List.of(method.getParameterTypes()).indexOf(Callable.class);
+          if (codeIndex >= 0) {
+            arguments[codeIndex] = replacement;
+          }
+          try {
+            return method.invoke(context, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getTargetException();
+          }
+        });
+  }
+}

@@ -1,0 +1,20 @@
+package dev.baton.testkit;
+
+import dev.baton.protocol.ProviderRequest;
+import dev.baton.sdk.runtime.Payloads;
+
+/**
+ * A request that a stubbed provider received.
+ *
+ * @param effectKey empty for a query
+ */
+public record StubCall(ProviderRequest request, String effectKey) {
+  /** Returns the method and the path, such as {@code POST /holds}. */
+  public String getRequestLine() {
+    return request.getMethod() + " " + request.getPath();
+  }
+
+  public <T> T readBody(Class<T> type) {
+    return Payloads.decodeValue(request.getBody(), type);
+  }
+}

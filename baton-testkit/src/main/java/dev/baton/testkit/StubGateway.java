@@ -1,0 +1,135 @@
+package dev.baton.testkit;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.core.port.EffectGateway;
+import dev.baton.core.port.ProviderCall;
+import dev.baton.core.port.ProviderPolicy;
+import dev.baton.core.port.ReconciliationStrategy;
+import dev.baton.core.port.SendPermit;
+import dev.baton.core.port.StatusQueryResult;
+import dev.baton.protocol.AttemptResult;
+import dev.baton.protocol.AttemptStatus;
+import dev.baton.protocol.ProviderRequest;
+import dev.baton.protocol.StepResult;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Delivers the calls that the shard permits to stubbed providers, without capacity limits. */
+final class StubGateway implements EffectGateway {
+  private static final Duration KEY_RETENTION = Duration.ofHours(24);
+  private static final long HOLD_INTERVAL_MILLIS = 1;
+
+  private final SimulatedClock clock;
+  private final Map<String, StubProvider> providersByName = new HashMap<>();
+  private final List<StubCall> appliedEffects = new ArrayList<>();
+  private final Set<String> sentEffectKeys = new HashSet<>();
+  private boolean losesFirstReplies;
+
+  StubGateway(SimulatedClock clock) {
+    this.clock = clock;
+  }
+
+  StubProvider addProvider(String name, ProviderGuarantee guarantee) {
+    var provider = new StubProvider(guarantee, appliedEffects::add);
+    checkArgument(
+        providersByName.putIfAbsent(name, provider) == null,
+        "Provider \"%s\" was already added",
+        name);
+    return provider;
+  }
+
+  void loseFirstReplies() {
+    losesFirstReplies = true;
+  }
+
+  List<StubCall> getAppliedEffects() {
+    return List.copyOf(appliedEffects);
+  }
+
+  @Override
+  public @Nullable ProviderPolicy getPolicy(String provider) {
+    StubProvider stub = providersByName.get(provider);
+    if (stub == null) {
+      return null;
+    }
+    return new ProviderPolicy(
+        provider.hashCode(),
+        stub.getGuarantee() == ProviderGuarantee.DEDUPLICATION ? KEY_RETENTION : Duration.ZERO,
+        stub.getGuarantee() == ProviderGuarantee.STATUS_QUERY,
+        ReconciliationStrategy.AUTO);
+  }
+
+  @Override
+  public @Nullable String findRequestError(ProviderRequest request, boolean isEffect) {
+    return providersByName.containsKey(request.getProvider())
+        ? null
+        : "provider \"" + request.getProvider() + "\" was not added to the test environment";
+  }
+
+  @Override
+  public Reservation tryReserve(String provider, int requestBytes) {
+    return new Reservation() {
+      @Override
+      public void sendCall(ProviderCall call, SendPermit permit, Consumer<AttemptResult> callback) {
+        clock.scheduleAction(0, () -> trySendCall(call, permit, callback));
+      }
+
+      @Override
+      public void release() {}
+    };
+  }
+
+  @Override
+  public boolean tryQueryStatus(
+      String provider, String effectKey, Consumer<StatusQueryResult> callback) {
+    StubReply stored = requireNonNull(providersByName.get(provider)).findStoredReply(effectKey);
+    callback.accept(
+        stored == null
+            ? new StatusQueryResult.NotFound()
+            : new StatusQueryResult.Completed(stored.getResult()));
+    return true;
+  }
+
+  private void trySendCall(ProviderCall call, SendPermit permit, Consumer<AttemptResult> callback) {
+    switch (permit.tryConsume()) {
+      case HOLD ->
+          clock.scheduleAction(HOLD_INTERVAL_MILLIS, () -> trySendCall(call, permit, callback));
+      case DROP ->
+          callback.accept(createFailure(AttemptStatus.ATTEMPT_STATUS_NOT_SENT, "permit_revoked"));
+      case SEND -> {
+        StubProvider provider = requireNonNull(providersByName.get(call.request().getProvider()));
+        StubReply reply = provider.handleCall(new StubCall(call.request(), call.effectKey()));
+        boolean isFirstAttempt =
+            !call.effectKey().isEmpty() && sentEffectKeys.add(call.effectKey());
+        AttemptResult result =
+            reply.isLost() || (losesFirstReplies && isFirstAttempt)
+                ? createFailure(AttemptStatus.ATTEMPT_STATUS_UNKNOWN, "request_timeout")
+                : convertResult(reply.getResult());
+        clock.scheduleAction(reply.getLatency().toMillis(), () -> callback.accept(result));
+      }
+    }
+  }
+
+  private static AttemptResult createFailure(AttemptStatus status, String reason) {
+    return AttemptResult.newBuilder().setStatus(status).setReason(reason).build();
+  }
+
+  private static AttemptResult convertResult(StepResult result) {
+    AttemptStatus status =
+        switch (result.getOutcome()) {
+          case OUTCOME_SUCCEEDED -> AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
+          case OUTCOME_DECLINED -> AttemptStatus.ATTEMPT_STATUS_DECLINED_STORED;
+          default -> AttemptStatus.ATTEMPT_STATUS_NOT_APPLIED;
+        };
+    return AttemptResult.newBuilder().setStatus(status).setResponse(result.getResponse()).build();
+  }
+}

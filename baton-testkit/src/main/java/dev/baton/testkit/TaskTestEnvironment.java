@@ -1,0 +1,118 @@
+package dev.baton.testkit;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import dev.baton.protocol.Command;
+import dev.baton.protocol.StartTask;
+import dev.baton.protocol.TaskSpecification;
+import dev.baton.sdk.StartOptions;
+import dev.baton.sdk.TaskDefinition;
+import dev.baton.sdk.runtime.Payloads;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+
+/**
+ * Runs task code against the real shard logic and worker runtime, with stubbed providers and a
+ * simulated clock. Time passes only in {@link #advanceTime} and while a {@link TestTask} is
+ * awaited. Use it from one thread.
+ *
+ * <pre>{@code
+ * try (var environment = new TaskTestEnvironment()) {
+ *   environment.addProvider("card").stubReply("POST /captures", StubReply.succeedWith(receipt));
+ *   environment.deployTaskType("pay", 1, Order.class, new PayOrder());
+ *   assertEquals(receipt, environment.startTask("order-1", "pay", order).awaitResult(Receipt.class));
+ * }
+ * }</pre>
+ */
+public final class TaskTestEnvironment implements AutoCloseable {
+  private final SimulatedClock clock;
+  private final StubGateway gateway;
+  private final SimulatedShard shard;
+
+  public TaskTestEnvironment() {
+    this(Instant.parse("2030-01-01T00:00:00Z"));
+  }
+
+  public TaskTestEnvironment(Instant startTime) {
+    clock = new SimulatedClock(startTime);
+    gateway = new StubGateway(clock);
+    shard = new SimulatedShard(clock, gateway);
+  }
+
+  /** Adds a provider that deduplicates by idempotency key. */
+  @CanIgnoreReturnValue
+  public StubProvider addProvider(String name) {
+    return addProvider(name, ProviderGuarantee.DEDUPLICATION);
+  }
+
+  @CanIgnoreReturnValue
+  public StubProvider addProvider(String name, ProviderGuarantee guarantee) {
+    return gateway.addProvider(name, guarantee);
+  }
+
+  /** Adds or replaces the code of one type version. Running tasks are replayed by a new worker. */
+  public <I> void deployTaskType(
+      String type, int version, Class<I> inputType, TaskDefinition<I, ?> definition) {
+    shard.deployWorker(shard.getRegistry().withTaskType(type, version, inputType, definition));
+  }
+
+  /** Starts a task, and runs it until it first waits. */
+  @CanIgnoreReturnValue
+  public TestTask startTask(String taskId, String type, Object input) {
+    return startTask(taskId, type, input, StartOptions.DEFAULT);
+  }
+
+  @CanIgnoreReturnValue
+  public TestTask startTask(String taskId, String type, Object input, StartOptions options) {
+    TaskSpecification.Builder specification =
+        TaskSpecification.newBuilder().setType(type).setInput(Payloads.encodeValue(input));
+    // The shard only compares digests, so the value itself can serve as one.
+    ByteString digest = specification.build().toByteString();
+    specification.setTypeVersion(options.typeVersion()).putAllLabels(options.labels());
+    if (options.timeout() != null) {
+      specification.setTimeoutMillis(options.timeout().toMillis());
+    }
+    shard.executeCommand(
+        Command.newBuilder()
+            .setStartTask(
+                StartTask.newBuilder()
+                    .setTaskId(taskId)
+                    .setSpecification(specification)
+                    .setDigest(digest)));
+    return new TestTask(shard, taskId);
+  }
+
+  public Instant getCurrentTime() {
+    return clock.instant();
+  }
+
+  public void advanceTime(Duration duration) {
+    shard.runUntil(() -> false, duration);
+  }
+
+  /** Returns the effects that succeeded at any provider, in order and after deduplication. */
+  public List<StubCall> getAppliedEffects() {
+    return gateway.getAppliedEffects();
+  }
+
+  /** Replaces the worker, so that every task continues by replay under a new epoch. */
+  public void forceTakeover() {
+    shard.deployWorker(shard.getRegistry());
+  }
+
+  /** From now on, forces a takeover whenever a task has scheduled steps and waits. */
+  public void forceTakeoverAtEveryStep() {
+    shard.replaceWorkerAfterEveryUpdate();
+  }
+
+  /** From now on, loses the reply to the first attempt of every effect. */
+  public void forceUnknownOutcomeAtEveryEffect() {
+    gateway.loseFirstReplies();
+  }
+
+  @Override
+  public void close() {
+    shard.close();
+  }
+}
