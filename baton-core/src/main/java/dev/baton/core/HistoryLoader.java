@@ -9,6 +9,7 @@ import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.TaskHistory;
+import dev.baton.protocol.TaskSnapshot;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.RejectedExecutionException;
@@ -39,7 +40,11 @@ final class HistoryLoader {
                 .setGetTask(GetTask.newBuilder().setTaskId(history.getExecution().getTaskId()))
                 .build());
     waitingLoads.add(
-        () -> sendHistory(session, history.addAllEvents(read.get().getTask().getEventsList())));
+        () -> {
+          TaskSnapshot task = read.get().getTask();
+          history.setTypeVersion(task.getSummary().getTypeVersion());
+          sendHistory(session, history.addAllEvents(task.getEventsList()));
+        });
     startWaitingLoads();
   }
 

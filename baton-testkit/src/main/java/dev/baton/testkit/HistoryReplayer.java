@@ -10,7 +10,6 @@ import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.TaskHistory;
 import dev.baton.protocol.TaskNotification;
 import dev.baton.protocol.TaskSnapshot;
-import dev.baton.protocol.TaskSpecification;
 import dev.baton.protocol.TaskState;
 import dev.baton.protocol.WorkerMessage;
 import dev.baton.sdk.TaskContext;
@@ -24,6 +23,9 @@ import java.util.concurrent.Callable;
 
 /** Checks, before a deployment, that new code can continue a task that old code has run. */
 public final class HistoryReplayer {
+  /** The definition is used whatever version the task has. */
+  private static final int TYPE_VERSION = 1;
+
   private final TaskSnapshot snapshot;
   private volatile boolean hasReachedNewLocalStep;
 
@@ -48,11 +50,11 @@ public final class HistoryReplayer {
   public static <I> void replayHistory(
       byte[] exportedHistory, Class<I> inputType, TaskDefinition<I, ?> definition) {
     var replayer = new HistoryReplayer(exportedHistory);
-    TaskSpecification specification = replayer.snapshot.getEvents(0).getStarted();
+    String type = replayer.snapshot.getEvents(0).getStarted().getType();
     replayer.runReplay(
         TaskRegistry.EMPTY.withTaskType(
-            specification.getType(),
-            specification.getTypeVersion(),
+            type,
+            TYPE_VERSION,
             inputType,
             (context, input) -> definition.run(replayer.disableLocalSteps(context), input)));
   }
@@ -72,6 +74,7 @@ public final class HistoryReplayer {
               .setHistory(
                   TaskHistory.newBuilder()
                       .setExecution(execution)
+                      .setTypeVersion(TYPE_VERSION)
                       .addAllEvents(snapshot.getEventsList()))
               .build());
       for (WorkerMessage message; (message = worker.pollMessage()) != null; ) {

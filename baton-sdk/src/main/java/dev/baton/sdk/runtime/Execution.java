@@ -4,9 +4,9 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.protocol.ExecutionId;
-import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepDefinition;
+import dev.baton.protocol.TaskHistory;
 import dev.baton.protocol.TaskNotification;
 import dev.baton.protocol.TaskState;
 import java.util.ArrayList;
@@ -82,13 +82,13 @@ final class Execution {
 
   /**
    * Runs {@code code} on a new virtual thread. Returns false, and does not, if the execution has
-   * ended or {@code events} is older than a notification that was received during the load.
+   * ended or {@code loaded} is older than a notification that was received during the load.
    */
-  synchronized boolean start(List<HistoryEvent> events, Consumer<RecordedHistory> code) {
+  synchronized boolean start(TaskHistory loaded, Consumer<RecordedHistory> code) {
     if (ended) {
       return false;
     }
-    var history = new RecordedHistory(events, steps);
+    var history = new RecordedHistory(loaded, steps);
     for (TaskNotification notification : requireNonNull(notificationsDuringLoad)) {
       if (!steps.applyNotification(notification)) {
         return false;

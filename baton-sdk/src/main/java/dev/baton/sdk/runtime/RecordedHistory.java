@@ -4,11 +4,11 @@ import com.google.protobuf.ByteString;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepDefinition;
+import dev.baton.protocol.TaskHistory;
 import dev.baton.protocol.TaskSpecification;
 import dev.baton.protocol.TaskState;
 import dev.baton.protocol.TaskType;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -24,15 +24,15 @@ final class RecordedHistory {
   private int compensationFailureCount;
 
   /** Also adds the history's steps and results to {@code steps}. */
-  RecordedHistory(List<HistoryEvent> events, StepTable steps) {
-    TaskSpecification specification = events.getFirst().getStarted();
+  RecordedHistory(TaskHistory history, StepTable steps) {
+    TaskSpecification specification = history.getEvents(0).getStarted();
     taskType =
         TaskType.newBuilder()
             .setName(specification.getType())
-            .setVersion(specification.getTypeVersion())
+            .setVersion(history.getTypeVersion())
             .build();
     input = specification.getInput();
-    for (HistoryEvent event : events) {
+    for (HistoryEvent event : history.getEventsList()) {
       switch (event.getKindCase()) {
         case STEP_SCHEDULED -> {
           StepDefinition definition = event.getStepScheduled().getDefinition();

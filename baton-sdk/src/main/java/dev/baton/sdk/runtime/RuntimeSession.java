@@ -7,7 +7,6 @@ import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.TaskHistory;
 import dev.baton.protocol.TaskNotification;
 import dev.baton.protocol.WorkerMessage;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -64,8 +63,12 @@ public final class RuntimeSession implements AutoCloseable {
     }
     boolean isNew = execution.isNew();
     if (isNew && notification.hasStarted()) {
-      var started = HistoryEvent.newBuilder().setStarted(notification.getStarted()).build();
-      execution.start(List.of(started), history -> runtime.runTask(execution, history));
+      TaskHistory initial =
+          TaskHistory.newBuilder()
+              .setTypeVersion(notification.getStarted().getTypeVersion())
+              .addEvents(HistoryEvent.newBuilder().setStarted(notification.getStarted()))
+              .build();
+      execution.start(initial, history -> runtime.runTask(execution, history));
     } else if (!execution.applyNotification(notification)) {
       reloadExecution(execution);
     } else if (isNew) {
@@ -91,7 +94,7 @@ public final class RuntimeSession implements AutoCloseable {
     boolean crashesWorkers = message.getCrashEvidence() == CrashEvidence.CRASH_EVIDENCE_CONFIRMED;
     boolean isStarted =
         execution.start(
-            message.getEventsList(),
+            message,
             history -> {
               loader.finishLoad();
               if (crashesWorkers) {

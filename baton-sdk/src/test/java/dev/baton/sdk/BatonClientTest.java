@@ -1,0 +1,123 @@
+package dev.baton.sdk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BatonClientTest extends ServerFixture {
+  private final List<String> requests = new CopyOnWriteArrayList<>();
+
+  private String startRecordingServer(int statusCode, Supplier<String> replyBody) {
+    return startServer(
+        request ->
+            request
+                .body()
+                .onSuccess(
+                    body -> {
+                      requests.add(
+                          "%s %s %s %s"
+                              .formatted(
+                                  request.getHeader("Authorization"),
+                                  request.method(),
+                                  request.uri(),
+                                  body));
+                      request.response().setStatusCode(statusCode).end(replyBody.get());
+                    }));
+  }
+
+  @Test
+  void repeatsTheSameRequestAtTheNextServerAndStaysThere() throws Exception {
+    String silentUrl = startServer(request -> {});
+    String minorityUrl = startRecordingServer(503, () -> "{\"code\":\"COMMIT_UNKNOWN\"}");
+    String healthyUrl = startRecordingServer(201, () -> "{}");
+
+    try (var client =
+        new BatonClient(
+            ClusterEndpoint.of(silentUrl, minorityUrl, healthyUrl + "/").withToken("secret"))) {
+      client.startTask("trip/é 1", "book", List.of(new BigDecimal("19.90")));
+      client.signalTask("trip", "go", "1?", true);
+    }
+
+    String start =
+        "Bearer secret PUT /v1/tasks/trip%2F%C3%A9%201 {\"type\":\"book\",\"input\":[19.90],\"labels\":{}}";
+    assertThat(requests)
+        .containsExactly(start, start, "Bearer secret PUT /v1/tasks/trip/signals/go/1%3F true");
+  }
+
+  @Test
+  void doesNotRepeatARefusedRequest() {
+    String url =
+        startRecordingServer(
+            409, () -> "{\"code\":\"TASK_ID_CONFLICT\",\"detail\":\"Another input.\"}");
+
+    try (var client = new BatonClient(ClusterEndpoint.of(url))) {
+      assertThatThrownBy(() -> client.startTask("trip", "book", 1))
+          .isInstanceOf(BatonException.class)
+          .hasMessage("TASK_ID_CONFLICT: Another input.");
+    }
+    assertThat(requests).hasSize(1);
+  }
+
+  @Test
+  void namesTheFailureOfEachServerAfterTheRetryTimeout() {
+    String url = startRecordingServer(502, () -> "<html>");
+
+    try (var client = new BatonClient(ClusterEndpoint.of(url), Duration.ZERO)) {
+      assertThatThrownBy(() -> client.cancelTask("trip"))
+          .hasMessageContainingAll(BatonException.UNAVAILABLE, url + "=");
+    }
+  }
+
+  @Test
+  void waitsForTheResult() throws Exception {
+    String url =
+        startRecordingServer(
+            200,
+            () ->
+                requests.size() < 3
+                    ? "{\"state\":\"suspended\"}"
+                    : "{\"state\":\"completed\",\"result\":19.90}");
+
+    try (var client = new BatonClient(ClusterEndpoint.of(url))) {
+      assertThatThrownBy(() -> client.awaitResult("trip", BigDecimal.class, Duration.ZERO))
+          .isInstanceOf(TimeoutException.class);
+      assertThat(client.awaitResult("trip", BigDecimal.class, Duration.ofMinutes(1)))
+          .hasToString("19.90");
+    }
+  }
+
+  @Test
+  void reportsWhyATaskHasNotCompleted() {
+    String url =
+        startRecordingServer(
+            200, () -> "{\"id\":\"trip\",\"state\":\"failed\",\"reason\":\"sold out\"}");
+
+    try (var client = new BatonClient(ClusterEndpoint.of(url))) {
+      assertThatThrownBy(() -> client.awaitResult("trip", String.class, Duration.ofMinutes(1)))
+          .isInstanceOf(TaskNotCompletedException.class)
+          .hasMessage("Task \"trip\" is failed: sold out");
+    }
+  }
+
+  @Test
+  void refusesAnInvalidEndpoint(@TempDir Path directory) throws IOException {
+    ClusterEndpoint endpoint = ClusterEndpoint.of("https://127.0.0.1:1");
+    Path emptyFile = Files.createFile(directory.resolve("ca.pem"));
+
+    assertThatThrownBy(() -> ClusterEndpoint.of("localhost:7100"))
+        .hasMessageContaining("http://HOST:PORT");
+    assertThatThrownBy(() -> endpoint.withToken("secret\n")).hasMessageNotContaining("secret");
+    assertThatThrownBy(() -> endpoint.withCaFile(emptyFile)).hasMessageContaining("no certificate");
+  }
+}

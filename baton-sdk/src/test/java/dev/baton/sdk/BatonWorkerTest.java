@@ -1,0 +1,117 @@
+package dev.baton.sdk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.baton.protocol.ServerFrame;
+import dev.baton.protocol.ServerMessage;
+import dev.baton.protocol.TaskNotification;
+import dev.baton.protocol.TaskSpecification;
+import dev.baton.protocol.Welcome;
+import dev.baton.protocol.WorkerFrame;
+import dev.baton.protocol.WorkerMessage;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.ServerWebSocket;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.Test;
+
+class BatonWorkerTest extends ServerFixture {
+  private record Session(ServerWebSocket socket, BlockingQueue<WorkerMessage> messages) {
+    void sendMessage(ServerMessage.Builder message) {
+      socket.writeBinaryMessage(
+          Buffer.buffer(ServerFrame.newBuilder().addMessages(message).build().toByteArray()));
+    }
+
+    void sendWelcome(String nodeName, Map<String, String> serverUrls, int idleTimeoutMillis)
+        throws InterruptedException {
+      assertThat(messages.take().getHello().getRegion()).isEqualTo("a");
+      sendMessage(
+          ServerMessage.newBuilder()
+              .setWelcome(
+                  Welcome.newBuilder()
+                      .setNodeName(nodeName)
+                      .putAllServerUrls(serverUrls)
+                      .setIdleTimeoutMillis(idleTimeoutMillis)));
+    }
+
+    void handleFrame(Buffer frame) {
+      try {
+        List<WorkerMessage> received = WorkerFrame.parseFrom(frame.getBytes()).getMessagesList();
+        messages.addAll(received);
+        if (received.stream().anyMatch(WorkerMessage::hasDrain)) {
+          socket.close();
+        }
+      } catch (InvalidProtocolBufferException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  private final BlockingQueue<Session> sessions = new LinkedBlockingQueue<>();
+
+  private String startWorkerEndpoint() {
+    return startServer(
+        request ->
+            request
+                .toWebSocket()
+                .onSuccess(
+                    socket -> {
+                      var session = new Session(socket, new LinkedBlockingQueue<>());
+                      socket.binaryMessageHandler(session::handleFrame);
+                      sessions.add(session);
+                    }));
+  }
+
+  private static BatonWorker startWorker(String url) {
+    return BatonWorker.builder(ClusterEndpoint.of(url).withToken("secret"), "a")
+        .registerTaskType("echo", 1, String.class, (context, input) -> input)
+        .start();
+  }
+
+  @Test
+  void runsTasksOfEveryServerInTheWelcomeAndDrainsOnClose() throws Exception {
+    Map<String, String> urls = Map.of("a1", startWorkerEndpoint(), "b1", startWorkerEndpoint());
+    ByteString input = ByteString.copyFromUtf8("\"" + "x".repeat(50_000) + "\"");
+    var started = TaskSpecification.newBuilder().setType("echo").setTypeVersion(1).setInput(input);
+    Session configured;
+    Session discovered;
+
+    try (BatonWorker worker = startWorker(urls.get("a1"))) {
+      configured = sessions.take();
+      configured.sendWelcome("a1", urls, 60_000);
+      discovered = sessions.take();
+      discovered.sendWelcome("b1", urls, 60_000);
+      discovered.sendMessage(ServerMessage.newBuilder().setPing(42));
+      assertThat(discovered.messages().take().getPong()).isEqualTo(42);
+      assertThat(worker.getSessionCount()).isEqualTo(2);
+      assertThat(discovered.socket().headers().get("Authorization")).isEqualTo("Bearer secret");
+
+      discovered.sendMessage(
+          ServerMessage.newBuilder()
+              .setNotification(TaskNotification.newBuilder().setStarted(started)));
+      assertThat(discovered.messages().take().getUpdate().getStateChange().getResult())
+          .isEqualTo(input);
+    }
+
+    assertThat(configured.messages()).singleElement().matches(WorkerMessage::hasDrain);
+    assertThat(discovered.messages()).singleElement().matches(WorkerMessage::hasDrain);
+  }
+
+  @Test
+  void reconnectsWhenAServerFallsSilent() throws Exception {
+    try (BatonWorker worker = startWorker(startWorkerEndpoint())) {
+      Session silent = sessions.take();
+      silent.sendWelcome("a1", Map.of(), 100);
+
+      sessions.take().sendWelcome("a1", Map.of(), 60_000);
+
+      await().until(() -> silent.socket().isClosed() && worker.getSessionCount() == 1);
+    }
+  }
+}

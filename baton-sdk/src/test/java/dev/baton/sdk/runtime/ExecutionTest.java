@@ -1,0 +1,188 @@
+package dev.baton.sdk.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.baton.protocol.StepCompleted;
+import dev.baton.protocol.StepDefinition;
+import dev.baton.protocol.StepResult;
+import dev.baton.protocol.TaskState;
+import dev.baton.protocol.TaskUpdate;
+import dev.baton.protocol.WorkerMessage;
+import dev.baton.sdk.EffectRequest;
+import java.lang.ref.WeakReference;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ExecutionTest extends RuntimeFixture {
+  enum DiscardCause {
+    REVOCATION,
+    NEW_GENERATION,
+    DISCARD_NOTIFICATION,
+    SESSION_END
+  }
+
+  @Test
+  void sendsBufferedStepsAsOneUpdateWhenTheCodeBlocks() {
+    openSession((context, input) -> sleepTwice(context, context.generateUuid().toString()));
+    startTask(ID);
+
+    TaskUpdate update = takeOnlyUpdate();
+
+    assertThat(update.getStepsList())
+        .extracting(StepDefinition::getName)
+        .containsExactly("baton:uuid", "first");
+    assertThat(update.getBlockedAtCompletedCount()).isEqualTo(1);
+  }
+
+  @Test
+  void splitsAnUpdateThatExceedsTheSizeLimit() {
+    var request = EffectRequest.delete("shop", "/").withBody("text/plain", new byte[1_500_000]);
+    openSession(
+        (context, input) -> {
+          context.awaitAll(
+              Stream.of("a", "b", "c").map(name -> context.startEffect(name, request)).toList());
+          return null;
+        });
+    startTask(ID);
+
+    List<TaskUpdate> updates = takeMessages().stream().map(WorkerMessage::getUpdate).toList();
+
+    assertThat(updates).extracting(TaskUpdate::getFirstStepIndex).containsExactly(0, 2);
+    assertThat(updates)
+        .extracting(TaskUpdate::hasBlockedAtCompletedCount)
+        .containsExactly(false, true);
+  }
+
+  @Test
+  void continuesWithASpeculativeResultButRunsNoLocalStepBeforeItsCommit() {
+    var localRunCount = new AtomicInteger();
+    openSession(
+        (context, input) ->
+            context.runLocalStep(
+                sleepTwice(context, "local"), Integer.class, localRunCount::incrementAndGet));
+    startTask(ID);
+    takeMessages();
+
+    sendNotification(ID, notification -> notification.setSpeculative(createCompletion(0)));
+    assertThat(takeOnlyUpdate().getSteps(0).getName()).isEqualTo("second");
+    completeStep(ID, 1);
+    assertThat(takeMessages()).isEmpty();
+    assertThat(localRunCount).hasValue(0);
+
+    sendNotification(ID, notification -> notification.setConfirmedStepIndex(0));
+    assertThat(takeOnlyUpdate().getStateChange().getResult().toStringUtf8()).isEqualTo("1");
+    sendNotification(ID, notification -> notification.setConfirmedStepIndex(2));
+    assertThat(takeMessages()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void discardedExecutionSendsNothingEvenIfItsCodeCatchesThrowable(DiscardCause cause) {
+    var caughtCount = new AtomicInteger();
+    openSession(
+        (context, input) -> {
+          while (true) {
+            try {
+              context.sleep("sleep-" + caughtCount.get(), Duration.ofMinutes(1));
+            } catch (Throwable e) {
+              caughtCount.incrementAndGet();
+            }
+          }
+        });
+    startTask(ID);
+    takeMessages();
+
+    switch (cause) {
+      case REVOCATION -> revokeEpoch(ID.getEpoch());
+      case NEW_GENERATION -> wakeTask(ID.toBuilder().setGeneration(1).build());
+      case DISCARD_NOTIFICATION ->
+          sendNotification(ID, notification -> notification.setDiscard(true));
+      case SESSION_END -> session.close();
+    }
+
+    assertThat(takeMessages()).noneMatch(WorkerMessage::hasUpdate);
+    assertThat(caughtCount).hasValueGreaterThan(1);
+  }
+
+  @Test
+  void ignoresANotificationOfAnOlderEpoch() {
+    openSession(RuntimeFixture::sleepTwice);
+    startTask(ID);
+    takeMessages();
+
+    completeStep(ID.toBuilder().setEpoch(4).setGeneration(9).build(), 0);
+
+    assertThat(takeMessages()).isEmpty();
+  }
+
+  @Test
+  void releasesAResultThatTheCodeNoLongerUses() { openSession(RuntimeFixture::sleepTwice); startTask(ID);
+    takeMessages();
+    var resultReference = new AtomicReference<WeakReference<StepResult>>();
+    sendNotification(
+        ID,
+        notification -> {
+          StepCompleted completion = createCompletion(0);
+          resultReference.set(new WeakReference<>(completion.getResult()));
+          return notification.setCompleted(completion);
+        });
+    takeMessages();
+
+    await()
+        .untilAsserted(
+            () -> {
+              System.gc();
+              
+              assertThat(resultReference.get().get()).isNull();
+            });
+  }
+
+  @Test
+  void suspendsSpinningTasksAndRunsOthersMeanwhile() {
+    var isSpinning = new AtomicBoolean(true);
+    var spinningCount = new AtomicInteger();
+    int carrierCount = Runtime.getRuntime().availableProcessors();
+    openSession(
+        (context, input) -> {
+          if (context.getTaskId().startsWith("spinning")) {
+            spinningCount.incrementAndGet();
+            while (isSpinning.get()) {
+              Thread.onSpinWait();
+            }
+          }
+          return input;
+        });
+    try {
+      IntStream.range(0, carrierCount).forEach(index -> startTask(createId("spinning-" + index)));
+      await().until(() -> spinningCount.get() == carrierCount);
+      startTask(ID);
+
+      await()
+          .untilAsserted(
+              () -> {
+                runtime.runMaintenance(System.nanoTime());
+                assertThat(sentMessages).hasSize(carrierCount + 1);
+              });
+    } finally {
+      isSpinning.set(false);
+    }
+
+    for (WorkerMessage message : takeMessages()) {
+      assertThat(message.getUpdate().getStateChange().getState())
+          .isEqualTo(
+              message.getUpdate().getExecution().equals(ID)
+                  ? TaskState.TASK_STATE_COMPLETED
+                  : TaskState.TASK_STATE_SUSPENDED);
+    }
+    runtime.runMaintenance(System.nanoTime()); // Restores the scheduler's parallelism.
+  }
+}

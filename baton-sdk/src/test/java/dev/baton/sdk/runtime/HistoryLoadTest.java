@@ -1,0 +1,119 @@
+package dev.baton.sdk.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.protocol.CrashEvidence;
+import dev.baton.protocol.ExecutionId;
+import dev.baton.protocol.TaskHistory;
+import dev.baton.protocol.TaskState;
+import dev.baton.protocol.TaskUpdate;
+import dev.baton.protocol.WorkerMessage;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class HistoryLoadTest extends RuntimeFixture {
+  private static final ExecutionId OTHER_ID = createId("task-2");
+
+  @BeforeEach
+  void openSleepingSession() {
+    openSession(RuntimeFixture::sleepTwice);
+  }
+
+  @Test
+  void mergesNotificationsThatArriveDuringTheLoad() {
+    completeStep(ID, 0);
+    completeStep(ID, 1);
+    assertThat(takeMessages()).extracting(WorkerMessage::getLoad).containsExactly(ID);
+
+    sendHistory(createHistory(ID, "first", "second"));
+
+    TaskUpdate update = takeOnlyUpdate();
+    assertThat(update.getFirstStepIndex()).isEqualTo(2);
+    assertThat(update.getStateChange().getState()).isEqualTo(TaskState.TASK_STATE_COMPLETED);
+  }
+
+  @Test
+  void loadsAgainIfTheHistoryIsOlderThanANotification() {
+    completeStep(ID, 1);
+    sendHistory(createHistory(ID, "first"));
+
+    assertThat(takeMessages()).extracting(WorkerMessage::getLoad).containsExactly(ID, ID);
+  }
+
+  @Test
+  void answersALoadEvenWithoutNewSteps() {
+    wakeTask(ID);
+    takeMessages();
+
+    sendHistory(createHistory(ID, "first"));
+
+    assertThat(takeOnlyUpdate())
+        .isEqualTo(
+            TaskUpdate.newBuilder()
+                .setExecution(ID)
+                .setFirstStepIndex(1)
+                .setBlockedAtCompletedCount(0)
+                .build());
+  }
+
+  @Test
+  void boundsAndPipelinesLoads() {
+    IntStream.range(0, 1_000).forEach(index -> wakeTask(createId("task-" + index)));
+    assertThat(takeMessages()).hasSize(HistoryLoader.MAX_CONCURRENT_LOAD_COUNT);
+
+    sendHistory(createHistory(ID));
+    sendHistory(TaskHistory.newBuilder().setExecution(OTHER_ID));
+    assertThat(takeMessages()).filteredOn(WorkerMessage::hasLoad).hasSize(2);
+
+    ExecutionId successorId = ID.toBuilder().setEpoch(6).build();
+    wakeTask(successorId);
+    revokeEpoch(ID.getEpoch());
+    assertThat(takeMessages()).extracting(WorkerMessage::getLoad).containsExactly(successorId);
+  }
+
+  @Test
+  void evictsTheLeastRecentlyUsedExecutionAndReloadsItOnItsNextNotification() {
+    startTask(ID);
+    startTask(OTHER_ID);
+    takeMessages();
+
+    runtime.runMaintenance(System.nanoTime() + TimeUnit.MINUTES.toNanos(1));
+
+    completeStep(OTHER_ID, 0);
+    assertThat(takeOnlyUpdate().getExecution()).isEqualTo(OTHER_ID);
+    completeStep(ID, 0);
+    assertThat(takeMessages()).extracting(WorkerMessage::getLoad).containsExactly(ID);
+  }
+
+  @Test
+  void runsTasksThatAreSuspectedOfACrashOneAtATime() {
+    wakeTask(ID);
+    wakeTask(OTHER_ID);
+    takeMessages();
+
+    sendHistory(createHistory(ID).setCrashEvidence(CrashEvidence.CRASH_EVIDENCE_SUSPECTED));
+    sendHistory(createHistory(OTHER_ID).setCrashEvidence(CrashEvidence.CRASH_EVIDENCE_SUSPECTED));
+    assertThat(takeMessages()).extracting(WorkerMessage::getIsolatedLoad).containsExactly(ID);
+
+    sendHistory(createHistory(ID));
+    assertThat(takeMessages())
+        .satisfiesExactly(
+            message -> assertThat(message.getUpdate().getExecution()).isEqualTo(ID),
+            message -> assertThat(message.getIsolatedLoad()).isEqualTo(OTHER_ID));
+  }
+
+  @Test
+  void suspendsATaskWithConfirmedCrashesWithoutRunningIt() {
+    wakeTask(ID);
+    takeMessages();
+
+    sendHistory(
+        createHistory(ID, "first").setCrashEvidence(CrashEvidence.CRASH_EVIDENCE_CONFIRMED));
+
+    TaskUpdate update = takeOnlyUpdate();
+    assertThat(update.getFirstStepIndex()).isEqualTo(1);
+    assertThat(update.getStateChange().getReason()).contains("crashed its worker");
+  }
+}
