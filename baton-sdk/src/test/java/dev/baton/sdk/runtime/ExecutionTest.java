@@ -125,7 +125,9 @@ class ExecutionTest extends RuntimeFixture {
   }
 
   @Test
-  void releasesAResultThatTheCodeNoLongerUses() { openSession(RuntimeFixture::sleepTwice); startTask(ID);
+  void releasesAResultThatTheCodeNoLongerUses() {
+    openSession(RuntimeFixture::sleepTwice);
+    startTask(ID);
     takeMessages();
     var resultReference = new AtomicReference<WeakReference<StepResult>>();
     sendNotification(
@@ -141,7 +143,7 @@ class ExecutionTest extends RuntimeFixture {
         .untilAsserted(
             () -> {
               System.gc();
-              
+
               assertThat(resultReference.get().get()).isNull();
             });
   }
