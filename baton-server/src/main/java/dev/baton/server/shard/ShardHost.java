@@ -99,6 +99,10 @@ public final class ShardHost {
     execute(() -> shard.loadHistory(session, execution));
   }
 
+  public void loadHistoryInIsolation(WorkerSession session, ExecutionId execution) {
+    execute(() -> shard.loadHistoryInIsolation(session, execution));
+  }
+
   void setWorkers(List<? extends WorkerSession> sessions) {
     execute(() -> shard.setWorkers(sessions));
   }

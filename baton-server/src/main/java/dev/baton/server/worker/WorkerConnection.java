@@ -133,6 +133,9 @@ final class WorkerConnection implements WorkerSession {
       case UPDATE ->
           getHost(message.getUpdate().getExecution()).submitUpdate(this, message.getUpdate());
       case LOAD -> getHost(message.getLoad()).loadHistory(this, message.getLoad());
+      case ISOLATED_LOAD ->
+          getHost(message.getIsolatedLoad())
+              .loadHistoryInIsolation(this, message.getIsolatedLoad());
       case DRAIN -> {
         draining = true;
         endpoint.removeSession(this);
