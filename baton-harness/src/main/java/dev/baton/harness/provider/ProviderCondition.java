@@ -7,6 +7,6 @@ public enum ProviderCondition {
   SLOW,
   /** Every request is answered with 503 and not applied. */
   DOWN,
-  /** Every request is answered with 429 and not applied. */
+  /** Every call is answered with 429 and not applied, and status queries fail. */
   THROTTLED
 }

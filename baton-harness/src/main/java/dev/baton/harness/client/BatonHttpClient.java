@@ -1,0 +1,106 @@
+package dev.baton.harness.client;
+
+import static com.google.common.net.UrlEscapers.urlFormParameterEscaper;
+
+import dev.baton.harness.client.HttpTransport.Response;
+import dev.baton.harness.provider.ProviderControl.InquiryResult;
+import dev.baton.harness.record.ReplyCode;
+import dev.baton.harness.workload.TaskPlan;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpMethod;
+import java.io.IOException;
+import java.net.URI;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the workload as {@code plan} tasks through Baton's public HTTP API. */
+public final class BatonHttpClient implements TaskClient {
+  private static final String LISTING_TARGET = "/v1/effects?state=unresolved&page_size=5000";
+
+  @FunctionalInterface
+  private interface BodyParser<T> {
+    T parse(byte[] body) throws IOException;
+  }
+
+  private final HttpTransport transport;
+
+  /** A request to a region goes to a random one of its servers. */
+  public BatonHttpClient(List<List<URI>> serversByRegion) {
+    this.transport = new HttpTransport(serversByRegion);
+  }
+
+  @Override
+  public Request<Void> startTask(int taskIndex, TaskPlan plan, IntFunction<CallRequest> calls) {
+    return createWrite(formatTaskPath(taskIndex), () -> BatonJson.formatStart(taskIndex, plan, calls));
+  }
+
+  @Override
+  public Request<Void> sendSignal(int taskIndex, String signalName) {
+    return createWrite(
+        formatTaskPath(taskIndex) + "/signals/" + signalName,
+        () -> Buffer.buffer("{\"confirmed_by\":\"customer-" + taskIndex + "\"}"));
+  }
+
+  @Override
+  public Request<TaskStatus> readStatus(int taskIndex, boolean includePayloads) {
+    return createRead(
+        formatTaskPath(taskIndex) + "?include_payloads=" + includePayloads, BatonJson::parseStatus);
+  }
+
+  @Override
+  public Request<EffectPage> listUnresolvedEffects(@Nullable String pageToken) {
+    String page = pageToken == null ? "" : "&page_token=" + urlFormParameterEscaper().escape(pageToken);
+    return createRead(LISTING_TARGET + page, BatonJson::parseEffectPage);
+  }
+
+  @Override
+  public Request<Void> decideOutcome(String effectKey, InquiryResult result) {
+    return createWrite("/v1/effects/" + effectKey + "/outcome", () -> BatonJson.formatDecision(result));
+  }
+
+  @Override
+  public void close() {
+    transport.close();
+  }
+
+  private static String formatTaskPath(int taskIndex) {
+    return "/v1/tasks/" + TaskPlan.formatTaskId(taskIndex);
+  }
+
+  private Request<Void> createWrite(String target, Supplier<Buffer> body) {
+    return transport.createRequest(
+        HttpMethod.PUT,
+        target,
+        body,
+        response -> new Reply<>(classifyResponse(response), response.receivedNanos(), null));
+  }
+
+  private <T> Request<T> createRead(String target, BodyParser<T> parser) {
+    return transport.createRequest(
+        HttpMethod.GET,
+        target,
+        null,
+        response -> {
+          ReplyCode code = classifyResponse(response);
+          T value = code.isSuccess() ? parser.parse(response.body().getBytes()) : null;
+          return new Reply<>(code, response.receivedNanos(), value);
+        });
+  }
+
+  private static ReplyCode classifyResponse(Response response) throws IOException {
+    return switch (response.statusCode()) {
+      case 200 -> ReplyCode.OK;
+      case 201 -> ReplyCode.CREATED;
+      case 404 -> ReplyCode.NOT_FOUND;
+      case 409 -> ReplyCode.CONFLICT;
+      case 429 -> ReplyCode.OVERLOADED;
+      case 503 ->
+          BatonJson.parseProblemCode(response.body().getBytes()).equals("NO_QUORUM")
+              ? ReplyCode.NO_QUORUM
+              : ReplyCode.COMMIT_UNKNOWN;
+      default -> throw new IOException(response.body().toString());
+    };
+  }
+}

@@ -1,0 +1,151 @@
+package dev.baton.harness.client;
+
+import dev.baton.harness.client.TaskClient.Reply;
+import dev.baton.harness.client.TaskClient.Request;
+import dev.baton.harness.record.ReplyCode;
+import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.Http2Settings;
+import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpClientRequest;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpVersion;
+import io.vertx.core.http.PoolOptions;
+import io.vertx.core.http.RequestOptions;
+import java.io.IOException;
+import java.net.URI;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sends HTTP/2 requests with a timeout. Bodies are encoded and decoded on its event loops. */
+final class HttpTransport implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(HttpTransport.class);
+  private static final int EVENT_LOOP_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+  private static final int TIMEOUT_MILLIS = (int) TaskClient.REQUEST_TIMEOUT.toMillis();
+  private static final int MAX_CONNECTIONS_PER_SERVER = 32;
+  private static final int MAX_STREAMS_PER_CONNECTION = 256;
+  private static final int WINDOW_BYTES = 4 << 20;
+  private static final int MAX_LOGGED_REPLY_COUNT = 10;
+  private static final long HTTP2_CANCEL = 8;
+
+  record Response(int statusCode, Buffer body, long receivedNanos) {}
+
+  /** Throws for a response that the interface does not permit. */
+  @FunctionalInterface
+  interface ResponseDecoder<T> {
+    Reply<T> decode(Response response) throws IOException;
+  }
+
+  private record EventLoop(Context context, HttpClient client) {}
+
+  private final Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(EVENT_LOOP_COUNT));
+  private final List<EventLoop> eventLoops = new CopyOnWriteArrayList<>();
+  private final List<List<URI>> serversByRegion;
+  private final AtomicInteger unexpectedReplyCount = new AtomicInteger();
+
+  HttpTransport(List<List<URI>> serversByRegion) {
+    this.serversByRegion = serversByRegion;
+    var options =
+        new HttpClientOptions()
+            .setProtocolVersion(HttpVersion.HTTP_2)
+            .setHttp2ClearTextUpgrade(false)
+            .setHttp2MultiplexingLimit(MAX_STREAMS_PER_CONNECTION)
+            .setHttp2ConnectionWindowSize(WINDOW_BYTES)
+            .setInitialSettings(new Http2Settings().setInitialWindowSize(WINDOW_BYTES))
+            .setConnectTimeout(TIMEOUT_MILLIS)
+            // Failures are silent, so only a timeout replaces the connection to a crashed server.
+            .setIdleTimeoutUnit(TimeUnit.MILLISECONDS)
+            .setReadIdleTimeout(2 * TIMEOUT_MILLIS);
+    var poolOptions = new PoolOptions().setHttp2MaxSize(MAX_CONNECTIONS_PER_SERVER);
+    while (eventLoops.size() < EVENT_LOOP_COUNT) {
+      vertx
+          .deployVerticle(
+              context -> {
+                eventLoops.add(new EventLoop(context, vertx.createHttpClient(options, poolOptions)));
+                return Future.succeededFuture();
+              })
+          .await();
+    }
+  }
+
+  <T> Request<T> createRequest(
+      HttpMethod method, String target, @Nullable Supplier<Buffer> body, ResponseDecoder<T> decoder) {
+    return (regionIndex, handler) -> {
+      URI server = pickRandomly(serversByRegion.get(regionIndex));
+      EventLoop eventLoop = pickRandomly(eventLoops);
+      var options =
+          new RequestOptions()
+              .setMethod(method)
+              .setHost(server.getHost())
+              .setPort(server.getPort())
+              .setURI(target)
+              .setConnectTimeout(TIMEOUT_MILLIS);
+      Promise<Response> response = Promise.promise();
+      response
+          .future()
+          .onComplete(
+              received -> handler.accept(decodeResponse(target, received, decoder)),
+              _ -> handler.accept(new Reply<>(ReplyCode.NO_REPLY, System.nanoTime(), null)));
+      eventLoop.context().runOnContext(_ -> openStream(eventLoop.client(), options, body, response));
+    };
+  }
+
+  @Override
+  public void close() {
+    vertx.close().await();
+  }
+
+  private void openStream(
+      HttpClient client, RequestOptions options, @Nullable Supplier<Buffer> body, Promise<Response> response) {
+    long timerId = vertx.setTimer(TIMEOUT_MILLIS, _ -> response.tryFail("The request timed out"));
+    response.future().onComplete(_ -> vertx.cancelTimer(timerId));
+    client
+        .request(options)
+        .compose(
+            request -> {
+              request.exceptionHandler(response::tryFail);
+              Future<Response> received = sendRequest(request, body);
+              response.future().onFailure(_ -> request.reset(HTTP2_CANCEL));
+              return received;
+            })
+        .onComplete(response::tryComplete, response::tryFail);
+  }
+
+  private static Future<Response> sendRequest(HttpClientRequest request, @Nullable Supplier<Buffer> body) {
+    var head =
+        body == null
+            ? request.send()
+            : request.putHeader("content-type", "application/json").send(body.get());
+    return head.compose(
+        response ->
+            response.body().map(bytes -> new Response(response.statusCode(), bytes, System.nanoTime())));
+  }
+
+  private <T> Reply<T> decodeResponse(String target, Response response, ResponseDecoder<T> decoder) {
+    try {
+      return decoder.decode(response);
+    } catch (IOException | RuntimeException e) {
+      if (unexpectedReplyCount.incrementAndGet() <= MAX_LOGGED_REPLY_COUNT) {
+        logger.warn("Unexpected reply to {}: statusCode={}, cause={}", target, response.statusCode(), e.toString());
+      }
+      return new Reply<>(ReplyCode.UNEXPECTED, response.receivedNanos(), null);
+    }
+  }
+
+  private static <T> T pickRandomly(List<T> values) {
+    return values.get(ThreadLocalRandom.current().nextInt(values.size()));
+  }
+}

@@ -1,0 +1,134 @@
+package dev.baton.harness.load;
+
+import dev.baton.harness.client.TaskClient.Reply;
+import dev.baton.harness.client.TaskClient.Request;
+import dev.baton.harness.record.Event;
+import dev.baton.harness.record.Event.WriteAttempted;
+import dev.baton.harness.record.Event.WriteKind;
+import dev.baton.harness.record.ReplyCode;
+import dev.baton.harness.workload.CallId;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/** Sends requests as a client does: after a refusal or a timeout, again in the next region. */
+final class RequestSender {
+  private static final Duration BACKOFF_AFTER_ALL_REGIONS = Duration.ofMillis(500);
+
+  /** One attempt and its reply. */
+  record Attempt<T>(int regionIndex, long sentNanos, Reply<T> reply) {}
+
+  /** When a request is given up. */
+  enum RetryPolicy {
+    ONE_ATTEMPT,
+    EACH_REGION_ONCE,
+    /** A customer leaves after as many 429 replies as there are regions. */
+    UNTIL_OVERLOADED,
+    UNTIL_ANSWERED
+  }
+
+  private final GeneratorThread thread;
+  private final Consumer<Event> recorder;
+  private final boolean[] regionFailed;
+  private int previousRegionIndex;
+  private int openRequestCount;
+  private long refusedRequestCount;
+
+  RequestSender(GeneratorThread thread, Consumer<Event> recorder, int regionCount) {
+    this.thread = thread;
+    this.recorder = recorder;
+    this.regionFailed = new boolean[regionCount];
+  }
+
+  int getOpenRequestCount() {
+    return openRequestCount;
+  }
+
+  long getRefusedRequestCount() {
+    return refusedRequestCount;
+  }
+
+  /** Rotates over the regions whose latest reply was not a failure, if there are any. */
+  int pickAvailableRegion() {
+    for (int offset = 1; offset <= regionFailed.length; offset++) {
+      int regionIndex = (previousRegionIndex + offset) % regionFailed.length;
+      if (!regionFailed[regionIndex]) {
+        previousRegionIndex = regionIndex;
+        break;
+      }
+    }
+    return previousRegionIndex;
+  }
+
+  private int getNextRegion(int regionIndex) {
+    return (regionIndex + 1) % regionFailed.length;
+  }
+
+  /** Records every attempt, and passes the last one's code to {@code handler}. */
+  void sendWrite(
+      WriteKind kind, CallId step, Request<Void> request, int regionIndex, RetryPolicy policy, Consumer<ReplyCode> handler) {
+    Consumer<Attempt<Void>> attemptRecorder =
+        attempt ->
+            recorder.accept(
+                new WriteAttempted(step.taskIndex(), step.stepIndex(), kind, attempt.regionIndex(),
+                    attempt.sentNanos(), attempt.reply().receivedNanos(), attempt.reply().code()));
+    new OpenRequest<>(request, policy, attemptRecorder, last -> handler.accept(last.reply().code()))
+        .sendAttempt(regionIndex);
+  }
+
+  /** Passes the last attempt to {@code handler}. */
+  <T> void sendRead(Request<T> request, int regionIndex, RetryPolicy policy, Consumer<Attempt<T>> handler) {
+    new OpenRequest<>(request, policy, _ -> {}, handler).sendAttempt(regionIndex);
+  }
+
+  private final class OpenRequest<T> {
+    private final Request<T> request;
+    private final RetryPolicy policy;
+    private final Consumer<Attempt<T>> attemptHandler;
+    private final Consumer<Attempt<T>> lastAttemptHandler;
+    private int attemptCount;
+    private int overloadedCount;
+
+    OpenRequest(
+        Request<T> request, RetryPolicy policy, Consumer<Attempt<T>> attemptHandler, Consumer<Attempt<T>> lastAttemptHandler) {
+      this.request = request;
+      this.policy = policy;
+      this.attemptHandler = attemptHandler;
+      this.lastAttemptHandler = lastAttemptHandler;
+      openRequestCount++;
+    }
+
+    void sendAttempt(int regionIndex) {
+      attemptCount++;
+      long sentNanos = System.nanoTime();
+      request.send(
+          regionIndex,
+          reply -> thread.execute(() -> handleAttempt(new Attempt<>(regionIndex, sentNanos, reply))));
+    }
+
+    private void handleAttempt(Attempt<T> attempt) {
+      ReplyCode code = attempt.reply().code();
+      attemptHandler.accept(attempt);
+      regionFailed[attempt.regionIndex()] = code.isRetryable() && code != ReplyCode.OVERLOADED;
+      overloadedCount += code == ReplyCode.OVERLOADED ? 1 : 0;
+      refusedRequestCount += code.isRefusal() ? 1 : 0;
+      int nextRegionIndex = getNextRegion(attempt.regionIndex());
+      if (!code.isRetryable() || !permitsRetry()) {
+        openRequestCount--;
+        lastAttemptHandler.accept(attempt);
+      } else if (attemptCount % regionFailed.length == 0) {
+        thread.schedule(BACKOFF_AFTER_ALL_REGIONS, () -> sendAttempt(nextRegionIndex));
+      } else {
+        sendAttempt(nextRegionIndex);
+      }
+    }
+
+    private boolean permitsRetry() {
+      return switch (policy) {
+        case ONE_ATTEMPT -> false;
+        case EACH_REGION_ONCE -> attemptCount < regionFailed.length;
+        case UNTIL_OVERLOADED -> overloadedCount < regionFailed.length;
+        case UNTIL_ANSWERED -> true;
+      };
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package dev.baton.harness.record;
+
+/** What a client learned from one request. */
+public enum ReplyCode {
+  /** The write was saved by this request. */
+  CREATED,
+  /** The read succeeded, or the write had been saved before. */
+  OK,
+  NOT_FOUND,
+  CONFLICT,
+  /** The write was certainly not saved, for lack of a quorum. */
+  NO_QUORUM,
+  /** The write was certainly not saved, for lack of capacity. */
+  OVERLOADED,
+  /** The server does not know whether the write was saved. */
+  COMMIT_UNKNOWN,
+  /** The request timed out, or its connection failed. */
+  NO_REPLY,
+  /** A status code or body that the interface does not permit for a valid request. */
+  UNEXPECTED;
+
+  public boolean isSuccess() {
+    return this == CREATED || this == OK;
+  }
+
+  public boolean isCertainRefusal() {
+    return this == NO_QUORUM || this == OVERLOADED;
+  }
+
+  public boolean isRefusal() {
+    return isCertainRefusal() || this == COMMIT_UNKNOWN;
+  }
+
+  /** Returns whether a client repeats the request in the next region. */
+  public boolean isRetryable() {
+    return !isSuccess() && this != NOT_FOUND && this != CONFLICT;
+  }
+}
