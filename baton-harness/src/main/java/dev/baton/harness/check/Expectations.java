@@ -21,4 +21,16 @@ public record Expectations(
     boolean staleWorkRefused,
     boolean overloadRefused) {
   public static final Expectations NONE = new Expectations(null, null, null, null, 0, false, false);
+
+  /** Returns these expectations for a run whose rates are multiplied by {@code factor}. */
+  public Expectations withScale(double factor) {
+    return new Expectations(
+        maxTakeover,
+        maxHealTakeover,
+        maxResolution,
+        maxCallDelayP99,
+        minCallsPerSecond * factor,
+        staleWorkRefused,
+        overloadRefused);
+  }
 }

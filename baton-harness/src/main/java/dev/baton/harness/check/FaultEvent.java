@@ -20,5 +20,5 @@ public record FaultEvent(
     long startNanos,
     long injectedNanos,
     long healNanos) {
-  public static final long NOT_HEALED = Long.MAX_VALUE / 2;
+  public static final long NOT_HEALED = Times.NEVER;
 }

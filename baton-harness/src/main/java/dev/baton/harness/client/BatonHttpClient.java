@@ -33,7 +33,8 @@ public final class BatonHttpClient implements TaskClient {
 
   @Override
   public Request<Void> startTask(int taskIndex, TaskPlan plan, IntFunction<CallRequest> calls) {
-    return createWrite(formatTaskPath(taskIndex), () -> BatonJson.formatStart(taskIndex, plan, calls));
+    return createWrite(
+        formatTaskPath(taskIndex), () -> BatonJson.formatStart(taskIndex, plan, calls));
   }
 
   @Override
@@ -51,13 +52,15 @@ public final class BatonHttpClient implements TaskClient {
 
   @Override
   public Request<EffectPage> listUnresolvedEffects(@Nullable String pageToken) {
-    String page = pageToken == null ? "" : "&page_token=" + urlFormParameterEscaper().escape(pageToken);
+    String page =
+        pageToken == null ? "" : "&page_token=" + urlFormParameterEscaper().escape(pageToken);
     return createRead(LISTING_TARGET + page, BatonJson::parseEffectPage);
   }
 
   @Override
   public Request<Void> decideOutcome(String effectKey, InquiryResult result) {
-    return createWrite("/v1/effects/" + effectKey + "/outcome", () -> BatonJson.formatDecision(result));
+    return createWrite(
+        "/v1/effects/" + effectKey + "/outcome", () -> BatonJson.formatDecision(result));
   }
 
   @Override

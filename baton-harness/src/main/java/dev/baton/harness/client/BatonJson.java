@@ -118,12 +118,14 @@ final class BatonJson {
   }
 
   private static UnresolvedEffect convertEffect(EffectDocument effect) {
-    var call = new CallId(TaskPlan.parseIndex(effect.taskId()), TaskPlan.parseIndex(effect.stepName()));
+    var call =
+        new CallId(TaskPlan.parseIndex(effect.taskId()), TaskPlan.parseIndex(effect.stepName()));
     return new UnresolvedEffect(call, effect.provider(), effect.effectKey());
   }
 
   private static StepStatus convertStep(StepDocument step) {
-    ResultDocument result = step.result() == null ? new ResultDocument(null, 0, null) : step.result();
+    ResultDocument result =
+        step.result() == null ? new ResultDocument(null, 0, null) : step.result();
     StepStatus.State state =
         switch (step.state()) {
           case "completed" ->

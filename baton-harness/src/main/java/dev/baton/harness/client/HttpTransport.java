@@ -51,7 +51,8 @@ final class HttpTransport implements AutoCloseable {
 
   private record EventLoop(Context context, HttpClient client) {}
 
-  private final Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(EVENT_LOOP_COUNT));
+  private final Vertx vertx =
+      Vertx.vertx(new VertxOptions().setEventLoopPoolSize(EVENT_LOOP_COUNT));
   private final List<EventLoop> eventLoops = new CopyOnWriteArrayList<>();
   private final List<List<URI>> serversByRegion;
   private final AtomicInteger unexpectedReplyCount = new AtomicInteger();
@@ -74,7 +75,8 @@ final class HttpTransport implements AutoCloseable {
       vertx
           .deployVerticle(
               context -> {
-                eventLoops.add(new EventLoop(context, vertx.createHttpClient(options, poolOptions)));
+                eventLoops.add(
+                    new EventLoop(context, vertx.createHttpClient(options, poolOptions)));
                 return Future.succeededFuture();
               })
           .await();
@@ -82,7 +84,10 @@ final class HttpTransport implements AutoCloseable {
   }
 
   <T> Request<T> createRequest(
-      HttpMethod method, String target, @Nullable Supplier<Buffer> body, ResponseDecoder<T> decoder) {
+      HttpMethod method,
+      String target,
+      @Nullable Supplier<Buffer> body,
+      ResponseDecoder<T> decoder) {
     return (regionIndex, handler) -> {
       URI server = pickRandomly(serversByRegion.get(regionIndex));
       EventLoop eventLoop = pickRandomly(eventLoops);
@@ -99,7 +104,9 @@ final class HttpTransport implements AutoCloseable {
           .onComplete(
               received -> handler.accept(decodeResponse(target, received, decoder)),
               _ -> handler.accept(new Reply<>(ReplyCode.NO_REPLY, System.nanoTime(), null)));
-      eventLoop.context().runOnContext(_ -> openStream(eventLoop.client(), options, body, response));
+      eventLoop
+          .context()
+          .runOnContext(_ -> openStream(eventLoop.client(), options, body, response));
     };
   }
 
@@ -109,7 +116,10 @@ final class HttpTransport implements AutoCloseable {
   }
 
   private void openStream(
-      HttpClient client, RequestOptions options, @Nullable Supplier<Buffer> body, Promise<Response> response) {
+      HttpClient client,
+      RequestOptions options,
+      @Nullable Supplier<Buffer> body,
+      Promise<Response> response) {
     long timerId = vertx.setTimer(TIMEOUT_MILLIS, _ -> response.tryFail("The request timed out"));
     response.future().onComplete(_ -> vertx.cancelTimer(timerId));
     client
@@ -124,22 +134,30 @@ final class HttpTransport implements AutoCloseable {
         .onComplete(response::tryComplete, response::tryFail);
   }
 
-  private static Future<Response> sendRequest(HttpClientRequest request, @Nullable Supplier<Buffer> body) {
+  private static Future<Response> sendRequest(
+      HttpClientRequest request, @Nullable Supplier<Buffer> body) {
     var head =
         body == null
             ? request.send()
             : request.putHeader("content-type", "application/json").send(body.get());
     return head.compose(
         response ->
-            response.body().map(bytes -> new Response(response.statusCode(), bytes, System.nanoTime())));
+            response
+                .body()
+                .map(bytes -> new Response(response.statusCode(), bytes, System.nanoTime())));
   }
 
-  private <T> Reply<T> decodeResponse(String target, Response response, ResponseDecoder<T> decoder) {
+  private <T> Reply<T> decodeResponse(
+      String target, Response response, ResponseDecoder<T> decoder) {
     try {
       return decoder.decode(response);
     } catch (IOException | RuntimeException e) {
       if (unexpectedReplyCount.incrementAndGet() <= MAX_LOGGED_REPLY_COUNT) {
-        logger.warn("Unexpected reply to {}: statusCode={}, cause={}", target, response.statusCode(), e.toString());
+        logger.warn(
+            "Unexpected reply to {}: statusCode={}, cause={}",
+            target,
+            response.statusCode(),
+            e.toString());
       }
       return new Reply<>(ReplyCode.UNEXPECTED, response.receivedNanos(), null);
     }

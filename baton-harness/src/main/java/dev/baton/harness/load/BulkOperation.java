@@ -9,7 +9,8 @@ final class BulkOperation {
   private BulkOperation() {}
 
   /** {@code action} receives a task and a callback, which it must call later, when it is done. */
-  static void runForEach(List<LiveTask> tasks, int concurrency, BiConsumer<LiveTask, Runnable> action) {
+  static void runForEach(
+      List<LiveTask> tasks, int concurrency, BiConsumer<LiveTask, Runnable> action) {
     Iterator<LiveTask> remainingTasks = tasks.iterator();
     for (int count = 0; count < concurrency; count++) {
       runNext(remainingTasks, action);

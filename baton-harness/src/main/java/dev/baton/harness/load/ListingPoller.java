@@ -32,8 +32,13 @@ final class ListingPoller {
   private final Set<CallId> reviewedCalls = new HashSet<>();
   private final Set<CallId> callsOfCurrentPoll = new HashSet<>();
 
-  ListingPoller(GeneratorThread thread, TaskClient client, RequestSender sender,
-      Consumer<Event> recorder, SimulatedOperator operator, Duration operatorDelay) {
+  ListingPoller(
+      GeneratorThread thread,
+      TaskClient client,
+      RequestSender sender,
+      Consumer<Event> recorder,
+      SimulatedOperator operator,
+      Duration operatorDelay) {
     this.thread = thread;
     this.client = client;
     this.sender = sender;

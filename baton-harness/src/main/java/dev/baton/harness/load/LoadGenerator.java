@@ -44,27 +44,37 @@ public final class LoadGenerator implements AutoCloseable {
   private volatile boolean stopped;
 
   /** The providers must already be recording into {@code recordDirectory}. */
-  public LoadGenerator(WorkloadSettings settings, List<ProviderSettings> providers, TaskClient client,
-      ProviderControl providerControl, Path recordDirectory) {
+  public LoadGenerator(
+      WorkloadSettings settings,
+      List<ProviderSettings> providers,
+      TaskClient client,
+      ProviderControl providerControl,
+      Path recordDirectory) {
     this.settings = settings;
     this.providers = providers;
     providerEvents = new EventTailer(recordDirectory, Component.PROVIDERS);
     recorder = new EventWriter(recordDirectory, Component.CLIENTS);
     sender = new RequestSender(thread, recorder, settings.regionShares().size());
-    statusReader = new StatusReader(client, sender, liveTasks, recorder, settings.startsPerSecond());
+    statusReader =
+        new StatusReader(client, sender, liveTasks, recorder, settings.startsPerSecond());
     driver = new TaskDriver(thread, client, sender, statusReader, liveTasks);
     starter = new TaskStarter(settings, providers, client, sender, driver, recorder);
-    var operator = new SimulatedOperator(providers, providerControl, thread, client, sender, driver);
-    listingPoller = new ListingPoller(thread, client, sender, recorder, operator, settings.operatorDelay());
+    var operator =
+        new SimulatedOperator(providers, providerControl, thread, client, sender, driver);
+    listingPoller =
+        new ListingPoller(thread, client, sender, recorder, operator, settings.operatorDelay());
   }
 
   /** Starts the load. The future completes when the preload has been acknowledged. */
   public CompletableFuture<Void> start() {
-    var preloadPlans = new PlanGenerator(settings, providers, new SplittableRandom(settings.seed()));
+    var preloadPlans =
+        new PlanGenerator(settings, providers, new SplittableRandom(settings.seed()));
     var preloader = new Preloader(settings, preloadPlans, starter, sender);
     var traffic = new TrafficSource(settings, providers, starter, statusReader, sender, liveTasks);
     thread.scheduleRepeatedly(SEND_INTERVAL, () -> sendDueRequests(preloader, traffic));
-    thread.scheduleRepeatedly(PROVIDER_EVENT_POLL_INTERVAL, () -> providerEvents.readNewEvents(driver::handleProviderEvent));
+    thread.scheduleRepeatedly(
+        PROVIDER_EVENT_POLL_INTERVAL,
+        () -> providerEvents.readNewEvents(driver::handleProviderEvent));
     thread.scheduleRepeatedly(LagMonitor.INTERVAL, new LagMonitor(Component.CLIENTS, recorder));
     thread.execute(listingPoller::startPoll);
     return thread.propagateFailure(preloaded);
@@ -111,7 +121,8 @@ public final class LoadGenerator implements AutoCloseable {
 
   @Override
   public void close() {
-    try (providerEvents; recorder) {
+    try (providerEvents;
+        recorder) {
       thread.close();
     }
   }
@@ -136,7 +147,8 @@ public final class LoadGenerator implements AutoCloseable {
   private void awaitFinalStatuses() {
     Stopwatch sinceProgress = Stopwatch.createStarted();
     int remainingCount = thread.runQuery(liveTasks::getCount);
-    while (remainingCount > 0 && sinceProgress.elapsed().compareTo(FINAL_READ_PROGRESS_TIMEOUT) < 0) {
+    while (remainingCount > 0
+        && sinceProgress.elapsed().compareTo(FINAL_READ_PROGRESS_TIMEOUT) < 0) {
       sleepUninterruptibly(DRAIN_POLL_INTERVAL);
       int previousCount = remainingCount;
       remainingCount = thread.runQuery(liveTasks::getCount);

@@ -24,7 +24,8 @@ final class Preloader {
   private int sentCount;
   private int answeredCount;
 
-  Preloader(WorkloadSettings settings, PlanGenerator plans, TaskStarter starter, RequestSender sender) {
+  Preloader(
+      WorkloadSettings settings, PlanGenerator plans, TaskStarter starter, RequestSender sender) {
     this.settings = settings;
     this.plans = plans;
     this.starter = starter;
@@ -41,15 +42,20 @@ final class Preloader {
   double getLoadedFraction() {
     return sentCount == totalCount
         ? 1
-        : Math.max(0.0, sentCount - settings.waitingTaskCount()) / Math.max(1, settings.preloadedTaskCount());
+        : Math.max(0.0, sentCount - settings.waitingTaskCount())
+            / Math.max(1, settings.preloadedTaskCount());
   }
 
   void startDueTasks(long nowNanos) {
     Duration elapsed = Duration.ofNanos(nowNanos - startNanos);
-    double dueCount = (double) totalCount * elapsed.toNanos() / settings.preloadDuration().toNanos();
+    double dueCount =
+        (double) totalCount * elapsed.toNanos() / settings.preloadDuration().toNanos();
     while (sentCount < Math.min(totalCount, dueCount) && sentCount - answeredCount < concurrency) {
-      LiveTask task = starter.createTask(drawPlan(elapsed), TaskOrigin.PRELOAD, plans.drawRegionIndex(), nowNanos);
-      starter.sendStart(task, sender.pickAvailableRegion(), RetryPolicy.UNTIL_ANSWERED, () -> answeredCount++);
+      LiveTask task =
+          starter.createTask(
+              drawPlan(elapsed), TaskOrigin.PRELOAD, plans.drawRegionIndex(), nowNanos);
+      starter.sendStart(
+          task, sender.pickAvailableRegion(), RetryPolicy.UNTIL_ANSWERED, () -> answeredCount++);
       sentCount++;
     }
   }

@@ -65,18 +65,30 @@ final class RequestSender {
 
   /** Records every attempt, and passes the last one's code to {@code handler}. */
   void sendWrite(
-      WriteKind kind, CallId step, Request<Void> request, int regionIndex, RetryPolicy policy, Consumer<ReplyCode> handler) {
+      WriteKind kind,
+      CallId step,
+      Request<Void> request,
+      int regionIndex,
+      RetryPolicy policy,
+      Consumer<ReplyCode> handler) {
     Consumer<Attempt<Void>> attemptRecorder =
         attempt ->
             recorder.accept(
-                new WriteAttempted(step.taskIndex(), step.stepIndex(), kind, attempt.regionIndex(),
-                    attempt.sentNanos(), attempt.reply().receivedNanos(), attempt.reply().code()));
+                new WriteAttempted(
+                    step.taskIndex(),
+                    step.stepIndex(),
+                    kind,
+                    attempt.regionIndex(),
+                    attempt.sentNanos(),
+                    attempt.reply().receivedNanos(),
+                    attempt.reply().code()));
     new OpenRequest<>(request, policy, attemptRecorder, last -> handler.accept(last.reply().code()))
         .sendAttempt(regionIndex);
   }
 
   /** Passes the last attempt to {@code handler}. */
-  <T> void sendRead(Request<T> request, int regionIndex, RetryPolicy policy, Consumer<Attempt<T>> handler) {
+  <T> void sendRead(
+      Request<T> request, int regionIndex, RetryPolicy policy, Consumer<Attempt<T>> handler) {
     new OpenRequest<>(request, policy, _ -> {}, handler).sendAttempt(regionIndex);
   }
 
@@ -89,7 +101,10 @@ final class RequestSender {
     private int overloadedCount;
 
     OpenRequest(
-        Request<T> request, RetryPolicy policy, Consumer<Attempt<T>> attemptHandler, Consumer<Attempt<T>> lastAttemptHandler) {
+        Request<T> request,
+        RetryPolicy policy,
+        Consumer<Attempt<T>> attemptHandler,
+        Consumer<Attempt<T>> lastAttemptHandler) {
       this.request = request;
       this.policy = policy;
       this.attemptHandler = attemptHandler;
@@ -102,7 +117,8 @@ final class RequestSender {
       long sentNanos = System.nanoTime();
       request.send(
           regionIndex,
-          reply -> thread.execute(() -> handleAttempt(new Attempt<>(regionIndex, sentNanos, reply))));
+          reply ->
+              thread.execute(() -> handleAttempt(new Attempt<>(regionIndex, sentNanos, reply))));
     }
 
     private void handleAttempt(Attempt<T> attempt) {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import dev.baton.harness.client.TaskClient;
-import dev.baton.harness.client.TaskClient.EffectPage;
 import dev.baton.harness.client.TaskClient.UnresolvedEffect;
 import dev.baton.harness.load.RequestSender.RetryPolicy;
 import dev.baton.harness.provider.ProviderControl;
@@ -30,8 +29,13 @@ final class SimulatedOperator {
   private final TaskDriver driver;
   private int openInquiryCount;
 
-  SimulatedOperator(List<ProviderSettings> providers, ProviderControl providerControl,
-      GeneratorThread thread, TaskClient client, RequestSender sender, TaskDriver driver) {
+  SimulatedOperator(
+      List<ProviderSettings> providers,
+      ProviderControl providerControl,
+      GeneratorThread thread,
+      TaskClient client,
+      RequestSender sender,
+      TaskDriver driver) {
     this.providersByName = Maps.uniqueIndex(providers, ProviderSettings::name);
     this.providerControl = providerControl;
     this.thread = thread;

@@ -13,7 +13,9 @@ import dev.baton.harness.record.StatusSummary;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Reads and records task statuses. Reading a task's final status removes it from the live tasks. */
+/**
+ * Reads and records task statuses. Reading a task's final status removes it from the live tasks.
+ */
 final class StatusReader {
   private static final TaskStatus NOT_FOUND = new TaskStatus(StatusSummary.NOT_FOUND, List.of());
   // A status with payloads is about 30 KB, so at full size only a sample has its bodies checked.
@@ -29,7 +31,11 @@ final class StatusReader {
   private long completedTaskCount;
 
   StatusReader(
-      TaskClient client, RequestSender sender, LiveTasks liveTasks, Consumer<Event> recorder, double startsPerSecond) {
+      TaskClient client,
+      RequestSender sender,
+      LiveTasks liveTasks,
+      Consumer<Event> recorder,
+      double startsPerSecond) {
     this.client = client;
     this.sender = sender;
     this.liveTasks = liveTasks;
@@ -91,20 +97,28 @@ final class StatusReader {
         RetryPolicy.UNTIL_ANSWERED,
         attempt ->
             handler.accept(
-                new FinalStatusRead(describeRead(task, scheduledNanos, attempt), getStatus(attempt).steps())));
+                new FinalStatusRead(
+                    describeRead(task, scheduledNanos, attempt), getStatus(attempt).steps())));
   }
 
   private void recordFinalStatus(LiveTask task, FinalStatusRead status) {
     if (liveTasks.contains(task)) {
       liveTasks.remove(task);
       recorder.accept(status);
-      completedTaskCount += status.read().summary().state() == StatusSummary.State.COMPLETED ? 1 : 0;
+      completedTaskCount +=
+          status.read().summary().state() == StatusSummary.State.COMPLETED ? 1 : 0;
     }
   }
 
-  private static StatusRead describeRead(LiveTask task, long scheduledNanos, Attempt<TaskStatus> attempt) {
-    return new StatusRead(task.taskIndex, attempt.regionIndex(), scheduledNanos, attempt.sentNanos(),
-        attempt.reply().receivedNanos(), getStatus(attempt).summary());
+  private static StatusRead describeRead(
+      LiveTask task, long scheduledNanos, Attempt<TaskStatus> attempt) {
+    return new StatusRead(
+        task.taskIndex,
+        attempt.regionIndex(),
+        scheduledNanos,
+        attempt.sentNanos(),
+        attempt.reply().receivedNanos(),
+        getStatus(attempt).summary());
   }
 
   private static TaskStatus getStatus(Attempt<TaskStatus> attempt) {

@@ -1,10 +1,6 @@
 package dev.baton.harness.load;
 
-import static it.unimi.dsi.fastutil.HashCommon.murmurHash3;
-
 import dev.baton.harness.client.TaskClient;
-import dev.baton.harness.client.TaskClient.CallRequest;
-import dev.baton.harness.client.TaskClient.Request;
 import dev.baton.harness.load.RequestSender.RetryPolicy;
 import dev.baton.harness.record.Event;
 import dev.baton.harness.record.Event.CallArrived;
@@ -15,9 +11,6 @@ import dev.baton.harness.record.Event.StatusQueried;
 import dev.baton.harness.record.Event.WriteKind;
 import dev.baton.harness.workload.CallId;
 import dev.baton.harness.workload.PlanGenerator;
-import dev.baton.harness.workload.ProviderSettings;
-import dev.baton.harness.workload.WorkloadSettings;
-import io.vertx.core.buffer.Buffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
@@ -38,7 +31,12 @@ final class TaskDriver {
   private long startedTaskCount;
   private long callCount;
 
-  TaskDriver(GeneratorThread thread, TaskClient client, RequestSender sender, StatusReader statusReader, LiveTasks liveTasks) {
+  TaskDriver(
+      GeneratorThread thread,
+      TaskClient client,
+      RequestSender sender,
+      StatusReader statusReader,
+      LiveTasks liveTasks) {
     this.thread = thread;
     this.client = client;
     this.sender = sender;
@@ -99,7 +97,10 @@ final class TaskDriver {
     List<LiveTask> tasks =
         liveTasks.stream()
             .filter(LiveTask::awaitsWithheldSignal)
-            .filter(task -> ownerRegionIndex.isEmpty() || ownerRegionIndex.getAsInt() == task.getCallerRegionIndex())
+            .filter(
+                task ->
+                    ownerRegionIndex.isEmpty()
+                        || ownerRegionIndex.getAsInt() == task.getCallerRegionIndex())
             .toList();
     BulkOperation.runForEach(
         tasks,
@@ -109,7 +110,12 @@ final class TaskDriver {
           if (ownerRegionIndex.equals(OptionalInt.of(regionIndex))) {
             regionIndex = sender.pickAvailableRegion();
           }
-          sendSignal(task, PlanGenerator.WITHHELD_SIGNAL_STEP_INDEX, WriteKind.BURST_SIGNAL, regionIndex, completion);
+          sendSignal(
+              task,
+              PlanGenerator.WITHHELD_SIGNAL_STEP_INDEX,
+              WriteKind.BURST_SIGNAL,
+              regionIndex,
+              completion);
         });
   }
 
@@ -136,7 +142,8 @@ final class TaskDriver {
     }
   }
 
-  private void sendSignal(LiveTask task, int stepIndex, WriteKind kind, int regionIndex, Runnable completion) {
+  private void sendSignal(
+      LiveTask task, int stepIndex, WriteKind kind, int regionIndex, Runnable completion) {
     var step = new CallId(task.taskIndex, stepIndex);
     sender.sendWrite(
         kind,
@@ -154,6 +161,7 @@ final class TaskDriver {
 
   private void scheduleFinalRead(LiveTask task) {
     thread.schedule(
-        FINAL_READ_DELAY, () -> statusReader.readStatusIfStopped(task, () -> scheduleFinalRead(task)));
+        FINAL_READ_DELAY,
+        () -> statusReader.readStatusIfStopped(task, () -> scheduleFinalRead(task)));
   }
 }

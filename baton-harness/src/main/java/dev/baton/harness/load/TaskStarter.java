@@ -29,8 +29,13 @@ final class TaskStarter {
   private final Consumer<Event> recorder;
   private int taskCount;
 
-  TaskStarter(WorkloadSettings settings, List<ProviderSettings> providers, TaskClient client,
-      RequestSender sender, TaskDriver driver, Consumer<Event> recorder) {
+  TaskStarter(
+      WorkloadSettings settings,
+      List<ProviderSettings> providers,
+      TaskClient client,
+      RequestSender sender,
+      TaskDriver driver,
+      Consumer<Event> recorder) {
     this.seed = settings.seed();
     this.requestTemplate = new PayloadTemplate(settings.requestBytes());
     this.providers = providers;
@@ -64,7 +69,9 @@ final class TaskStarter {
         });
   }
 
-  /** Payloads are a function of the seed, so every attempt sends the same bytes and none is kept. */
+  /**
+   * Payloads are a function of the seed, so every attempt sends the same bytes and none is kept.
+   */
   private CallRequest createCall(LiveTask task, int stepIndex) {
     long reference = murmurHash3(murmurHash3(seed) + (long) task.taskIndex * Long.SIZE + stepIndex);
     return new CallRequest(

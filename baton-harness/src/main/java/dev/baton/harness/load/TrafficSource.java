@@ -32,8 +32,13 @@ final class TrafficSource {
   private int probeCount;
   private int omittedRequestCount;
 
-  TrafficSource(WorkloadSettings settings, List<ProviderSettings> providers, TaskStarter starter,
-      StatusReader statusReader, RequestSender sender, LiveTasks liveTasks) {
+  TrafficSource(
+      WorkloadSettings settings,
+      List<ProviderSettings> providers,
+      TaskStarter starter,
+      StatusReader statusReader,
+      RequestSender sender,
+      LiveTasks liveTasks) {
     this.settings = settings;
     this.starter = starter;
     this.statusReader = statusReader;
@@ -64,7 +69,9 @@ final class TrafficSource {
     if (!tryAdmitRequest()) {
       return;
     }
-    LiveTask task = starter.createTask(plans.drawPlan(), TaskOrigin.ARRIVAL, plans.drawRegionIndex(), scheduledNanos);
+    LiveTask task =
+        starter.createTask(
+            plans.drawPlan(), TaskOrigin.ARRIVAL, plans.drawRegionIndex(), scheduledNanos);
     int requestCount = startRandom.nextDouble() < settings.repeatedStartFraction() ? 2 : 1;
     if (startRandom.nextDouble() < settings.allRegionStartFraction()) {
       requestCount = regionCount;
@@ -77,14 +84,17 @@ final class TrafficSource {
 
   private void readStatus(long scheduledNanos) {
     if (liveTasks.getCount() > 0 && tryAdmitRequest()) {
-      statusReader.readStatus(liveTasks.drawByZipf(readRandom), readRandom.nextInt(regionCount), scheduledNanos);
+      statusReader.readStatus(
+          liveTasks.drawByZipf(readRandom), readRandom.nextInt(regionCount), scheduledNanos);
     }
   }
 
   /** A probe is never repeated elsewhere, so it shows whether a refused start was saved anyway. */
   private void sendProbe(long scheduledNanos) {
     int regionIndex = probeCount++ % regionCount;
-    LiveTask task = starter.createTask(probePlans.drawSingleCallPlan(0), TaskOrigin.PROBE, regionIndex, scheduledNanos);
+    LiveTask task =
+        starter.createTask(
+            probePlans.drawSingleCallPlan(0), TaskOrigin.PROBE, regionIndex, scheduledNanos);
     starter.sendStart(task, regionIndex, RetryPolicy.ONE_ATTEMPT, () -> {});
   }
 

@@ -22,7 +22,8 @@ final class JsonReplies {
     sendJson(response, statusCode, JsonObject.of("error", message).toBuffer());
   }
 
-  static void sendKeyState(HttpServerResponse response, SimulatedProvider provider, KeyState state) {
+  static void sendKeyState(
+      HttpServerResponse response, SimulatedProvider provider, KeyState state) {
     switch (state.answer()) {
       case COMPLETED -> {
         Buffer body =

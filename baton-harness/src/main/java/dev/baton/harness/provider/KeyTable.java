@@ -43,7 +43,9 @@ final class KeyTable {
     }
   }
 
-  /** Returns the key's record if it has one; otherwise stores {@code candidate} and returns null. */
+  /**
+   * Returns the key's record if it has one; otherwise stores {@code candidate} and returns null.
+   */
   @Nullable KeyRecord putIfAbsent(long keyHash, KeyRecord candidate, long nowNanos) {
     var stripe = getStripe(keyHash);
     synchronized (stripe) {

@@ -30,7 +30,10 @@ public final class ProviderControl implements AutoCloseable {
 
   private final URI baseUri;
   private final HttpClient client =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).proxy(HttpClient.Builder.NO_PROXY).build();
+      HttpClient.newBuilder()
+          .version(HttpClient.Version.HTTP_1_1)
+          .proxy(HttpClient.Builder.NO_PROXY)
+          .build();
 
   public ProviderControl(String host, int controlPort) {
     this.baseUri = URI.create("http://" + host + ":" + controlPort);
@@ -54,7 +57,8 @@ public final class ProviderControl implements AutoCloseable {
   }
 
   public void setCondition(String provider, ProviderCondition condition) {
-    var response = sendRequest(formatTarget(CONDITION_PATH, provider, "condition", condition.name())).join();
+    var response =
+        sendRequest(formatTarget(CONDITION_PATH, provider, "condition", condition.name())).join();
     checkState(response.statusCode() == 200, "Cannot set the condition: %s", response.body());
   }
 

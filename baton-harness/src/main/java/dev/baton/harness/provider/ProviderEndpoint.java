@@ -19,7 +19,6 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.zip.CRC32C;
@@ -32,7 +31,6 @@ final class ProviderEndpoint implements Handler<HttpServerRequest> {
   private final Vertx vertx;
   private final SimulatedProvider provider;
   private final int providerIndex;
-  private final Map<String, Integer> regionIndexesBySourceAddress;
   private final Consumer<Event> recorder;
   private final RandomGenerator random;
 
@@ -40,13 +38,11 @@ final class ProviderEndpoint implements Handler<HttpServerRequest> {
       Vertx vertx,
       SimulatedProvider provider,
       int providerIndex,
-      Map<String, Integer> regionIndexesBySourceAddress,
       Consumer<Event> recorder,
       RandomGenerator random) {
     this.vertx = vertx;
     this.provider = provider;
     this.providerIndex = providerIndex;
-    this.regionIndexesBySourceAddress = regionIndexesBySourceAddress;
     this.recorder = recorder;
     this.random = random;
   }
@@ -82,8 +78,13 @@ final class ProviderEndpoint implements Handler<HttpServerRequest> {
     long keyHash = Event.hashKey(request.path().substring(STATUS_PATH_PREFIX.length()));
     KeyState state = provider.handleStatusQuery(keyHash, nowNanos);
     recorder.accept(
-        new StatusQueried(state.call().taskIndex(), state.call().stepIndex(), nowNanos,
-            findRegionIndex(request), providerIndex, state.answer()));
+        new StatusQueried(
+            state.call().taskIndex(),
+            state.call().stepIndex(),
+            nowNanos,
+            findRegionIndex(request),
+            providerIndex,
+            state.answer()));
     JsonReplies.sendKeyState(request.response(), provider, state);
   }
 
@@ -92,9 +93,17 @@ final class ProviderEndpoint implements Handler<HttpServerRequest> {
     CallId call = CallId.parsePath(request.path());
     CallResult result = provider.handleCall(call, keyHash, nowNanos, random);
     var arrival =
-        new CallArrived(call.taskIndex(), call.stepIndex(), nowNanos, findRegionIndex(request),
-            parseNumericHeader(request, "baton-owner-epoch", 0), keyHash, bodyChecksum,
-            result.disposition(), result.statusCode(), result.receipt());
+        new CallArrived(
+            call.taskIndex(),
+            call.stepIndex(),
+            nowNanos,
+            findRegionIndex(request),
+            parseNumericHeader(request, "baton-owner-epoch", 0),
+            keyHash,
+            bodyChecksum,
+            result.disposition(),
+            result.statusCode(),
+            result.receipt());
     recorder.accept(arrival);
     var openCall = new OpenCall(request.response(), arrival);
     long delayMillis = Math.ceilDiv(result.replyNanos() - nowNanos, MILLISECONDS.toNanos(1));
@@ -106,15 +115,13 @@ final class ProviderEndpoint implements Handler<HttpServerRequest> {
     }
   }
 
-  /** On loopback all regions have one source address, so there a header names the region. */
+  /** On loopback all regions have one source address, so a header names the region. */
   private int findRegionIndex(HttpServerRequest request) {
-    Integer regionIndex = regionIndexesBySourceAddress.get(request.remoteAddress().hostAddress());
-    return (int)
-        parseNumericHeader(
-            request, "baton-test-region", requireNonNullElse(regionIndex, Event.UNKNOWN_REGION));
+    return (int) parseNumericHeader(request, "baton-test-region", Event.UNKNOWN_REGION);
   }
 
-  private static long parseNumericHeader(HttpServerRequest request, String name, long defaultValue) {
+  private static long parseNumericHeader(
+      HttpServerRequest request, String name, long defaultValue) {
     String value = request.getHeader(name);
     return value == null ? defaultValue : requireNonNullElse(Longs.tryParse(value), defaultValue);
   }
@@ -151,8 +158,13 @@ final class ProviderEndpoint implements Handler<HttpServerRequest> {
       }
       ended = true;
       recorder.accept(
-          new CallEnded(arrival.taskIndex(), arrival.stepIndex(), System.nanoTime(),
-              arrival.regionIndex(), arrival.timeNanos(), ending));
+          new CallEnded(
+              arrival.taskIndex(),
+              arrival.stepIndex(),
+              System.nanoTime(),
+              arrival.regionIndex(),
+              arrival.timeNanos(),
+              ending));
       return true;
     }
   }

@@ -29,7 +29,8 @@ public final class ProviderProcess implements AutoCloseable {
   private static final int CONNECTION_WINDOW_BYTES = 4 << 20;
 
   private final ProviderProcessConfig config;
-  private final Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(EVENT_LOOP_COUNT));
+  private final Vertx vertx =
+      Vertx.vertx(new VertxOptions().setEventLoopPoolSize(EVENT_LOOP_COUNT));
   private final List<SimulatedProvider> providers;
   private final @Nullable EventWriter writer;
   private final int[] providerPorts;
@@ -99,7 +100,8 @@ public final class ProviderProcess implements AutoCloseable {
     }
     var options =
         new HttpServerOptions()
-            .setInitialSettings(new Http2Settings().setMaxConcurrentStreams(MAX_STREAMS_PER_CONNECTION))
+            .setInitialSettings(
+                new Http2Settings().setMaxConcurrentStreams(MAX_STREAMS_PER_CONNECTION))
             .setHttp2ConnectionWindowSize(CONNECTION_WINDOW_BYTES)
             .setHttp2RstFloodMaxRstFramePerWindow(Integer.MAX_VALUE);
     List<Future<HttpServer>> servers = new ArrayList<>();
@@ -107,9 +109,7 @@ public final class ProviderProcess implements AutoCloseable {
       int index = servers.size();
       // Vert.x binds all servers that name the same negative port to one free port.
       int port = config.ports().get(index) == 0 ? -1 - index : config.ports().get(index);
-      var endpoint =
-          new ProviderEndpoint(
-              vertx, provider, index, config.regionIndexesBySourceAddress(), recorder, random);
+      var endpoint = new ProviderEndpoint(vertx, provider, index, recorder, random);
       servers.add(
           vertx
               .createHttpServer(options)

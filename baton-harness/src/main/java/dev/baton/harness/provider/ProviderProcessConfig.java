@@ -8,7 +8,6 @@ import dev.baton.harness.workload.ProviderSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,10 +21,10 @@ public record ProviderProcessConfig(
     int controlPort,
     List<ProviderSettings> providers,
     List<Integer> ports,
-    Map<String, Integer> regionIndexesBySourceAddress,
     long seed,
     @Nullable Path recordDirectory) {
-  private static final ObjectMapper MAPPER = new ObjectMapper().registerModule(new JavaTimeModule());
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper().registerModule(new JavaTimeModule());
 
   public ProviderProcessConfig {
     checkArgument(

@@ -53,7 +53,8 @@ final class SimulatedProvider {
     if (condition == ProviderCondition.THROTTLED) {
       return rejectCall(429, nowNanos);
     }
-    if (condition == ProviderCondition.DOWN || random.nextDouble() < settings.unavailableFraction()) {
+    if (condition == ProviderCondition.DOWN
+        || random.nextDouble() < settings.unavailableFraction()) {
       return rejectCall(503, nowNanos);
     }
     var candidate =

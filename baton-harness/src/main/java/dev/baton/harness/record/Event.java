@@ -19,6 +19,9 @@ public sealed interface Event {
     return NO_TASK;
   }
 
+  /** When the observation was complete. */
+  long timeNanos();
+
   /** Returns the 64 bits that stand for an effect key in events. */
   static long hashKey(String effectKey) {
     return Hashing.farmHashFingerprint64().hashBytes(effectKey.getBytes(UTF_8)).asLong();
@@ -47,7 +50,12 @@ public sealed interface Event {
 
   /** A provider finished the request that arrived at {@code arrivalNanos}. */
   record CallEnded(
-      int taskIndex, int stepIndex, long timeNanos, int regionIndex, long arrivalNanos, Ending ending)
+      int taskIndex,
+      int stepIndex,
+      long timeNanos,
+      int regionIndex,
+      long arrivalNanos,
+      Ending ending)
       implements Event {}
 
   /** How a request to a provider ended. */
@@ -77,8 +85,8 @@ public sealed interface Event {
     UNAVAILABLE
   }
 
-  /** The load generator decided to start a task at {@code scheduledNanos}. */
-  record TaskPlanned(int taskIndex, long scheduledNanos, TaskOrigin origin, TaskPlan plan)
+  /** The load generator scheduled the start of a task for {@code timeNanos}. */
+  record TaskPlanned(int taskIndex, long timeNanos, TaskOrigin origin, TaskPlan plan)
       implements Event {}
 
   /** Why a task was started. */
@@ -95,7 +103,7 @@ public sealed interface Event {
       WriteKind kind,
       int regionIndex,
       long sentNanos,
-      long repliedNanos,
+      long timeNanos,
       ReplyCode code)
       implements Event {}
 
@@ -113,7 +121,7 @@ public sealed interface Event {
       int regionIndex,
       long scheduledNanos,
       long sentNanos,
-      long repliedNanos,
+      long timeNanos,
       StatusSummary summary)
       implements Event {}
 
@@ -123,10 +131,16 @@ public sealed interface Event {
     public int taskIndex() {
       return read.taskIndex();
     }
+
+    @Override
+    public long timeNanos() {
+      return read.timeNanos();
+    }
   }
 
   /** An effect appeared in the listing of unresolved effects, or disappeared from it. */
-  record ListingChanged(int taskIndex, int stepIndex, long timeNanos, boolean listed) implements Event {}
+  record ListingChanged(int taskIndex, int stepIndex, long timeNanos, boolean listed)
+      implements Event {}
 
   /** A client read the whole listing of unresolved effects. */
   record ListingRead(long timeNanos, int effectCount) implements Event {}

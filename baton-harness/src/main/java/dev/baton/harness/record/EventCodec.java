@@ -3,10 +3,10 @@ package dev.baton.harness.record;
 import dev.baton.harness.record.Event.CallArrived;
 import dev.baton.harness.record.Event.CallEnded;
 import dev.baton.harness.record.Event.Disposition;
-import dev.baton.harness.record.Event.ListingChanged;
 import dev.baton.harness.record.Event.Ending;
 import dev.baton.harness.record.Event.FinalStatusRead;
 import dev.baton.harness.record.Event.HarnessLagged;
+import dev.baton.harness.record.Event.ListingChanged;
 import dev.baton.harness.record.Event.ListingRead;
 import dev.baton.harness.record.Event.QueryAnswer;
 import dev.baton.harness.record.Event.RequestsOmitted;
@@ -66,13 +66,13 @@ final class EventCodec {
         out.put(encodeEnum(query.answer()));
       }
       case TaskPlanned task -> {
-        out.put(TASK_PLANNED).putLong(task.scheduledNanos()).put(encodeEnum(task.origin()));
+        out.put(TASK_PLANNED).putLong(task.timeNanos()).put(encodeEnum(task.origin()));
         task.plan().writeTo(out);
       }
       case WriteAttempted write -> {
         out.put(WRITE_ATTEMPTED).put((byte) write.stepIndex()).put(encodeEnum(write.kind()));
         out.put((byte) write.regionIndex()).putLong(write.sentNanos());
-        out.putLong(write.repliedNanos()).put(encodeEnum(write.code()));
+        out.putLong(write.timeNanos()).put(encodeEnum(write.code()));
       }
       case StatusRead read -> writeStatusRead(read, out.put(STATUS_READ));
       case FinalStatusRead status -> {
@@ -80,8 +80,8 @@ final class EventCodec {
         writeSteps(status.steps(), out);
       }
       case ListingChanged change -> {
-          out.put(LISTING_CHANGED).put((byte) change.stepIndex()).putLong(change.timeNanos());
-          out.put((byte) (change.listed() ? 1 : 0));
+        out.put(LISTING_CHANGED).put((byte) change.stepIndex()).putLong(change.timeNanos());
+        out.put((byte) (change.listed() ? 1 : 0));
       }
       case ListingRead listing ->
           out.put(LISTING_READ).putLong(listing.timeNanos()).putInt(listing.effectCount());
@@ -102,24 +102,52 @@ final class EventCodec {
     byte tag = in.get();
     return switch (tag) {
       case CALL_ARRIVED ->
-          new CallArrived(taskIndex, in.get(), in.getLong(), in.get(), in.getLong(), in.getLong(),
-              in.getInt(), Disposition.values()[in.get()], in.getShort(), in.getLong());
+          new CallArrived(
+              taskIndex,
+              in.get(),
+              in.getLong(),
+              in.get(),
+              in.getLong(),
+              in.getLong(),
+              in.getInt(),
+              readEnum(Disposition.values(), in),
+              in.getShort(),
+              in.getLong());
       case CALL_ENDED ->
-          new CallEnded(taskIndex, in.get(), in.getLong(), in.get(), in.getLong(), Ending.values()[in.get()]);
+          new CallEnded(
+              taskIndex,
+              in.get(),
+              in.getLong(),
+              in.get(),
+              in.getLong(),
+              readEnum(Ending.values(), in));
       case STATUS_QUERIED ->
-          new StatusQueried(taskIndex, in.get(), in.getLong(), in.get(), in.get(), QueryAnswer.values()[in.get()]);
+          new StatusQueried(
+              taskIndex,
+              in.get(),
+              in.getLong(),
+              in.get(),
+              in.get(),
+              readEnum(QueryAnswer.values(), in));
       case TASK_PLANNED ->
-          new TaskPlanned(taskIndex, in.getLong(), TaskOrigin.values()[in.get()], TaskPlan.readFrom(in));
+          new TaskPlanned(
+              taskIndex, in.getLong(), readEnum(TaskOrigin.values(), in), TaskPlan.readFrom(in));
       case WRITE_ATTEMPTED ->
-          new WriteAttempted(taskIndex, in.get(), WriteKind.values()[in.get()], in.get(),
-              in.getLong(), in.getLong(), ReplyCode.values()[in.get()]);
+          new WriteAttempted(
+              taskIndex,
+              in.get(),
+              readEnum(WriteKind.values(), in),
+              in.get(),
+              in.getLong(),
+              in.getLong(),
+              readEnum(ReplyCode.values(), in));
       case STATUS_READ -> readStatusRead(taskIndex, in);
       case FINAL_STATUS_READ -> new FinalStatusRead(readStatusRead(taskIndex, in), readSteps(in));
       case LISTING_CHANGED -> new ListingChanged(taskIndex, in.get(), in.getLong(), in.get() != 0);
       case LISTING_READ -> new ListingRead(in.getLong(), in.getInt());
       case SIGNAL_BURST_STARTED -> new SignalBurstStarted(in.getLong());
       case HARNESS_LAGGED ->
-          new HarnessLagged(in.getLong(), Component.values()[in.get()], in.getLong());
+          new HarnessLagged(in.getLong(), readEnum(Component.values(), in), in.getLong());
       case REQUESTS_OMITTED -> new RequestsOmitted(in.getLong(), in.getInt());
       default -> throw new IllegalStateException("Corrupt event file: unknown tag=" + tag);
     };
@@ -128,15 +156,25 @@ final class EventCodec {
   private static void writeStatusRead(StatusRead read, ByteBuffer out) {
     StatusSummary summary = read.summary();
     out.put((byte) read.regionIndex()).putLong(read.scheduledNanos());
-    out.putLong(read.sentNanos()).putLong(read.repliedNanos());
+    out.putLong(read.sentNanos()).putLong(read.timeNanos());
     out.put(encodeEnum(summary.state())).putLong(summary.ownerEpoch());
     out.putLong(summary.completedMask()).putLong(summary.unresolvedMask());
     out.putLong(summary.resultChecksum());
   }
 
   private static StatusRead readStatusRead(int taskIndex, ByteBuffer in) {
-    return new StatusRead(taskIndex, in.get(), in.getLong(), in.getLong(), in.getLong(),
-        new StatusSummary(StatusSummary.State.values()[in.get()], in.getLong(), in.getLong(), in.getLong(), in.getLong()));
+    return new StatusRead(
+        taskIndex,
+        in.get(),
+        in.getLong(),
+        in.getLong(),
+        in.getLong(),
+        new StatusSummary(
+            readEnum(StatusSummary.State.values(), in),
+            in.getLong(),
+            in.getLong(),
+            in.getLong(),
+            in.getLong()));
   }
 
   private static void writeSteps(List<StepStatus> steps, ByteBuffer out) {
@@ -151,9 +189,19 @@ final class EventCodec {
     int stepCount = in.get();
     List<StepStatus> steps = new ArrayList<>(stepCount);
     while (steps.size() < stepCount) {
-      steps.add(new StepStatus(in.get(), StepStatus.State.values()[in.get()], in.getShort(), in.getLong(), in.getLong()));
+      steps.add(
+          new StepStatus(
+              in.get(),
+              readEnum(StepStatus.State.values(), in),
+              in.getShort(),
+              in.getLong(),
+              in.getLong()));
     }
     return steps;
+  }
+
+  private static <T> T readEnum(T[] constants, ByteBuffer in) {
+    return constants[in.get()];
   }
 
   @SuppressWarnings("EnumOrdinal") // The reader is the same build as the writer.

@@ -51,7 +51,8 @@ public final class EventWriter implements Consumer<Event>, AutoCloseable {
     try {
       Files.createDirectories(recordDirectory);
       file =
-          FileChannel.open(component.resolveFile(recordDirectory), CREATE, WRITE, TRUNCATE_EXISTING);
+          FileChannel.open(
+              component.resolveFile(recordDirectory), CREATE, WRITE, TRUNCATE_EXISTING);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -62,7 +62,9 @@ public final class PlanGenerator {
     return remainder.copySteps(plan, stepIndex).build();
   }
 
-  /** Draws a call, a withheld signal and a call. The first call shows which region runs the task. */
+  /**
+   * Draws a call, a withheld signal and a call. The first call shows which region runs the task.
+   */
   public TaskPlan drawWaitingPlan() {
     return new TaskPlan.Builder()
         .addStep(StepKind.CALL, drawWeightedIndex(providerWeights))
@@ -114,7 +116,8 @@ public final class PlanGenerator {
     CallMix mix = settings.callMix();
     List<StepKind> kinds = new ArrayList<>(List.of(StepKind.CALL));
     kinds.addAll(Collections.nCopies(roundRandomly(callCount * mix.afterSleep()), StepKind.SLEEP));
-    kinds.addAll(Collections.nCopies(roundRandomly(callCount * mix.afterSignal()), StepKind.SIGNAL));
+    kinds.addAll(
+        Collections.nCopies(roundRandomly(callCount * mix.afterSignal()), StepKind.SIGNAL));
     kinds.addAll(
         Collections.nCopies(roundRandomly(callCount * mix.parallel()), StepKind.PARALLEL_CALL));
     kinds.addAll(Collections.nCopies(Math.max(0, callCount - kinds.size()), StepKind.CALL));
@@ -135,7 +138,8 @@ public final class PlanGenerator {
 
   private double drawDurationMillis() {
     var duration = settings.taskDuration();
-    double excessMillis = duration.mean().minus(duration.min()).toMillis() * random.nextExponential();
+    double excessMillis =
+        duration.mean().minus(duration.min()).toMillis() * random.nextExponential();
     return Math.min(duration.min().toMillis() + excessMillis, (double) duration.max().toMillis());
   }
 

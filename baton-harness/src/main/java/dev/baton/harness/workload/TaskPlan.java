@@ -106,7 +106,8 @@ public final class TaskPlan {
     }
 
     Builder copySteps(TaskPlan plan, int firstStepIndex) {
-      steps.addElements(steps.size(), plan.steps, firstStepIndex, plan.steps.length - firstStepIndex);
+      steps.addElements(
+          steps.size(), plan.steps, firstStepIndex, plan.steps.length - firstStepIndex);
       return this;
     }
 

@@ -1,0 +1,79 @@
+package dev.baton.harness.check;
+
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Multiset;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** How many observations each rule judged, and which violated it. One thread fills an instance. */
+public final class Findings {
+  private static final int MAX_EXAMPLE_COUNT = 3;
+
+  /** A violation, with the events of its task. */
+  public record Violation(String message, List<String> history) {}
+
+  /** Observations that are counted but violate nothing. */
+  public enum Counter {
+    SAVED_TASKS,
+    COMPLETED_TASKS,
+    /** The final status was not read, or only after the retention had passed. */
+    UNJUDGED_TASKS,
+    DEDUPLICATED_RESENDS,
+    LOST_REPLIES,
+    OPERATOR_DECISIONS,
+    /** One admitted attempt that an injected pause or link fault held up. */
+    DELAYED_STALE_CALLS,
+    /** The provider process was stalled, so the call may have arrived before the new epoch. */
+    INCONCLUSIVE_STALE_CALLS,
+    /** An isolated region received a call's outcome and did not send the following call. */
+    MINORITY_WITHHELD_CALLS,
+    MINORITY_REFUSED_WRITES,
+    OVERLOAD_REFUSALS,
+    UNEXPECTED_REPLIES
+  }
+
+  private final Multiset<Rule> judgedRules = EnumMultiset.create(Rule.class);
+  private final Multiset<Rule> violatedRules = EnumMultiset.create(Rule.class);
+  private final Multiset<Counter> counters = EnumMultiset.create(Counter.class);
+  private final ListMultimap<Rule, Violation> examples =
+      MultimapBuilder.enumKeys(Rule.class).arrayListValues().build();
+
+  public int getJudgedCount(Rule rule) {
+    return judgedRules.count(rule);
+  }
+
+  public int getViolationCount(Rule rule) {
+    return violatedRules.count(rule);
+  }
+
+  public List<Violation> getExamples(Rule rule) {
+    return examples.get(rule).stream().limit(MAX_EXAMPLE_COUNT).toList();
+  }
+
+  public int getCount(Counter counter) {
+    return counters.count(counter);
+  }
+
+  void judgeRule(Rule rule, boolean held, TaskHistory task, Supplier<String> message) {
+    judgedRules.add(rule);
+    if (!held && violatedRules.add(rule, 1) < MAX_EXAMPLE_COUNT) {
+      examples.put(
+          rule, new Violation(task.getTaskId() + ": " + message.get(), task.formatEvents()));
+    }
+  }
+
+  void countIf(Counter counter, boolean condition) {
+    if (condition) {
+      counters.add(counter);
+    }
+  }
+
+  void addAll(Findings other) {
+    judgedRules.addAll(other.judgedRules);
+    violatedRules.addAll(other.violatedRules);
+    counters.addAll(other.counters);
+    examples.putAll(other.examples);
+  }
+}

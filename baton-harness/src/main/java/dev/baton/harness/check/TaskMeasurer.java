@@ -1,0 +1,140 @@
+package dev.baton.harness.check;
+
+import static dev.baton.harness.check.Times.BEFORE_RUN;
+import static dev.baton.harness.check.Times.NEVER;
+import static dev.baton.harness.check.Times.hasHappened;
+
+import dev.baton.harness.check.Measurements.ProviderMeasurements;
+import dev.baton.harness.record.Event;
+import dev.baton.harness.record.Event.CallArrived;
+import dev.baton.harness.record.Event.QueryAnswer;
+import dev.baton.harness.record.Event.StatusQueried;
+import dev.baton.harness.record.Event.StatusRead;
+import dev.baton.harness.record.Event.TaskOrigin;
+import dev.baton.harness.record.Event.WriteAttempted;
+import dev.baton.harness.record.Event.WriteKind;
+import java.util.List;
+
+/** Adds one task's latencies, overdue periods and exposed calls to the measurements. */
+record TaskMeasurer(RunDescription run, FaultTimeline timeline, ExposureRules exposureRules) {
+  private static final long OVERDUE_AFTER_NANOS = Times.SECOND;
+
+  static void measureEvents(List<Event> events, Measurements measurements) {
+    for (Event event : events) {
+      if (event instanceof StatusRead read) {
+        measurements.readLatencies.addSample(read.scheduledNanos(), read.timeNanos());
+      } else if (event instanceof StatusQueried query) {
+        ProviderMeasurements provider = measurements.providers.get(query.providerIndex());
+        TimeSeries queries =
+            query.answer() == QueryAnswer.OVER_CAP
+                ? provider.queriesOverCap()
+                : provider.answeredQueries();
+        queries.addChange(query.timeNanos(), 1);
+      }
+    }
+  }
+
+  void measureTask(TaskHistory task, Measurements measurements) {
+    measureEvents(task.events, measurements);
+    measureWrites(task, measurements);
+    // An unfinished task stays live after its final read, so the final reads lower no threshold.
+    measurements.liveTasks.addInterval(task.savedNanos, task.finishedNanos);
+    long overdueUntilNanos = BEFORE_RUN;
+    for (CallHistory call : task.calls) {
+      ProviderMeasurements provider =
+          measurements.providers.get(task.plan.getProviderIndex(call.stepIndex));
+      for (CallArrived application : call.findApplications()) {
+        provider.appliedCalls().addChange(call.findEndNanos(application), 1);
+      }
+      boolean countsTowardResolution = false;
+      for (FaultEvent fault : run.faults()) {
+        countsTowardResolution |= measureExposure(call, fault, measurements);
+        countsTowardResolution |= measureSuccessor(call, fault, measurements);
+        countAffectedRequests(call, fault, measurements);
+      }
+      long sentNanos =
+          call.arrivals.isEmpty() ? task.getFinalReadNanos() : call.getFirstArrivalNanos();
+      if (call.arrivals.isEmpty()) {
+        sentNanos = Math.min(sentNanos, call.getFirstDeliveryNanos()); // An operator's decision.
+      }
+      if (countsTowardResolution
+          || !hasHappened(call.readyNanos)
+          || (call.arrivals.isEmpty() && sentNanos < call.readyNanos)) {
+        continue;
+      }
+      provider.callDelays().addSample(call.readyNanos, sentNanos);
+      // Holding back the calls of a failed provider is correct, so they are never overdue.
+      if (timeline.findProviderOutageEnd(call.provider, sentNanos) < call.readyNanos) {
+        // A task with several overdue parallel calls counts once.
+        measurements.overdueTasks.addInterval(
+            Math.max(overdueUntilNanos, call.readyNanos + OVERDUE_AFTER_NANOS), sentNanos);
+        overdueUntilNanos = Math.max(overdueUntilNanos, sentNanos);
+      }
+    }
+  }
+
+  private static void measureWrites(TaskHistory task, Measurements measurements) {
+    long acknowledgedNanos = NEVER;
+    boolean inBurst = false;
+    for (WriteAttempted write : task.writes) {
+      inBurst |= write.kind() == WriteKind.BURST_SIGNAL;
+      if (write.kind() == WriteKind.START && write.code().isSuccess()) {
+        acknowledgedNanos = Math.min(acknowledgedNanos, write.timeNanos());
+      }
+    }
+    if (task.planned.origin() == TaskOrigin.ARRIVAL) {
+      measurements.startLatencies.addSample(task.planned.timeNanos(), acknowledgedNanos);
+    }
+    if (inBurst) {
+      CallHistory call = task.calls.getLast();
+      measurements.burstRecoveryNanos.accept(
+          Math.min(call.getFirstArrivalNanos(), call.listedNanos));
+    }
+  }
+
+  private boolean measureExposure(CallHistory call, FaultEvent fault, Measurements measurements) {
+    if (!exposureRules.isExposed(call, fault)) {
+      return false;
+    }
+    long resolvedNanos = exposureRules.findResolutionNanos(call, fault);
+    int operatorCount = ExposureRules.needsOperator(call) ? 1 : 0;
+    measurements.addEffects(
+        fault,
+        hasHappened(resolvedNanos)
+            ? new FaultEffects(1 - operatorCount, operatorCount, 0, resolvedNanos, 0)
+            : new FaultEffects(0, 0, 1, BEFORE_RUN, 0));
+    return true;
+  }
+
+  /** Returns whether the call had to wait for the resolution of an exposed predecessor. */
+  private boolean measureSuccessor(CallHistory call, FaultEvent fault, Measurements measurements) {
+    boolean waited = false;
+    boolean waitedForOperator = false;
+    for (CallHistory predecessor : call.predecessors) {
+      if (exposureRules.isExposed(predecessor, fault)) {
+        long resolvedNanos =
+            Math.max(exposureRules.findResolutionNanos(predecessor, fault), fault.injectedNanos());
+        // A call whose signal, or other predecessor, came after the resolution did not wait for it.
+        waited |= call.causeNanos <= resolvedNanos || ExposureRules.needsOperator(predecessor);
+      }
+      waitedForOperator |= ExposureRules.needsOperator(predecessor);
+    }
+    if (waited && !waitedForOperator && !call.arrivals.isEmpty()) {
+      measurements.addEffects(
+          fault, new FaultEffects(0, 0, 0, call.getFirstArrivalNanos() - call.sleepNanos, 0));
+    }
+    return waited;
+  }
+
+  private static void countAffectedRequests(
+      CallHistory call, FaultEvent fault, Measurements measurements) {
+    if (call.provider.name().equals(fault.provider())) {
+      for (CallArrived arrival : call.arrivals) {
+        if (fault.injectedNanos() < arrival.timeNanos()
+            && arrival.timeNanos() < fault.healNanos()) {
+          measurements.addEffects(fault, new FaultEffects(0, 0, 0, BEFORE_RUN, 1));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package dev.baton.harness.report;
+
+import dev.baton.harness.check.ResourceSample.Role;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The figures of a run, as docs/measurement.md defines them. Times count from the start of the
+ * measurement. A figure without observations is NaN, and one that never ended is infinite.
+ *
+ * @param takeoverSeconds the longest takeover of any fault or heal that left a quorum
+ * @param total the whole measurement; its latencies leave out the takeovers
+ * @param stallCountBeforeFaults how often too many tasks were overdue before any fault
+ */
+public record Figures(
+    double takeoverSeconds,
+    Phase total,
+    Latency callDelayWithTakeovers,
+    double startFractionWithin15Seconds,
+    int stallCountBeforeFaults,
+    List<Transition> transitions,
+    List<Phase> phases,
+    List<Provider> providers,
+    List<ProcessUsage> processes,
+    @Nullable SignalBurst signalBurst,
+    List<Sample> samples) {
+
+  /** A distribution of latencies. */
+  public record Latency(
+      long count, double p50Millis, double p99Millis, double p999Millis, double maxMillis) {}
+
+  /**
+   * A fault or a heal.
+   *
+   * @param quorumLost no majority was left, so no takeover was possible
+   * @param exposure null for a heal
+   */
+  public record Transition(
+      String description,
+      double timeSeconds,
+      double takeoverSeconds,
+      boolean quorumLost,
+      @Nullable Exposure exposure) {}
+
+  /** The calls that a fault exposed, by what became of them. */
+  public record Exposure(
+      double resolutionSeconds, int reconciledCount, int operatorCount, int unresolvedCount) {}
+
+  /** The period from the end of one takeover to the next fault or heal. */
+  public record Phase(
+      String description,
+      double startSeconds,
+      double endSeconds,
+      double callsPerSecond,
+      double cpuMicrosPerCall,
+      Latency callDelay,
+      Latency startLatency,
+      Latency readLatency) {}
+
+  /**
+   * One provider.
+   *
+   * @param busyQueriesPerSecond the mean over the seconds in which at least half the cap was used
+   */
+  public record Provider(
+      String name,
+      Latency callDelay,
+      int statusQueryCount,
+      int statusQueryCap,
+      double busyQueriesPerSecond,
+      int peakQueriesPerSecond,
+      int queriesOverCapCount) {}
+
+  /** One process, over all its restarts. */
+  public record ProcessUsage(
+      String name, Role role, double meanCores, long peakResidentBytes, long peakDiskBytes) {}
+
+  /** How long it took until every signalled task had reached a provider or was listed. */
+  public record SignalBurst(long taskCount, double recoverySeconds) {}
+
+  /** One point of the chart. */
+  public record Sample(
+      double timeSeconds,
+      double callsPerSecond,
+      int liveTaskCount,
+      int overdueTaskCount,
+      int unresolvedEffectCount) {}
+}

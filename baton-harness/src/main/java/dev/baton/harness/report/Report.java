@@ -1,0 +1,88 @@
+package dev.baton.harness.report;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.cfg.EnumFeature;
+import com.google.common.collect.Maps;
+import dev.baton.harness.check.Findings;
+import dev.baton.harness.check.Findings.Counter;
+import dev.baton.harness.check.Findings.Violation;
+import dev.baton.harness.check.HistoryChecker;
+import dev.baton.harness.check.Rule;
+import dev.baton.harness.check.RunDescription;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The verdict and figures of a run.
+ *
+ * @param figures null if a safety rule was violated
+ */
+public record Report(
+    String name,
+    boolean passed,
+    List<String> failures,
+    List<RuleResult> rules,
+    Map<Counter, Integer> counts,
+    HarnessHealth harness,
+    @Nullable Figures figures) {
+
+  /** How many observations a rule judged, and the first few that violated it. */
+  public record RuleResult(
+      String promise, Rule rule, int judgedCount, int violationCount, List<Violation> examples) {}
+
+  /** Checks the records of a run. The load generator and the providers must have been closed. */
+  public static Report create(RunDescription run, Path recordDirectory) throws IOException {
+    HistoryChecker.Result result = HistoryChecker.checkRun(run, recordDirectory);
+    Findings findings = result.findings();
+    Figures figures = new FigureCalculator(run, result).computeFigures();
+    List<String> failures = Verdict.listFailures(run, result, figures);
+    List<RuleResult> rules =
+        Stream.of(Rule.values())
+            .map(
+                rule ->
+                    new RuleResult(
+                        rule.getPromise(),
+                        rule,
+                        findings.getJudgedCount(rule),
+                        findings.getViolationCount(rule),
+                        findings.getExamples(rule)))
+            .toList();
+    boolean safe =
+        rules.stream().noneMatch(rule -> rule.rule().isSafetyRule() && rule.violationCount() > 0);
+    return new Report(
+        run.name(),
+        failures.isEmpty(),
+        failures,
+        rules,
+        Maps.toMap(EnumSet.allOf(Counter.class), findings::getCount),
+        HarnessHealth.assessRun(run, result),
+        safe ? figures : null);
+  }
+
+  /** Returns the report. Its last line has the verdict and the main figures. */
+  public String formatText() {
+    return TextReport.formatReport(this);
+  }
+
+  public void writeJson(Path file) throws IOException {
+    new ObjectMapper()
+        .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+        .configure(EnumFeature.WRITE_ENUMS_TO_LOWERCASE, true)
+        .writerWithDefaultPrettyPrinter()
+        .writeValue(file.toFile(), this);
+  }
+
+  /** Writes an SVG chart, unless the run has no figures. */
+  public void writeChart(Path file) throws IOException {
+    if (figures != null) {
+      Files.writeString(file, SvgChart.drawChart(name, figures));
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package dev.baton.harness.report;
+
+import static dev.baton.harness.report.TextTable.formatNumber;
+
+import dev.baton.harness.check.Expectations;
+import dev.baton.harness.check.FaultEvent;
+import dev.baton.harness.check.FaultImpact;
+import dev.baton.harness.check.Findings;
+import dev.baton.harness.check.Findings.Counter;
+import dev.baton.harness.check.HistoryChecker;
+import dev.baton.harness.check.Rule;
+import dev.baton.harness.check.RunDescription;
+import dev.baton.harness.client.TaskClient;
+import dev.baton.harness.report.Figures.Transition;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Lists why a run has failed: a violated rule, a test of nothing, or a missed expectation. */
+final class Verdict {
+  private final RunDescription run;
+  private final HistoryChecker.Result result;
+  private final Findings findings;
+  private final Expectations expectations;
+  private final List<String> failures = new ArrayList<>();
+
+  private Verdict(RunDescription run, HistoryChecker.Result result) {
+    this.run = run;
+    this.result = result;
+    this.findings = result.findings();
+    this.expectations = run.expectations();
+  }
+
+  static List<String> listFailures(
+      RunDescription run, HistoryChecker.Result result, Figures figures) {
+    var verdict = new Verdict(run, result);
+    verdict.checkRules();
+    verdict.checkCoverage(figures);
+    run.faults().forEach(verdict::checkFaultCoverage);
+    figures.transitions().forEach(verdict::checkTransition);
+    verdict.checkRates(figures);
+    return List.copyOf(verdict.failures);
+  }
+
+  private void checkRules() {
+    for (Rule rule : Rule.values()) {
+      int count = findings.getViolationCount(rule);
+      requireThat(
+          count == 0,
+          "%s: %s violations of \"%s\"".formatted(rule.getPromise(), count, rule.getStatement()));
+    }
+    int unexpectedCount = findings.getCount(Counter.UNEXPECTED_REPLIES);
+    requireThat(
+        unexpectedCount == 0,
+        unexpectedCount + " valid requests got a reply that the interface does not permit");
+  }
+
+  private void checkCoverage(Figures figures) {
+    int unjudgedCount = findings.getCount(Counter.UNJUDGED_TASKS);
+    requireThat(
+        unjudgedCount == 0, "The final status of " + unjudgedCount + " tasks was not read in time");
+    requireThat(findings.getJudgedCount(Rule.CORRECT_OUTCOME) > 0, "No call was completed");
+    requireThat(
+        !expectations.staleWorkRefused()
+            || run.staleRefusalCount() + findings.getCount(Counter.MINORITY_WITHHELD_CALLS) > 0,
+        "No stale commit or call was refused");
+    requireThat(
+        !expectations.overloadRefused() || findings.getCount(Counter.OVERLOAD_REFUSALS) > 0,
+        "No request was refused with 429");
+    requireThat(
+        figures.signalBurst() == null || figures.signalBurst().taskCount() > 0,
+        "The signal burst found no waiting task");
+  }
+
+  private void checkFaultCoverage(FaultEvent fault) {
+    if (fault.impact() == FaultImpact.PROVIDER_FAULT) {
+      requireThat(
+          result.measurements().getEffects(fault).affectedRequestCount() > 0,
+          fault.description() + " affected no request");
+    }
+    long durationNanos =
+        Math.min(fault.healNanos(), run.measurementEndNanos()) - fault.injectedNanos();
+    if (fault.impact() == FaultImpact.ISOLATION
+        && durationNanos > 2 * TaskClient.REQUEST_TIMEOUT.toNanos()) {
+      requireThat(
+          findings.getCount(Counter.MINORITY_REFUSED_WRITES) > 0,
+          "No write was refused during " + fault.description());
+    }
+  }
+
+  private void checkTransition(Transition transition) {
+    if (transition.quorumLost()) {
+      return;
+    }
+    String subject = " after " + transition.description();
+    if (transition.exposure() == null) {
+      requireAtMost(
+          "The takeover" + subject, transition.takeoverSeconds(), expectations.maxHealTakeover());
+    } else {
+      requireAtMost(
+          "The takeover" + subject, transition.takeoverSeconds(), expectations.maxTakeover());
+      requireAtMost(
+          "The resolution" + subject,
+          transition.exposure().resolutionSeconds(),
+          expectations.maxResolution());
+    }
+  }
+
+  private void checkRates(Figures figures) {
+    double callsPerSecond = figures.total().callsPerSecond();
+    requireThat(
+        callsPerSecond >= expectations.minCallsPerSecond(),
+        "The providers completed %s calls/s, expected at least %s"
+            .formatted(
+                formatNumber(callsPerSecond, 0),
+                formatNumber(expectations.minCallsPerSecond(), 0)));
+    for (Figures.Provider provider : figures.providers()) {
+      if (run.faults().stream().noneMatch(fault -> provider.name().equals(fault.provider()))) {
+        requireAtMost(
+            "The call delay p99 of " + provider.name(),
+            provider.callDelay().p99Millis() / 1000,
+            expectations.maxCallDelayP99());
+      }
+    }
+  }
+
+  private void requireAtMost(String subject, double seconds, @Nullable Duration limit) {
+    if (limit != null) {
+      double limitSeconds = limit.toNanos() / 1e9;
+      requireThat(
+          seconds <= limitSeconds,
+          "%s is %s s, expected at most %s s"
+              .formatted(subject, formatNumber(seconds, 2), formatNumber(limitSeconds, 2)));
+    }
+  }
+
+  private void requireThat(boolean condition, String failure) {
+    if (!condition) {
+      failures.add(failure);
+    }
+  }
+}
