@@ -1,5 +1,14 @@
 package dev.baton.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.baton.cli.client.ClusterCommand;
+import dev.baton.cli.client.EffectCommand;
+import dev.baton.cli.client.ProviderCommand;
+import dev.baton.cli.client.TaskCommand;
+import dev.baton.protocol.Durations;
+import java.io.PrintWriter;
+import java.time.Duration;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -9,16 +18,51 @@ import picocli.CommandLine.ScopeType;
     name = "baton",
     description = "A durable task runner that survives the loss of a region.",
     mixinStandardHelpOptions = true,
+    versionProvider = BatonCommand.VersionProvider.class,
     scope = ScopeType.INHERIT,
     subcommands = {
       CommandLine.HelpCommand.class,
       ServerCommand.class,
       WorkerCommand.class,
+      TaskCommand.class,
+      EffectCommand.class,
+      ProviderCommand.class,
+      ClusterCommand.class,
     })
 public final class BatonCommand {
   private BatonCommand() {}
 
   public static void main(String[] arguments) {
-    System.exit(new CommandLine(new BatonCommand()).execute(arguments));
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  static CommandLine createCommandLine() {
+    return new CommandLine(new BatonCommand())
+        // An argument that starts with @ is a task ID or names a JSON file.
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setUsageHelpWidth(100)
+        .registerConverter(Duration.class, BatonCommand::convertDuration)
+        .setOut(new PrintWriter(System.out, true, UTF_8))
+        .setErr(new PrintWriter(System.err, true, UTF_8))
+        .setParameterExceptionHandler((error, _) -> ErrorHandler.reportUsageError(error))
+        .setExecutionExceptionHandler(
+            (failure, command, _) -> ErrorHandler.reportFailure(failure, command));
+  }
+
+  private static Duration convertDuration(String text) {
+    try {
+      return Durations.parseDuration(text);
+    } catch (IllegalArgumentException e) {
+      throw new CommandLine.TypeConversionException(e.getMessage());
+    }
+  }
+
+  /** Reads the version from the JAR's manifest. */
+  static final class VersionProvider implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"baton " + BatonCommand.class.getPackage().getImplementationVersion()};
+    }
   }
 }

@@ -88,7 +88,7 @@ final class BindingErrors {
     if (Collection.class.isAssignableFrom(type)) {
       return "a list";
     }
-    if (type == Integer.class) {
+    if (type == Integer.class || type == Long.class) {
       return "an integer";
     }
     return type == URI.class ? "a URL" : "a single value";

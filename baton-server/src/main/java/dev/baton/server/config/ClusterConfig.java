@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Comparators;
 import dev.baton.gateway.config.ProviderConfig;
+import dev.baton.journal.JournalOptions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -14,12 +15,14 @@ import java.util.Map;
  *
  * @param retention how long a finished task is kept
  * @param idRetention how long the ID of a finished task is refused for a new task
+ * @param snapshotIntervalBytes the growth of the log after which a snapshot is taken
  */
 public record ClusterConfig(
     String clusterName,
     Integer shardCount,
     Duration retention,
     Duration idRetention,
+    Long snapshotIntervalBytes,
     List<NodeConfig> nodes,
     SecurityConfig security,
     Map<String, ProviderConfig> providers) {
@@ -30,6 +33,8 @@ public record ClusterConfig(
     shardCount = requireNonNullElse(shardCount, 24);
     retention = requireNonNullElse(retention, Duration.ofHours(24));
     idRetention = requireNonNullElse(idRetention, Comparators.max(retention, Duration.ofDays(7)));
+    snapshotIntervalBytes =
+        requireNonNullElse(snapshotIntervalBytes, JournalOptions.DEFAULT_SNAPSHOT_INTERVAL_BYTES);
     providers = requireNonNullElse(providers, Map.of());
 
     NameChecks.checkName("cluster_name", clusterName);
@@ -44,6 +49,10 @@ public record ClusterConfig(
         "id_retention=%ss must not be shorter than retention=%ss",
         idRetention.toSeconds(),
         retention.toSeconds());
+    checkArgument(
+        snapshotIntervalBytes > 0,
+        "snapshot_interval_bytes=%s must be positive",
+        snapshotIntervalBytes);
     checkNodes(nodes);
     checkArgument(
         security != null,

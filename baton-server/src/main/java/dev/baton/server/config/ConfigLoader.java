@@ -13,6 +13,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.google.common.net.HostAndPort;
+import dev.baton.protocol.Durations;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -20,6 +20,7 @@ import io.vertx.ext.web.Router;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +31,11 @@ public final class HttpApi {
   private static final int HTTP2_STREAM_WINDOW_BYTES = 1 << 20;
   private static final int HTTP2_CONNECTION_WINDOW_BYTES = 8 << 20;
 
+  /** During a takeover, a client may time out all requests of a connection at once. */
+  private static final int MAX_STREAM_RESETS_PER_SECOND =
+      4 * ConnectionGuard.MAX_REQUESTS_PER_CONNECTION;
+
+  private final HttpLimits limits;
   private final ServerSecurity security;
   private final ConnectionGuard connections;
   private final RequestPipeline pipeline;
@@ -42,6 +48,7 @@ public final class HttpApi {
   }
 
   HttpApi(ApiBackend backend, ClusterConfig config, ServerSecurity security, HttpLimits limits) {
+    this.limits = limits;
     this.security = security;
     providerNames = config.providers().keySet();
     connections = new ConnectionGuard(limits);
@@ -63,6 +70,12 @@ public final class HttpApi {
             .setMaxInitialLineLength(MAX_REQUEST_HEAD_BYTES)
             .setMaxHeaderSize(MAX_REQUEST_HEAD_BYTES)
             .setUseSemicolonAsQueryParamDelimiter(false)
+            // ConnectionGuard sees a plaintext connection only from its first request.
+            .setIdleTimeout(Math.toIntExact(limits.idleTimeout().toMillis()))
+            .setIdleTimeoutUnit(TimeUnit.MILLISECONDS)
+            .setHttp2RstFloodMaxRstFramePerWindow(MAX_STREAM_RESETS_PER_SECOND)
+            .setHttp2RstFloodWindowDuration(1)
+            .setHttp2RstFloodWindowDurationTimeUnit(TimeUnit.SECONDS)
             .setHttp2ConnectionWindowSize(HTTP2_CONNECTION_WINDOW_BYTES);
     options
         .getInitialSettings()

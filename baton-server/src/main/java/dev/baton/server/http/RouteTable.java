@@ -68,6 +68,8 @@ final class RouteTable {
     addEndpoint(POST, "/v1/effects/outcomes", OPERATORS, effects::resolveEffects);
     addEndpoint(GET, "/v1/effects/:effect_key", CLUSTER_READERS, effects::getEffect);
     addEndpoint(PUT, "/v1/effects/:effect_key/outcome", OUTCOME_WRITERS, effects::resolveEffect);
+    addEndpoint(
+        POST, "/v1/effects/:effect_key/acknowledge", OPERATORS, effects::acknowledgeConflict);
   }
 
   void addProviderRoutes(ProviderEndpoints providers) {

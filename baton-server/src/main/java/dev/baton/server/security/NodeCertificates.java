@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.PrivateKey;
-import java.security.Signature;
 import java.security.cert.CertPathValidator;
 import java.security.cert.CertificateFactory;
 import java.security.cert.PKIXParameters;
@@ -32,7 +31,7 @@ record NodeCertificates(
     List<X509Certificate> chain = PemFiles.readCertificates(files.certificateFile());
     PrivateKey key = PemFiles.readPrivateKey(files.privateKeyFile());
     try {
-      if (!isKeyOfCertificate(key, chain.getFirst())) {
+      if (!Signatures.isKeyOfCertificate(key, chain.getFirst())) {
         throw new ConfigException(
             files.privateKeyFile(), "the key does not match " + files.certificateFile());
       }
@@ -57,21 +56,6 @@ record NodeCertificates(
           "the certificate cannot be used with %s and %s: %s"
               .formatted(files.caFile(), files.privateKeyFile(), e.getMessage()));
     }
-  }
-
-  private static boolean isKeyOfCertificate(PrivateKey key, X509Certificate certificate)
-      throws GeneralSecurityException {
-    var signature =
-        Signature.getInstance(
-            switch (key.getAlgorithm()) {
-              case "EC" -> "SHA256withECDSA";
-              case "RSA" -> "SHA256withRSA";
-              default -> key.getAlgorithm();
-            });
-    signature.initSign(key);
-    byte[] signatureBytes = signature.sign();
-    signature.initVerify(certificate.getPublicKey());
-    return signature.verify(signatureBytes);
   }
 
   private static void validateChain(List<X509Certificate> chain, List<X509Certificate> authorities)

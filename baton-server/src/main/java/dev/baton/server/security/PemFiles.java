@@ -1,10 +1,10 @@
 package dev.baton.server.security;
 
+import com.google.common.io.MoreFiles;
 import dev.baton.server.config.ConfigException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.StringWriter;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.PrivateKey;
@@ -21,7 +21,7 @@ import org.bouncycastle.util.encoders.DecoderException;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemWriter;
 
-/** Reads and formats PEM text. A file that cannot be used causes a {@link ConfigException}. */
+/** Reads and writes PEM files. One that cannot be read causes a {@link ConfigException}. */
 final class PemFiles {
   private PemFiles() {}
 
@@ -56,12 +56,19 @@ final class PemFiles {
     }
   }
 
-  static String formatPem(String type, byte[] content) {
+  static void writeCertificate(Path file, byte[] encodedCertificate) throws IOException {
+    MoreFiles.createParentDirectories(file);
+    Files.writeString(file, formatPem("CERTIFICATE", encodedCertificate));
+  }
+
+  static void writePrivateKey(Path file, PrivateKey key) throws IOException {
+    SecretFiles.writeSecret(file, formatPem("PRIVATE KEY", key.getEncoded()));
+  }
+
+  private static String formatPem(String type, byte[] content) throws IOException {
     var text = new StringWriter();
     try (var writer = new PemWriter(text)) {
       writer.writeObject(new PemObject(type, content));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
     return text.toString();
   }

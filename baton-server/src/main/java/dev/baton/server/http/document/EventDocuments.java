@@ -97,6 +97,7 @@ public final class EventDocuments {
   private static void writeConflict(
       JsonOutput json, EffectConflicted conflict, boolean includePayloads) throws IOException {
     StepFields.writeResponse(json, conflict.getResponse(), includePayloads);
+    json.writeBooleanField("acknowledged", conflict.getAcknowledged());
     json.writeAttribution("reported_by", conflict.getAttribution());
   }
 }

@@ -41,7 +41,8 @@ final class StepView {
               .recordProgress(progress.getState(), progress.getReason(), progress.getAttempt());
         }
         case EFFECT_CONFLICTED ->
-            steps.get(event.getEffectConflicted().getStepIndex()).isConflicted = true;
+            steps.get(event.getEffectConflicted().getStepIndex()).isConflicted =
+                !event.getEffectConflicted().getAcknowledged();
         default -> {}
       }
     }

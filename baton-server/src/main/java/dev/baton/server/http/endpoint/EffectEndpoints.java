@@ -82,7 +82,21 @@ public final class EffectEndpoints {
     }
     return lookup
         .compose(step -> submitResolution(step, resolution))
-        .map(step -> ApiResponse.createJson(200, json -> writeResolved(json, effectKey, step)));
+        .map(step -> renderResolved(effectKey, step));
+  }
+
+  public Future<ApiResponse> acknowledgeConflict(ApiRequest request) {
+    String effectKey = request.getPathParameter("effect_key");
+    String reason = request.parseFields(List.of("reason")).getText("reason");
+    ResolveEffect acknowledgement =
+        ResolveEffect.newBuilder()
+            .setAcknowledgeConflict(true)
+            .setAttribution(request.createAttribution(reason))
+            .build();
+    return shards
+        .findEffect(effectKey)
+        .compose(step -> submitResolution(step, acknowledgement))
+        .map(step -> renderResolved(effectKey, step));
   }
 
   /** Gives many effects the same outcome. Each succeeds or fails by itself. */
@@ -163,6 +177,10 @@ public final class EffectEndpoints {
         () ->
             ApiResponse.createJson(
                 200, json -> EffectDocuments.writeEvidence(json, task, step.getStepIndex())));
+  }
+
+  private static ApiResponse renderResolved(String effectKey, StepId step) {
+    return ApiResponse.createJson(200, json -> writeResolved(json, effectKey, step));
   }
 
   private static void writeResolved(JsonOutput json, String effectKey, StepId step)

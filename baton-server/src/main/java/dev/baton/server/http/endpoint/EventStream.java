@@ -8,6 +8,7 @@ import dev.baton.protocol.Query;
 import dev.baton.protocol.TaskSnapshot;
 import dev.baton.server.http.document.EventDocuments;
 import dev.baton.server.http.document.JsonOutput;
+import dev.baton.server.http.exchange.ApiRequest;
 import dev.baton.server.http.exchange.ApiResponse;
 import dev.baton.server.http.exchange.ApiResponse.ChunkSink;
 import dev.baton.server.http.exchange.Offloading;
@@ -30,16 +31,23 @@ final class EventStream {
   private final ShardClient shards;
   private final String taskId;
   private final boolean includePayloads;
+  private final boolean followsTask;
   private final Promise<Void> completion = Promise.promise();
   private int nextSequence;
   private long instance;
   private long pollCount;
 
-  EventStream(ShardClient shards, String taskId, int firstSequence, boolean includePayloads) {
+  EventStream(ShardClient shards, ApiRequest request) {
     this.shards = shards;
-    this.taskId = taskId;
-    this.nextSequence = firstSequence;
-    this.includePayloads = includePayloads;
+    taskId = request.getPathParameter("id");
+    includePayloads = request.isEnabled("include_payloads");
+    followsTask = request.isEnabled("follow");
+    String header = request.getHeader("Last-Event-ID");
+    String lastEventId = header.isEmpty() ? request.getQueryValue("last_event_id", "") : header;
+    if (!lastEventId.isEmpty()) {
+      nextSequence =
+          ApiRequest.parseInteger("Last-Event-ID", lastEventId, 0, Integer.MAX_VALUE - 1) + 1;
+    }
   }
 
   Future<ApiResponse> openStream() {
@@ -63,7 +71,7 @@ final class EventStream {
   private void continueStream(ChunkSink sink, TaskSnapshot task) {
     if (task.getSummary().getInstance() != instance) {
       completion.complete();
-    } else if (isFinished(task)) {
+    } else if (isFinished(task) || !followsTask) {
       writeEvents(sink, task).onComplete(completion);
     } else {
       writeEvents(sink, task)

@@ -38,7 +38,7 @@ public final class TaskQueryEndpoints {
   }
 
   public Future<ApiResponse> getStatus(ApiRequest request) {
-    boolean includePayloads = request.includesPayloads();
+    boolean includePayloads = request.isEnabled("include_payloads");
     return renderTask(request, task -> renderStatus(task, includePayloads));
   }
 
@@ -51,14 +51,7 @@ public final class TaskQueryEndpoints {
   }
 
   public Future<ApiResponse> streamEvents(ApiRequest request) {
-    String lastEventId = request.getHeader("Last-Event-ID");
-    int firstSequence =
-        lastEventId.isEmpty()
-            ? 0
-            : ApiRequest.parseInteger("Last-Event-ID", lastEventId, 0, Integer.MAX_VALUE - 1) + 1;
-    return new EventStream(
-            shards, request.getPathParameter("id"), firstSequence, request.includesPayloads())
-        .openStream();
+    return new EventStream(shards, request).openStream();
   }
 
   public Future<ApiResponse> listTasks(ApiRequest request) {

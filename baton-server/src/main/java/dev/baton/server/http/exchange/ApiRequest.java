@@ -72,8 +72,9 @@ public final class ApiRequest {
     return value;
   }
 
-  public boolean includesPayloads() {
-    return Boolean.parseBoolean(getQueryChoice("include_payloads", List.of("true", "false")));
+  /** Returns a boolean query parameter that is true by default. */
+  public boolean isEnabled(String name) {
+    return Boolean.parseBoolean(getQueryChoice(name, List.of("true", "false")));
   }
 
   /** Parses a body that is any JSON value. */

@@ -1,0 +1,90 @@
+package dev.baton.cli.client;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "status",
+    description =
+        "Shows servers and workers. Exits 1 if a server is not ready or a shard has no leader.")
+final class ClusterStatusCommand implements Callable<Integer> {
+  private static final List<String> NODE_COLUMNS =
+      List.of(
+          "name",
+          "region",
+          "address",
+          "reachable",
+          "ready",
+          "draining",
+          "leader_count",
+          "unreachable_providers");
+
+  @Mixin private ClientOptions options;
+
+  @Option(names = "--shards", description = "Also lists every shard.")
+  private boolean listsShards;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    Output output = options.createOutput();
+    try (ApiClient client = options.openClient()) {
+      JsonNode cluster = client.getJson(ApiPath.of("/v1/cluster"));
+      List<String> problems = findProblems(cluster);
+      output.printDocument(cluster, () -> printCluster(output, cluster, problems));
+      return problems.isEmpty() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
+    }
+  }
+
+  private void printCluster(Output output, JsonNode cluster, List<String> problems) {
+    output.printLine(
+        "Cluster %s, as seen by %s: %s"
+            .formatted(
+                cluster.path("cluster_name").asText(),
+                cluster.path("observer").asText(),
+                problems.isEmpty() ? "healthy" : String.join("; ", problems)));
+    output.printSection(cluster.path("nodes"), NODE_COLUMNS);
+    output.printSection(cluster.path("workers"), List.of("name", "region", "task_types", "nodes"));
+    if (cluster.path("workers").isEmpty()) {
+      output.printLine("No worker is connected, so no task can make progress.");
+    }
+    if (listsShards) {
+      output.printSection(cluster.path("shards"), List.of("index", "leader", "term", "replicas"));
+    }
+  }
+
+  private static List<String> findProblems(JsonNode cluster) {
+    List<String> problems = new ArrayList<>();
+    Map<String, List<JsonNode>> nodesByRegion =
+        cluster
+            .path("nodes")
+            .valueStream()
+            .collect(groupingBy(node -> node.path("region").asText(), TreeMap::new, toList()));
+    nodesByRegion.forEach((region, nodes) -> problems.addAll(findRegionProblems(region, nodes)));
+    long leaderlessCount =
+        cluster.path("shards").valueStream().filter(shard -> !shard.hasNonNull("leader")).count();
+    if (leaderlessCount > 0) {
+      problems.add(leaderlessCount + " shards have no leader");
+    }
+    return problems;
+  }
+
+  private static List<String> findRegionProblems(String region, List<JsonNode> nodes) {
+    if (nodes.stream().noneMatch(node -> node.path("reachable").asBoolean())) {
+      return List.of("region " + region + " is unreachable");
+    }
+    return nodes.stream()
+        .filter(node -> !node.path("ready").asBoolean())
+        .map(node -> "server " + node.path("name").asText() + " is not ready")
+        .toList();
+  }
+}

@@ -1,0 +1,234 @@
+package dev.baton.cli.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The subcommands of {@code baton task}. */
+@Command(name = "task", description = "Starts, inspects and controls tasks.")
+public final class TaskCommand {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final List<String> ACTIVE_STATES = List.of("running", "compensating");
+  private static final List<String> STATUS_FIELDS =
+      List.of(
+          "id",
+          "type",
+          "type_version",
+          "state",
+          "reason",
+          "cancel_requested",
+          "labels",
+          "owner_region",
+          "owner_epoch",
+          "started_at",
+          "finished_at",
+          "result");
+  private static final List<String> STEP_COLUMNS =
+      List.of(
+          "name",
+          "kind",
+          "state",
+          "result/outcome",
+          "result/status_code",
+          "provider",
+          "effect_key",
+          "reason");
+  private static final List<String> LIST_COLUMNS =
+      List.of("id", "type", "state", "owner_region", "started_at", "labels");
+
+  @Command(name = "start", description = "Starts a task. Repeating it with the same ID is safe.")
+  int startTask(
+      @Mixin ClientOptions options,
+      @Parameters(paramLabel = "ID") String id,
+      @Mixin StartOptions task,
+      @Option(names = "--wait", description = "Then acts as 'baton task wait'.") boolean waits)
+      throws IOException, InterruptedException {
+    JsonNode body = task.createBody();
+    try (ApiClient client = options.openClient()) {
+      JsonNode reply = client.sendJson("PUT", ApiPath.of("/v1/tasks/{id}", id), body);
+      if (waits) {
+        return waitForTask(options, id);
+      }
+      options.createOutput().printConfirmation(reply, "Saved task " + id);
+      return ExitCodes.SUCCESS;
+    }
+  }
+
+  @Command(name = "status", aliases = "get", description = "Shows a task and its steps.")
+  void showStatus(@Mixin ClientOptions options, @Parameters(paramLabel = "ID") String id)
+      throws InterruptedException {
+    try (ApiClient client = options.openClient()) {
+      printStatus(options.createOutput(), client.getJson(ApiPath.of("/v1/tasks/{id}", id)));
+    }
+  }
+
+  @Command(
+      name = "wait",
+      description = "Waits until a task finishes or needs an operator. Exits 0 if it completed.")
+  int waitForTask(@Mixin ClientOptions options, @Parameters(paramLabel = "ID") String id)
+      throws InterruptedException {
+    ApiPath path = ApiPath.of("/v1/tasks/{id}", id);
+    ApiPath pollPath = path.withQuery("include_payloads", false);
+    try (ApiClient client = options.openClient()) {
+      while (ACTIVE_STATES.contains(client.getJson(pollPath).path("state").asText())) {
+        Thread.sleep(POLL_INTERVAL);
+      }
+      JsonNode status = client.getJson(path);
+      printStatus(options.createOutput(), status);
+      return status.path("state").asText().equals("completed")
+          ? ExitCodes.SUCCESS
+          : ExitCodes.FAILURE;
+    }
+  }
+
+  @Command(name = "list", description = "Lists the tasks that match every filter.")
+  int listTasks(
+      @Mixin ClientOptions options,
+      @Option(
+              names = "--state",
+              paramLabel = "STATE",
+              description = "Such as running or suspended.")
+          @Nullable String state,
+      @Option(names = "--type", paramLabel = "NAME", description = "A task type.")
+          @Nullable String type,
+      @Option(names = "--label", paramLabel = "KEY=VALUE", description = "A label. Repeatable.")
+          @Nullable List<String> labels,
+      @Option(
+              names = "--limit",
+              paramLabel = "COUNT",
+              defaultValue = "1000",
+              description = "Default: ${DEFAULT-VALUE}.")
+          int limit)
+      throws InterruptedException {
+    ApiPath path = ApiPath.of("/v1/tasks").withQuery("state", state).withQuery("type", type);
+    for (String label : Objects.requireNonNullElse(labels, List.<String>of())) {
+      path = path.withQuery("label", label);
+    }
+    try (ApiClient client = options.openClient()) {
+      JsonNode listing = client.getListing(path, "tasks", limit);
+      return options.createOutput().printListing(listing, "tasks", LIST_COLUMNS);
+    }
+  }
+
+  @Command(name = "events", description = "Prints a task's history, one event on each line.")
+  void printEvents(
+      @Mixin ClientOptions options,
+      @Parameters(paramLabel = "ID") String id,
+      @Option(names = "--follow", description = "Continues until the task finishes.")
+          boolean follows)
+      throws InterruptedException {
+    Output output = options.createOutput();
+    ApiPath path = ApiPath.of("/v1/tasks/{id}/events", id);
+    Integer lastEventId = null;
+    try (ApiClient client = options.openClient()) {
+      while (true) {
+        Optional<List<JsonNode>> events =
+            client.getEvents(path.withQuery("last_event_id", lastEventId));
+        for (JsonNode event : events.orElse(List.of())) {
+          output.printDocument(event, () -> output.printEvent(event));
+          lastEventId = event.path("sequence").asInt();
+        }
+        if (!follows || events.isEmpty()) {
+          return;
+        }
+        Thread.sleep(POLL_INTERVAL);
+      }
+    }
+  }
+
+  @Command(name = "signal", description = "Sends a signal, which is kept until the task awaits it.")
+  void signalTask(
+      @Mixin ClientOptions options,
+      @Parameters(paramLabel = "ID") String id,
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(
+              names = "--value",
+              paramLabel = "JSON",
+              defaultValue = "null",
+              description = Arguments.JSON_SYNTAX)
+          String value,
+      @Option(
+              names = "--signal-id",
+              paramLabel = "ID",
+              description = "Distinguishes signals of one name.")
+          @Nullable String signalId)
+      throws IOException, InterruptedException {
+    ApiPath path =
+        signalId == null
+            ? ApiPath.of("/v1/tasks/{id}/signals/{name}", id, name)
+            : ApiPath.of("/v1/tasks/{id}/signals/{name}/{signal_id}", id, name, signalId);
+    options.submitChange("PUT", path, Arguments.readJson("--value", value), "Saved signal " + name);
+  }
+
+  @Command(name = "cancel", description = "Cancels a task, which then runs its compensations.")
+  void cancelTask(
+      @Mixin ClientOptions options,
+      @Parameters(paramLabel = "ID") String id,
+      @Option(names = "--reason", paramLabel = "TEXT", description = "Why. It is journaled.")
+          @Nullable String reason)
+      throws InterruptedException {
+    submitAction(options, id, "cancel", ApiClient.createObject().put("reason", reason));
+  }
+
+  @Command(name = "retry", description = "Resumes a suspended task, or a failed compensation.")
+  void retryTask(
+      @Mixin ClientOptions options,
+      @Parameters(paramLabel = "ID") String id,
+      @Mixin ReasonOption reason,
+      @Option(
+              names = "--type-version",
+              paramLabel = "NUMBER",
+              description = "Moves the task to this version of its code.")
+          @Nullable Integer typeVersion)
+      throws InterruptedException {
+    submitAction(options, id, "retry", reason.createBody().put("type_version", typeVersion));
+  }
+
+  @Command(name = "terminate", description = "Fails a task without running its compensations.")
+  void terminateTask(
+      @Mixin ClientOptions options,
+      @Parameters(paramLabel = "ID") String id,
+      @Mixin ReasonOption reason)
+      throws InterruptedException {
+    submitAction(options, id, "terminate", reason.createBody());
+  }
+
+  @Command(name = "export", description = "Saves a task's history for replay in the test kit.")
+  void exportHistory(
+      @Mixin ClientOptions options,
+      @Parameters(paramLabel = "ID") String id,
+      @Option(names = "--output", required = true, paramLabel = "FILE") Path outputFile)
+      throws IOException, InterruptedException {
+    try (ApiClient client = options.openClient()) {
+      Files.write(outputFile, client.getBytes(ApiPath.of("/v1/tasks/{id}/history", id)));
+    }
+  }
+
+  private static void submitAction(ClientOptions options, String id, String action, JsonNode body)
+      throws InterruptedException {
+    options.submitChange(
+        "POST",
+        ApiPath.of("/v1/tasks/{id}/{action}", id, action),
+        body,
+        "Saved the request to %s task %s".formatted(action, id));
+  }
+
+  private static void printStatus(Output output, JsonNode status) {
+    output.printDocument(
+        status,
+        () -> {
+          output.printFields(status, STATUS_FIELDS);
+          output.printSection(status.path("steps"), STEP_COLUMNS);
+        });
+  }
+}
