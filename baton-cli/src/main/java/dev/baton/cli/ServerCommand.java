@@ -2,8 +2,7 @@ package dev.baton.cli;
 
 import dev.baton.server.BatonServer;
 import dev.baton.server.ServerOptions;
-import dev.baton.server.config.ClusterConfig;
-import dev.baton.server.config.ConfigLoader;
+import dev.baton.server.config.ConfigWatcher;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,14 +60,14 @@ final class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ClusterConfig config = ConfigLoader.loadConfig(configFile);
+    var configWatcher = new ConfigWatcher(configFile, nodeName);
     var options =
         new ServerOptions(nodeName, dataDirectory, selectMarkerDirectory(), diskConfirmedCurrent);
-    BatonServer server = BatonServer.start(config, options);
+    BatonServer server = BatonServer.start(configWatcher.getInitialConfig(), options);
     // The JVM would report the signal as its exit status, which supervisors treat as a failure.
     Runtime runtime = Runtime.getRuntime();
     runtime.addShutdownHook(new Thread(() -> runtime.halt(stopServer(server)), "drain"));
-    Thread.currentThread().join();
+    configWatcher.watchFiles(server::reloadConfig);
     return ExitCode.OK;
   }
 

@@ -64,6 +64,8 @@ public final class BatonServer implements Closeable {
   private final LeaderMetrics leaderMetrics;
   private final WorkerEndpoint workers;
   private final NodeMonitor monitor;
+  private final ServerSecurity security;
+  private final HttpApi api;
 
   /**
    * Starts a server, which listens when this returns and joins the cluster in the background.
@@ -86,12 +88,12 @@ public final class BatonServer implements Closeable {
     this.resources = resources;
     node = config.getNode(options.nodeName());
     placement = new Placement(config.nodes(), config.shardCount());
-    var security = new ServerSecurity(config, node.name());
+    security = new ServerSecurity(config, node.name());
     var metrics = new MetricsEndpoint(options.dataDirectory());
     resources.register(metrics::close);
     leaderMetrics = new LeaderMetrics(metrics.getRegistry());
 
-    transport = new NettyPeerTransport(createTransportConfig(security));
+    transport = new NettyPeerTransport(createTransportConfig());
     resources.register(transport::close);
     shards = new LocalShards(overloadDetector);
     resources.register(shards::close);
@@ -115,10 +117,18 @@ public final class BatonServer implements Closeable {
         node.name(), placement, journal, this::createShard, rateBudget.attachGateway(gateway));
     startPeriodicTasks(Files.getFileStore(options.dataDirectory()));
 
-    var api =
-        new HttpApi(new ApiBackend(router, monitor, gateway, workers, metrics), config, security);
+    api = new HttpApi(new ApiBackend(router, monitor, gateway, workers, metrics), config, security);
     resources.register(new HttpListener()).startListening(api, node.address());
     logger.info("Started node={} region={} url={}", node.name(), node.region(), formatUrl(node));
+  }
+
+  /** Adopts the certificates, tokens and providers of {@code newConfig}. This call blocks. */
+  public void reloadConfig(ClusterConfig newConfig) {
+    // Credentials come first, so that an unusable provider cannot prevent a revocation.
+    security.loadCredentials(newConfig.security());
+    api.reloadCertificate();
+    gateway.reloadProviders(newConfig.providers());
+    api.setProviderNames(newConfig.providers().keySet());
   }
 
   /** Hands over this server's shards, and blocks until its open calls' results are saved. */
@@ -175,7 +185,7 @@ public final class BatonServer implements Closeable {
             .build();
   }
 
-  private TransportConfig createTransportConfig(ServerSecurity security) {
+  private TransportConfig createTransportConfig() {
     Map<String, InetSocketAddress> addresses =
         mapNodes(
             peer ->
@@ -193,7 +203,7 @@ public final class BatonServer implements Closeable {
         options.dataDirectory(),
         options.markerDirectory(),
         options.diskConfirmedCurrent(),
-        JournalOptions.DEFAULT_SNAPSHOT_INTERVAL_BYTES);
+        config.snapshotIntervalBytes());
   }
 
   private String formatUrl(NodeConfig server) {

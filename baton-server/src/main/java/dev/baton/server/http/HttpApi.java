@@ -99,9 +99,12 @@ public final class HttpApi {
     return server;
   }
 
-  /** Adopts the providers of {@code config} and the current certificate. This call blocks. */
-  public void applyConfig(ClusterConfig config) {
-    providerNames = config.providers().keySet();
+  public void setProviderNames(Set<String> providerNames) {
+    this.providerNames = providerNames;
+  }
+
+  /** Uses the current certificate for new connections. This call blocks. */
+  public void reloadCertificate() {
     tlsServers.forEach(
         (server, options) ->
             server

@@ -1,5 +1,6 @@
 package dev.baton.server.http.document;
 
+import dev.baton.protocol.CallCounters;
 import dev.baton.protocol.TaskType;
 import dev.baton.server.cluster.ClusterStatus;
 import dev.baton.server.cluster.ClusterStatus.NodeInfo;
@@ -30,6 +31,19 @@ public final class ClusterDocuments {
     json.writeNumberField("replica_count", node.replicaCount());
     json.writeNumberField("leader_count", node.leaderCount());
     json.writeScalars("unreachable_providers", node.unreachableProviders());
+    if (node.reachable()) {
+      writeCallCounters(json, node.callCounters());
+    }
+  }
+
+  private static void writeCallCounters(JsonOutput json, CallCounters counters) throws IOException {
+    json.writeObjectFieldStart("calls");
+    json.writeNumberField("uptime_ms", counters.getSampledAtMillis());
+    json.writeNumberField("finished_count", counters.getCallCount());
+    json.writeNumberField("open_count", counters.getOpenCallCount());
+    json.writeNumberField("delay_count", counters.getDelaySampleCount());
+    json.writeNumberField("delay_sum_us", counters.getDelaySumMicros());
+    json.writeEndObject();
   }
 
   private static void writeShard(JsonOutput json, ShardInfo shard) throws IOException {
