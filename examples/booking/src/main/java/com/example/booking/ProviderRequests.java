@@ -1,0 +1,40 @@
+package com.example.booking;
+
+import dev.baton.sdk.EffectRequest;
+import java.time.Duration;
+import java.util.Map;
+
+/** The provider calls of one booking, each with the call that reverses it. */
+record ProviderRequests(String bookingId, Trip trip) {
+  EffectRequest<Receipt> holdSeat() {
+    return createRequest("airline", "/holds", Map.of("flight", trip.flight()))
+        .withCompensation(hold -> EffectRequest.delete("airline", "/holds/{id}", hold.reference()));
+  }
+
+  EffectRequest<Receipt> reserveRoom() {
+    return createRequest("hotel", "/reservations", Map.of("hotel", trip.hotel()))
+        .withCompensation(
+            room -> EffectRequest.delete("hotel", "/reservations/{id}", room.reference()));
+  }
+
+  EffectRequest<Receipt> capturePayment() {
+    return createRequest(
+            "card", "/captures", Map.of("amount", trip.price(), "card", trip.cardToken()))
+        .withTimeout(Duration.ofMinutes(5))
+        .withCompensation(
+            capture -> createRequest("card", "/refunds", Map.of("capture", capture.reference())));
+  }
+
+  EffectRequest<Receipt> issueTicket(Receipt hold) {
+    return createRequest("airline", "/tickets", Map.of("hold", hold.reference()));
+  }
+
+  EffectRequest<Receipt> sendEmail(String template) {
+    return createRequest("email", "/messages/" + template, Map.of("to", trip.email()));
+  }
+
+  private EffectRequest<Receipt> createRequest(String provider, String path, Map<String, ?> body) {
+    return EffectRequest.post(provider, path, body, Receipt.class)
+        .withHeader("Booking-Id", bookingId);
+  }
+}

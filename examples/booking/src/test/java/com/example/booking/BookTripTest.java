@@ -1,0 +1,142 @@
+package com.example.booking;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import dev.baton.protocol.TaskState;
+import dev.baton.testkit.HistoryReplayer;
+import dev.baton.testkit.ProviderGuarantee;
+import dev.baton.testkit.StubCall;
+import dev.baton.testkit.StubProvider;
+import dev.baton.testkit.StubReply;
+import dev.baton.testkit.TaskTestEnvironment;
+import dev.baton.testkit.TestTask;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class BookTripTest {
+  private static final Trip TRIP =
+      new Trip("ZM12", "Harbor Inn", new BigDecimal("419.90"), "card-1", "ada@example.com");
+  private static final Confirmation CONFIRMATION = new Confirmation("t1", "r1", "c1");
+
+  private final TaskTestEnvironment environment = new TaskTestEnvironment();
+  private final StubProvider card = environment.addProvider("card", ProviderGuarantee.STATUS_QUERY);
+
+  @BeforeEach
+  void stubProviders() {
+    environment
+        .addProvider("airline")
+        .stubReply("POST /holds", createReply("h1"))
+        .stubReply("DELETE /holds/h1", createReply("h1"))
+        .stubReply("POST /tickets", createReply("t1"));
+    environment
+        .addProvider("hotel")
+        .stubReply("POST /reservations", createReply("r1"))
+        .stubReply("DELETE /reservations/r1", createReply("r1"));
+    environment
+        .addProvider("email", ProviderGuarantee.NONE)
+        .stubReply("POST /messages/reminder", createReply("m1"))
+        .stubReply("POST /messages/itinerary", createReply("m2"));
+    card.stubReply("POST /captures", createReply("c1"))
+        .stubReply("POST /refunds", createReply("f1"));
+    environment.deployTaskType(BookTrip.TYPE, 1, Trip.class, new BookTrip());
+  }
+
+  @AfterEach
+  void closeEnvironment() {
+    environment.close();
+  }
+
+  @Test
+  void booksOnceDespiteATakeoverAndAnUnknownOutcomeAtEveryStep() {
+    environment.forceTakeoverAtEveryStep();
+    environment.forceUnknownOutcomeAtEveryEffect();
+    TestTask booking = startWaitingBooking();
+
+    booking.sendSignal(BookTrip.CONFIRMATION_SIGNAL, true);
+
+    assertEquals(CONFIRMATION, booking.awaitResult(Confirmation.class));
+    environment.advanceTime(Duration.ofMinutes(1));
+    assertEquals(
+        List.of(
+            "POST /holds",
+            "POST /reservations",
+            "POST /messages/reminder",
+            "POST /captures",
+            "POST /tickets",
+            "POST /messages/itinerary"),
+        listAppliedEffects());
+    assertEquals(List.of("email-reminder", "email-itinerary"), booking.getUnresolvedStepNames());
+  }
+
+  @Test
+  void releasesTheRoomAndTheSeatIfTheCustomerDoesNotConfirm() {
+    assertEquals(TaskState.TASK_STATE_FAILED, startWaitingBooking().awaitStop());
+    assertEquals(
+        List.of("DELETE /reservations/r1", "DELETE /holds/h1"), listEffectsAfterTheReminder());
+  }
+
+  @Test
+  void refundsNothingIfTheCardIsDeclined() {
+    card.stubReply("POST /captures", StubReply.declineWith(402, Map.of("code", "expired_card")));
+    TestTask booking = startWaitingBooking();
+
+    booking.sendSignal(BookTrip.CONFIRMATION_SIGNAL, true);
+
+    assertEquals(TaskState.TASK_STATE_FAILED, booking.awaitStop());
+    assertEquals(
+        List.of("DELETE /reservations/r1", "DELETE /holds/h1"), listEffectsAfterTheReminder());
+  }
+
+  @Test
+  void refundsACaptureWhoseOutcomeWasNotKnownAtTheCancellation() {
+    card.stubReply(
+        "POST /captures", createReply("c1").withLatency(Duration.ofSeconds(30)).withLostReply());
+    TestTask booking = startWaitingBooking();
+    booking.sendSignal(BookTrip.CONFIRMATION_SIGNAL, true);
+
+    booking.cancel();
+
+    assertEquals(TaskState.TASK_STATE_CANCELLED, booking.awaitStop());
+    assertEquals(
+        List.of("POST /captures", "POST /refunds", "DELETE /reservations/r1", "DELETE /holds/h1"),
+        listEffectsAfterTheReminder());
+  }
+
+  @Test
+  void continuesABookingOfThePreviousRelease() {
+    environment.deployTaskType(BookTrip.TYPE, 1, Trip.class, new PreviousRelease());
+    TestTask booking = startWaitingBooking();
+    HistoryReplayer.replayHistory(booking.exportHistory(), Trip.class, new BookTrip());
+
+    environment.deployTaskType(BookTrip.TYPE, 1, Trip.class, new BookTrip());
+    booking.sendSignal(BookTrip.CONFIRMATION_SIGNAL, true);
+
+    assertEquals(CONFIRMATION, booking.awaitResult(Confirmation.class));
+    assertFalse(booking.getStepNames().contains("email-reminder"));
+  }
+
+  private TestTask startWaitingBooking() {
+    TestTask booking = environment.startTask("trip-42", BookTrip.TYPE, TRIP);
+    environment.advanceTime(Duration.ofMinutes(40));
+    return booking;
+  }
+
+  private List<String> listAppliedEffects() {
+    return environment.getAppliedEffects().stream().map(StubCall::getRequestLine).toList();
+  }
+
+  private List<String> listEffectsAfterTheReminder() {
+    List<String> effects = listAppliedEffects();
+    return effects.subList(effects.indexOf("POST /messages/reminder") + 1, effects.size());
+  }
+
+  private static StubReply createReply(String reference) {
+    return StubReply.succeedWith(new Receipt(reference));
+  }
+}
