@@ -45,7 +45,8 @@ final class BatonJson {
 
   record BodyDocument(@Nullable String reference) {}
 
-  record ListingDocument(List<EffectDocument> effects, @Nullable String nextPageToken) {}
+  record ListingDocument(
+      List<EffectDocument> effects, @Nullable String nextPageToken, boolean incomplete) {}
 
   record EffectDocument(String taskId, String stepName, String provider, String effectKey) {}
 
@@ -103,7 +104,8 @@ final class BatonJson {
     ListingDocument listing = LISTING_READER.readValue(json);
     return new EffectPage(
         listing.effects().stream().map(BatonJson::convertEffect).toList(),
-        Strings.emptyToNull(listing.nextPageToken()));
+        Strings.emptyToNull(listing.nextPageToken()),
+        listing.incomplete());
   }
 
   static String parseProblemCode(byte[] json) throws IOException {

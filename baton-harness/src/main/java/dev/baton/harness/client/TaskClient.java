@@ -36,8 +36,12 @@ public interface TaskClient extends AutoCloseable {
   /** An entry of the listing of unresolved effects. */
   record UnresolvedEffect(CallId call, String provider, String effectKey) {}
 
-  /** A page of unresolved effects. The last page has no token. */
-  record EffectPage(List<UnresolvedEffect> effects, @Nullable String nextPageToken) {}
+  /**
+   * A page of unresolved effects. The last has no token; an incomplete one omits shards that did
+   * not answer.
+   */
+  record EffectPage(
+      List<UnresolvedEffect> effects, @Nullable String nextPageToken, boolean incomplete) {}
 
   /** The JSON body that a task posts to {@link CallId#formatPath} at a provider. */
   record CallRequest(String provider, Buffer body) {}

@@ -31,6 +31,7 @@ final class ListingPoller {
   private final Map<CallId, Long> listedNanosByCall = new HashMap<>();
   private final Set<CallId> reviewedCalls = new HashSet<>();
   private final Set<CallId> callsOfCurrentPoll = new HashSet<>();
+  private boolean pollIncomplete;
 
   ListingPoller(
       GeneratorThread thread,
@@ -53,6 +54,7 @@ final class ListingPoller {
 
   void startPoll() {
     callsOfCurrentPoll.clear();
+    pollIncomplete = false;
     readPage(null);
   }
 
@@ -68,11 +70,14 @@ final class ListingPoller {
     EffectPage page = reply.value();
     if (page != null) {
       page.effects().forEach(effect -> handleEffect(effect, reply.receivedNanos()));
+      pollIncomplete |= page.incomplete();
       if (page.nextPageToken() != null) {
         readPage(page.nextPageToken());
         return;
       }
-      finishPoll(reply.receivedNanos());
+      if (!pollIncomplete) {
+        finishPoll(reply.receivedNanos());
+      }
     }
     thread.schedule(POLL_INTERVAL, this::startPoll);
   }

@@ -1,0 +1,140 @@
+package dev.baton.harness.check;
+
+import static dev.baton.harness.check.HistoryBuilder.REGION_B;
+import static dev.baton.harness.check.HistoryBuilder.createStep;
+import static dev.baton.harness.record.StatusSummary.State.FAILED;
+import static dev.baton.harness.record.StatusSummary.State.RUNNING;
+import static dev.baton.harness.record.StepStatus.State.PENDING;
+import static dev.baton.harness.record.StepStatus.State.SUCCEEDED;
+import static dev.baton.harness.record.StepStatus.State.UNRESOLVED;
+import static dev.baton.harness.workload.TaskPlan.StepKind.CALL;
+import static dev.baton.harness.workload.TaskPlan.StepKind.SIGNAL;
+import static dev.baton.harness.workload.TaskPlan.StepKind.SLEEP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.harness.record.Event.Disposition;
+import dev.baton.harness.record.Event.Ending;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Plants violations of the recovery promise, beside the similar histories that are correct. */
+class RecoveryRulesTest {
+  private final HistoryBuilder history = new HistoryBuilder();
+  @TempDir Path directory;
+
+  @BeforeEach
+  void crashRegionA() {
+    history.addFault(FaultImpact.SERVER_CRASH, "a", 5, 1000);
+  }
+
+  @Test
+  void reportsExposedCallThatStaysPending() throws IOException {
+    history
+        .startTask(4, CALL)
+        .sendCall(0, 4.2, 6)
+        .readFinalStatus(30, RUNNING, createStep(0, PENDING));
+
+    assertThat(history.findViolatedRules(directory)).containsExactly(Rule.TASK_PROGRESSES);
+  }
+
+  @Test
+  void acceptsExposedCallThatIsListed() throws IOException {
+    history
+        .startTask(4, CALL)
+        .sendCall(0, 4.2, 6)
+        .readFinalStatus(30, RUNNING, createStep(0, UNRESOLVED));
+
+    assertThat(history.findViolatedRules(directory)).isEmpty();
+  }
+
+  @Test
+  void reportsTimerThatNeverFires() throws IOException {
+    history.startTask(4, SLEEP, CALL).readFinalStatus(30, RUNNING, createStep(0, PENDING));
+
+    assertThat(history.findViolatedRules(directory)).containsExactly(Rule.TASK_PROGRESSES);
+  }
+
+  @Test
+  void reportsTaskThatNeverFinishesAfterItsLastStep() throws IOException {
+    history
+        .startTask(0, CALL)
+        .sendCall(0, 0.2, 1)
+        .readFinalStatus(30, RUNNING, createStep(0, SUCCEEDED));
+
+    assertThat(history.findViolatedRules(directory)).containsExactly(Rule.TASK_PROGRESSES);
+  }
+
+  @Test
+  void reportsFailedTask() throws IOException {
+    history.startTask(4, CALL).readFinalStatus(6, FAILED);
+
+    assertThat(history.findViolatedRules(directory)).containsExactly(Rule.TASK_PROGRESSES);
+  }
+
+  @Test
+  void reportsRecoveryAfterTwoMinutes() throws IOException {
+    history.startTask(6, CALL).setOwner(REGION_B, 2).sendCall(0, 130, 131).readCompletedStatus(132);
+
+    assertThat(history.findViolatedRules(directory)).containsExactly(Rule.TASK_PROGRESSES);
+  }
+
+  @Test
+  void requiresNoProgressWhileTwoRegionsAreDown() throws IOException {
+    history.addFault(FaultImpact.SERVER_CRASH, "c", 6.1, 125);
+    history.startTask(6, CALL).setOwner(REGION_B, 2).sendCall(0, 130, 131).readCompletedStatus(132);
+
+    assertThat(history.findViolatedRules(directory)).isEmpty();
+  }
+
+  @Test
+  void acceptsTasksThatWaitForClientOrProvider() throws IOException {
+    history.startTask(0, SIGNAL, CALL).readFinalStatus(30, RUNNING, createStep(0, PENDING));
+    history
+        .startTask(12, CALL)
+        .setOwner(REGION_B, 2)
+        .sendCall(0, 12.2, 32)
+        .readFinalStatus(30, RUNNING, createStep(0, PENDING));
+
+    assertThat(history.findViolatedRules(directory)).isEmpty();
+  }
+
+  @Test
+  void reportsListedCallOfSurvivingRegion() throws IOException {
+    history
+        .startTask(4, CALL)
+        .setOwner(REGION_B, 1)
+        .sendCall(0, 4.2, 8)
+        .listEffect(0, 7)
+        .readCompletedStatus(9);
+
+    assertThat(history.findViolatedRules(directory)).containsExactly(Rule.ONLY_EXPOSED_LISTED);
+  }
+
+  @Test
+  void reportsListedCallThatBecameReadyAfterFault() throws IOException {
+    history
+        .startTask(10, CALL)
+        .setOwner(REGION_B, 2)
+        .listEffect(0, 10.5)
+        .sendCall(0, 11, 12)
+        .readCompletedStatus(13);
+
+    assertThat(history.findViolatedRules(directory)).containsExactly(Rule.ONLY_EXPOSED_LISTED);
+  }
+
+  @Test
+  void acceptsListedCallWhoseReplyWasLost() throws IOException {
+    history
+        .startTask(10, CALL)
+        .setOwner(REGION_B, 2)
+        .sendCall(0, 10.2, 11, Disposition.APPLIED, Ending.REPLY_LOST)
+        .listEffect(0, 11.5)
+        .queryOutcome(0, 12)
+        .readCompletedStatus(13);
+
+    assertThat(history.findViolatedRules(directory)).isEmpty();
+  }
+}
