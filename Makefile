@@ -19,3 +19,15 @@ format:
 
 clean:
 	rm -rf target baton-*/target examples/*/target
+
+	rm -rf target baton-*/target
+
+FIRST_SEED ?= 0
+SEED_COUNT ?= 10000
+
+.PHONY: simulate
+simulate:
+	bin/maven --quiet --projects baton-cli,baton-simulation --also-make -Dmaven.test.skip package
+	"$$(bin/find-jdk)/bin/java" -XX:+UseParallelGC --sun-misc-unsafe-memory-access=allow \
+		-cp 'baton-simulation/target/classes:baton-cli/target/lib/*' \
+		dev.baton.simulation.Simulation $(FIRST_SEED) $(SEED_COUNT)

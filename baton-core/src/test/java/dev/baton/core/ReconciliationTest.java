@@ -149,16 +149,22 @@ class ReconciliationTest extends ShardFixture {
   }
 
   @Test
+  void lateDeclineBecomesFinalWhenTheResendTurnsOutNotSent() {
+    RecordingGateway.Call call = startEffect(DEDUPLICATING);
+    takeOverAndDeliverLateResult(call, ATTEMPT_STATUS_DECLINED);
+    assertThat(getOutcomes()).isEmpty();
+
+    completeLastCall(ATTEMPT_STATUS_NOT_SENT);
+
+    assertThat(getOutcomes()).containsExactly(OUTCOME_DECLINED);
+    assertThat(gateway.calls).hasSize(2);
+  }
+
+  @Test
   void acceptsAResultFromTheGatewayOfAnEarlierTerm() {
     RecordingGateway.Call call = startEffect(PLAIN);
-    Shard isolatedShard = shard;
-    takeOver();
-    isolatedShard.stopLeading();
-    call.completeWith(ATTEMPT_STATUS_SUCCEEDED);
-    settle();
-    isolatedShard.tick();
 
-    executeCommand(forwardedCommands.getFirst().toBuilder());
+    takeOverAndDeliverLateResult(call, ATTEMPT_STATUS_SUCCEEDED);
 
     assertThat(getOutcomes()).containsExactly(OUTCOME_SUCCEEDED);
     assertThat(listEffects(false)).isEmpty();
@@ -251,6 +257,16 @@ class ReconciliationTest extends ShardFixture {
     assertThat(executeCommand(buildResolution(OUTCOME_DECLINED)))
         .isEqualTo(RESULT_CODE_OUTCOME_CONFLICT);
     assertThat(getOutcomes()).containsExactly(OUTCOME_SUCCEEDED);
+  }
+
+  private void takeOverAndDeliverLateResult(RecordingGateway.Call call, AttemptStatus status) {
+    Shard isolatedShard = shard;
+    takeOver();
+    isolatedShard.stopLeading();
+    call.completeWith(status);
+    settle();
+    isolatedShard.tick();
+    executeCommand(forwardedCommands.getFirst().toBuilder());
   }
 
   private void loseReply(String provider) {

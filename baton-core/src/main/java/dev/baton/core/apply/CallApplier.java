@@ -5,11 +5,14 @@ import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_DECLINED;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_APPLIED;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_SENT;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
+import static dev.baton.protocol.Outcome.OUTCOME_DECLINED;
 import static dev.baton.protocol.StepKind.STEP_KIND_QUERY;
 import static dev.baton.protocol.StepState.STEP_STATE_ACCEPTED;
 
+import dev.baton.core.port.Keyspace;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
+import dev.baton.core.state.StateKeys;
 import dev.baton.protocol.AttemptId;
 import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.CommandResult;
@@ -161,6 +164,18 @@ final class CallApplier {
     }
     if (result.getStatus() == ATTEMPT_STATUS_ACCEPTED) {
       record.setState(STEP_STATE_ACCEPTED);
+    } else if (result.getStatus() == ATTEMPT_STATUS_DECLINED) {
+      record.setHasProvisionalDecline(true);
+      state
+          .getTransaction()
+          .putValue(
+              Keyspace.INDEX,
+              StateKeys.encodeProvisionalDeclineKey(step),
+              StepResult.newBuilder()
+                  .setOutcome(OUTCOME_DECLINED)
+                  .setResponse(result.getResponse())
+                  .build()
+                  .toByteArray());
     }
     // While an earlier attempt is unknown, the listing keeps the reason for that attempt.
     if (!isKnownNotApplied || record.getUncertainAttemptsCount() == 0) {

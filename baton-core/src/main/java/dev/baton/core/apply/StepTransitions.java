@@ -10,12 +10,14 @@ import static dev.baton.protocol.StepKind.STEP_KIND_SLEEP;
 import static dev.baton.protocol.StepState.STEP_STATE_ACCEPTED;
 import static dev.baton.protocol.StepState.STEP_STATE_PENDING;
 import static dev.baton.protocol.StepState.STEP_STATE_UNRESOLVED;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.StateKeys;
+import dev.baton.core.state.StoredValues;
 import dev.baton.core.state.Task;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.EffectProgressed;
@@ -85,6 +87,12 @@ public final class StepTransitions {
 
   /** Saves {@code record} with the step state that follows from it. */
   void updateCall(OpenStep step, OpenStepRecord.Builder record) {
+    if (record.getHasProvisionalDecline() && record.getUncertainAttemptsCount() == 0) {
+      byte[] decline =
+          state.getTransaction().getIndexValue(StateKeys.encodeProvisionalDeclineKey(step));
+      completeStep(step, StoredValues.parseValue(StepResult.parser(), requireNonNull(decline)));
+      return;
+    }
     if (record.getInterruption() != INTERRUPTION_NONE && record.getUncertainAttemptsCount() == 0) {
       completeStep(step, buildInterruptedResult(record.getInterruption()));
       return;

@@ -33,6 +33,7 @@ public final class StateKeys {
   private static final byte SIGNAL_DIGEST_PART = 0;
   private static final byte SIGNAL_VALUE_PART = 1;
   private static final byte UNSUCCESSFUL_EFFECT_PART = 2;
+  private static final byte PROVISIONAL_DECLINE_PART = 3;
 
   private StateKeys() {}
 
@@ -87,9 +88,7 @@ public final class StateKeys {
     return new byte[] {CONFLICT};
   }
 
-  /**
-   * The prefix of a task's signal and unsuccessful-effect records, which expire with its history.
-   */
+  /** The prefix of a task's signal and effect records, which expire with its history. */
   public static byte[] encodeAttachmentPrefix(long instance) {
     return startKey(ATTACHMENT, instance, 0).array();
   }
@@ -106,6 +105,11 @@ public final class StateKeys {
 
   public static byte[] encodeUnsuccessfulEffectKey(long instance, int stepIndex) {
     return encodeNumberedKey(ATTACHMENT, instance, UNSUCCESSFUL_EFFECT_PART, stepIndex);
+  }
+
+  public static byte[] encodeProvisionalDeclineKey(OpenStep step) {
+    return encodeNumberedKey(
+        ATTACHMENT, step.getTask().getInstance(), PROVISIONAL_DECLINE_PART, step.getIndex());
   }
 
   public static byte[] encodeExpiryKey(byte queue, long timeMillis, long instance) {

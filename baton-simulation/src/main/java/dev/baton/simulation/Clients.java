@@ -1,0 +1,156 @@
+package dev.baton.simulation;
+
+import static dev.baton.protocol.ResultCode.RESULT_CODE_DUPLICATE;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_INVALID_TASK_STATE;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_OK;
+
+import com.google.protobuf.ByteString;
+import dev.baton.protocol.CancelTask;
+import dev.baton.protocol.Command;
+import dev.baton.protocol.CommandResult;
+import dev.baton.protocol.GetTask;
+import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.Query;
+import dev.baton.protocol.SignalTask;
+import dev.baton.protocol.StartTask;
+import dev.baton.protocol.TaskSnapshot;
+import dev.baton.protocol.TaskSpecification;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Starts, signals, cancels and reads tasks through random servers, and checks the replies. */
+final class Clients {
+  private static final int RETRY_INTERVAL_MILLIS = 200;
+
+  private final List<String> taskIds = new ArrayList<>();
+  private final Map<String, TaskSnapshot> latestSnapshots = new HashMap<>();
+  private final Set<Command> unacknowledgedCommands = new HashSet<>();
+  private final Cluster cluster;
+  private final Scheduler scheduler;
+
+  Clients(Cluster cluster) {
+    this.cluster = cluster;
+    this.scheduler = cluster.scheduler;
+  }
+
+  static Query buildStatusQuery(String taskId) {
+    return Query.newBuilder().setGetTask(GetTask.newBuilder().setTaskId(taskId)).build();
+  }
+
+  List<String> getTaskIds() {
+    return taskIds;
+  }
+
+  boolean isIdle() {
+    return unacknowledgedCommands.isEmpty();
+  }
+
+  void startTask() {
+    String taskId = "task-" + Long.toHexString(scheduler.drawLong());
+    taskIds.add(taskId);
+    submitUntilAcknowledged(
+        0,
+        Command.newBuilder()
+            .setStartTask(
+                StartTask.newBuilder()
+                    .setTaskId(taskId)
+                    .setSpecification(
+                        TaskSpecification.newBuilder().setType(ModelWorker.TASK_TYPE.getName()))),
+        taskId,
+        HistoryEvent::hasStarted);
+    submitUntilAcknowledged(
+        scheduler.drawInt(0, 5_000),
+        Command.newBuilder()
+            .setSignalTask(
+                SignalTask.newBuilder()
+                    .setTaskId(taskId)
+                    .setName(TaskProgram.SIGNAL_NAME)
+                    .setValue(ByteString.copyFromUtf8(taskId))),
+        taskId,
+        HistoryEvent::hasSignalReceived);
+    if (scheduler.drawBoolean(0.2)) {
+      submitUntilAcknowledged(
+          scheduler.drawInt(0, 5_000),
+          Command.newBuilder().setCancelTask(CancelTask.newBuilder().setTaskId(taskId)),
+          taskId,
+          HistoryEvent::hasCancelRequested);
+    }
+  }
+
+  /**
+   * ReadIndex is modelled: a replica answers only if it has applied all that was committed before.
+   */
+  void readStatus() {
+    String taskId = scheduler.drawElement(taskIds);
+    TaskSnapshot earlier = latestSnapshots.getOrDefault(taskId, TaskSnapshot.getDefaultInstance());
+    long readIndex = cluster.committedLog.getStore().getAppliedIndex();
+    ServerProcess server = cluster.drawServer();
+    server.thread.schedule(
+        scheduler.drawInt(0, 200),
+        () -> {
+          if (server.getStore().getAppliedIndex() >= readIndex) {
+            server.shard.submitQuery(
+                buildStatusQuery(taskId), result -> checkStatus(taskId, earlier, result.getTask()));
+          }
+        });
+  }
+
+  private void checkStatus(String taskId, TaskSnapshot earlier, TaskSnapshot later) {
+    Invariant.MONOTONIC_READS.check(
+        later.getSummary().getOwnerEpoch() >= earlier.getSummary().getOwnerEpoch()
+            && Collections.indexOfSubList(later.getEventsList(), earlier.getEventsList()) == 0,
+        "%s was read after %s",
+        later,
+        earlier);
+    latestSnapshots.put(taskId, later);
+  }
+
+  private void submitUntilAcknowledged(
+      int delayMillis,
+      Command.Builder builder,
+      String taskId,
+      Predicate<HistoryEvent> isExpectedEvent) {
+    Command command = builder.build();
+    unacknowledgedCommands.add(command);
+    scheduler.schedule(delayMillis, () -> submitCommand(command, taskId, isExpectedEvent));
+  }
+
+  private void submitCommand(
+      Command command, String taskId, Predicate<HistoryEvent> isExpectedEvent) {
+    if (!unacknowledgedCommands.contains(command)) {
+      return;
+    }
+    scheduler.schedule(
+        RETRY_INTERVAL_MILLIS, () -> submitCommand(command, taskId, isExpectedEvent));
+    ServerProcess server = cluster.drawServer();
+    long isolationEndMillis = cluster.network.getIsolationEndMillis(server.region);
+    Consumer<CommandResult> callback =
+        result -> {
+          if (result.getCode() == RESULT_CODE_INVALID_TASK_STATE) {
+            unacknowledgedCommands.remove(command);
+          } else if (result.getCode() == RESULT_CODE_OK
+              || result.getCode() == RESULT_CODE_DUPLICATE) {
+            unacknowledgedCommands.remove(command);
+            Invariant.MINORITY_REFUSAL.check(
+                scheduler.getMillis() >= isolationEndMillis,
+                "region=%d acknowledged %s",
+                server.region,
+                command);
+            long eventCount =
+                cluster.committedLog.readTask(taskId).getEventsList().stream()
+                    .filter(isExpectedEvent)
+                    .count();
+            Invariant.DURABLE_ACKNOWLEDGEMENT.check(
+                eventCount == 1, "%s has event_count=%d, expected 1", command, eventCount);
+          }
+        };
+    server.thread.execute(() -> server.shard.submitCommand(command, callback));
+  }
+}

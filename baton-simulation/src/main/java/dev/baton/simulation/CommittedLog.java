@@ -1,0 +1,91 @@
+package dev.baton.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.core.apply.ApplyObserver;
+import dev.baton.core.apply.CommandResults;
+import dev.baton.core.apply.StateMachine;
+import dev.baton.core.query.QueryPlanner;
+import dev.baton.core.state.InMemoryStateStore;
+import dev.baton.core.state.ShardState;
+import dev.baton.core.state.Task;
+import dev.baton.protocol.Command;
+import dev.baton.protocol.CommandResult;
+import dev.baton.protocol.ExecutionId;
+import dev.baton.protocol.TaskSnapshot;
+import dev.baton.simulation.Disk.RaftEntry;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The entries that any replica knows to be committed, and the state that results from them. */
+final class CommittedLog {
+  private final List<RaftEntry> entries = new ArrayList<>();
+  private final Set<Long> termsWithLeader = new HashSet<>();
+  private final InMemoryStateStore store = new InMemoryStateStore();
+  private final ShardState state = new ShardState(store);
+  private final Deque<Command> unappliedCommands = new ArrayDeque<>();
+  private final StateMachine stateMachine =
+      new StateMachine(
+          Cluster.NAME,
+          state,
+          new ApplyObserver() {
+            @Override
+            public void onCommandApplied(CommandResult result) {
+              Command command = unappliedCommands.remove();
+              if (command.hasUpdateTask() && CommandResults.isOk(result)) {
+                ExecutionId execution = command.getUpdateTask().getUpdate().getExecution();
+                checkEpoch(execution.getTaskId(), execution.getEpoch());
+              }
+            }
+          });
+
+  InMemoryStateStore getStore() {
+    return store;
+  }
+
+  ShardState getState() {
+    return state;
+  }
+
+  int getElectionCount() {
+    return termsWithLeader.size();
+  }
+
+  TaskSnapshot readTask(String taskId) {
+    return QueryPlanner.prepareQuery(state, Clients.buildStatusQuery(taskId)).get().getTask();
+  }
+
+  void recordElection(long term) {
+    Invariant.SINGLE_LOG.check(termsWithLeader.add(term), "term=%d has a second leader", term);
+  }
+
+  void recordCommit(int index, RaftEntry entry) {
+    if (index <= entries.size()) {
+      Invariant.SINGLE_LOG.check(
+          entries.get(index - 1).equals(entry),
+          "the committed entry at index=%d was replaced",
+          index);
+      return;
+    }
+    entries.add(entry);
+    if (entry.payload() != null) {
+      unappliedCommands.addAll(entry.payload().getCommandsList());
+      stateMachine.applyEntry(index, entry.term(), entry.payload());
+    }
+  }
+
+  void checkEpoch(String taskId, long epoch) {
+    Task task = state.getTasks().findTask(taskId);
+    long expectedEpoch = requireNonNull(task).getGroup().getEpoch();
+    Invariant.FENCING.check(
+        epoch == expectedEpoch,
+        "task=%s acted under epoch=%d, expected %d",
+        taskId,
+        epoch,
+        expectedEpoch);
+  }
+}

@@ -1,0 +1,110 @@
+package dev.baton.simulation;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Injects random faults, each of which ends by itself. A seed uses a random subset of the kinds.
+ */
+final class FaultInjector {
+  static final int MAX_DURATION_MILLIS = 12_000;
+
+  private enum Fault {
+    ISOLATE_REGION,
+    CUT_ONE_WAY,
+    KILL_SERVER,
+    CUT_POWER,
+    CUT_POWER_EVERYWHERE,
+    ROLL_BACK_DISK,
+    PAUSE_SERVER,
+    PAUSE_SHARD_THREAD,
+    PAUSE_GATEWAY_THREAD,
+    PAUSE_WORKER,
+    KILL_WORKER,
+    EXPIRE_WORKER_LEASES,
+    START_ELECTION,
+    HAND_OVER,
+    RELOAD_STATE,
+    SHIFT_WALL_CLOCK
+  }
+
+  private final List<Fault> faults = new ArrayList<>(List.of(Fault.ISOLATE_REGION));
+  private final Cluster cluster;
+  private final Scheduler scheduler;
+
+  FaultInjector(Cluster cluster) {
+    this.cluster = cluster;
+    this.scheduler = cluster.scheduler;
+    Arrays.stream(Fault.values()).filter(fault -> scheduler.drawBoolean(0.5)).forEach(faults::add);
+  }
+
+  void injectFault() {
+    Machine machine =
+        scheduler.drawBoolean(0.5) ? cluster.drawLeader() : scheduler.drawElement(cluster.machines);
+    ServerProcess server = machine.getServer();
+    ModelWorker worker = cluster.workers.get(machine.region);
+    int peer = scheduler.drawElement(Network.getPeers(machine.region));
+    int durationMillis =
+        scheduler.drawInt(1, scheduler.drawBoolean(0.05) ? MAX_DURATION_MILLIS : 2_000);
+    machine.backUpDisk();
+    switch (scheduler.drawElement(faults)) {
+      case ISOLATE_REGION -> isolateRegion(machine.region, durationMillis);
+      case CUT_ONE_WAY -> cluster.network.cutLink(machine.region, peer, durationMillis);
+      case KILL_SERVER -> restartAfter(machine, Machine::killServer, durationMillis);
+      case CUT_POWER -> restartAfter(machine, Machine::cutPower, durationMillis);
+      case CUT_POWER_EVERYWHERE ->
+          cluster.machines.forEach(each -> restartAfter(each, Machine::cutPower, durationMillis));
+      case ROLL_BACK_DISK -> {
+        // Durability covers the loss of one region's disks at a time.
+        if (cluster.machines.stream()
+            .allMatch(other -> other.region == machine.region || !other.hasLostData())) {
+          restartAfter(machine, Machine::rollBackDisk, durationMillis / 10);
+        }
+      }
+      case PAUSE_SERVER -> {
+        server.thread.pause(durationMillis);
+        server.gatewayThread.pause(durationMillis);
+      }
+      case PAUSE_SHARD_THREAD -> server.thread.pause(durationMillis);
+      case PAUSE_GATEWAY_THREAD -> server.gatewayThread.pause(durationMillis);
+      case PAUSE_WORKER -> {
+        worker.thread.pause(durationMillis);
+        worker.expireLeases();
+      }
+      case KILL_WORKER -> {
+        worker.thread.stop();
+        worker.expireLeases();
+        cluster.workers.set(machine.region, new ModelWorker(cluster, machine.region));
+      }
+      case EXPIRE_WORKER_LEASES -> worker.expireLeases();
+      case START_ELECTION -> server.runOnRaft(ModelRaft::startElection);
+      case HAND_OVER ->
+          server.thread.execute(
+              () ->
+                  server.shard.prepareHandover(
+                      () -> server.runOnRaft(raft -> raft.transferLeadership(peer))));
+      case RELOAD_STATE ->
+          server.runOnRaft(
+              raft -> {
+                raft.stepDown();
+                server.reloadState();
+              });
+      case SHIFT_WALL_CLOCK ->
+          machine.shiftWallClock(cluster.hasClockFaults ? scheduler.drawInt(-600_000, 600_000) : 0);
+    }
+  }
+
+  private void isolateRegion(int region, int durationMillis) {
+    for (int peer : Network.getPeers(region)) {
+      cluster.network.cutLink(region, peer, durationMillis);
+      cluster.network.cutLink(peer, region, durationMillis);
+    }
+  }
+
+  private void restartAfter(Machine machine, Consumer<Machine> failure, int durationMillis) {
+    failure.accept(machine);
+    scheduler.schedule(durationMillis, machine::startServer);
+  }
+}

@@ -1,0 +1,36 @@
+package dev.baton.simulation;
+
+import com.google.errorprone.annotations.FormatMethod;
+import java.util.Locale;
+
+/** The properties that every run must have. */
+enum Invariant {
+  /** P1: an acknowledged start or signal is in the committed state. */
+  DURABLE_ACKNOWLEDGEMENT,
+  /** P2: a step takes effect at its provider at most once, under any key. */
+  AT_MOST_ONCE,
+  /** P2: a saved outcome is what happened at the provider. */
+  TRUE_OUTCOME,
+  /** P3: no send is admitted and no update applied under a superseded epoch. */
+  FENCING,
+  /** P4: a task's history only grows and its epoch only increases. */
+  MONOTONIC_READS,
+  /** P5: an isolated region acknowledges nothing. */
+  MINORITY_REFUSAL,
+  /** P6: once faults stop, every task finishes or has an unresolved effect that is listed. */
+  RECOVERY,
+  /** P7: a term has one leader, and a committed entry is never replaced. */
+  SINGLE_LOG,
+  /** Every saved request follows from the saved results before it. */
+  REPLAYABLE_HISTORY,
+  /** Replicas that have applied the same entries have the same store. */
+  DETERMINISTIC_APPLY;
+
+  @FormatMethod
+  void check(boolean holds, String format, Object... arguments) {
+    if (!holds) {
+      throw new IllegalStateException(
+          name() + " is violated: " + String.format(Locale.ROOT, format, arguments));
+    }
+  }
+}

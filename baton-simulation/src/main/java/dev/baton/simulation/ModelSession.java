@@ -1,0 +1,192 @@
+package dev.baton.simulation;
+
+import dev.baton.core.port.WorkerSession;
+import dev.baton.protocol.ExecutionId;
+import dev.baton.protocol.Hello;
+import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.ServerMessage;
+import dev.baton.protocol.StateChanged;
+import dev.baton.protocol.StepCompleted;
+import dev.baton.protocol.StepDefinition;
+import dev.baton.protocol.StepResult;
+import dev.baton.protocol.TaskHistory;
+import dev.baton.protocol.TaskNotification;
+import dev.baton.protocol.TaskUpdate;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A worker's connection to a server, and the worker's side of the protocol. After its lease has
+ * expired it goes on running its executions, as a stale worker would.
+ */
+final class ModelSession implements WorkerSession {
+  private final Map<ExecutionId, Execution> executions = new HashMap<>();
+  private final Cluster cluster;
+  private final ServerProcess server;
+  private final Hello hello;
+  private final Channel toWorker;
+  private final Channel toServer;
+  private boolean isLeaseExpiring;
+
+  ModelSession(Cluster cluster, ModelWorker worker, ServerProcess server) {
+    this.cluster = cluster;
+    this.server = server;
+    hello =
+        Hello.newBuilder()
+            .setWorkerName("worker-" + worker.region)
+            .setRegion(String.valueOf(worker.region))
+            .addTaskTypes(ModelWorker.TASK_TYPE)
+            .build();
+    toWorker = new Channel(server.region, worker.region, worker.thread);
+    toServer = new Channel(worker.region, server.region, server.thread);
+  }
+
+  @Override
+  public Hello getHello() {
+    return hello;
+  }
+
+  @Override
+  public void sendMessage(ServerMessage message) {
+    if (message.hasNotification()) {
+      toWorker.send(() -> handleNotification(message.getNotification()));
+    } else if (message.hasHistory()) {
+      toWorker.send(() -> handleHistory(message.getHistory()));
+    }
+  }
+
+  boolean isClosed() {
+    return isLeaseExpiring || server.thread.isStopped();
+  }
+
+  void expireLease() {
+    isLeaseExpiring = true;
+    server.thread.schedule(cluster.scheduler.drawInt(1, 1_500), () -> server.removeSession(this));
+  }
+
+  private void handleNotification(TaskNotification notification) {
+    ExecutionId id = notification.getExecution();
+    Execution execution = executions.get(id);
+    if (execution == null) {
+      execution = new Execution(id);
+      executions.put(id, execution);
+      execution.isLoaded = notification.hasStarted();
+      if (!execution.isLoaded) {
+        requestHistory(id);
+      }
+    } else if (notification.hasConfirmedStepIndex()
+        && !execution.results.containsKey(notification.getConfirmedStepIndex())) {
+      requestHistory(id);
+    }
+    if (notification.hasCompleted() || notification.hasSpeculative()) {
+      execution.addResult(
+          notification.hasCompleted()
+              ? notification.getCompleted()
+              : notification.getSpeculative());
+    }
+    execution.runUntilBlocked();
+  }
+
+  private void requestHistory(ExecutionId id) {
+    toServer.send(() -> server.shard.loadHistory(this, id));
+  }
+
+  private void handleHistory(TaskHistory history) {
+    if (history.getEventsCount() == 0) {
+      return;
+    }
+    Execution execution = executions.computeIfAbsent(history.getExecution(), Execution::new);
+    for (HistoryEvent event : history.getEventsList()) {
+      if (event.hasStepScheduled() && !execution.isLoaded) {
+        execution.scheduledCount++;
+      } else if (event.hasStepCompleted()) {
+        execution.addResult(event.getStepCompleted());
+      }
+    }
+    execution.isLoaded = true;
+    execution.runUntilBlocked();
+  }
+
+  private final class Execution {
+    private final Map<Integer, StepResult> results = new HashMap<>();
+    private final ExecutionId id;
+    private final TaskProgram program;
+    private int scheduledCount;
+    private boolean isLoaded;
+    private boolean hasSentUpdate;
+    private boolean isFinished;
+
+    Execution(ExecutionId id) {
+      this.id = id;
+      program = new TaskProgram(id.getTaskId());
+    }
+
+    void addResult(StepCompleted completion) {
+      results.putIfAbsent(completion.getStepIndex(), completion.getResult());
+    }
+
+    /** Sends each step in its own update, so that a fault can separate the steps of a stage. */
+    void runUntilBlocked() {
+      if (!isLoaded || isFinished) {
+        return;
+      }
+      TaskProgram.Evaluation evaluation = program.evaluate(results);
+      List<StepDefinition> steps = evaluation.steps();
+      while (scheduledCount < steps.size()) {
+        TaskUpdate.Builder update = TaskUpdate.newBuilder().addSteps(steps.get(scheduledCount));
+        sendUpdate(
+            scheduledCount + 1 == steps.size()
+                ? update.setBlockedAtCompletedCount(results.size())
+                : update);
+      }
+      if (evaluation.finalState() != null) {
+        isFinished = true;
+        sendUpdate(
+            TaskUpdate.newBuilder()
+                .setStateChange(StateChanged.newBuilder().setState(evaluation.finalState())));
+      } else if (!hasSentUpdate) {
+        sendUpdate(TaskUpdate.newBuilder().setBlockedAtCompletedCount(results.size()));
+      }
+      boolean isEvicted = cluster.scheduler.drawBoolean(0.03);
+      if (isEvicted) {
+        executions.remove(id);
+      }
+    }
+
+    private void sendUpdate(TaskUpdate.Builder builder) {
+      TaskUpdate update = builder.setExecution(id).setFirstStepIndex(scheduledCount).build();
+      scheduledCount += update.getStepsCount();
+      hasSentUpdate = true;
+      toServer.send(() -> server.shard.submitUpdate(ModelSession.this, update));
+    }
+  }
+
+  /** One direction of the connection, which delivers a prefix of its messages in order. */
+  private final class Channel {
+    private final int source;
+    private final int destination;
+    private final SimulatedThread receiver;
+    private long lastDeliveryMillis;
+    private boolean isBroken;
+
+    Channel(int source, int destination, SimulatedThread receiver) {
+      this.source = source;
+      this.destination = destination;
+      this.receiver = receiver;
+    }
+
+    void send(Runnable delivery) {
+      Scheduler scheduler = cluster.scheduler;
+      if (!isBroken && cluster.network.isCut(source, destination)) {
+        isBroken = true;
+        expireLease();
+      }
+      if (!isBroken) {
+        lastDeliveryMillis =
+            Math.max(lastDeliveryMillis, scheduler.getMillis() + scheduler.drawInt(0, 30));
+        receiver.schedule(lastDeliveryMillis - scheduler.getMillis(), delivery);
+      }
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package dev.baton.simulation;
+
+import com.google.common.collect.Lists;
+import dev.baton.core.rejoin.RejoinAction;
+import dev.baton.core.rejoin.RejoinProtocol;
+import java.util.function.Consumer;
+
+/** Carries out the actions of the real {@link RejoinProtocol} over the simulated network. */
+final class Rejoiner {
+  private static final int RETRY_INTERVAL_MILLIS = 50;
+
+  private final RejoinProtocol protocol;
+  private final ServerProcess process;
+  private final Disk disk;
+  private final Runnable onJoined;
+  private boolean hasJoined;
+
+  Rejoiner(Scheduler scheduler, ServerProcess process, boolean isDiskCurrent, Runnable onJoined) {
+    this.process = process;
+    this.disk = process.disk;
+    this.onJoined = onJoined;
+    protocol =
+        new RejoinProtocol(
+            Lists.transform(Network.getPeers(process.region), String::valueOf),
+            isDiskCurrent,
+            scheduler::drawLong);
+  }
+
+  void runNextAction() {
+    switch (getNextAction()) {
+      case RejoinAction.QueryPeers query ->
+          query.peerNames().forEach(peerName -> queryPeer(peerName, query.nonce()));
+      case RejoinAction.AdoptTerm adoption -> {
+        disk.term = adoption.term();
+        disk.vote = process.region;
+      }
+      case RejoinAction.CopyLog copy -> copyLog(copy);
+      case RejoinAction.Join _ -> hasJoined = true;
+    }
+    if (hasJoined) {
+      onJoined.run();
+    } else {
+      process.thread.schedule(RETRY_INTERVAL_MILLIS, this::runNextAction);
+    }
+  }
+
+  private RejoinAction getNextAction() {
+    return protocol.getNextAction(disk.term, disk.vote != Disk.NO_VOTE, disk.getLastPosition());
+  }
+
+  private void queryPeer(String peerName, long nonce) {
+    requestDisk(
+        peerName,
+        peerDisk ->
+            protocol.recordAnswer(peerName, nonce, peerDisk.term, peerDisk.getLastPosition()));
+  }
+
+  private void copyLog(RejoinAction.CopyLog copy) {
+    requestDisk(
+        copy.peerName(),
+        peerDisk -> {
+          if (!copy.equals(getNextAction())) {
+            return;
+          }
+          int floorIndex = (int) copy.floor().index();
+          if (floorIndex <= peerDisk.log.size()
+              && peerDisk.getTermAt(floorIndex) == copy.floor().term()) {
+            disk.mergeEntries(0, peerDisk.log.subList(0, floorIndex));
+            disk.syncLog();
+          } else {
+            protocol.recordCopyFailure();
+          }
+        });
+  }
+
+  private void requestDisk(String peerName, Consumer<Disk> handler) {
+    process.sendMessage(
+        Integer.parseInt(peerName),
+        peer -> {
+          Disk peerDisk = peer.disk.createCopy();
+          peer.sendReply(
+              process,
+              () -> {
+                if (!hasJoined) {
+                  handler.accept(peerDisk);
+                }
+              });
+        });
+  }
+}

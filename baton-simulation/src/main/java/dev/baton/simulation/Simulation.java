@@ -1,0 +1,132 @@
+package dev.baton.simulation;
+
+import static dev.baton.protocol.StepState.STEP_STATE_UNRESOLVED;
+
+import com.google.common.collect.Iterables;
+import dev.baton.core.state.ShardState;
+import dev.baton.core.state.Task;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
+
+/**
+ * Runs the real protocol code under the faults of one seed, and then without faults until it is
+ * idle.
+ */
+public final class Simulation {
+  private static final int FAULT_PHASE_MILLIS = 20_000;
+  private static final int STEP_MILLIS = 100;
+  private static final int RECOVERY_TIMEOUT_MILLIS = 120_000;
+
+  /** What a run did. Equal seeds give equal summaries. */
+  public record Summary(long eventCount, int electionCount, int effectCount, long stateDigest) {}
+
+  private final Cluster cluster;
+  private final Scheduler scheduler;
+  private final Clients clients;
+  private final Operator operator;
+
+  private Simulation(long seed) {
+    cluster = new Cluster(seed);
+    scheduler = cluster.scheduler;
+    clients = new Clients(cluster);
+    operator = new Operator(cluster);
+  }
+
+  /** Throws an exception that names the seed if an invariant is violated. */
+  public static Summary runSeed(long seed) {
+    Simulation simulation = new Simulation(seed);
+    try {
+      return simulation.runPhases();
+    } catch (RuntimeException e) {
+      throw new IllegalStateException(
+          "seed=%d failed at time_millis=%d. Replay it with `make simulate FIRST_SEED=%d SEED_COUNT=1`."
+              .formatted(seed, simulation.scheduler.getMillis(), seed),
+          e);
+    }
+  }
+
+  /** Takes the first seed and the number of seeds. */
+  public static void main(String[] arguments) {
+    long firstSeed = Long.parseLong(arguments[0]);
+    List<Summary> summaries =
+        LongStream.range(firstSeed, firstSeed + Long.parseLong(arguments[1]))
+            .parallel()
+            .mapToObj(Simulation::runSeed)
+            .toList();
+    System.out.printf(
+        "%d seeds passed: %d events, %d elections, %d effects%n",
+        summaries.size(),
+        summaries.stream().mapToLong(Summary::eventCount).sum(),
+        summaries.stream().mapToLong(Summary::electionCount).sum(),
+        summaries.stream().mapToLong(Summary::effectCount).sum());
+  }
+
+  private Summary runPhases() {
+    cluster.startProcesses();
+    runFaultPhase();
+    ShardState state = cluster.committedLog.getState();
+    waitUntil(
+        () ->
+            state.getTasks().getLiveTasks().values().stream()
+                    .allMatch(Simulation::hasUnresolvedEffect)
+                && clients.isIdle(),
+        () -> {});
+    waitUntil(() -> state.getTasks().getLiveTaskCount() == 0, operator::resolveListedEffects);
+    waitUntil(this::areReplicasCurrent, () -> {});
+    clients.getTaskIds().forEach(taskId -> FinalStateChecker.checkHistory(cluster, taskId));
+    FinalStateChecker.checkReplicas(cluster);
+    return new Summary(
+        scheduler.getEventCount(),
+        cluster.committedLog.getElectionCount(),
+        cluster.providers.values().stream().mapToInt(SimulatedProvider::getApplicationCount).sum(),
+        FinalStateChecker.computeDigest(cluster.committedLog.getStore()));
+  }
+
+  private void runFaultPhase() {
+    FaultInjector faults = new FaultInjector(cluster);
+    cluster.network.setFaultProbability(scheduler.drawElement(List.of(0.0, 0.02, 0.15)));
+    double faultProbability = scheduler.drawElement(List.of(0.03, 0.08, 0.2));
+    clients.startTask();
+    while (scheduler.getMillis() < FAULT_PHASE_MILLIS) {
+      scheduleWithinStep(faultProbability, faults::injectFault);
+      scheduleWithinStep(0.1, clients::startTask);
+      scheduleWithinStep(0.3, operator::sendWebhook);
+      scheduleWithinStep(1, clients::readStatus);
+      scheduler.runFor(STEP_MILLIS);
+    }
+    cluster.network.setFaultProbability(0);
+    scheduler.runFor(FaultInjector.MAX_DURATION_MILLIS);
+  }
+
+  private void scheduleWithinStep(double probability, Runnable action) {
+    if (scheduler.drawBoolean(probability)) {
+      scheduler.schedule(scheduler.drawInt(0, STEP_MILLIS), action);
+    }
+  }
+
+  private void waitUntil(BooleanSupplier condition, Runnable actionPerStep) {
+    long deadlineMillis = scheduler.getMillis() + RECOVERY_TIMEOUT_MILLIS;
+    while (!condition.getAsBoolean() && scheduler.getMillis() < deadlineMillis) {
+      actionPerStep.run();
+      scheduler.runFor(STEP_MILLIS);
+    }
+    Invariant.RECOVERY.check(
+        condition.getAsBoolean(),
+        "the cluster is not idle; its live tasks are %s",
+        Iterables.transform(
+            cluster.committedLog.getState().getTasks().getLiveTasks().values(),
+            task -> cluster.committedLog.readTask(task.getId())));
+  }
+
+  private boolean areReplicasCurrent() {
+    long committedIndex = cluster.committedLog.getStore().getAppliedIndex();
+    return cluster.machines.stream()
+        .allMatch(machine -> machine.getServer().getStore().getAppliedIndex() == committedIndex);
+  }
+
+  private static boolean hasUnresolvedEffect(Task task) {
+    return task.getOpenSteps().stream()
+        .anyMatch(step -> step.getRecord().getState() == STEP_STATE_UNRESOLVED);
+  }
+}
