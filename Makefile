@@ -20,8 +20,6 @@ format:
 clean:
 	rm -rf target baton-*/target examples/*/target
 
-	rm -rf target baton-*/target
-
 FIRST_SEED ?= 0
 SEED_COUNT ?= 10000
 
