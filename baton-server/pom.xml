@@ -38,5 +38,10 @@
       <groupId>com.fasterxml.jackson.dataformat</groupId>
       <artifactId>jackson-dataformat-yaml</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.baton</groupId>
+      <artifactId>baton-sdk</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

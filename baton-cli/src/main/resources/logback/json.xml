@@ -4,6 +4,8 @@
     <target>System.err</target>
     <encoder class="ch.qos.logback.classic.encoder.JsonEncoder">
       <withFormattedMessage>true</withFormattedMessage>
+      <withMessage>false</withMessage>
+      <withArguments>false</withArguments>
       <withContext>false</withContext>
       <withMDC>false</withMDC>
       <withNanoseconds>false</withNanoseconds>

@@ -175,7 +175,8 @@ final class OutboundConnection {
     connectFuture.addListener(
         result -> {
           if (!result.isSuccess()) {
-            disconnectIfCurrent(connectFuture.channel(), result.cause().toString());
+            disconnectIfCurrent(
+                connectFuture.channel(), Throwables.getRootCause(result.cause()).toString());
           }
         });
   }

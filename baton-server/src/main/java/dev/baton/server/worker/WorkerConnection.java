@@ -60,7 +60,7 @@ final class WorkerConnection implements WorkerSession {
     socket.setWriteQueueMaxSize(MAX_WRITE_QUEUE_BYTES);
     socket.binaryMessageHandler(this::handleFrame);
     socket.drainHandler(_ -> scheduleFlush());
-    socket.exceptionHandler(error -> abortSession(error.getClass().getSimpleName()));
+    socket.exceptionHandler(error -> abortSession(String.valueOf(error.getMessage())));
     socket.closeHandler(_ -> endSession(WebSocketCloseStatus.NORMAL_CLOSURE, "disconnected"));
     timerId = context.owner().setTimer(HELLO_TIMEOUT.toMillis(), _ -> abortSession("no Hello"));
   }

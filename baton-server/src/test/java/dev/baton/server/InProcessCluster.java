@@ -1,0 +1,124 @@
+package dev.baton.server;
+
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.net.HostAndPort;
+import dev.baton.sdk.ClusterEndpoint;
+import dev.baton.server.config.ClusterConfig;
+import dev.baton.server.config.ConfigLoader;
+import dev.baton.server.config.NodeConfig;
+import dev.baton.server.security.ClusterInitializer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Real servers with TLS and tokens in this process, on loopback ports. */
+final class InProcessCluster implements AutoCloseable {
+  static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final int SHARD_COUNT = 3;
+  private static final int PORTS_PER_NODE = 5;
+
+  private final Path directory;
+  private final ClusterConfig config;
+  private final Map<String, BatonServer> servers = new HashMap<>();
+  private final HttpClient httpClient;
+
+  InProcessCluster(Path directory, List<NodeConfig> nodes, URI providerUrl) throws Exception {
+    this.directory = directory;
+    var _ =
+        ClusterInitializer.initializeCluster(directory, "test", nodes, Map.of("card", providerUrl));
+    Path configFile = directory.resolve(ClusterInitializer.CONFIG_FILE);
+    Files.writeString(configFile, "shard_count: " + SHARD_COUNT, StandardOpenOption.APPEND);
+    config = ConfigLoader.loadConfig(configFile);
+    httpClient =
+        createEndpoint(nodes.getFirst().name(), "viewer").createHttpClientBuilder().build();
+  }
+
+  /** The first letter of each name is the node's region. */
+  static List<NodeConfig> allocateNodes(String... names) {
+    List<NodeConfig> nodes = new ArrayList<>();
+    // Below the ephemeral range, so that no outgoing connection takes a port during a restart.
+    int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
+    for (String name : names) {
+      do {
+        port += PORTS_PER_NODE;
+      } while (!isPortFree(port) || !isPortFree(port + 1));
+      nodes.add(
+          new NodeConfig(name, name.substring(0, 1), HostAndPort.fromParts("127.0.0.1", port)));
+    }
+    return nodes;
+  }
+
+  private static boolean isPortFree(int port) {
+    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  void startAllServers() throws IOException {
+    for (NodeConfig node : config.nodes()) {
+      startServer(node.name());
+    }
+    config.nodes().forEach(node -> waitUntilReady(node.name()));
+  }
+
+  void startServer(String nodeName) throws IOException {
+    var options =
+        new ServerOptions(
+            nodeName, directory.resolve(nodeName), directory.resolve("markers"), false);
+    servers.put(nodeName, BatonServer.start(config, options));
+  }
+
+  BatonServer getServer(String nodeName) {
+    return servers.get(nodeName);
+  }
+
+  void stopServer(String nodeName) throws IOException {
+    servers.remove(nodeName).close();
+  }
+
+  void waitUntilReady(String nodeName) {
+    await().atMost(TIMEOUT).ignoreExceptions().until(() -> isReady(nodeName));
+  }
+
+  boolean isReady(String nodeName) throws IOException, InterruptedException {
+    return fetchPath(nodeName, "/readyz").statusCode() == 200;
+  }
+
+  ClusterEndpoint createEndpoint(String nodeName, String role) throws IOException {
+    return ClusterEndpoint.of("https://" + config.getNode(nodeName).address())
+        .withCaFile(config.security().tls().caFile())
+        .withToken(Files.readString(directory.resolve("tokens", role + ".token")).strip());
+  }
+
+  HttpResponse<String> fetchPath(String nodeName, String path)
+      throws IOException, InterruptedException {
+    ClusterEndpoint endpoint = createEndpoint(nodeName, "viewer");
+    var request = HttpRequest.newBuilder(endpoint.getServerUrls().getFirst().resolve(path));
+    endpoint.getHeaders().forEach(request::header);
+    return httpClient.send(request.timeout(TIMEOUT).build(), HttpResponse.BodyHandlers.ofString());
+  }
+
+  @Override
+  public void close() throws IOException {
+    httpClient.shutdownNow();
+    for (BatonServer server : servers.values()) {
+      server.close();
+    }
+  }
+}

@@ -1,0 +1,173 @@
+package dev.baton.server.worker;
+
+import static dev.baton.journal.transport.PeerMessages.parseMessage;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
+import dev.baton.protocol.ExecutionId;
+import dev.baton.protocol.FormatVersions;
+import dev.baton.protocol.Hello;
+import dev.baton.protocol.ServerFrame;
+import dev.baton.protocol.ServerMessage;
+import dev.baton.protocol.WorkerFrame;
+import dev.baton.protocol.WorkerMessage;
+import dev.baton.server.shard.LocalShards;
+import dev.baton.server.shard.OverloadDetector;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpServer;
+import io.vertx.core.http.WebSocket;
+import io.vertx.core.http.WebSocketClient;
+import io.vertx.ext.web.Router;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class WorkerEndpointTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final Hello HELLO =
+      Hello.newBuilder()
+          .setFormatVersion(FormatVersions.WORKER_PROTOCOL)
+          .setWorkerName("worker-1")
+          .setRegion("a")
+          .build();
+
+  private final Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1));
+  private final LocalShards shards = new LocalShards(new OverloadDetector());
+  private final WorkerEndpoint endpoint =
+      new WorkerEndpoint("a1", Map.of("a1", "http://localhost"), shards);
+  private final HttpServer server = startServer();
+  private final WebSocketClient client = vertx.createWebSocketClient();
+  private final Queue<ServerMessage> receivedMessages = new ConcurrentLinkedQueue<>();
+  private final CompletableFuture<String> closeReason = new CompletableFuture<>();
+  private volatile boolean answersPings = true;
+
+  @AfterEach
+  void closeServer() {
+    vertx.close().await();
+    shards.close();
+  }
+
+  @Test
+  void keepsSessionOnlyWhileWorkerAnswersPings() {
+    sendMessage(connectWorker(), WorkerMessage.newBuilder().setHello(HELLO));
+    await().atMost(TIMEOUT).until(() -> receivedMessages.size() > 10);
+    assertThat(receivedMessages.element().getWelcome().getNodeName()).isEqualTo("a1");
+    assertThat(endpoint.listWorkers()).containsExactly(HELLO);
+
+    answersPings = false;
+
+    assertSessionEnds("the lease expired");
+  }
+
+  @Test
+  void closesDrainingSessionThatOwnsNoGroup() {
+    WebSocket socket = connectWorker();
+    sendMessage(socket, WorkerMessage.newBuilder().setHello(HELLO));
+
+    sendMessage(socket, WorkerMessage.newBuilder().setDrain(true));
+
+    assertSessionEnds("drained");
+  }
+
+  @Test
+  void resumesReadingAfterEachInputWindow() {
+    WebSocket socket = connectWorker();
+    sendMessage(socket, WorkerMessage.newBuilder().setHello(HELLO));
+    var padding =
+        UnknownFieldSet.newBuilder()
+            .mergeLengthDelimitedField(1_000, ByteString.copyFrom(new byte[128 << 10]))
+            .build();
+
+    for (int index = 0; index < 300; index++) {
+      var message = WorkerMessage.newBuilder().setPong(0).setUnknownFields(padding);
+      socket.writeBinaryMessage(encodeFrame(message)).await();
+    }
+    sendMessage(socket, WorkerMessage.newBuilder().setDrain(true));
+
+    assertSessionEnds("drained");
+  }
+
+  @Test
+  void refusesOtherFormatVersion() {
+    Hello hello = HELLO.toBuilder().setFormatVersion(99).build();
+
+    sendMessage(connectWorker(), WorkerMessage.newBuilder().setHello(hello));
+
+    assertSessionEnds("format_version=99, expected 1");
+  }
+
+  @Test
+  void refusesMessageBeforeHello() {
+    sendMessage(connectWorker(), WorkerMessage.newBuilder().setPong(1));
+
+    assertSessionEnds("Hello must be sent once, and first");
+  }
+
+  @Test
+  void refusesShardWithoutLocalReplica() {
+    WebSocket socket = connectWorker();
+    sendMessage(socket, WorkerMessage.newBuilder().setHello(HELLO));
+
+    sendMessage(socket, WorkerMessage.newBuilder().setLoad(ExecutionId.newBuilder().setShard(7)));
+
+    assertSessionEnds("no replica of shard=7");
+  }
+
+  @Test
+  void refusesRequestWithoutUpgrade() throws Exception {
+    URI url = URI.create("http://127.0.0.1:" + server.actualPort());
+    try (var httpClient = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      var request = HttpRequest.newBuilder(url).timeout(TIMEOUT).build();
+
+      var response = httpClient.send(request, HttpResponse.BodyHandlers.discarding());
+
+      assertThat(response.statusCode()).isEqualTo(400);
+    }
+  }
+
+  private HttpServer startServer() {
+    Router router = Router.router(vertx);
+    router.get().handler(endpoint);
+    return vertx.createHttpServer().requestHandler(router).listen(0, "127.0.0.1").await();
+  }
+
+  private WebSocket connectWorker() {
+    WebSocket socket = client.connect(server.actualPort(), "127.0.0.1", "/").await();
+    socket.closeHandler(_ -> closeReason.complete(socket.closeReason()));
+    return socket.binaryMessageHandler(
+        buffer -> {
+          var frame = parseMessage(ServerFrame.parser(), ByteString.copyFrom(buffer.getBytes()));
+          for (ServerMessage message : frame.getMessagesList()) {
+            receivedMessages.add(message);
+            if (message.hasPing() && answersPings) {
+              sendMessage(socket, WorkerMessage.newBuilder().setPong(message.getPing()));
+            }
+          }
+        });
+  }
+
+  private static void sendMessage(WebSocket socket, WorkerMessage.Builder message) {
+    socket.writeBinaryMessage(encodeFrame(message));
+  }
+
+  private static Buffer encodeFrame(WorkerMessage.Builder message) {
+    return Buffer.buffer(WorkerFrame.newBuilder().addMessages(message).build().toByteArray());
+  }
+
+  private void assertSessionEnds(String expectedReason) {
+    assertThat(closeReason).succeedsWithin(TIMEOUT).asString().contains(expectedReason);
+    assertThat(endpoint.listWorkers()).isEmpty();
+  }
+}

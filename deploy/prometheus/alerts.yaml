@@ -1,0 +1,64 @@
+# Alert rules for one Baton cluster, scraped as job "baton". See docs/monitoring.md.
+groups:
+  - name: baton
+    rules:
+      - alert: BatonServerDown
+        expr: up{job="baton"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot be scraped. Its shards tolerate no further failure."
+      - alert: BatonShardWithoutLeader
+        expr: min(baton_leaderless_shards) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Every server lacks a leader for at least {{ $value }} shards."
+      - alert: BatonNoWorkers
+        expr: max(baton_workers) == 0 and sum(baton_live_tasks) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The cluster has live tasks and no worker."
+      - alert: BatonServerNotReady
+        expr: baton_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is not ready. Its /readyz gives the reason."
+      - alert: BatonPeerUnreachable
+        expr: count by (peer, peer_region) (baton_peer_reachable == 0)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} servers cannot reach {{ $labels.peer }} in region {{ $labels.peer_region }}."
+      - alert: BatonUnresolvedEffects
+        expr: sum by (provider) (baton_unresolved_effects) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} effects at {{ $labels.provider }} are unresolved."
+      - alert: BatonProviderUnreachable
+        expr: baton_provider_reachable == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot connect to {{ $labels.provider }}."
+      - alert: BatonOverloaded
+        expr: avg_over_time(baton_overloaded[2m]) > 0.5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses new tasks. The 429 reply names the resource."
+      - alert: BatonCallDelayHigh
+        expr: histogram_quantile(0.99, sum by (le) (rate(baton_call_delay_seconds_bucket[5m]))) > 0.25
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 call delay is {{ $value | humanizeDuration }}."
+      - alert: BatonDiskNearlyFull
+        expr: disk_free_bytes{job="baton"} / disk_total_bytes{job="baton"} < 0.15
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free."
