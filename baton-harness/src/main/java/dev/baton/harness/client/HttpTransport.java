@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 final class HttpTransport implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(HttpTransport.class);
   private static final int EVENT_LOOP_COUNT =
-      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+      Math.clamp(Runtime.getRuntime().availableProcessors() - 2, 1, 6);
   private static final int TIMEOUT_MILLIS = (int) TaskClient.REQUEST_TIMEOUT.toMillis();
   private static final int MAX_CONNECTIONS_PER_SERVER = 32;
   private static final int MAX_STREAMS_PER_CONNECTION = 256;
@@ -75,8 +75,16 @@ final class HttpTransport implements AutoCloseable {
       vertx
           .deployVerticle(
               context -> {
-                eventLoops.add(
-                    new EventLoop(context, vertx.createHttpClient(options, poolOptions)));
+                HttpClient client =
+                    vertx
+                        .httpClientBuilder()
+                        .with(options)
+                        .with(poolOptions)
+                        // A broken connection fails its requests; without a handler it is also
+                        // logged.
+                        .withConnectHandler(connection -> connection.exceptionHandler(_ -> {}))
+                        .build();
+                eventLoops.add(new EventLoop(context, client));
                 return Future.succeededFuture();
               })
           .await();

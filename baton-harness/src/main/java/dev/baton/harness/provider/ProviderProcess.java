@@ -113,6 +113,8 @@ public final class ProviderProcess implements AutoCloseable {
       servers.add(
           vertx
               .createHttpServer(options)
+              // Faults break connections, and the affected calls are recorded.
+              .connectionHandler(connection -> connection.exceptionHandler(_ -> {}))
               .requestHandler(endpoint)
               .listen(port, config.host())
               .onSuccess(server -> providerPorts[index] = server.actualPort()));
