@@ -11,16 +11,22 @@ import org.jspecify.annotations.Nullable;
  * @param maxCallDelayP99 the limit for each provider that had no fault of its own
  * @param staleWorkRefused a stale or isolated process must have been refused something
  * @param overloadRefused a start must have been refused with 429
+ * @param ownersUnchanged no task may change its owner, as it does in a false takeover
+ * @param queryCapRespected no status query may exceed the cap of its provider
  */
 public record Expectations(
     @Nullable Duration maxTakeover,
     @Nullable Duration maxHealTakeover,
     @Nullable Duration maxResolution,
     @Nullable Duration maxCallDelayP99,
+    @Nullable Duration maxSignalBurst,
     double minCallsPerSecond,
     boolean staleWorkRefused,
-    boolean overloadRefused) {
-  public static final Expectations NONE = new Expectations(null, null, null, null, 0, false, false);
+    boolean overloadRefused,
+    boolean ownersUnchanged,
+    boolean queryCapRespected) {
+  public static final Expectations NONE =
+      new Expectations(null, null, null, null, null, 0, false, false, false, false);
 
   /** Returns these expectations for a run whose rates are multiplied by {@code factor}. */
   public Expectations withScale(double factor) {
@@ -29,8 +35,11 @@ public record Expectations(
         maxHealTakeover,
         maxResolution,
         maxCallDelayP99,
+        maxSignalBurst,
         minCallsPerSecond * factor,
         staleWorkRefused,
-        overloadRefused);
+        overloadRefused,
+        ownersUnchanged,
+        queryCapRespected);
   }
 }

@@ -12,7 +12,7 @@ public enum FaultImpact {
   LINK_CUT,
   /** The regions reach their peers but no provider. */
   PROVIDER_CUT,
-  /** No majority can commit, so no progress is required until the fault is healed. */
+  /** Accompanies a fault that leaves no majority: no progress is required until the heal. */
   QUORUM_LOSS,
   /** One provider is slow, down or throttled. */
   PROVIDER_FAULT,

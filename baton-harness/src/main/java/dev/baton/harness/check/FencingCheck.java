@@ -39,12 +39,18 @@ record FencingCheck(FaultTimeline timeline, RangeSet<Long> providerStalls) imple
   public void checkTask(TaskHistory task, Findings findings) {
     NavigableMap<Long, Long> firstSeenNanosByEpoch = new TreeMap<>();
     long highestEpoch = 0;
+    long firstMeasuredEpoch = 0;
+    boolean ownerChanged = false;
     var delayedSteps = new BitSet();
     for (Event event : task.events) {
       long epoch = findObservedEpoch(event);
       if (epoch > highestEpoch) {
         highestEpoch = epoch;
         firstSeenNanosByEpoch.put(epoch, event.timeNanos());
+      }
+      if (epoch != 0 && task.isMeasured(event.timeNanos())) {
+        firstMeasuredEpoch = firstMeasuredEpoch == 0 ? epoch : firstMeasuredEpoch;
+        ownerChanged |= epoch > firstMeasuredEpoch;
       }
       if (event instanceof CallArrived arrival) {
         Map.Entry<Long, Long> successor =
@@ -61,6 +67,7 @@ record FencingCheck(FaultTimeline timeline, RangeSet<Long> providerStalls) imple
                         epoch));
       }
     }
+    findings.countIf(Counter.TASKS_WITH_NEW_OWNER, ownerChanged);
   }
 
   private boolean isExcused(

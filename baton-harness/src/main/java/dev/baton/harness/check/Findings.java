@@ -11,15 +11,14 @@ import java.util.function.Supplier;
 public final class Findings {
   private static final int MAX_EXAMPLE_COUNT = 3;
 
-  /** A violation, with the events of its task. */
-  public record Violation(String message, List<String> history) {}
-
   /** Observations that are counted but violate nothing. */
   public enum Counter {
     SAVED_TASKS,
     COMPLETED_TASKS,
     /** The final status was not read, or only after the retention had passed. */
     UNJUDGED_TASKS,
+    /** A task was seen with two owner epochs during the measurement. */
+    TASKS_WITH_NEW_OWNER,
     DEDUPLICATED_RESENDS,
     LOST_REPLIES,
     OPERATOR_DECISIONS,
@@ -37,7 +36,7 @@ public final class Findings {
   private final Multiset<Rule> judgedRules = EnumMultiset.create(Rule.class);
   private final Multiset<Rule> violatedRules = EnumMultiset.create(Rule.class);
   private final Multiset<Counter> counters = EnumMultiset.create(Counter.class);
-  private final ListMultimap<Rule, Violation> examples =
+  private final ListMultimap<Rule, TaskExample> examples =
       MultimapBuilder.enumKeys(Rule.class).arrayListValues().build();
 
   public int getJudgedCount(Rule rule) {
@@ -48,7 +47,7 @@ public final class Findings {
     return violatedRules.count(rule);
   }
 
-  public List<Violation> getExamples(Rule rule) {
+  public List<TaskExample> getExamples(Rule rule) {
     return examples.get(rule).stream().limit(MAX_EXAMPLE_COUNT).toList();
   }
 
@@ -59,8 +58,7 @@ public final class Findings {
   void judgeRule(Rule rule, boolean held, TaskHistory task, Supplier<String> message) {
     judgedRules.add(rule);
     if (!held && violatedRules.add(rule, 1) < MAX_EXAMPLE_COUNT) {
-      examples.put(
-          rule, new Violation(task.getTaskId() + ": " + message.get(), task.formatEvents()));
+      examples.put(rule, task.createExample(message.get()));
     }
   }
 

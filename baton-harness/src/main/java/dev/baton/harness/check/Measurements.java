@@ -4,9 +4,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /** The timings of a run, before they are reduced to figures. One thread fills an instance. */
 public final class Measurements {
+  private static final int MAX_DELAYED_TASK_COUNT = 5;
+
   /** The time series are cumulative. */
   public record ProviderMeasurements(
       LatencySamples callDelays,
@@ -24,6 +29,7 @@ public final class Measurements {
   public final LongSummaryStatistics burstRecoveryNanos = new LongSummaryStatistics();
 
   private final Map<FaultEvent, FaultEffects> effectsByFault = new HashMap<>();
+  private final NavigableMap<Long, TaskExample> tasksByDelayNanos = new TreeMap<>();
 
   Measurements(RunDescription run) {
     long originNanos = run.measurementStartNanos();
@@ -45,6 +51,21 @@ public final class Measurements {
     return effectsByFault.getOrDefault(fault, FaultEffects.NONE);
   }
 
+  /** Returns the tasks whose calls were overdue the longest. */
+  public List<TaskExample> listMostDelayedTasks() {
+    return List.copyOf(tasksByDelayNanos.reversed().values());
+  }
+
+  void addDelayedTask(long delayNanos, Supplier<TaskExample> task) {
+    if (tasksByDelayNanos.size() < MAX_DELAYED_TASK_COUNT
+        || delayNanos > tasksByDelayNanos.firstKey()) {
+      tasksByDelayNanos.put(delayNanos, task.get());
+    }
+    if (tasksByDelayNanos.size() > MAX_DELAYED_TASK_COUNT) {
+      tasksByDelayNanos.pollFirstEntry();
+    }
+  }
+
   void addEffects(FaultEvent fault, FaultEffects effects) {
     effectsByFault.merge(fault, effects, FaultEffects::add);
   }
@@ -56,6 +77,7 @@ public final class Measurements {
     readLatencies.addAll(other.readLatencies);
     burstRecoveryNanos.combine(other.burstRecoveryNanos);
     other.effectsByFault.forEach(this::addEffects);
+    other.tasksByDelayNanos.forEach((delayNanos, task) -> addDelayedTask(delayNanos, () -> task));
     for (int index = 0; index < providers.size(); index++) {
       ProviderMeasurements target = providers.get(index);
       ProviderMeasurements source = other.providers.get(index);

@@ -22,11 +22,8 @@ record MinorityCheck(FaultTimeline timeline) implements TaskCheck {
   private static void checkRefusedStart(TaskHistory task, Findings findings) {
     List<WriteAttempted> starts =
         task.writes.stream().filter(write -> write.kind() == WriteKind.START).toList();
-    // An attempt that was still open at the end of the run has no event.
-    if (!starts.isEmpty()
-        && task.finalStatus != null
-        && starts.stream().allMatch(start -> start.code().isCertainRefusal())
-        && task.getFinalReadNanos() - starts.getLast().timeNanos() >= Times.SECOND) {
+    if (!starts.isEmpty() && starts.stream().allMatch(start -> start.code().isCertainRefusal())) {
+
       findings.judgeRule(
           Rule.REFUSAL_IS_FINAL,
           !Times.hasHappened(task.savedNanos),

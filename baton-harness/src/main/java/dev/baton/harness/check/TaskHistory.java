@@ -74,10 +74,6 @@ final class TaskHistory {
     computeReadyTimes();
   }
 
-  String getTaskId() {
-    return TaskPlan.formatTaskId(planned.taskIndex());
-  }
-
   String getStepName(CallHistory call) {
     return plan.getStepName(call.stepIndex);
   }
@@ -105,12 +101,18 @@ final class TaskHistory {
     return timeNanos >= finishedNanos + run.retention().toNanos();
   }
 
+  boolean isMeasured(long timeNanos) {
+    return run.measurementStartNanos() <= timeNanos && timeNanos < run.measurementEndNanos();
+  }
+
   String formatTime(long timeNanos) {
     return new EventFormatter(run, plan).formatTime(timeNanos);
   }
 
-  List<String> formatEvents() {
-    return new EventFormatter(run, plan).formatEvents(events);
+  TaskExample createExample(String message) {
+    return new TaskExample(
+        TaskPlan.formatTaskId(planned.taskIndex()) + ": " + message,
+        new EventFormatter(run, plan).formatEvents(events));
   }
 
   private void addEvent(Event event) {

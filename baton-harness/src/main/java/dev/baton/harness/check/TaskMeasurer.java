@@ -46,31 +46,50 @@ record TaskMeasurer(RunDescription run, FaultTimeline timeline, ExposureRules ex
       for (CallArrived application : call.findApplications()) {
         provider.appliedCalls().addChange(call.findEndNanos(application), 1);
       }
-      boolean countsTowardResolution = false;
-      for (FaultEvent fault : run.faults()) {
-        countsTowardResolution |= measureExposure(call, fault, measurements);
-        countsTowardResolution |= measureSuccessor(call, fault, measurements);
-        countAffectedRequests(call, fault, measurements);
-      }
-      long sentNanos =
-          call.arrivals.isEmpty() ? task.getFinalReadNanos() : call.getFirstArrivalNanos();
-      if (call.arrivals.isEmpty()) {
-        sentNanos = Math.min(sentNanos, call.getFirstDeliveryNanos()); // An operator's decision.
-      }
+      long sentNanos = findSentNanos(task, call);
+      boolean countsTowardResolution = measureFaultEffects(call, measurements);
       if (countsTowardResolution
           || !hasHappened(call.readyNanos)
           || (call.arrivals.isEmpty() && sentNanos < call.readyNanos)) {
         continue;
       }
       provider.callDelays().addSample(call.readyNanos, sentNanos);
+      long delayNanos = sentNanos - call.readyNanos;
       // Holding back the calls of a failed provider is correct, so they are never overdue.
-      if (timeline.findProviderOutageEnd(call.provider, sentNanos) < call.readyNanos) {
+      if (delayNanos > OVERDUE_AFTER_NANOS
+          && timeline.findProviderOutageEnd(call.provider, sentNanos) < call.readyNanos) {
         // A task with several overdue parallel calls counts once.
         measurements.overdueTasks.addInterval(
             Math.max(overdueUntilNanos, call.readyNanos + OVERDUE_AFTER_NANOS), sentNanos);
         overdueUntilNanos = Math.max(overdueUntilNanos, sentNanos);
+        if (task.isMeasured(call.readyNanos)) {
+          measurements.addDelayedTask(
+              delayNanos,
+              () ->
+                  task.createExample(
+                      "%s was delayed by %s ms"
+                          .formatted(task.getStepName(call), delayNanos / Times.MILLISECOND)));
+        }
       }
     }
+  }
+
+  /** The delay of a call that never arrived ends with an operator's decision or the final read. */
+  private static long findSentNanos(TaskHistory task, CallHistory call) {
+    return call.arrivals.isEmpty()
+        ? Math.min(task.getFinalReadNanos(), call.getFirstDeliveryNanos())
+        : call.getFirstArrivalNanos();
+  }
+
+  /** Returns whether the call counts toward the resolution time of a fault. */
+  private boolean measureFaultEffects(CallHistory call, Measurements measurements) {
+    boolean countsTowardResolution = false;
+    for (FaultEvent fault : run.faults()) {
+      countsTowardResolution |= measureExposure(call, fault, measurements);
+      countsTowardResolution |= measureSuccessor(call, fault, measurements);
+      countAffectedRequests(call, fault, measurements);
+    }
+    return countsTowardResolution;
   }
 
   private static void measureWrites(TaskHistory task, Measurements measurements) {

@@ -117,6 +117,11 @@ public final class LoadGenerator implements AutoCloseable {
     }
     thread.execute(statusReader::readAllFinalStatuses);
     awaitFinalStatuses();
+    // An attempt is recorded when it ends, and the checker must know every write that was sent.
+    thread.execute(sender::stopSending);
+    while (thread.runQuery(sender::getOpenAttemptCount) > 0) {
+      sleepUninterruptibly(DRAIN_POLL_INTERVAL);
+    }
   }
 
   @Override

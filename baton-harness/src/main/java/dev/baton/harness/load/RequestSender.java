@@ -31,7 +31,9 @@ final class RequestSender {
   private final boolean[] regionFailed;
   private int previousRegionIndex;
   private int openRequestCount;
+  private int openAttemptCount;
   private long refusedRequestCount;
+  private boolean stopped;
 
   RequestSender(GeneratorThread thread, Consumer<Event> recorder, int regionCount) {
     this.thread = thread;
@@ -41,6 +43,15 @@ final class RequestSender {
 
   int getOpenRequestCount() {
     return openRequestCount;
+  }
+
+  int getOpenAttemptCount() {
+    return openAttemptCount;
+  }
+
+  /** Lets open attempts finish, and makes no new ones. */
+  void stopSending() {
+    stopped = true;
   }
 
   long getRefusedRequestCount() {
@@ -113,7 +124,11 @@ final class RequestSender {
     }
 
     void sendAttempt(int regionIndex) {
+      if (stopped) {
+        return;
+      }
       attemptCount++;
+      openAttemptCount++;
       long sentNanos = System.nanoTime();
       request.send(
           regionIndex,
@@ -122,6 +137,7 @@ final class RequestSender {
     }
 
     private void handleAttempt(Attempt<T> attempt) {
+      openAttemptCount--;
       ReplyCode code = attempt.reply().code();
       attemptHandler.accept(attempt);
       regionFailed[attempt.regionIndex()] = code.isRetryable() && code != ReplyCode.OVERLOADED;

@@ -8,6 +8,7 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import dev.baton.harness.check.FaultEffects;
 import dev.baton.harness.check.FaultEvent;
+import dev.baton.harness.check.FaultImpact;
 import dev.baton.harness.check.HistoryChecker;
 import dev.baton.harness.check.LatencySamples;
 import dev.baton.harness.check.Measurements;
@@ -105,12 +106,16 @@ final class FigureCalculator {
             .findFirst()
             .map(this::computeSignalBurst)
             .orElse(null),
+        measurements.listMostDelayedTasks(),
         computeSamples());
   }
 
   private List<Transition> computeTransitions() {
     List<Transition> transitions = new ArrayList<>();
     for (FaultEvent fault : run.faults()) {
+      if (fault.impact() == FaultImpact.QUORUM_LOSS) {
+        continue;
+      }
       transitions.add(
           computeTransition(fault.description(), fault.startNanos(), computeExposure(fault)));
       if (isHealMeasured(fault)) {

@@ -1,6 +1,7 @@
 package dev.baton.harness.report;
 
 import dev.baton.harness.check.ResourceSample.Role;
+import dev.baton.harness.check.TaskExample;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ public record Figures(
     List<Provider> providers,
     List<ProcessUsage> processes,
     @Nullable SignalBurst signalBurst,
+    List<TaskExample> mostDelayedTasks,
     List<Sample> samples) {
 
   /** A distribution of latencies. */

@@ -6,10 +6,10 @@ import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.google.common.collect.Maps;
 import dev.baton.harness.check.Findings;
 import dev.baton.harness.check.Findings.Counter;
-import dev.baton.harness.check.Findings.Violation;
 import dev.baton.harness.check.HistoryChecker;
 import dev.baton.harness.check.Rule;
 import dev.baton.harness.check.RunDescription;
+import dev.baton.harness.check.TaskExample;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,7 +35,7 @@ public record Report(
 
   /** How many observations a rule judged, and the first few that violated it. */
   public record RuleResult(
-      String promise, Rule rule, int judgedCount, int violationCount, List<Violation> examples) {}
+      String promise, Rule rule, int judgedCount, int violationCount, List<TaskExample> examples) {}
 
   /** Checks the records of a run. The load generator and the providers must have been closed. */
   public static Report create(RunDescription run, Path recordDirectory) throws IOException {

@@ -4,7 +4,7 @@ import static dev.baton.harness.report.TextTable.formatCount;
 import static dev.baton.harness.report.TextTable.formatNumber;
 
 import com.google.common.collect.Iterables;
-import dev.baton.harness.check.Findings.Violation;
+import dev.baton.harness.check.TaskExample;
 import dev.baton.harness.report.Figures.Exposure;
 import dev.baton.harness.report.Figures.Latency;
 import dev.baton.harness.report.Figures.Phase;
@@ -185,7 +185,7 @@ final class TextReport {
 
   private void appendVerdict(Report report) {
     for (RuleResult result : report.rules()) {
-      for (Violation example : result.examples()) {
+      for (TaskExample example : result.examples()) {
         appendLine("Violation of %s by %s".formatted(result.promise(), example.message()));
       }
     }

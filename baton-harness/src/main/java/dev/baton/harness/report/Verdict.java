@@ -36,10 +36,11 @@ final class Verdict {
       RunDescription run, HistoryChecker.Result result, Figures figures) {
     var verdict = new Verdict(run, result);
     verdict.checkRules();
-    verdict.checkCoverage(figures);
+    verdict.checkCoverage();
     run.faults().forEach(verdict::checkFaultCoverage);
     figures.transitions().forEach(verdict::checkTransition);
-    verdict.checkRates(figures);
+    verdict.checkWholeRun(figures);
+    figures.providers().forEach(verdict::checkProvider);
     return List.copyOf(verdict.failures);
   }
 
@@ -56,7 +57,7 @@ final class Verdict {
         unexpectedCount + " valid requests got a reply that the interface does not permit");
   }
 
-  private void checkCoverage(Figures figures) {
+  private void checkCoverage() {
     int unjudgedCount = findings.getCount(Counter.UNJUDGED_TASKS);
     requireThat(
         unjudgedCount == 0, "The final status of " + unjudgedCount + " tasks was not read in time");
@@ -68,9 +69,6 @@ final class Verdict {
     requireThat(
         !expectations.overloadRefused() || findings.getCount(Counter.OVERLOAD_REFUSALS) > 0,
         "No request was refused with 429");
-    requireThat(
-        figures.signalBurst() == null || figures.signalBurst().taskCount() > 0,
-        "The signal burst found no waiting task");
   }
 
   private void checkFaultCoverage(FaultEvent fault) {
@@ -107,7 +105,7 @@ final class Verdict {
     }
   }
 
-  private void checkRates(Figures figures) {
+  private void checkWholeRun(Figures figures) {
     double callsPerSecond = figures.total().callsPerSecond();
     requireThat(
         callsPerSecond >= expectations.minCallsPerSecond(),
@@ -115,13 +113,28 @@ final class Verdict {
             .formatted(
                 formatNumber(callsPerSecond, 0),
                 formatNumber(expectations.minCallsPerSecond(), 0)));
-    for (Figures.Provider provider : figures.providers()) {
-      if (run.faults().stream().noneMatch(fault -> provider.name().equals(fault.provider()))) {
-        requireAtMost(
-            "The call delay p99 of " + provider.name(),
-            provider.callDelay().p99Millis() / 1000,
-            expectations.maxCallDelayP99());
-      }
+    int movedCount = findings.getCount(Counter.TASKS_WITH_NEW_OWNER);
+    requireThat(
+        !expectations.ownersUnchanged() || movedCount == 0,
+        movedCount + " tasks changed their owner");
+    Figures.SignalBurst burst = figures.signalBurst();
+    if (burst != null) {
+      requireThat(burst.taskCount() > 0, "The signal burst found no waiting task");
+      requireAtMost(
+          "The signal burst's recovery", burst.recoverySeconds(), expectations.maxSignalBurst());
+    }
+  }
+
+  private void checkProvider(Figures.Provider provider) {
+    requireThat(
+        !expectations.queryCapRespected() || provider.queriesOverCapCount() == 0,
+        "%s status queries exceeded the cap of %s"
+            .formatted(provider.queriesOverCapCount(), provider.name()));
+    if (run.faults().stream().noneMatch(fault -> provider.name().equals(fault.provider()))) {
+      requireAtMost(
+          "The call delay p99 of " + provider.name(),
+          provider.callDelay().p99Millis() / 1000,
+          expectations.maxCallDelayP99());
     }
   }
 

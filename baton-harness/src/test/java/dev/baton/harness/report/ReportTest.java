@@ -1,5 +1,6 @@
 package dev.baton.harness.report;
 
+import static dev.baton.harness.check.HistoryBuilder.DEDUPLICATING_PROVIDER;
 import static dev.baton.harness.check.HistoryBuilder.NON_DEDUPLICATING_PROVIDER;
 import static dev.baton.harness.check.HistoryBuilder.REGION_B;
 import static dev.baton.harness.check.HistoryBuilder.createStep;
@@ -25,6 +26,7 @@ import dev.baton.harness.check.ResourceSample;
 import dev.baton.harness.check.ResourceSample.Role;
 import dev.baton.harness.check.Times;
 import dev.baton.harness.record.Component;
+import dev.baton.harness.record.Event;
 import dev.baton.harness.record.Event.HarnessLagged;
 import dev.baton.harness.record.Event.WriteKind;
 import dev.baton.harness.record.ReplyCode;
@@ -174,12 +176,25 @@ class ReportTest {
   void failsRunThatMissesExpectations() throws IOException {
     runDelayedTask(10.2, 12.5);
 
-    var expectations = new Expectations(Duration.ofSeconds(2), null, null, null, 600, true, true);
+    history.startTask(1, CALL).sendCall(0, 1.2, 2).setOwner(REGION_B, 2).readCompletedStatus(3);
+    history.addEvent(
+        new Event.StatusQueried(
+            Event.NO_TASK,
+            0,
+            toNanos(5),
+            REGION_B,
+            DEDUPLICATING_PROVIDER,
+            Event.QueryAnswer.OVER_CAP));
+    var expectations =
+        new Expectations(
+            Duration.ofSeconds(2), null, null, null, null, 600, true, true, true, true);
 
     assertThat(history.createReport(directory, expectations).failures())
         .containsExactlyInAnyOrder(
             "The takeover after <fault> of a is 2.50 s, expected at most 2.00 s",
             "The providers completed 0 calls/s, expected at least 600",
+            "1 tasks changed their owner",
+            "1 status queries exceeded the cap of airline",
             "No stale commit or call was refused",
             "No request was refused with 429");
   }

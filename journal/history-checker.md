@@ -1,0 +1,47 @@
+# Recording and checking eight million calls
+
+## Problem
+
+A full-size run has about 900,000 tasks, 8 million calls and 2 million status reads. Every task must be judged, the harness shares 8 cores
+with the packet forwarder, and tasks last up to 40 minutes in a run of about 5.
+
+## Decisions
+
+**Check one task at a time.** Every promise is a statement about one task. The checker maps the two event files, links each task's frames
+(12 bytes of heap an event), and decodes one task into ordinary objects. The first plan, global primitive arrays for every field, was
+dropped before it was built: each rule would have been index arithmetic, and a violation could not have printed its task's history.
+
+Measured on a synthetic history of 900,000 tasks, 8,129,901 calls and 2.7 million reads (1.1 GB of events, provider events shuffled):
+37 s of CPU time in a 1 GiB heap. Wall time was 62 s on two cores at a load average over 10; tasks are checked in parallel.
+
+**A read is recorded in constant size.** It holds a mask of completed steps and the sum of their results' hashes. The checker computes the
+same sum from the final status. Recording every step of every read would be about 300 bytes a read instead of 65. The price is a limit of
+64 steps a task, and that a changed result is found without naming the step.
+
+**The generator follows the providers' event file.** It must know when a task waits for a signal and when it has finished. Predicting that
+from the plan fails exactly during a fault, and polling adds load that the workload does not have. The file gives both within 100 ms and
+costs the cluster nothing.
+
+**Preloading draws from the stationary distribution.** A live task is drawn with probability proportional to its duration and cut at a
+uniform age. While the preload runs, starts rise in proportion to the loaded population; at the full rate from the beginning, the
+population would overshoot. A test checks that the call rate is within 4% of the steady state 5 s after the preload.
+
+**A stuck task is judged after 10 s, not 120 s.** The promise is two minutes, but most runs end sooner after their fault, so that rule alone
+could never fail. A task that is idle for 10 s at its final read, with a quorum and a healthy provider, is a violation too.
+
+**An unsent call may be listed at any provider.** The first definition allowed that only without deduplication. A permit that was committed
+just before a crash looks the same to the survivors whether or not it was used, so no correct system meets that definition. Such calls
+still count toward the takeover time, which is the stricter reading.
+
+## Cost of the harness
+
+One flight recording at about 2,000 calls/s and 1,000 client requests/s against an in-memory server, on two busy cores, with the JIT
+compiler still active:
+
+| Thread | Share of a core |
+|---|---|
+| Providers' event loop | 5%, about 25 µs a call |
+| Clients' event loop | 20%, about 200 µs a request, mostly in the HTTP/2 client |
+| Generator | 5% |
+
+Scaled linearly, the clients would need 3 cores at full size, so they get up to six event loops.
