@@ -6,8 +6,13 @@ import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** Gives each test a running three-node cluster. */
+/**
+ * Gives each test a running three-node cluster. The tests mostly wait, so they run concurrently.
+ */
+@Execution(ExecutionMode.CONCURRENT)
 abstract class ClusterTestBase {
   static final Duration TIMEOUT = Duration.ofSeconds(60);
 

@@ -100,9 +100,7 @@ class ReplicationTest extends ClusterTestBase {
     cluster.commitUntilLogIsTruncated();
 
     TestCluster.NODE_NAMES.forEach(cluster::crashNode);
-    for (String name : TestCluster.NODE_NAMES) {
-      cluster.startNode(name);
-    }
+    cluster.startAllNodes();
 
     cluster.commitValues(5);
     cluster.assertNoLossOnAnyNode();

@@ -40,9 +40,7 @@ final class TestCluster implements AutoCloseable {
 
   TestCluster(Path root) throws IOException {
     this.root = root;
-    for (String name : NODE_NAMES) {
-      startNode(name);
-    }
+    startAllNodes();
     awaitCondition()
         .until(() -> nodes.values().stream().allMatch(node -> node.replica.hasJoined()));
   }
@@ -60,6 +58,12 @@ final class TestCluster implements AutoCloseable {
 
   Path getDataDirectory(String name) {
     return root.resolve(name);
+  }
+
+  void startAllNodes() throws IOException {
+    for (String name : NODE_NAMES) {
+      startNode(name);
+    }
   }
 
   void startNode(String name) throws IOException {

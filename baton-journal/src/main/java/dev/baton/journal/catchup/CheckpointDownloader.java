@@ -61,6 +61,11 @@ final class CheckpointDownloader {
       CheckpointManifest manifest =
           client.awaitResponse(
               client.sendBulkRequest(peerName, RpcMethod.OPEN_CHECKPOINT, request));
+      logger.info(
+          "Downloading a checkpoint of shard={} from node={}: sizeBytes={}",
+          log.getShard(),
+          peerName,
+          manifest.getFilesList().stream().mapToLong(CheckpointFile::getSizeBytes).sum());
       replaceStore(peerName, manifest);
       // Invariant: the term is at least the one in which the snapshot's entries were committed, so
       // every leader that this replica accepts holds them.
@@ -68,12 +73,7 @@ final class CheckpointDownloader {
       if (manifest.getSnapshot().getIndex() > log.getSnapshot().getIndex()) {
         log.saveSnapshot(manifest.getSnapshot());
       }
-      logger.info(
-          "Installed a checkpoint of shard={} from node={}: sizeBytes={}, duration={}",
-          log.getShard(),
-          peerName,
-          manifest.getFilesList().stream().mapToLong(CheckpointFile::getSizeBytes).sum(),
-          stopwatch);
+      logger.info("Installed a checkpoint of shard={} in {}", log.getShard(), stopwatch);
     } finally {
       downloadPermits.release();
     }

@@ -10,20 +10,23 @@ import java.util.Random;
 
 /** Writes and syncs records at the end of the shared log. One thread uses it at a time. */
 final class SegmentAppender {
-  private static final int BUFFER_BYTES = 1 << 20;
+  private static final int MAX_BUFFER_BYTES = 1 << 20;
 
   private final SegmentStore store;
   private final Marker marker;
-  private final ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
+  private final long maxSegmentBytes;
+  private final ByteBuffer buffer;
   private final Random nonceGenerator = new SecureRandom();
   private long segment;
   private long segmentNonce;
   private boolean tailValid;
   private volatile long syncedPosition;
 
-  SegmentAppender(SegmentStore store, Marker marker, long endPosition) {
+  SegmentAppender(SegmentStore store, Marker marker, long maxSegmentBytes, long endPosition) {
     this.store = store;
     this.marker = marker;
+    this.maxSegmentBytes = maxSegmentBytes;
+    this.buffer = ByteBuffer.allocateDirect((int) Math.min(maxSegmentBytes, MAX_BUFFER_BYTES));
     this.syncedPosition = endPosition;
   }
 
@@ -32,7 +35,7 @@ final class SegmentAppender {
   }
 
   /** Returns false before the first segment, after a failure, and when the segment is full. */
-  boolean canAppend(long maxSegmentBytes) {
+  boolean canAppend() {
     return tailValid && syncedPosition - segment < maxSegmentBytes;
   }
 
@@ -69,7 +72,7 @@ final class SegmentAppender {
       if (record.getSizeBytes() > buffer.remaining()) {
         position += drainBuffer(buffer, position);
       }
-      if (record.getSizeBytes() <= BUFFER_BYTES) {
+      if (record.getSizeBytes() <= buffer.capacity()) {
         record.encode(buffer);
       } else {
         ByteBuffer largeBuffer = ByteBuffer.allocate(record.getSizeBytes());

@@ -27,7 +27,6 @@ public final class SharedLog implements Closeable {
   private record PendingWrite(List<LogRecord> records, CompletableFuture<Void> completion) {}
 
   private final SegmentStore store;
-  private final long maxSegmentBytes;
   private final List<ShardLog> shardLogs = new ArrayList<>();
   private final NavigableSet<Long> segments = new ConcurrentSkipListSet<>();
   private final SegmentAppender appender;
@@ -50,14 +49,13 @@ public final class SharedLog implements Closeable {
       boolean diskConfirmedCurrent)
       throws IOException {
     this.store = store;
-    this.maxSegmentBytes = maxSegmentBytes;
     for (int shard = 0; shard < shardCount; shard++) {
       shardLogs.add(new ShardLog(shard, this, marker));
     }
     LogScan scan = LogScan.scanSegments(store, this::applyRecord);
     segments.addAll(scan.segmentNonces().keySet());
     validateMarker(marker, scan, diskConfirmedCurrent);
-    appender = new SegmentAppender(store, marker, scan.endPosition());
+    appender = new SegmentAppender(store, marker, maxSegmentBytes, scan.endPosition());
     startSegment();
     for (ShardLog shardLog : shardLogs) {
       shardLog.discardDetachedEntries();
@@ -148,7 +146,7 @@ public final class SharedLog implements Closeable {
     var records = new ArrayList<LogRecord>();
     writes.forEach(write -> records.addAll(write.records()));
     try {
-      if (!appender.canAppend(maxSegmentBytes)) {
+      if (!appender.canAppend()) {
         startSegment();
       }
       long position = appender.getSyncedPosition();

@@ -19,8 +19,8 @@ final class ElectionPolicy {
   /** Applies when the leader's server answers, but sends nothing for this shard. */
   static final long SHARD_TIMEOUT_MILLIS = 1500;
 
-  /** The time that another candidate gets to finish its election. */
-  static final long CANDIDATE_TIMEOUT_MILLIS = 500;
+  /** The time that a candidate gets to finish its election. */
+  static final int CANDIDATE_TIMEOUT_MILLIS = 800;
 
   private static final long MIN_RETRY_MILLIS = 200;
 

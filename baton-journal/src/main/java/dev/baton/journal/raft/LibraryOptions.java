@@ -1,6 +1,8 @@
 package dev.baton.journal.raft;
 
+import com.alipay.sofa.jraft.Node;
 import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import java.util.List;
@@ -9,26 +11,33 @@ import java.util.List;
  * The SOFAJRaft settings of every node. journal/elections.md gives the reasons for the timeouts.
  */
 final class LibraryOptions extends NodeOptions {
-  // ElectionPolicy starts elections. This is how long a follower refuses pre-votes after a leader's
-  // message, and how long a vote or a leadership transfer may take.
-  private static final int ELECTION_TIMEOUT_MILLIS = 400;
+  // How long a follower refuses pre-votes after a message from its leader. It is shorter than the
+  // timeout of ElectionPolicy, because two followers do not hear their leader at the same time.
+  private static final int PRE_VOTE_REFUSAL_MILLIS = 400;
+  private static final int MAX_VOTE_JITTER_MILLIS = 300;
   private static final int HEARTBEAT_INTERVAL_MILLIS = 100;
   private static final int CHECK_QUORUM_TIMEOUT_MILLIS = 1000;
 
+  private final Node node;
+
   LibraryOptions(
-      List<String> voterNames, ListenerStateMachine stateMachine, StorageFactory storage) {
+      Node node,
+      List<String> voterNames,
+      ListenerStateMachine stateMachine,
+      StorageFactory storage) {
+    this.node = node;
     setInitialConf(new Configuration(voterNames.stream().map(PeerIds::toPeerId).toList()));
     setFsm(stateMachine);
     setServiceFactory(storage);
-    setElectionTimeoutMs(ELECTION_TIMEOUT_MILLIS);
     setSnapshotIntervalSecs(0);
     setSharedTimerPool(true);
     setSharedVoteTimer(true);
     setSharedStepDownTimer(true);
     setSharedSnapshotTimer(true);
     RaftOptions raftOptions = getRaftOptions();
-    raftOptions.setElectionHeartbeatFactor(ELECTION_TIMEOUT_MILLIS / HEARTBEAT_INTERVAL_MILLIS);
-    raftOptions.setMaxElectionDelayMs(ELECTION_TIMEOUT_MILLIS);
+    raftOptions.setElectionHeartbeatFactor(
+        ElectionPolicy.CANDIDATE_TIMEOUT_MILLIS / HEARTBEAT_INTERVAL_MILLIS);
+    raftOptions.setMaxElectionDelayMs(MAX_VOTE_JITTER_MILLIS);
     raftOptions.setDisruptorBufferSize(2048);
     raftOptions.setMaxLogsInMemoryBytes(128L << 20);
     raftOptions.setMaxAppendBufferSize(4 << 20);
@@ -48,6 +57,17 @@ final class LibraryOptions extends NodeOptions {
     // Protobuf warns that crafted input can slow the library's old generated parsers
     // (CVE-2022-3171). They parse only the local log and the messages of other servers.
     System.setProperty("com.google.protobuf.use_unsafe_pre22_gencode", "true");
+  }
+
+  /**
+   * The library reads this setting as a follower to judge pre-votes, and otherwise to time votes,
+   * leadership transfers and heartbeats.
+   */
+  @Override
+  public int getElectionTimeoutMs() {
+    return node.getNodeState() == State.STATE_FOLLOWER
+        ? PRE_VOTE_REFUSAL_MILLIS
+        : ElectionPolicy.CANDIDATE_TIMEOUT_MILLIS;
   }
 
   /** Only check-quorum uses this value, because there are no lease reads. */

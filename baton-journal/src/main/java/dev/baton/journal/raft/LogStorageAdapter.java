@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
+import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.google.common.base.Suppliers;
@@ -20,15 +21,23 @@ import dev.baton.journal.log.ShardLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the library's entries in the {@link ShardLog}. */
-record LogStorageAdapter(ShardLog log, LogEntryCodecFactory codec, StorageGuard guard)
-    implements LogStorage {
-  @Override
-  public boolean init(LogStorageOptions options) {
+final class LogStorageAdapter implements LogStorage {
+  static final LogEntryCodecFactory CODEC = LogEntryV2CodecFactory.getInstance();
+
+  private final ShardLog log;
+  private final StorageGuard guard;
+  private final List<ConfigurationEntry> initialConfigurations = new ArrayList<>();
+
+  /** Reads the disk here, because a node whose {@link #init} has failed cannot be shut down. */
+  LogStorageAdapter(ShardLog log, StorageGuard guard) {
+    this.log = log;
+    this.guard = guard;
     // The library adds the snapshot's configuration itself.
     for (long index = log.getSnapshot().getIndex() + 1; index <= log.getLastIndex(); index++) {
       LogEntry entry = requireNonNull(getEntry(index));
@@ -38,11 +47,15 @@ record LogStorageAdapter(ShardLog log, LogEntryCodecFactory codec, StorageGuard 
             entry.getOldPeers() == null
                 ? new Configuration()
                 : new Configuration(entry.getOldPeers(), entry.getOldLearners());
-        options
-            .getConfigurationManager()
-            .add(new ConfigurationEntry(entry.getId(), configuration, oldConfiguration));
+        initialConfigurations.add(
+            new ConfigurationEntry(entry.getId(), configuration, oldConfiguration));
       }
     }
+  }
+
+  @Override
+  public boolean init(LogStorageOptions options) {
+    initialConfigurations.forEach(options.getConfigurationManager()::add);
     return true;
   }
 
@@ -63,7 +76,7 @@ record LogStorageAdapter(ShardLog log, LogEntryCodecFactory codec, StorageGuard 
       return null;
     }
     if (location.type() == RecordType.CONFIGURATION) {
-      return codec.decoder().decode(readPayload(index, location).toByteArray());
+      return CODEC.decoder().decode(readPayload(index, location).toByteArray());
     }
     // The library fetches an entry for its term at every heartbeat, so the payload is read on
     // demand.
@@ -123,7 +136,7 @@ record LogStorageAdapter(ShardLog log, LogEntryCodecFactory codec, StorageGuard 
         entry.getId().getIndex(),
         entry.getId().getTerm(),
         UnsafeByteOperations.unsafeWrap(
-            data ? entry.getData() : ByteBuffer.wrap(codec.encoder().encode(entry))));
+            data ? entry.getData() : ByteBuffer.wrap(CODEC.encoder().encode(entry))));
   }
 
   private ByteString readPayload(long index, EntryLocation location) {

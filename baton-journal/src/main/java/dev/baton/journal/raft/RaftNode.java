@@ -23,12 +23,15 @@ import org.slf4j.LoggerFactory;
 public final class RaftNode implements Replica {
   private static final Logger logger = LoggerFactory.getLogger(RaftNode.class);
 
+  private static final AtomicLong createdNodeCount = new AtomicLong();
+
   static {
     LibraryOptions.setSystemProperties();
   }
 
   private final ReplicaContext context;
   private final Consumer<Throwable> failureHandler;
+  private final StorageGuard storageGuard;
   private final NodeImpl node;
   private final ManualTimer electionTimer = new ManualTimer();
   private final ElectionPolicy electionPolicy;
@@ -46,7 +49,10 @@ public final class RaftNode implements Replica {
   public RaftNode(ReplicaContext context, Consumer<Throwable> failureHandler) {
     this.context = context;
     this.failureHandler = failureHandler;
-    node = new NodeImpl("shard-" + context.getShard(), PeerIds.toPeerId(context.nodeName()));
+    storageGuard = new StorageGuard(failureHandler);
+    // Peers ignore the group ID. It only has to be unique in the library's process-wide registry.
+    String groupId = "shard-" + context.getShard() + "-run-" + createdNodeCount.incrementAndGet();
+    node = new NodeImpl(groupId, PeerIds.toPeerId(context.nodeName()));
     electionPolicy =
         new ElectionPolicy(
             context.nodeName(), context.voterNames(), context.channel()::getSilenceDuration);
@@ -64,8 +70,12 @@ public final class RaftNode implements Replica {
   /** Loads {@code store} into the listener and initializes the library. Peers get no answer yet. */
   public void start(RocksStateStore store) {
     stateMachine.loadState(store);
-    var storage = new StorageFactory(context.log(), store, new StorageGuard(failureHandler));
-    var options = new LibraryOptions(context.voterNames(), stateMachine, storage);
+    var storage =
+        new StorageFactory(
+            new LogStorageAdapter(context.log(), storageGuard),
+            new MetaStorageAdapter(context.log(), storageGuard),
+            new SnapshotStorageAdapter(context.log(), store, storageGuard));
+    var options = new LibraryOptions(node, context.voterNames(), stateMachine, storage);
     NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
     boolean initialized =
         ScopedValue.where(TransportRpcFactory.STARTING_NODE_CLIENT, rpcClient)
@@ -86,6 +96,7 @@ public final class RaftNode implements Replica {
     node.shutdown();
     try {
       node.join();
+      storageGuard.close();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new IllegalStateException("Interrupted while stopping shard=" + context.getShard(), e);

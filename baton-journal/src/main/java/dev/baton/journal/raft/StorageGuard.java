@@ -1,6 +1,8 @@
 package dev.baton.journal.raft;
 
 import java.io.IOException;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 
 /**
@@ -14,7 +16,8 @@ final class StorageGuard {
   }
 
   private final Consumer<Throwable> failureHandler;
-  private volatile boolean failed;
+  private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
+  private volatile boolean closed;
 
   StorageGuard(Consumer<Throwable> failureHandler) {
     this.failureHandler = failureHandler;
@@ -22,20 +25,36 @@ final class StorageGuard {
 
   /** Returns whether {@code operation} ran and succeeded. */
   boolean runOperation(Operation operation) {
-    if (failed) {
-      return false;
-    }
+    closeLock.readLock().lock();
     try {
+      if (closed) {
+        return false;
+      }
       operation.run();
       return true;
     } catch (IOException | RuntimeException e) {
       reportFailure(e);
       return false;
+    } finally {
+      closeLock.readLock().unlock();
+    }
+  }
+
+  /**
+   * Waits for running operations. The library's shutdown does not wait for a vote in progress,
+   * which must not overwrite the state of the next node.
+   */
+  void close() {
+    closeLock.writeLock().lock();
+    try {
+      closed = true;
+    } finally {
+      closeLock.writeLock().unlock();
     }
   }
 
   void reportFailure(Exception failure) {
-    failed = true;
+    closed = true;
     failureHandler.accept(failure);
   }
 }

@@ -3,7 +3,12 @@ package dev.baton.journal.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.baton.core.port.Keyspace;
+import dev.baton.journal.file.FileOperations;
 import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.rocksdb.AbstractNativeReference;
@@ -16,6 +21,7 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
 import org.rocksdb.WriteBufferManager;
 import org.rocksdb.WriteOptions;
@@ -29,7 +35,7 @@ public final class StoreResources implements Closeable {
   private static final int MIN_BLOB_BYTES = 256;
 
   static {
-    RocksDB.loadLibrary();
+    loadNativeLibrary();
   }
 
   private final List<AbstractNativeReference> nativeObjects = new ArrayList<>();
@@ -54,6 +60,21 @@ public final class StoreResources implements Closeable {
   @Override
   public void close() {
     nativeObjects.reversed().forEach(AbstractNativeReference::close);
+  }
+
+  // RocksDB deletes its extracted library only at a normal exit, so each crash would leak a copy.
+  private static void loadNativeLibrary() {
+    try {
+      Path directory = Files.createTempDirectory("baton-rocksdb");
+      try {
+        NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+        RocksDB.loadLibrary();
+      } finally {
+        FileOperations.deleteDirectory(directory);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot extract the RocksDB library to java.io.tmpdir", e);
+    }
   }
 
   private DBOptions createDatabaseOptions() {

@@ -1,0 +1,85 @@
+package dev.baton.journal;
+
+import static dev.baton.journal.TestCluster.awaitCondition;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DiskFaultTest extends ClusterTestBase {
+  @ParameterizedTest
+  @ValueSource(strings = {".segment", ".sst", ".blob", "MANIFEST"})
+  void repairsFlippedByteFromPeers(String fileNamePart) throws IOException {
+    cluster.commitUntilLogIsTruncated();
+    cluster.crashNode("c");
+
+    flipMiddleBytes("c", fileNamePart);
+    cluster.startNode("c");
+
+    cluster.assertNoLoss("c");
+    cluster.commitValues(5);
+    cluster.assertNoLossOnAnyNode();
+  }
+
+  @Test
+  void repairsEntriesThatLeaderCannotRead() throws IOException {
+    String laggingName = cluster.getFollowerName();
+    cluster.network.isolateNode(laggingName);
+    cluster.commitValues(40);
+    TestNode leader = cluster.awaitLeader();
+
+    flipMiddleBytes(leader.name, ".segment");
+    cluster.network.reconnectNode(laggingName);
+
+    awaitCondition().until(() -> leader.loadCount.get() > 1);
+    cluster.assertNoLossOnAnyNode();
+  }
+
+  @Test
+  void resumesAfterFullDiskIsFreed() {
+    TestNode node = cluster.awaitLeader();
+
+    node.disk.setFull(true);
+    cluster.commitValues(20);
+    awaitCondition().until(() -> node.loadCount.get() > 1);
+    node.disk.setFull(false);
+
+    cluster.commitValues(5);
+    cluster.assertNoLossOnAnyNode();
+  }
+
+  @Test
+  void acknowledgesNothingAfterFailedSync() {
+    cluster.crashNode(cluster.getFollowerName());
+    TestNode leader = cluster.awaitLeader();
+    TestNode follower = cluster.getNode(TestCluster.getOtherNames(leader.name).getLast());
+    int acknowledgedCount = cluster.getAcknowledgedCount();
+
+    follower.disk.setSyncFailing(true);
+
+    assertThat(cluster.proposeValues(leader, 5)).succeedsWithin(TIMEOUT);
+    assertThat(cluster.getAcknowledgedCount()).isEqualTo(acknowledgedCount);
+    follower.disk.setSyncFailing(false);
+    cluster.commitValues(5);
+    cluster.assertNoLossOnAnyNode();
+  }
+
+  private void flipMiddleBytes(String nodeName, String fileNamePart) throws IOException {
+    List<Path> files = cluster.listFiles(nodeName, fileNamePart);
+    assertThat(files).isNotEmpty();
+    for (Path path : files) {
+      try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+        long offset = file.length() / 2;
+        file.seek(offset);
+        int value = file.read();
+        file.seek(offset);
+        file.write(~value);
+      }
+    }
+  }
+}

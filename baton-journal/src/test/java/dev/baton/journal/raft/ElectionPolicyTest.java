@@ -1,0 +1,69 @@
+package dev.baton.journal.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ElectionPolicyTest {
+  private Duration serverSilence = Duration.ZERO;
+
+  @Test
+  void campaignsAtStartOnlyAsPreferredLeader() {
+    assertThat(countMillisUntilCampaign(createPolicy("a"))).isEqualTo(10);
+    assertThat(countMillisUntilCampaign(createPolicy("b")))
+        .isEqualTo(ElectionPolicy.SHARD_TIMEOUT_MILLIS);
+  }
+
+  // After a stall of this process, the transport reports a long silence at once.
+  @Test
+  void countsServerTimeoutInOwnTicks() {
+    ElectionPolicy policy = createPolicy("b");
+    policy.recordLeaderMessage("a");
+    serverSilence = Duration.ofMinutes(1);
+
+    assertThat(countMillisUntilCampaign(policy)).isEqualTo(ElectionPolicy.SERVER_TIMEOUT_MILLIS);
+  }
+
+  @Test
+  void waitsLongerWhileLeaderServerAnswers() {
+    ElectionPolicy policy = createPolicy("b");
+    policy.recordLeaderMessage("a");
+
+    assertThat(countMillisUntilCampaign(policy)).isEqualTo(ElectionPolicy.SHARD_TIMEOUT_MILLIS);
+  }
+
+  @Test
+  void waitsForSupportedCandidate() {
+    ElectionPolicy policy = createPolicy("a");
+    policy.postponeCampaign();
+
+    assertThat(countMillisUntilCampaign(policy)).isEqualTo(ElectionPolicy.CANDIDATE_TIMEOUT_MILLIS);
+  }
+
+  @Test
+  void takesPrecedenceOnlyOverLaterVoterThatHasNotRefused() {
+    ElectionPolicy policy = createPolicy("b");
+    assertThat(policy.hasPrecedenceOver("c")).isFalse();
+
+    countMillisUntilCampaign(policy);
+    assertThat(policy.hasPrecedenceOver("c")).isTrue();
+    assertThat(policy.hasPrecedenceOver("a")).isFalse();
+
+    policy.recordPreVoteRefusal("c");
+    assertThat(policy.hasPrecedenceOver("c")).isFalse();
+  }
+
+  private ElectionPolicy createPolicy(String nodeName) {
+    return new ElectionPolicy(nodeName, List.of("a", "b", "c"), _ -> serverSilence);
+  }
+
+  private static long countMillisUntilCampaign(ElectionPolicy policy) {
+    long elapsedMillis = 10;
+    while (!policy.advanceTime(10)) {
+      elapsedMillis += 10;
+    }
+    return elapsedMillis;
+  }
+}
