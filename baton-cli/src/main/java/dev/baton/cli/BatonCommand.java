@@ -6,6 +6,9 @@ import dev.baton.cli.client.ClusterCommand;
 import dev.baton.cli.client.EffectCommand;
 import dev.baton.cli.client.ProviderCommand;
 import dev.baton.cli.client.TaskCommand;
+import dev.baton.cli.harness.DemoCommand;
+import dev.baton.cli.harness.DevCommand;
+import dev.baton.cli.harness.FaultTestCommand;
 import dev.baton.protocol.Durations;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -22,6 +25,9 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     subcommands = {
       CommandLine.HelpCommand.class,
+      DemoCommand.class,
+      DevCommand.class,
+      FaultTestCommand.class,
       ServerCommand.class,
       WorkerCommand.class,
       TaskCommand.class,

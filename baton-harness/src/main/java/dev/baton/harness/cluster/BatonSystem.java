@@ -1,0 +1,157 @@
+package dev.baton.harness.cluster;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import com.google.common.base.Joiner;
+import dev.baton.harness.client.BatonHttpClient;
+import dev.baton.harness.client.TaskClient;
+import dev.baton.harness.network.HostId;
+import dev.baton.harness.network.Topology;
+import dev.baton.harness.system.JavaCommand;
+import dev.baton.harness.workload.ProviderSettings;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Runs Baton through its public commands, configuration file and HTTP API. */
+public final class BatonSystem implements SystemUnderTest {
+  private static final String MAIN_CLASS = "dev.baton.cli.BatonCommand";
+  private static final String STALE_REFUSAL_METRIC = "baton_stale_refusals_total";
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration PROVIDER_TIMEOUT_MARGIN = Duration.ofSeconds(10);
+  private static final YAMLMapper MAPPER = new YAMLMapper();
+
+  private final ClusterLayout layout;
+  private final HttpClient httpClient =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  public BatonSystem(ClusterLayout layout) throws IOException {
+    this.layout = layout;
+    for (String region : Topology.REGIONS) {
+      MAPPER.writeValue(getConfigFile(region).toFile(), buildConfig(region));
+    }
+  }
+
+  @Override
+  public List<String> buildServerCommand(
+      HostId host, Path dataDirectory, List<String> javaOptions) {
+    return JavaCommand.buildCommand(
+        javaOptions,
+        MAIN_CLASS,
+        List.of(
+            "server",
+            "--config=" + getConfigFile(host.region()),
+            "--node=" + host.getName(),
+            "--data-dir=" + dataDirectory));
+  }
+
+  @Override
+  public Map<String, String> buildServerEnvironment(Path memoryDirectory) {
+    return Map.of("BATON_MARKER_DIR", memoryDirectory.toString());
+  }
+
+  @Override
+  public List<String> buildWorkerCommand(HostId host, List<String> javaOptions) {
+    var nearestFirstUrls = new LinkedHashSet<URI>(layout.listServerUrls(host.region()));
+    layout.listHosts().forEach(other -> nearestFirstUrls.add(layout.getServerUrl(other)));
+    return JavaCommand.buildCommand(
+        javaOptions,
+        MAIN_CLASS,
+        List.of(
+            "worker",
+            "--server=" + Joiner.on(',').join(nearestFirstUrls),
+            "--region=" + host.region()));
+  }
+
+  @Override
+  public boolean isServerReady(HostId host) throws InterruptedException {
+    return fetchPage(host, "/readyz").isPresent();
+  }
+
+  @Override
+  public long countStaleRefusals(HostId host) throws InterruptedException {
+    return fetchPage(host, "/metrics").stream()
+        .flatMap(String::lines)
+        .filter(line -> line.startsWith(STALE_REFUSAL_METRIC))
+        .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+        .sum();
+  }
+
+  @Override
+  public TaskClient createClient() {
+    return new BatonHttpClient(Topology.REGIONS.stream().map(layout::listServerUrls).toList());
+  }
+
+  private Optional<String> fetchPage(HostId host, String path) throws InterruptedException {
+    URI url = layout.getServerUrl(host).resolve(path);
+    try {
+      HttpResponse<String> response =
+          httpClient.send(
+              HttpRequest.newBuilder(url).timeout(REQUEST_TIMEOUT).build(),
+              HttpResponse.BodyHandlers.ofString());
+      return response.statusCode() == 200 ? Optional.of(response.body()) : Optional.empty();
+    } catch (IOException serverIsDown) {
+      return Optional.empty();
+    }
+  }
+
+  private Path getConfigFile(String region) {
+    return layout.directory().root().resolve("cluster-%s.yaml".formatted(region));
+  }
+
+  /** The regions' files differ only in the header that tells providers who is calling. */
+  private ObjectNode buildConfig(String region) {
+    ObjectNode config = MAPPER.createObjectNode().put("cluster_name", "test");
+    config.put("retention", formatDuration(layout.spec().retention()));
+    config.putObject("security").put("mode", "insecure");
+    ArrayNode nodes = config.putArray("nodes");
+    for (HostId host : layout.listHosts()) {
+      nodes
+          .addObject()
+          .put("name", host.getName())
+          .put("region", host.region())
+          .put("address", layout.getServerUrl(host).getAuthority());
+    }
+    ObjectNode providers = config.putObject("providers");
+    for (ProviderSettings provider : layout.providers()) {
+      providers.set(provider.name(), buildProviderConfig(provider, region));
+    }
+    layout.spec().serverConfig().forEach(config::putPOJO);
+    return config;
+  }
+
+  private ObjectNode buildProviderConfig(ProviderSettings provider, String region) {
+    ObjectNode config = MAPPER.createObjectNode();
+    config.put("base_url", layout.getProviderUrl(provider).toString()).put("http_version", "2");
+    config.put(
+        "request_timeout", formatDuration(provider.maxLatency().plus(PROVIDER_TIMEOUT_MARGIN)));
+    config
+        .putObject("headers")
+        .put("Baton-Test-Region", Integer.toString(Topology.REGIONS.indexOf(region)));
+    config.putArray("not_applied_status_codes").add(429).add(503);
+    if (provider.deduplicates()) {
+      config.putObject("deduplication").put("retention", formatDuration(provider.keyRetention()));
+    }
+    if (provider.answersStatusQueries()) {
+      config
+          .putObject("status_query")
+          .put("path", "/effects/{key}")
+          .put("max_per_second", provider.statusQueriesPerSecond());
+    }
+    layout.spec().providerConfig().forEach(config::putPOJO);
+    return config;
+  }
+
+  private static String formatDuration(Duration duration) {
+    return duration.toMillis() + "ms";
+  }
+}

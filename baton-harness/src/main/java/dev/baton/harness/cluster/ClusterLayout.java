@@ -1,0 +1,33 @@
+package dev.baton.harness.cluster;
+
+import dev.baton.harness.network.HostId;
+import dev.baton.harness.network.Network;
+import dev.baton.harness.network.Topology;
+import dev.baton.harness.workload.ProviderSettings;
+import java.net.URI;
+import java.util.List;
+
+/** What a test cluster consists of, and where each part listens. */
+public record ClusterLayout(
+    ClusterSpec spec, List<ProviderSettings> providers, Network network, RunDirectory directory) {
+
+  public List<HostId> listHosts() {
+    return Topology.listHosts(spec.serversPerRegion());
+  }
+
+  public URI getServerUrl(HostId host) {
+    return URI.create("http://%s:%d".formatted(network.getHostAddress(host), host.getFirstPort()));
+  }
+
+  public List<URI> listServerUrls(String region) {
+    return listHosts().stream()
+        .filter(host -> host.region().equals(region))
+        .map(this::getServerUrl)
+        .toList();
+  }
+
+  public URI getProviderUrl(ProviderSettings provider) {
+    int port = Topology.FIRST_PROVIDER_PORT + providers.indexOf(provider);
+    return URI.create("http://%s:%d".formatted(network.getProviderAddress(), port));
+  }
+}

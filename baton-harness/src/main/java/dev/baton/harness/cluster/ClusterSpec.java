@@ -1,0 +1,52 @@
+package dev.baton.harness.cluster;
+
+import static dev.baton.harness.workload.Settings.resolveValue;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Range;
+import dev.baton.harness.disk.Disk;
+import dev.baton.harness.network.Topology;
+import dev.baton.harness.workload.Settings;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The {@code cluster} section of a scenario.
+ *
+ * @param coresPerRegion the cores to which each region is pinned, if the machine has enough
+ * @param shiftableClocks whether processes run with the agent that clock faults need
+ * @param serverConfig further top-level keys of the servers' configuration file
+ * @param providerConfig further keys for every provider in that file
+ */
+public record ClusterSpec(
+    Integer serversPerRegion,
+    Integer workersPerServer,
+    Integer coresPerRegion,
+    Disk.Kind disk,
+    boolean shiftableClocks,
+    Duration retention,
+    Map<String, Object> serverConfig,
+    Map<String, Object> providerConfig,
+    List<String> serverJavaOptions,
+    List<String> workerJavaOptions) {
+
+  public ClusterSpec {
+    serversPerRegion =
+        resolveValue(
+            "servers_per_region",
+            serversPerRegion,
+            1,
+            Range.closed(1, Topology.MAX_HOSTS_PER_REGION));
+    workersPerServer =
+        resolveValue("workers_per_server", workersPerServer, 1, Range.closed(1, 100));
+    coresPerRegion = resolveValue("cores_per_region", coresPerRegion, 4, Range.closed(1, 1024));
+    disk = requireNonNullElse(disk, Disk.Kind.PLAIN);
+    retention =
+        resolveValue("retention", retention, Duration.ofHours(24), Settings.POSITIVE_DURATION);
+    serverConfig = requireNonNullElse(serverConfig, Map.of());
+    providerConfig = requireNonNullElse(providerConfig, Map.of());
+    serverJavaOptions = requireNonNullElse(serverJavaOptions, List.of());
+    workerJavaOptions = requireNonNullElse(workerJavaOptions, List.of());
+  }
+}

@@ -1,0 +1,68 @@
+package dev.baton.harness.cluster;
+
+import com.google.common.base.Joiner;
+import com.google.common.collect.ImmutableList;
+import dev.baton.harness.network.Topology;
+import dev.baton.harness.system.JavaCommand;
+import java.util.List;
+
+/**
+ * Divides a machine between the regions and the harness. If it is too small to give each region its
+ * own cores, all processes share them and every JVM runs with options for low overhead.
+ *
+ * @param cores the cores that the run may use; empty to leave the affinity alone
+ */
+public record CoreAllocation(List<Integer> cores, ClusterSpec spec) {
+  private static final int MIN_HARNESS_CORE_COUNT = 2;
+
+  public boolean isPinned() {
+    return cores.size() >= getFirstHarnessIndex() + MIN_HARNESS_CORE_COUNT;
+  }
+
+  public List<String> getHarnessCommandPrefix() {
+    return getCommandPrefix(getFirstHarnessIndex(), cores.size());
+  }
+
+  public List<String> getLoadGeneratorJavaOptions() {
+    return getJavaOptions(20, List.of());
+  }
+
+  List<String> getRegionCommandPrefix(String region) {
+    int firstIndex = Topology.REGIONS.indexOf(region) * spec.coresPerRegion();
+    return getCommandPrefix(firstIndex, firstIndex + spec.coresPerRegion());
+  }
+
+  List<String> getServerJavaOptions() {
+    return getJavaOptions(10.0 / spec.serversPerRegion(), spec.serverJavaOptions());
+  }
+
+  List<String> getWorkerJavaOptions() {
+    return getJavaOptions(6.0 / spec.serversPerRegion(), spec.workerJavaOptions());
+  }
+
+  List<String> getProviderJavaOptions() {
+    return getJavaOptions(8, List.of());
+  }
+
+  private int getFirstHarnessIndex() {
+    return Topology.REGIONS.size() * spec.coresPerRegion();
+  }
+
+  private List<String> getCommandPrefix(int fromIndex, int toIndex) {
+    if (cores.isEmpty()) {
+      return List.of();
+    }
+    return List.of(
+        "taskset",
+        "-c",
+        Joiner.on(',').join(isPinned() ? cores.subList(fromIndex, toIndex) : cores));
+  }
+
+  private List<String> getJavaOptions(double maxHeapPercent, List<String> userOptions) {
+    return ImmutableList.<String>builder()
+        .add("-XX:MaxRAMPercentage=" + maxHeapPercent)
+        .addAll(isPinned() ? List.of() : JavaCommand.LOW_OVERHEAD_OPTIONS)
+        .addAll(userOptions)
+        .build();
+  }
+}

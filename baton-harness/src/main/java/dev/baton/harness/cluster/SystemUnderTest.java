@@ -1,0 +1,31 @@
+package dev.baton.harness.cluster;
+
+import dev.baton.harness.client.TaskClient;
+import dev.baton.harness.network.HostId;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+
+/** Everything that the test cluster knows about the product that runs on it. */
+public interface SystemUnderTest {
+  /** Writes the system's configuration. */
+  interface Factory {
+    SystemUnderTest createSystem(ClusterLayout layout) throws IOException;
+  }
+
+  List<String> buildServerCommand(HostId host, Path dataDirectory, List<String> javaOptions);
+
+  /** {@code memoryDirectory} survives a process restart and is emptied by a reboot. */
+  Map<String, String> buildServerEnvironment(Path memoryDirectory);
+
+  List<String> buildWorkerCommand(HostId host, List<String> javaOptions);
+
+  /** Returns whether the host's server has caught up and reaches a majority. */
+  boolean isServerReady(HostId host) throws InterruptedException;
+
+  /** Returns how many stale commands and calls the host's server has refused since it started. */
+  long countStaleRefusals(HostId host) throws InterruptedException;
+
+  TaskClient createClient();
+}

@@ -1,0 +1,110 @@
+package dev.baton.harness.fault;
+
+import static com.google.common.base.Preconditions.checkState;
+import static com.google.common.collect.ImmutableSet.toImmutableSet;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.baton.harness.check.FaultEvent;
+import dev.baton.harness.check.FaultImpact;
+import dev.baton.harness.network.HostId;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+
+/**
+ * Injects and heals one fault at its times, and returns its events for the checker. It throws if
+ * the fault did not take effect.
+ *
+ * @param startNanos the time from which the schedule counts
+ * @param endNanos the time at which the load stops
+ * @param listener receives a line for each injection and heal
+ */
+public record FaultExecution(
+    ScheduledFault fault,
+    FaultContext context,
+    long startNanos,
+    long endNanos,
+    Consumer<String> listener)
+    implements Callable<List<FaultEvent>> {
+  private static final Duration LOG_POLL_INTERVAL = Duration.ofMillis(10);
+
+  @Override
+  public List<FaultEvent> call() throws IOException, InterruptedException {
+    sleepUntil(startNanos + fault.at().toNanos());
+    if (fault.afterLog() != null) {
+      awaitLogMatch(fault.afterLog());
+    }
+    var logWatcher = new LogWatcher(context.listTargetHosts());
+    listener.accept("FAULT: " + describeFault());
+    long injectionStartNanos = System.nanoTime();
+    ActiveFault activeFault = fault.inject().inject(context);
+    long injectedNanos = System.nanoTime();
+
+    Duration duration = fault.duration();
+    sleepUntil(duration == null ? endNanos : injectedNanos + duration.toNanos());
+    checkState(
+        activeFault.hasTakenEffect().getAsBoolean(), "The %s did not take effect", describeFault());
+    long healNanos = duration == null ? FaultEvent.NOT_HEALED : System.nanoTime();
+    if (duration != null) {
+      listener.accept("HEAL: " + describeFault());
+      activeFault.healAction().heal();
+    }
+    checkState(
+        injectedNanos < endNanos, "The %s was not complete when the load ended", describeFault());
+    if (fault.expectLog() != null) {
+      sleepUntil(endNanos);
+      checkState(
+          logWatcher.hasMatch(fault.expectLog()),
+          "The %s did not take effect: no server logged '%s'",
+          describeFault(),
+          fault.expectLog());
+    }
+    return createEvents(injectionStartNanos, injectedNanos, healNanos);
+  }
+
+  private List<FaultEvent> createEvents(
+      long injectionStartNanos, long injectedNanos, long healNanos) {
+    Set<String> regions =
+        context.listTargetIds().stream().map(HostId::region).collect(toImmutableSet());
+    List<FaultImpact> impacts =
+        fault.stopsQuorum()
+            ? List.of(fault.inject().getImpact(), FaultImpact.QUORUM_LOSS)
+            : List.of(fault.inject().getImpact());
+    return impacts.stream()
+        .map(
+            impact ->
+                new FaultEvent(
+                    describeFault(),
+                    impact,
+                    regions,
+                    fault.getProviderName(),
+                    injectionStartNanos,
+                    injectedNanos,
+                    healNanos))
+        .toList();
+  }
+
+  private void awaitLogMatch(Pattern pattern) throws IOException, InterruptedException {
+    var logWatcher = new LogWatcher(context.listTargetHosts());
+    while (!logWatcher.hasMatch(pattern)) {
+      checkState(
+          System.nanoTime() < endNanos,
+          "The %s was not injected: no server logged '%s'",
+          describeFault(),
+          pattern);
+      Thread.sleep(LOG_POLL_INTERVAL);
+    }
+  }
+
+  private String describeFault() {
+    return fault.inject().describe(context);
+  }
+
+  private static void sleepUntil(long timeNanos) throws InterruptedException {
+    NANOSECONDS.sleep(timeNanos - System.nanoTime());
+  }
+}

@@ -1,0 +1,13 @@
+package dev.baton.harness.network;
+
+/** One simulated machine. {@code number} counts from 1 within the region. */
+public record HostId(String region, int number) {
+  public String getName() {
+    return region + number;
+  }
+
+  /** Returns the first of ten ports that no other host uses: 7100 for a1, 7210 for b2. */
+  public int getFirstPort() {
+    return 7100 + 100 * Topology.REGIONS.indexOf(region) + 10 * (number - 1);
+  }
+}

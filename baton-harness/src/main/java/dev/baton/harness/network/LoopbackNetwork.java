@@ -1,0 +1,82 @@
+package dev.baton.harness.network;
+
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Puts every host on 127.0.0.1. There is no delay, no partition, and a crash resets connections.
+ */
+public final class LoopbackNetwork implements Network {
+  private static final String ADDRESS = "127.0.0.1";
+
+  /**
+   * Refuses ports that are in use, so that the harness never mistakes another cluster for its own.
+   */
+  public LoopbackNetwork(List<HostId> hosts) throws IOException {
+    for (HostId host : hosts) {
+      checkPortIsFree(host.getFirstPort());
+    }
+    checkPortIsFree(Topology.FIRST_PROVIDER_PORT);
+    checkPortIsFree(Topology.PROVIDER_CONTROL_PORT);
+  }
+
+  @Override
+  public String getHostAddress(HostId host) {
+    return ADDRESS;
+  }
+
+  @Override
+  public String getProviderAddress() {
+    return ADDRESS;
+  }
+
+  @Override
+  public List<String> getCommandPrefix(HostId host) {
+    return List.of();
+  }
+
+  @Override
+  public Optional<ProcessHandle> getForwarder() {
+    return Optional.empty();
+  }
+
+  @Override
+  public Cut cutLinks(List<HostId> sources, List<HostId> destinations) {
+    throw new UnsupportedOperationException("Cutting a link needs network namespaces.");
+  }
+
+  @Override
+  public Cut cutProviders(List<HostId> hosts) {
+    throw new UnsupportedOperationException("Cutting off providers needs network namespaces.");
+  }
+
+  /** Does nothing: here, hosts whose processes have been killed refuse connections instead. */
+  @Override
+  public Cut disconnectHosts(List<HostId> hosts) {
+    return new Cut() {
+      @Override
+      public boolean hasTakenEffect() {
+        return false;
+      }
+
+      @Override
+      public void heal() {}
+    };
+  }
+
+  @Override
+  public void close() {}
+
+  private static void checkPortIsFree(int port) throws IOException {
+    try {
+      new ServerSocket(port, 0, InetAddress.ofLiteral(ADDRESS)).close();
+    } catch (BindException failure) {
+      throw new IOException(
+          "%s:%d is in use. Is baton dev already running?".formatted(ADDRESS, port), failure);
+    }
+  }
+}

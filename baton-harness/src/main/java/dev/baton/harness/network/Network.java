@@ -1,0 +1,38 @@
+package dev.baton.harness.network;
+
+import java.util.List;
+import java.util.Optional;
+
+/** Connects the hosts to each other and to the clients and providers. */
+public interface Network extends AutoCloseable {
+  String getHostAddress(HostId host);
+
+  /** Returns the address of the calling process, which the providers share. */
+  String getProviderAddress();
+
+  /** Returns the words that make the command after them run on the host's network. */
+  List<String> getCommandPrefix(HostId host);
+
+  /** Returns the process that carries the packets, if there is one. */
+  Optional<ProcessHandle> getForwarder();
+
+  /** Drops what the sources send to the destinations. The reverse direction is not affected. */
+  Cut cutLinks(List<HostId> sources, List<HostId> destinations);
+
+  /** Drops the packets between the hosts and the providers. */
+  Cut cutProviders(List<HostId> hosts);
+
+  /** Drops every packet to and from the hosts, so that no TCP reset reveals their failure. */
+  Cut disconnectHosts(List<HostId> hosts);
+
+  @Override
+  void close();
+
+  /** A set of links that drop packets. A link delivers again once all its cuts are healed. */
+  interface Cut {
+    /** Returns whether these links have dropped a packet since the cut began. */
+    boolean hasTakenEffect();
+
+    void heal();
+  }
+}

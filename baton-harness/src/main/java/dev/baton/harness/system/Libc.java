@@ -1,0 +1,138 @@
+package dev.baton.harness.system;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
+
+/** The Linux C library functions that the JDK does not expose. A failure throws with its errno. */
+public final class Libc {
+  public static final int O_RDONLY = 0;
+  public static final int O_RDWR = 2;
+  public static final int O_NONBLOCK = 0x800;
+  public static final int CLONE_NEWNET = 0x40000000;
+
+  private static final int MNT_DETACH = 2;
+  private static final int EINTR = 4;
+  private static final int EAGAIN = 11;
+
+  private static final MethodHandle OPEN = link("open", JAVA_INT, ADDRESS, JAVA_INT);
+  private static final MethodHandle SOCKET = link("socket", JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT);
+  private static final MethodHandle UNSHARE = link("unshare", JAVA_INT, JAVA_INT);
+  private static final MethodHandle IOCTL = link("ioctl", JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS);
+  private static final MethodHandle READ = link("read", JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_LONG);
+  private static final MethodHandle WRITE =
+      link("write", JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_LONG);
+  private static final MethodHandle PPOLL =
+      link("ppoll", JAVA_INT, ADDRESS, JAVA_LONG, ADDRESS, ADDRESS);
+  private static final MethodHandle MOUNT =
+      link("mount", JAVA_INT, ADDRESS, ADDRESS, ADDRESS, JAVA_LONG, ADDRESS);
+  private static final MethodHandle UMOUNT2 = link("umount2", JAVA_INT, ADDRESS, JAVA_INT);
+  private static final MethodHandle STRERROR = link("strerror", ADDRESS, JAVA_INT);
+
+  private static final ThreadLocal<MemorySegment> CALL_STATE =
+      ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(Linker.Option.captureStateLayout()));
+
+  private Libc() {}
+
+  public static int open(String path, int flags) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment name = arena.allocateFrom(path);
+      return invoke("open " + path, state -> (int) OPEN.invokeExact(state, name, flags));
+    }
+  }
+
+  public static int socket(int domain, int type) {
+    return invoke("socket", state -> (int) SOCKET.invokeExact(state, domain, type, 0));
+  }
+
+  /** Moves the calling thread, and no other, into new namespaces. */
+  public static void unshare(int flags) {
+    invoke("unshare", state -> (int) UNSHARE.invokeExact(state, flags));
+  }
+
+  public static void ioctl(int descriptor, long request, MemorySegment argument) {
+    invoke(
+        "ioctl 0x" + Long.toHexString(request),
+        state -> (int) IOCTL.invokeExact(state, descriptor, request, argument));
+  }
+
+  /** Returns the byte count, or -1 if nothing is available. The buffer's arena must stay open. */
+  public static int read(int descriptor, MemorySegment buffer) {
+    return invoke(
+        "read",
+        state -> (long) READ.invokeExact(state, descriptor, buffer.address(), buffer.byteSize()));
+  }
+
+  /** Writes one message to a device that takes it whole. The buffer's arena must stay open. */
+  public static void write(int descriptor, MemorySegment buffer) {
+    invoke(
+        "write",
+        state -> (long) WRITE.invokeExact(state, descriptor, buffer.address(), buffer.byteSize()));
+  }
+
+  /** Returns whether one {@code struct pollfd} became ready. A NULL timeout never expires. */
+  public static boolean ppoll(MemorySegment pollDescriptor, MemorySegment timeout) {
+    return 0
+        < invoke(
+            "ppoll",
+            state ->
+                (int) PPOLL.invokeExact(state, pollDescriptor, 1L, timeout, MemorySegment.NULL));
+  }
+
+  public static void mount(String type, Path directory, String options) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment typeName = arena.allocateFrom(type);
+      MemorySegment target = arena.allocateFrom(directory.toString());
+      MemorySegment data = arena.allocateFrom(options);
+      invoke(
+          "mount %s on %s".formatted(type, directory),
+          state -> (int) MOUNT.invokeExact(state, typeName, target, typeName, 0L, data));
+    }
+  }
+
+  public static void unmount(Path directory) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment target = arena.allocateFrom(directory.toString());
+      invoke("umount " + directory, state -> (int) UMOUNT2.invokeExact(state, target, MNT_DETACH));
+    }
+  }
+
+  private interface Downcall {
+    long invoke(MemorySegment callState) throws Throwable;
+  }
+
+  private static int invoke(String operation, Downcall downcall) {
+    MemorySegment state = CALL_STATE.get();
+    String reason;
+    try {
+      long result = downcall.invoke(state);
+      int errno = state.get(JAVA_INT, 0);
+      if (result >= 0 || errno == EINTR || errno == EAGAIN) {
+        return (int) result;
+      }
+      reason = ((MemorySegment) STRERROR.invokeExact(state, errno)).reinterpret(256).getString(0);
+    } catch (Throwable failure) {
+      throw new IllegalStateException("Cannot call " + operation, failure);
+    }
+    String message = operation + " failed: " + reason;
+    throw new UncheckedIOException(message, new IOException(message));
+  }
+
+  private static MethodHandle link(String name, MemoryLayout result, MemoryLayout... parameters) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(
+        linker.defaultLookup().findOrThrow(name),
+        FunctionDescriptor.of(result, parameters),
+        Linker.Option.captureCallState("errno"));
+  }
+}

@@ -1,0 +1,4 @@
+# With 20 ms of jitter and 1% packet loss between the regions, no call may become exposed.
+extends: base/small.yaml
+duration: 2m
+network: {jitter: 20ms, loss_percent: 1}
