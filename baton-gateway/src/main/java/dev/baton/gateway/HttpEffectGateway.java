@@ -33,6 +33,7 @@ public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
   private final EventLoopGroup eventLoops;
   private final ClusterRateLimits rateLimits;
   private volatile ImmutableMap<String, ProviderAdmission> providers = ImmutableMap.of();
+  private volatile boolean admissionStopped;
 
   /** Throws IllegalArgumentException if a file or class that a provider names cannot be used. */
   public HttpEffectGateway(
@@ -102,7 +103,7 @@ public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
   @Override
   public @Nullable Reservation tryReserve(String provider, int requestBytes) {
     ProviderAdmission admission = providers.get(provider);
-    return admission == null ? null : admission.tryReserve(requestBytes);
+    return admission == null || admissionStopped ? null : admission.tryReserve(requestBytes);
   }
 
   @Override
@@ -110,6 +111,11 @@ public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
       String provider, String effectKey, Consumer<StatusQueryResult> callback) {
     ProviderAdmission admission = providers.get(provider);
     return admission != null && admission.tryQueryStatus(effectKey, callback);
+  }
+
+  /** Refuses further reservations, for a drain. Reserved and open calls finish normally. */
+  public void stopAdmission() {
+    admissionStopped = true;
   }
 
   /** Returns the providers in order of name. */

@@ -8,7 +8,6 @@ import dev.baton.core.port.EffectGateway;
 import dev.baton.core.port.ProviderCall;
 import dev.baton.core.port.SendPermit;
 import dev.baton.core.port.StatusQueryResult;
-import dev.baton.gateway.config.ProviderConfig;
 import dev.baton.gateway.config.StatusQueryConfig;
 import dev.baton.gateway.limit.CircuitBreaker;
 import dev.baton.gateway.limit.ClusterRateLimits;
@@ -71,7 +70,8 @@ final class ProviderAdmission {
 
   EffectGateway.@Nullable Reservation tryReserve(int requestBytes) {
     ProviderClient current = client;
-    if (!current.canSendCall() || !tryAcquireCapacity(current.getConfig(), requestBytes)) {
+    if (!current.canSendCall()
+        || !tryAcquireCapacity(current.getMaxOpenCallCount(), requestBytes)) {
       return null;
     }
     Integer maxPerSecond = current.getConfig().maxCallsPerSecond();
@@ -113,8 +113,8 @@ final class ProviderAdmission {
     return true;
   }
 
-  private synchronized boolean tryAcquireCapacity(ProviderConfig config, int requestBytes) {
-    if (openCallCount >= config.maxConcurrentCallsPerServer()
+  private synchronized boolean tryAcquireCapacity(long maxOpenCallCount, int requestBytes) {
+    if (openCallCount >= maxOpenCallCount
         || openRequestBytes + requestBytes > MAX_OPEN_REQUEST_BYTES
         || !callBreaker.tryAdmitRequest()) {
       return false;

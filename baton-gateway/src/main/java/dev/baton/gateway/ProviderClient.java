@@ -100,6 +100,12 @@ final class ProviderClient {
     return callSender.isReachable() && querySender.isReachable();
   }
 
+  long getMaxOpenCallCount() {
+    // The excess covers the reservations whose permits are still being committed.
+    long connectionCapacity = Math.ceilDiv(callSender.getMaxRequestCount() * 9, 8);
+    return Math.min(config.maxConcurrentCallsPerServer(), connectionCapacity);
+  }
+
   boolean canSendCall() {
     return callSender.isReachable() && !callSender.isSaturated();
   }

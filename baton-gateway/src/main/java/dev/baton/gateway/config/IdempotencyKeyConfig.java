@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where a request carries its effect key. Exactly one component is set.
+ * Where a request carries its effect key: in a header, at one location in the body, or in both.
  *
  * @param jsonPointer a member that is added to a JSON object body
  * @param formField a field that is appended to a form body
@@ -23,14 +23,15 @@ public record IdempotencyKeyConfig(
       new IdempotencyKeyConfig("Idempotency-Key", null, null, null);
 
   public IdempotencyKeyConfig {
-    List<String> locations =
-        Stream.of(header, jsonPointer, formField, bodyPlaceholder)
-            .filter(Objects::nonNull)
-            .toList();
+    List<String> bodyLocations =
+        Stream.of(jsonPointer, formField, bodyPlaceholder).filter(Objects::nonNull).toList();
     checkArgument(
-        locations.size() == 1 && !locations.getFirst().isEmpty(),
-        "idempotency_key needs exactly one non-empty value for header, json_pointer, form_field or body_placeholder, but has %s",
-        locations);
+        header != null || !bodyLocations.isEmpty(),
+        "idempotency_key needs header, json_pointer, form_field or body_placeholder");
+    checkArgument(
+        bodyLocations.size() <= 1 && !bodyLocations.contains(""),
+        "idempotency_key takes one non-empty value for json_pointer, form_field or body_placeholder, but has %s",
+        bodyLocations);
     ConfigChecks.checkHeaderName("idempotency_key.header", header);
     if (jsonPointer != null) {
       ConfigChecks.checkJsonPointer("idempotency_key.json_pointer", jsonPointer);

@@ -30,7 +30,8 @@ final class ConnectionPool {
   // A superset of the connections that can send.
   private final SequencedSet<HttpConnection> candidates = new LinkedHashSet<>();
   private int connectingCount;
-  private int exchangesPerConnection = Http2Connection.MAX_STREAM_COUNT;
+  // An estimate at first, then the limit of the latest connection.
+  private volatile int exchangesPerConnection;
   private long nextConnectAtNanos = System.nanoTime();
   private volatile boolean reachable = true;
 
@@ -41,6 +42,7 @@ final class ConnectionPool {
     this.eventLoop = eventLoop;
     this.endpoint = endpoint;
     this.changeListener = changeListener;
+    exchangesPerConnection = endpoint.mayUseHttp2() ? Http2Connection.MAX_STREAM_COUNT : 1;
   }
 
   /** Safe for use by any thread. */
@@ -52,8 +54,9 @@ final class ConnectionPool {
     return connections.isEmpty() && connectingCount == 0;
   }
 
-  boolean isFull() {
-    return connections.size() >= endpoint.maxConnectionCount();
+  /** Safe for use by any thread. */
+  long getMaxExchangeCount() {
+    return (long) endpoint.maxConnectionCount() * exchangesPerConnection;
   }
 
   @Nullable HttpConnection findWritableConnection(long nowNanos) {
@@ -145,6 +148,7 @@ final class ConnectionPool {
     long nowNanos = System.nanoTime();
     nextConnectAtNanos = nowNanos + RECONNECT_DELAY_NANOS;
     if (reachable
+        && !eventLoop.isShuttingDown()
         && connections.stream()
             .noneMatch(connection -> nowNanos - connection.lastReadAtNanos < RECENT_READ_NANOS)) {
       LOG.warn("{} is unreachable: {}", endpoint.url(), cause.toString());

@@ -45,6 +45,10 @@ public record Endpoint(
         config.maxConnectionsPerServer());
   }
 
+  boolean mayUseHttp2() {
+    return httpVersion == null ? sslContext != null : httpVersion.equals("2");
+  }
+
   int getPort() {
     int defaultPort = sslContext == null ? 80 : 443;
     return url.getPort() < 0 ? defaultPort : url.getPort();

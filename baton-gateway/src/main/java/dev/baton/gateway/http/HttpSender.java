@@ -20,6 +20,7 @@ public final class HttpSender {
   private static final long HOLD_RETRY_MILLIS = 3;
   private static final long QUEUE_TIMEOUT_NANOS = SECONDS.toNanos(10);
   private static final long SATURATED_WAIT_NANOS = SECONDS.toNanos(1);
+  private static final long PAUSE_THRESHOLD_NANOS = MILLISECONDS.toNanos(500);
   private static final int MAX_REPLY_BUFFER_BYTES = 256 << 20;
 
   /** Bounds the time between the permit check of a request and its socket write. */
@@ -56,7 +57,12 @@ public final class HttpSender {
     return pool.isReachable();
   }
 
-  /** Returns whether a further request would only wait for a connection. */
+  /** Returns how many requests the connections can carry at once. */
+  public long getMaxRequestCount() {
+    return pool.getMaxExchangeCount();
+  }
+
+  /** Returns whether a request has been waiting for a connection for over a second. */
   public boolean isSaturated() {
     return saturated;
   }
@@ -97,9 +103,7 @@ public final class HttpSender {
       }
     }
     saturated =
-        !queue.isEmpty()
-            && (pool.isFull()
-                || queue.getFirst().getWaitNanos(System.nanoTime()) > SATURATED_WAIT_NANOS);
+        !queue.isEmpty() && queue.getFirst().getWaitNanos(System.nanoTime()) > SATURATED_WAIT_NANOS;
     dispatchScheduled = !held.isEmpty();
     if (dispatchScheduled) {
       held.reversed().forEach(queue::addFirst);
@@ -134,18 +138,23 @@ public final class HttpSender {
   private void scheduleTick() {
     if (!tickScheduled) {
       tickScheduled = true;
-      var _ = eventLoop.schedule(this::runTick, TICK_MILLIS, MILLISECONDS);
+      long scheduledAtNanos = System.nanoTime();
+      var _ = eventLoop.schedule(() -> runTick(scheduledAtNanos), TICK_MILLIS, MILLISECONDS);
     }
   }
 
-  private void runTick() {
+  private void runTick(long scheduledAtNanos) {
     boolean isProbing = probingEnabled && !pool.isReachable();
     tickScheduled = false;
     if (isProbing || !queue.isEmpty() || !pool.isEmpty()) {
       scheduleTick();
     }
     long nowNanos = System.nanoTime();
-    pool.enforceTimeouts(nowNanos);
+    // After a process pause, timers run before the sockets are read. A timeout would then discard
+    // a reply that has already arrived.
+    if (nowNanos - scheduledAtNanos < PAUSE_THRESHOLD_NANOS) {
+      pool.enforceTimeouts(nowNanos);
+    }
     while (!queue.isEmpty() && queue.getFirst().getWaitNanos(nowNanos) > QUEUE_TIMEOUT_NANOS) {
       queue.removeFirst().finishWith(new ExchangeResult.NotSent("queue_timeout"));
     }

@@ -29,7 +29,7 @@ final class RateCoordinator {
   static final long MAX_OVERLAP_NANOS = MILLISECONDS.toNanos(500);
 
   private static final long HOLDER_EXPIRY_NANOS = RateShare.LEASE_NANOS + RateShare.WINDOW_NANOS;
-  private static final long ROTATION_NANOS = SECONDS.toNanos(2);
+  private static final long ROTATION_NANOS = SECONDS.toNanos(4);
 
   private record Holder(
       long id, long sequence, int demand, int reservedCount, long updatedAtNanos) {}

@@ -1,0 +1,209 @@
+package dev.baton.gateway;
+
+import static dev.baton.gateway.GatewayFixture.VALID_PERMIT;
+import static dev.baton.gateway.GatewayFixture.waitUntil;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_SENT;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_UNKNOWN;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.baton.core.port.SendPermit;
+import dev.baton.protocol.AttemptResult;
+import dev.baton.protocol.AttemptStatus;
+import io.netty.handler.codec.http2.Http2Error;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ConnectionFailureTest {
+  private static final String HTTP_2 = "http_version: '2'";
+
+  @AutoClose final GatewayFixture fixture = new GatewayFixture();
+  @AutoClose final StubProvider provider = new StubProvider();
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+      '';                                                          UNKNOWN
+      not http||;                                                  UNKNOWN
+      HTTP/1.1 200 OK|Content-Le;                                  UNKNOWN
+      HTTP/1.1 100 Continue||;                                     UNKNOWN
+      HTTP/1.1 103 Hints||HTTP/1.1 402 No|Content-Length: 2||{};   DECLINED
+      HTTP/1.0 200 OK||{};                                         SUCCEEDED
+      HTTP/1.1 200 OK|Transfer-Encoding: chunked||1|{|1|}|0||;     SUCCEEDED
+      """)
+  void classifiesHttp1BytesFollowedByClose(String response, String expectedStatus)
+      throws IOException {
+    var arrivalCount = new AtomicInteger();
+    try (var server = createHttp1Server(response, arrivalCount)) {
+      fixture.configureProvider(server.getUrl());
+
+      AttemptResult result = fixture.sendCall("/holds");
+
+      assertThat(result.getStatus().name()).isEqualTo("ATTEMPT_STATUS_" + expectedStatus);
+      assertThat(result.getResponse().getBody().toStringUtf8())
+          .isEqualTo(expectedStatus.equals("UNKNOWN") ? "" : "{}");
+      assertThat(arrivalCount).hasValue(1);
+    }
+  }
+
+  @Test
+  void leavesTruncatedReplyUnknownOnlyIfItCanBeFetchedAgain() throws IOException {
+    try (var server =
+        createHttp1Server("HTTP/1.1 200 OK|Content-Length: 10||{", new AtomicInteger())) {
+      fixture.configureProvider(server.getUrl());
+      AttemptResult result = fixture.sendCall("/holds");
+      assertThat(result.getStatus()).isEqualTo(ATTEMPT_STATUS_SUCCEEDED);
+      assertThat(result.getResponse().getBodyOmitted()).isTrue();
+
+      fixture.configureProvider(server.getUrl(), "deduplication: {retention: 1h}");
+      assertThat(fixture.sendCall("/holds"))
+          .isEqualTo(AttemptResults.createResult(ATTEMPT_STATUS_UNKNOWN, "response_truncated"));
+    }
+  }
+
+  @Test
+  void checksPermitOnlyAfterWaitingForConnection() {
+    fixture.configureProvider(provider.getUrl(), "max_connections_per_server: 1");
+    provider.setHandler(_ -> {});
+    var first = fixture.startCall("/first", VALID_PERMIT);
+    waitUntil(() -> provider.arrivals.size() == 1);
+    var decision = new AtomicReference<>(SendPermit.Decision.SEND);
+    var queued = fixture.startCall("/queued", decision::get);
+    waitUntil(() -> !fixture.canReserve());
+
+    decision.set(SendPermit.Decision.DROP);
+    provider.arrivals.getFirst().sendReply(200, "{}");
+
+    assertThat(first.join().getStatus()).isEqualTo(ATTEMPT_STATUS_SUCCEEDED);
+    assertThat(queued.join().getStatus()).isEqualTo(ATTEMPT_STATUS_NOT_SENT);
+    assertThat(provider.arrivals).hasSize(1);
+  }
+
+  @Test
+  void readsReplyThatArrivedDuringPauseBeforeEnforcingTimeout() {
+    fixture.configureProvider(provider.getUrl(), "request_timeout: 2s");
+    provider.setHandler(_ -> {});
+    var answeredDuringPause = fixture.startCall("/first", VALID_PERMIT);
+    waitUntil(() -> provider.arrivals.size() == 1);
+    // The callback runs on the gateway's thread, so blocking it acts like a process pause.
+    var pause =
+        fixture
+            .startCall("/second", VALID_PERMIT)
+            .thenRun(
+                () -> {
+                  provider.arrivals.getFirst().sendReply(200, "{}");
+                  Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(2_100));
+                });
+    waitUntil(() -> provider.arrivals.size() == 2);
+
+    provider.arrivals.getLast().sendReply(200, "{}");
+    pause.join();
+
+    assertThat(answeredDuringPause.join().getStatus()).isEqualTo(ATTEMPT_STATUS_SUCCEEDED);
+  }
+
+  @Test
+  void reusesHttp1Connection() {
+    fixture.configureProvider(provider.getUrl(), "idle_timeout: 60s");
+
+    fixture.sendCall("/first");
+    fixture.sendCall("/second");
+
+    assertThat(provider.countConnections()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "REFUSED_STREAM, ATTEMPT_STATUS_NOT_APPLIED",
+    "CANCEL, ATTEMPT_STATUS_UNKNOWN",
+    "NO_ERROR, ATTEMPT_STATUS_UNKNOWN"
+  })
+  void classifiesStreamReset(Http2Error error, AttemptStatus expectedStatus) {
+    fixture.configureProvider(provider.getUrl(), HTTP_2);
+    provider.setHandler(arrival -> arrival.request().response().reset(error.code()));
+
+    assertThat(fixture.sendCall("/holds").getStatus()).isEqualTo(expectedStatus);
+    assertThat(provider.arrivals).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"NO_ERROR, ATTEMPT_STATUS_NOT_APPLIED", "INTERNAL_ERROR, ATTEMPT_STATUS_UNKNOWN"})
+  void classifiesStreamAboveGoAway(Http2Error error, AttemptStatus expectedStatus) {
+    fixture.configureProvider(provider.getUrl(), HTTP_2);
+    provider.setHandler(arrival -> arrival.request().connection().goAway(error.code(), 0));
+
+    assertThat(fixture.sendCall("/holds").getStatus()).isEqualTo(expectedStatus);
+    assertThat(provider.arrivals).hasSize(1);
+  }
+
+  @Test
+  void detectsSilentHttp2ConnectionBeforeRequestTimeout() throws IOException {
+    var droppedPort = new AtomicInteger();
+    try (var proxy = new ScriptedSocketServer(client -> forwardBytes(client, droppedPort))) {
+      fixture.configureProvider(proxy.getUrl(), HTTP_2, "request_timeout: 10m");
+      provider.setHandler(
+          arrival -> {
+            if (arrival.request().path().equals("/lost")) {
+              droppedPort.set(arrival.request().remoteAddress().port());
+            }
+          });
+      var lost = fixture.startCall("/lost", VALID_PERMIT);
+      waitUntil(() -> droppedPort.get() != 0);
+      // After 2 s of silence the connection takes no further call.
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(2_100));
+      var slow = fixture.startCall("/slow", VALID_PERMIT);
+
+      assertThat(lost.join())
+          .isEqualTo(AttemptResults.createResult(ATTEMPT_STATUS_UNKNOWN, "connection_lost"));
+      waitUntil(() -> provider.arrivals.size() == 2);
+      provider.arrivals.getLast().sendReply(200, "{}");
+      assertThat(slow.join().getStatus()).isEqualTo(ATTEMPT_STATUS_SUCCEEDED);
+    }
+  }
+
+  /** Discards what the provider sends to {@code droppedPort}. */
+  private void forwardBytes(Socket client, AtomicInteger droppedPort) throws IOException {
+    try (var upstream = new Socket(InetAddress.ofLiteral("127.0.0.1"), provider.getPort())) {
+      ScriptedSocketServer.runScript(
+          upstream, _ -> client.getInputStream().transferTo(upstream.getOutputStream()));
+      InputStream input = upstream.getInputStream();
+      byte[] buffer = new byte[4_096];
+      for (int length = input.read(buffer); length >= 0; length = input.read(buffer)) {
+        if (upstream.getLocalPort() != droppedPort.get()) {
+          client.getOutputStream().write(buffer, 0, length);
+        }
+      }
+    }
+  }
+
+  /**
+   * Reads a request with the body {}, then writes {@code response} with CRLF for each vertical bar.
+   */
+  private static ScriptedSocketServer createHttp1Server(String response, AtomicInteger arrivalCount)
+      throws IOException {
+    return new ScriptedSocketServer(
+        socket -> {
+          InputStream input = socket.getInputStream();
+          for (int next = input.read(); next != '}'; next = input.read()) {
+            if (next < 0) {
+              return;
+            }
+          }
+          arrivalCount.incrementAndGet();
+          socket.getOutputStream().write(response.replace("|", "\r\n").getBytes(UTF_8));
+        });
+  }
+}

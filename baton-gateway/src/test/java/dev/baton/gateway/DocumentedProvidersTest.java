@@ -1,0 +1,211 @@
+package dev.baton.gateway;
+
+import static dev.baton.gateway.GatewayFixture.KEY;
+import static dev.baton.gateway.GatewayFixture.PROVIDER;
+import static dev.baton.gateway.GatewayFixture.createPost;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_DECLINED_STORED;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_UNKNOWN;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.hash.Hashing;
+import dev.baton.core.port.StatusQueryResult;
+import dev.baton.protocol.Outcome;
+import dev.baton.protocol.StepResult;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Runs the files in docs/providers against simulations of each provider's published behaviour. */
+class DocumentedProvidersTest {
+  private static final Path DIRECTORY = Path.of("../docs/providers");
+
+  private record Reply(int statusCode, String body) {}
+
+  @AutoClose final GatewayFixture fixture = new GatewayFixture();
+  @AutoClose final StubProvider provider = new StubProvider();
+  @TempDir Path pluginDirectory;
+
+  @ParameterizedTest
+  @CsvSource({"200, SUCCEEDED", "400, DECLINED_STORED", "402, DECLINED_STORED", "500, UNKNOWN"})
+  void stripeReplaysCachedResultAfterLostReply(int statusCode, String expectedStatus)
+      throws IOException {
+    configureProvider("stripe", provider);
+    Map<String, Reply> cache = simulateKeyCache(new Reply(statusCode, "{}"));
+    var request =
+        createPost("/v1/payment_intents", "amount=1990&currency=eur")
+            .setContentType(RequestFactory.FORM_TYPE);
+
+    assertThat(fixture.sendCall(request).getStatus()).isEqualTo(ATTEMPT_STATUS_UNKNOWN);
+    assertThat(fixture.sendCall(request).getStatus().name())
+        .isEqualTo("ATTEMPT_STATUS_" + expectedStatus);
+
+    assertThat(cache).containsOnlyKeys(KEY);
+    assertThat(provider.arrivals)
+        .extracting(arrival -> arrival.body().toString())
+        .containsOnly("amount=1990&currency=eur");
+  }
+
+  @Test
+  void adyenReplaysRefusalWithinOneRegionalEndpointOnly() throws IOException {
+    configureProvider("adyen", provider);
+    Map<String, Reply> cache = simulateKeyCache(new Reply(200, "{\"resultCode\": \"Refused\"}"));
+
+    assertThat(fixture.sendCall("/payments").getStatus()).isEqualTo(ATTEMPT_STATUS_UNKNOWN);
+    assertThat(fixture.sendCall("/payments").getStatus()).isEqualTo(ATTEMPT_STATUS_DECLINED_STORED);
+    assertThat(cache).containsOnlyKeys(KEY);
+    assertThat(provider.arrivals.getLast().body().toJsonObject().getString("reference"))
+        .isEqualTo(KEY);
+
+    long fingerprint = fixture.gateway.getPolicy(PROVIDER).endpointFingerprint();
+    try (var otherRegion = new StubProvider()) {
+      configureProvider("adyen", otherRegion);
+      assertThat(fixture.gateway.getPolicy(PROVIDER).endpointFingerprint())
+          .isNotEqualTo(fingerprint);
+    }
+  }
+
+  @Test
+  void rapidBookingIsFoundAfterLookupLag() throws IOException {
+    configureProvider("rapid", provider);
+    String itinerary =
+        "{\"itinerary_id\": \"7\", \"rooms\": [{\"status\": \"booked\"}], \"total\": 19.90}";
+    var lookupReplies =
+        new ArrayDeque<>(List.of("[]", "[{\"itinerary_id\": \"7\"}]", "[" + itinerary + "]"));
+    Set<String> references = new HashSet<>();
+    provider.setHandler(
+        arrival -> {
+          if (!hasRapidSignature(arrival)) {
+            arrival.sendReply(401, "{}");
+          } else if (arrival.body().length() > 0) {
+            references.add(arrival.body().toJsonObject().getString("affiliate_reference_id"));
+            arrival.sendReply(504, "");
+          } else {
+            arrival.sendReply(
+                200,
+                references.contains(arrival.request().getParam("affiliate_reference_id"))
+                    ? lookupReplies.remove()
+                    : "[]");
+          }
+        });
+
+    assertThat(fixture.sendCall("/v3/itineraries?token=t").getStatus())
+        .isEqualTo(ATTEMPT_STATUS_UNKNOWN);
+    assertThat(fixture.gateway.getPolicy(PROVIDER).keyRetention()).isZero();
+    assertThat(fixture.queryStatus(KEY)).isEqualTo(new StatusQueryResult.NotFound());
+    assertThat(fixture.queryStatus(KEY)).isEqualTo(new StatusQueryResult.InProgress());
+    StepResult result = ((StatusQueryResult.Completed) fixture.queryStatus(KEY)).result();
+    assertThat(result.getOutcome()).isEqualTo(Outcome.OUTCOME_SUCCEEDED);
+    assertThat(result.getResponse().getBody().toStringUtf8()).isEqualTo(itinerary);
+  }
+
+  @Test
+  void sendGridCarriesKeyOnlyAsCustomArgument() throws IOException {
+    configureProvider("sendgrid", provider);
+    provider.setHandler(arrival -> arrival.request().connection().close());
+
+    assertThat(fixture.sendCall("/v3/mail/send").getStatus()).isEqualTo(ATTEMPT_STATUS_UNKNOWN);
+
+    assertThat(fixture.gateway.getPolicy(PROVIDER).keyRetention()).isZero();
+    assertThat(provider.arrivals)
+        .singleElement()
+        .satisfies(
+            arrival -> {
+              assertThat(arrival.body())
+                  .hasToString("{\"custom_args\":{\"effect_key\":\"" + KEY + "\"}}");
+              assertThat(arrival.request().getHeader("Idempotency-Key")).isNull();
+            });
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      stripe   | /v1/refunds          | 400 | {"error":{"type":"idempotency_error"}}      | UNKNOWN
+      stripe   | /v1/refunds          | 400 | {"error":{"type":"invalid_request_error"}}  | DECLINED
+      stripe   | /v1/refunds          | 409 | {}                                          | UNKNOWN
+      adyen    | /payments            | 200 | {"resultCode":"Authorised"}                 | SUCCEEDED
+      adyen    | /payments            | 200 | {"resultCode":"Pending"}                    | ACCEPTED
+      adyen    | /payments            | 422 | {"errorCode":"704"}                         | UNKNOWN
+      adyen    | /payments/7/captures | 201 | {"status":"received"}                       | ACCEPTED
+      rapid    | /v3/itineraries      | 400 | {"errors":[{"type":"duplicate_itinerary"}]} | ACCEPTED
+      rapid    | /v3/itineraries      | 409 | {"type":"price_mismatch"}                   | DECLINED
+      sendgrid | /v3/mail/send        | 202 | ''                                          | SUCCEEDED
+      sendgrid | /v3/mail/send        | 403 | {"errors":[]}                               | DECLINED
+      sendgrid | /v3/mail/send        | 500 | {"errors":[]}                               | UNKNOWN
+      """)
+  void classifiesPublishedReply(
+      String name, String path, int statusCode, String body, String expectedStatus)
+      throws IOException {
+    configureProvider(name, provider);
+    provider.setHandler(arrival -> arrival.sendReply(statusCode, body));
+
+    assertThat(fixture.sendCall(path).getStatus().name())
+        .isEqualTo("ATTEMPT_STATUS_" + expectedStatus);
+  }
+
+  /**
+   * The first request for a key stores {@code result} and loses its reply. Later ones replay it.
+   */
+  private Map<String, Reply> simulateKeyCache(Reply result) {
+    Map<String, Reply> cache = new ConcurrentHashMap<>();
+    provider.setHandler(
+        arrival -> {
+          Reply cached = cache.putIfAbsent(arrival.request().getHeader("Idempotency-Key"), result);
+          if (cached == null) {
+            arrival.request().connection().close();
+          } else {
+            arrival
+                .addReplyHeader("Idempotent-Replayed", "true")
+                .sendReply(cached.statusCode(), cached.body());
+          }
+        });
+    return cache;
+  }
+
+  private static boolean hasRapidSignature(StubProvider.Arrival arrival) {
+    var matcher =
+        Pattern.compile("EAN APIKey=RAPID_API_KEY,Signature=(\\w+),timestamp=(\\d+)")
+            .matcher(arrival.request().getHeader("Authorization"));
+    return matcher.matches()
+        && matcher
+            .group(1)
+            .equals(
+                Hashing.sha512()
+                    .hashString("RAPID_API_KEYRAPID_SHARED_SECRET" + matcher.group(2), UTF_8)
+                    .toString())
+        && arrival.request().headers().contains("Customer-Ip");
+  }
+
+  /**
+   * Replaces base_url by that of {@code simulator}, and each variable by its own name. It removes
+   * max_calls_per_second, which would make each test wait for the coordinator's recovery period.
+   */
+  private void configureProvider(String name, StubProvider simulator) throws IOException {
+    String yaml = Files.readString(DIRECTORY.resolve(name + ".yaml"));
+    if (yaml.contains("${RAPID_PLUGIN_JAR}")) {
+      yaml =
+          yaml.replace(
+              "${RAPID_PLUGIN_JAR}",
+              PluginJars.buildJar(DIRECTORY.resolve("RapidSignature.java"), pluginDirectory)
+                  .toString());
+    }
+    fixture.configureProvider(
+        simulator.getUrl(),
+        yaml.replaceAll("(?m)^(base_url|max_calls_per_second):.*", "")
+            .replaceAll("\\$\\{(\\w+)}", "$1"));
+  }
+}

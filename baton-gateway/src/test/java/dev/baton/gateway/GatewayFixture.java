@@ -1,0 +1,147 @@
+package dev.baton.gateway;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import com.google.protobuf.ByteString;
+import dev.baton.core.port.ProviderCall;
+import dev.baton.core.port.SendPermit;
+import dev.baton.core.port.StatusQueryResult;
+import dev.baton.gateway.config.ProviderConfig;
+import dev.baton.protocol.AttemptResult;
+import dev.baton.protocol.ProviderRequest;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** A gateway with one provider, which coordinates its own rate limits. */
+final class GatewayFixture implements AutoCloseable {
+  static final String PROVIDER = "card";
+  static final String KEY = "k7f3k7f3k7f3k7f3k7f3";
+  static final SendPermit VALID_PERMIT = () -> SendPermit.Decision.SEND;
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final ObjectMapper YAML =
+      YAMLMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
+          .addModule(new SimpleModule().addDeserializer(Duration.class, new DurationDeserializer()))
+          .build();
+
+  final HttpEffectGateway gateway = new HttpEffectGateway(Map.of(), this::handleRateRequest);
+
+  GatewayFixture() {
+    gateway.startRateCoordination();
+  }
+
+  static ProviderConfig parseConfig(String yaml) {
+    try {
+      return YAML.readValue(yaml, ProviderConfig.class);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static ProviderRequest.Builder createPost(String path, String body) {
+    return ProviderRequest.newBuilder()
+        .setProvider(PROVIDER)
+        .setMethod("POST")
+        .setPath(path)
+        .setBody(ByteString.copyFromUtf8(body));
+  }
+
+  static void waitUntil(BooleanSupplier condition) {
+    await()
+        .atMost(TIMEOUT)
+        .pollInSameThread()
+        .pollDelay(Duration.ZERO)
+        .pollInterval(Duration.ofMillis(5))
+        .until(condition::getAsBoolean);
+  }
+
+  void configureProvider(String baseUrl, String... settings) {
+    // The first handshake in a JVM can outlast the default timeout on a busy machine.
+    String yaml = "base_url: " + baseUrl + "\nconnect_timeout: 20s\n" + String.join("\n", settings);
+    gateway.reloadProviders(Map.of(PROVIDER, parseConfig(yaml)));
+  }
+
+  boolean canReserve() {
+    var reservation = gateway.tryReserve(PROVIDER, 0);
+    if (reservation != null) {
+      reservation.release();
+    }
+    return reservation != null;
+  }
+
+  /** Waits for a reservation, then starts the call. */
+  CompletableFuture<AttemptResult> startCall(ProviderCall call, SendPermit permit) {
+    var result = new CompletableFuture<AttemptResult>();
+    BooleanSupplier attempt =
+        () -> {
+          var reservation =
+              gateway.tryReserve(call.request().getProvider(), call.request().getSerializedSize());
+          if (reservation != null) {
+            reservation.sendCall(call, permit, result::complete);
+          }
+          return reservation != null;
+        };
+    if (!attempt.getAsBoolean()) {
+      waitUntil(attempt);
+    }
+    return result.orTimeout(TIMEOUT.toSeconds(), SECONDS);
+  }
+
+  CompletableFuture<AttemptResult> startCall(String path, SendPermit permit) {
+    return startCall(new ProviderCall(createPost(path, "{}").build(), KEY, 1, ""), permit);
+  }
+
+  List<CompletableFuture<AttemptResult>> startCalls(int callCount) {
+    return IntStream.range(0, callCount)
+        .mapToObj(index -> startCall("/" + index, VALID_PERMIT))
+        .toList();
+  }
+
+  AttemptResult sendCall(ProviderRequest.Builder request) {
+    return startCall(new ProviderCall(request.build(), KEY, 1, ""), VALID_PERMIT).join();
+  }
+
+  AttemptResult sendCall(String path) {
+    return startCall(path, VALID_PERMIT).join();
+  }
+
+  StatusQueryResult queryStatus(String effectKey) {
+    var result = new CompletableFuture<StatusQueryResult>();
+    waitUntil(() -> gateway.tryQueryStatus(PROVIDER, effectKey, result::complete));
+    return result.orTimeout(TIMEOUT.toSeconds(), SECONDS).join();
+  }
+
+  @Override
+  public void close() {
+    gateway.close();
+  }
+
+  private CompletableFuture<ByteString> handleRateRequest(ByteString request) {
+    return gateway.handleRateRequest(request);
+  }
+
+  private static final class DurationDeserializer extends JsonDeserializer<Duration> {
+    @Override
+    public Duration deserialize(JsonParser parser, DeserializationContext context)
+        throws IOException {
+      return Duration.parse("PT" + parser.getText());
+    }
+  }
+}

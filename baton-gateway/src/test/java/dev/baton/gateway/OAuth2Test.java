@@ -1,0 +1,110 @@
+package dev.baton.gateway;
+
+import static dev.baton.gateway.GatewayFixture.waitUntil;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_APPLIED;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_SENT;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class OAuth2Test {
+  @AutoClose final GatewayFixture fixture = new GatewayFixture();
+  @AutoClose final StubProvider provider = new StubProvider();
+  @AutoClose final StubProvider tokenServer = new StubProvider();
+
+  @Test
+  void sharesOneTokenBetweenConcurrentCalls() {
+    configureOAuth2("basic", 3_600);
+
+    fixture.startCalls(20).forEach(CompletableFuture::join);
+
+    assertThat(getAuthorizations(provider)).hasSize(20).containsOnly("Bearer token-1");
+    assertThat(getAuthorizations(tokenServer))
+        .containsExactly(
+            "Basic " + Base64.getEncoder().encodeToString("zimlo:a%26b".getBytes(UTF_8)));
+    assertThat(tokenServer.arrivals.getFirst().body())
+        .hasToString("grant_type=client_credentials&scope=book+pay");
+  }
+
+  @Test
+  void sendsClientCredentialsInBody() {
+    configureOAuth2("body", 3_600);
+
+    fixture.sendCall("/holds");
+
+    assertThat(tokenServer.arrivals.getFirst().body().toString())
+        .endsWith("&client_id=zimlo&client_secret=a%26b");
+  }
+
+  @Test
+  void replacesRejectedTokenWithoutResending() {
+    configureOAuth2("basic", 3_600);
+    provider.setHandler(
+        arrival -> arrival.sendReply(provider.arrivals.size() == 1 ? 401 : 200, "{}"));
+
+    assertThat(fixture.sendCall("/holds").getStatus()).isEqualTo(ATTEMPT_STATUS_NOT_APPLIED);
+    assertThat(fixture.sendCall("/holds").getStatus()).isEqualTo(ATTEMPT_STATUS_SUCCEEDED);
+
+    assertThat(getAuthorizations(provider)).containsExactly("Bearer token-1", "Bearer token-2");
+  }
+
+  @Test
+  void replacesExpiringToken() {
+    configureOAuth2("basic", 1);
+
+    waitUntil(
+        () -> {
+          assertThat(fixture.sendCall("/holds").getStatus()).isEqualTo(ATTEMPT_STATUS_SUCCEEDED);
+          return getAuthorizations(provider).contains("Bearer token-2");
+        });
+  }
+
+  @Test
+  void sendsNothingUntilTokenEndpointRecovers() {
+    configureOAuth2("basic", 3_600);
+    tokenServer.setHandler(arrival -> arrival.sendReply(400, "{\"error\": \"invalid_client\"}"));
+
+    assertThat(fixture.sendCall("/holds"))
+        .isEqualTo(AttemptResults.createResult(ATTEMPT_STATUS_NOT_SENT, "authentication_failed"));
+    assertThat(provider.arrivals).isEmpty();
+
+    issueTokens(3_600);
+    waitUntil(() -> fixture.sendCall("/holds").getStatus() == ATTEMPT_STATUS_SUCCEEDED);
+  }
+
+  private void configureOAuth2(String clientAuthentication, int lifetimeSeconds) {
+    issueTokens(lifetimeSeconds);
+    fixture.configureProvider(
+        provider.getUrl(),
+        """
+        oauth2:
+          token_url: %s/token
+          client_id: zimlo
+          client_secret: a&b
+          scope: book pay
+          client_authentication: %s
+        """
+            .formatted(tokenServer.getUrl(), clientAuthentication));
+  }
+
+  private void issueTokens(int lifetimeSeconds) {
+    tokenServer.setHandler(
+        arrival ->
+            arrival.sendReply(
+                200,
+                "{\"access_token\": \"token-%d\", \"expires_in\": %d}"
+                    .formatted(tokenServer.arrivals.size(), lifetimeSeconds)));
+  }
+
+  private static List<String> getAuthorizations(StubProvider server) {
+    return server.arrivals.stream()
+        .map(arrival -> arrival.request().getHeader("Authorization"))
+        .toList();
+  }
+}

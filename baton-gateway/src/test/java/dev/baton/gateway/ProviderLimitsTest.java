@@ -1,0 +1,143 @@
+package dev.baton.gateway;
+
+import static dev.baton.gateway.GatewayFixture.KEY;
+import static dev.baton.gateway.GatewayFixture.PROVIDER;
+import static dev.baton.gateway.GatewayFixture.waitUntil;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_APPLIED;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_UNKNOWN;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.port.SendPermit;
+import dev.baton.core.port.StatusQueryResult;
+import dev.baton.gateway.config.ProviderConfig;
+import dev.baton.protocol.AttemptResult;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ProviderLimitsTest {
+  @AutoClose final GatewayFixture fixture = new GatewayFixture();
+  @AutoClose final StubProvider provider = new StubProvider();
+
+  @Test
+  void limitsConcurrentCallsOfOneProviderOnly() {
+    ProviderConfig config =
+        GatewayFixture.parseConfig(
+            "{base_url: '%s', max_concurrent_calls_per_server: 2}".formatted(provider.getUrl()));
+    fixture.gateway.reloadProviders(Map.of(PROVIDER, config, "hotel", config));
+    var first = fixture.gateway.tryReserve(PROVIDER, 1);
+
+    assertThat(fixture.gateway.tryReserve(PROVIDER, 1)).isNotNull();
+    assertThat(fixture.canReserve()).isFalse();
+    assertThat(fixture.gateway.tryReserve("hotel", 1)).isNotNull();
+    first.release();
+    assertThat(fixture.canReserve()).isTrue();
+  }
+
+  @Test
+  void finishesOpenCallAfterAdmissionStops() {
+    fixture.configureProvider(provider.getUrl());
+    var decision = new AtomicReference<>(SendPermit.Decision.HOLD);
+    var openCall = fixture.startCall("/holds", decision::get);
+
+    fixture.gateway.stopAdmission();
+    decision.set(SendPermit.Decision.SEND);
+
+    assertThat(fixture.canReserve()).isFalse();
+    assertThat(openCall.join().getStatus()).isEqualTo(ATTEMPT_STATUS_SUCCEEDED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1.1, 9", "2, 1152"})
+  void limitsReservationsToCapacityOfConnections(String httpVersion, int expectedCount) {
+    fixture.configureProvider(
+        provider.getUrl(), "http_version: '" + httpVersion + "'", "max_connections_per_server: 8");
+
+    assertThat(countAvailableReservations(1)).isEqualTo(expectedCount);
+  }
+
+  @Test
+  void limitsReservedBytes() {
+    fixture.configureProvider(provider.getUrl());
+
+    assertThat(countAvailableReservations(2 << 20)).isEqualTo(128);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"429, false", "503, true"})
+  void appliesRetryAfterToAllCallsOnlyFor429(int statusCode, boolean expectedAdmission) {
+    fixture.configureProvider(provider.getUrl(), "not_applied_status_codes: [429, 503]");
+    provider.setHandler(
+        arrival -> arrival.addReplyHeader("Retry-After", "50").sendReply(statusCode, "{}"));
+
+    AttemptResult result = fixture.sendCall("/holds");
+
+    assertThat(result.getStatus()).isEqualTo(ATTEMPT_STATUS_NOT_APPLIED);
+    assertThat(result.getRetryAfterMillis()).isEqualTo(50_000);
+    assertThat(fixture.canReserve()).isEqualTo(expectedAdmission);
+  }
+
+  @Test
+  void opensCircuitWhileProviderFailsAndClosesItAfterward() {
+    fixture.configureProvider(provider.getUrl());
+    provider.setHandler(arrival -> arrival.sendReply(500, "{}"));
+    waitUntil(() -> sendCallAndGetStatus().circuitOpen());
+
+    provider.setHandler(arrival -> arrival.sendReply(200, "{}"));
+    waitUntil(() -> !sendCallAndGetStatus().circuitOpen());
+
+    assertThat(sendCallAndGetStatus().attemptCounts())
+        .containsOnlyKeys(ATTEMPT_STATUS_UNKNOWN, ATTEMPT_STATUS_SUCCEEDED);
+  }
+
+  @Test
+  void sendsCallsAndStatusQueriesUnderTheirRateLimits() {
+    int limit = 40;
+    fixture.configureProvider(
+        provider.getUrl(),
+        "max_calls_per_second: " + limit,
+        "status_query: {path: '/effects/{key}', max_per_second: 2}");
+    provider.setHandler(arrival -> arrival.sendReply(200, "{\"state\": \"in_progress\"}"));
+    List<Long> sentAtNanos = new CopyOnWriteArrayList<>();
+    SendPermit recordingPermit =
+        () -> {
+          sentAtNanos.add(System.nanoTime());
+          return SendPermit.Decision.SEND;
+        };
+
+    Stream.generate(() -> fixture.startCall("/holds", recordingPermit))
+        .limit(2L * limit)
+        .toList()
+        .forEach(CompletableFuture::join);
+    long queriesStartedAtNanos = System.nanoTime();
+    for (int index = 0; index < 3; index++) {
+      assertThat(fixture.queryStatus(KEY)).isEqualTo(new StatusQueryResult.InProgress());
+    }
+
+    assertThat(sentAtNanos.getLast() - sentAtNanos.getFirst()).isGreaterThan(SECONDS.toNanos(1));
+    assertThat(System.nanoTime() - queriesStartedAtNanos).isGreaterThan(SECONDS.toNanos(1));
+    assertThat(provider.arrivals).hasSize(2 * limit + 3);
+    assertThat(provider.arrivals.getLast().request().path()).isEqualTo("/effects/" + KEY);
+  }
+
+  private long countAvailableReservations(int requestBytes) {
+    return Stream.generate(() -> fixture.gateway.tryReserve(PROVIDER, requestBytes))
+        .takeWhile(Objects::nonNull)
+        .count();
+  }
+
+  private ProviderStatus sendCallAndGetStatus() {
+    fixture.sendCall("/holds");
+    return fixture.gateway.getProviderStatuses().getFirst();
+  }
+}

@@ -1,0 +1,78 @@
+package dev.baton.gateway;
+
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_SENT;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.vertx.core.http.ClientAuth;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.net.PemKeyCertOptions;
+import io.vertx.core.net.PemTrustOptions;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ProviderTlsTest {
+  private static TestCertificate server;
+  private static TestCertificate client;
+
+  @AutoClose final GatewayFixture fixture = new GatewayFixture();
+
+  @BeforeAll
+  static void generateCertificates(@TempDir Path directory) throws Exception {
+    server = TestCertificate.generateCertificate(directory, "server", "ip:127.0.0.1");
+    client = TestCertificate.generateCertificate(directory, "client", "dns:client.test");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, h2", "false, http/1.1"})
+  void negotiatesVersionOverMutualTls(boolean serverHasAlpn, String expectedProtocol) {
+    try (var provider = new StubProvider(createOptions(server).setUseAlpn(serverHasAlpn))) {
+      fixture.configureProvider(provider.getUrl(), client.formatTlsSetting(server));
+
+      assertThat(fixture.sendCall("/holds").getStatus()).isEqualTo(ATTEMPT_STATUS_SUCCEEDED);
+      assertThat(provider.arrivals.getFirst().request().version().alpnName())
+          .isEqualTo(expectedProtocol);
+    }
+  }
+
+  @Test
+  void sendsNothingToUntrustedServer() {
+    assertNotSent(server, client.formatTlsSetting(client));
+  }
+
+  @Test
+  void sendsNothingToServerWithOtherHostName() {
+    assertNotSent(client, client.formatTlsSetting(client));
+  }
+
+  @Test
+  void sendsNothingIfServerRejectsClientCertificate() {
+    assertNotSent(server, server.formatTlsSetting(server));
+  }
+
+  private void assertNotSent(TestCertificate presented, String tlsSetting) {
+    try (var provider = new StubProvider(createOptions(presented).setUseAlpn(true))) {
+      fixture.configureProvider(provider.getUrl(), tlsSetting);
+
+      assertThat(fixture.sendCall("/holds"))
+          .isEqualTo(AttemptResults.createResult(ATTEMPT_STATUS_NOT_SENT, "connect_failed"));
+      assertThat(provider.arrivals).isEmpty();
+    }
+  }
+
+  private static HttpServerOptions createOptions(TestCertificate presented) {
+    return new HttpServerOptions()
+        .setSsl(true)
+        .setKeyCertOptions(
+            new PemKeyCertOptions()
+                .setCertPath(presented.certificateFile().toString())
+                .setKeyPath(presented.keyFile().toString()))
+        .setClientAuth(ClientAuth.REQUIRED)
+        .setTrustOptions(new PemTrustOptions().addCertPath(client.certificateFile().toString()));
+  }
+}

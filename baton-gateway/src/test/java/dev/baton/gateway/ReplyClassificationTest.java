@@ -1,0 +1,168 @@
+package dev.baton.gateway;
+
+import static dev.baton.gateway.GatewayFixture.KEY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.baton.core.port.StatusQueryResult;
+import dev.baton.gateway.spi.Classification;
+import dev.baton.gateway.spi.ProviderReply;
+import dev.baton.protocol.Outcome;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ReplyClassificationTest {
+  private static final String RULES =
+      """
+      response_rules:
+        - {method: POST, path: /orders/*/pay, when: {status_codes: [200], json: {/error: "*"}}, outcome: declined}
+        - {path: /soap, when: {status_codes: [500], body_contains: <SoldOut/>}, outcome: declined_stored}
+        - {when: {status_codes: [202]}, outcome: accepted}
+      """;
+
+  @ParameterizedTest
+  @CsvSource({
+    "200, SUCCEEDED",
+    "202, SUCCEEDED",
+    "302, UNKNOWN",
+    "400, DECLINED",
+    "401, NOT_APPLIED",
+    "402, DECLINED",
+    "403, UNKNOWN",
+    "408, UNKNOWN",
+    "409, UNKNOWN",
+    "422, DECLINED",
+    "429, NOT_APPLIED",
+    "500, UNKNOWN",
+    "503, UNKNOWN"
+  })
+  void appliesDefaults(int statusCode, Classification expected) {
+    assertThat(createClassifier("").classifyReply("POST", "/", createReply(statusCode, "")))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "402, other, true, DECLINED_STORED",
+    "400, other, true, DECLINED",
+    "400, replayed, true, DECLINED_STORED",
+    "400, replayed, false, DECLINED",
+    "500, replayed, true, UNKNOWN"
+  })
+  void recognizesStoredDecline(
+      int statusCode, String headerName, String headerValue, Classification expected) {
+    var classifier = createClassifier("deduplication: {retention: 1h, replay_header: Replayed}");
+    var reply =
+        new ProviderReply(statusCode, Map.of(headerName, headerValue), ByteString.EMPTY, false);
+
+    assertThat(classifier.classifyReply("POST", "/", reply)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      POST | /orders/7/pay?a=b | 200 | {"error":{"code":1}} | DECLINED
+      POST | /orders/7/pay     | 200 | {"error":null}       | SUCCEEDED
+      PUT  | /orders/7/pay     | 200 | {"error":1}          | SUCCEEDED
+      POST | /orders/7/8/pay   | 200 | {"error":1}          | SUCCEEDED
+      POST | /soap             | 500 | <a><SoldOut/></a>    | DECLINED_STORED
+      POST | /soap             | 500 | <a/>                 | UNKNOWN
+      POST | /other            | 202 | ''                   | ACCEPTED
+      """)
+  void appliesFirstMatchingRule(
+      String method, String path, int statusCode, String body, Classification expected) {
+    assertThat(createClassifier(RULES).classifyReply(method, path, createReply(statusCode, body)))
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void leavesReplyUnknownIfRuleNeedsOmittedBody() {
+    var reply = new ProviderReply(200, Map.of(), ByteString.EMPTY, true);
+
+    assertThat(createClassifier(RULES).classifyReply("POST", "/orders/7/pay", reply))
+        .isEqualTo(Classification.UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      200 | {"state":"in_progress"}                                    | InProgress
+      404 | {"state":"not_found"}                                      | NotFound
+      404 | ''                                                         | Inconclusive
+      404 | <html>not_found</html>                                     | Inconclusive
+      200 | {"state":"not_found"}                                      | Inconclusive
+      429 | {"state":"completed","status_code":200}                    | Inconclusive
+      200 | {"state":"completed"}                                      | Inconclusive
+      200 | {"state":"completed","status_code":500}                    | Inconclusive
+      200 | {"state":"completed","status_code":202}                    | InProgress
+      200 | {"state":"completed","status_code":204}                    | Completed
+      200 | {"state":"completed","status_code":200,"body":{"error":1}} | Inconclusive
+      """)
+  void parsesStandardStatusReply(int statusCode, String body, String expectedType) {
+    assertThat(parseStatusReply(statusCode, body).getClass().getSimpleName())
+        .isEqualTo(expectedType);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      200 | {"é": 19.90, "id": 9007199254740993} | OUTCOME_SUCCEEDED
+      200 | 19.90                                | OUTCOME_SUCCEEDED
+      402 | "no funds"                           | OUTCOME_DECLINED
+      """)
+  void returnsStoredBodyExactly(int statusCode, String body, Outcome expectedOutcome) {
+    var completed =
+        (StatusQueryResult.Completed)
+            parseStatusReply(
+                200,
+                "{\"state\": \"completed\", \"body\": %s , \"status_code\": %d}"
+                    .formatted(body, statusCode));
+
+    assertThat(completed.result().getOutcome()).isEqualTo(expectedOutcome);
+    assertThat(completed.result().getResponse().getStatusCode()).isEqualTo(statusCode);
+    assertThat(completed.result().getResponse().getBody().toStringUtf8()).isEqualTo(body);
+  }
+
+  @Test
+  void parsesRetryAfter() {
+    String date =
+        DateTimeFormatter.RFC_1123_DATE_TIME.format(
+            Instant.now().plusSeconds(600).atOffset(ZoneOffset.UTC));
+
+    assertThat(getRetryAfter(date)).isBetween(Duration.ofMinutes(9), Duration.ofMinutes(10));
+    assertThat(getRetryAfter("999999999999")).isEqualTo(Duration.ofHours(1));
+    assertThat(getRetryAfter("-1")).isZero();
+    assertThat(getRetryAfter("later")).isZero();
+  }
+
+  private static Duration getRetryAfter(String value) {
+    return AttemptResults.getRetryAfter(
+        new ProviderReply(429, Map.of("retry-after", value), ByteString.EMPTY, false));
+  }
+
+  private static StatusQueryResult parseStatusReply(int statusCode, String body) {
+    return new StandardStatusQuery(createClassifier(RULES))
+        .parseReply(KEY, createReply(statusCode, body));
+  }
+
+  private static ReplyClassifier createClassifier(String settings) {
+    return new ReplyClassifier(
+        GatewayFixture.parseConfig("base_url: https://provider.test\n" + settings), null);
+  }
+
+  private static ProviderReply createReply(int statusCode, String body) {
+    return new ProviderReply(statusCode, Map.of(), ByteString.copyFromUtf8(body), false);
+  }
+}

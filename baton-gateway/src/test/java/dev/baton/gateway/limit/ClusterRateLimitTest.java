@@ -1,0 +1,118 @@
+package dev.baton.gateway.limit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Random;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ClusterRateLimitTest {
+  private static final int LIMIT = 500;
+  private static final int BACKLOG_COUNT = 1_000_000;
+
+  @ParameterizedTest
+  @CsvSource({"500, 1", "500, 2", "500, 3", "10, 1", "10, 2", "1, 3"})
+  void givesBacklogsNinetyPercentOfLimit(int limit, int backlogServerCount) {
+    var cluster = new SimulatedRateCluster(limit, 1);
+    var backlogServers =
+        IntStream.range(0, backlogServerCount)
+            .mapToObj(index -> cluster.getServer(2 - index))
+            .toList();
+    backlogServers.forEach(server -> server.backlogCount = BACKLOG_COUNT);
+
+    int sentCount = cluster.advanceTime(60_000);
+
+    assertThat(sentCount).isGreaterThanOrEqualTo(limit * 60 * 9 / 10);
+    assertThat(cluster.getMaxCountInOneSecond()).isLessThanOrEqualTo(limit);
+    assertThat(backlogServers)
+        .allSatisfy(
+            server ->
+                assertThat(server.sentAtMillis.size())
+                    .isGreaterThan(sentCount / backlogServerCount / 2));
+  }
+
+  @Test
+  void startsLoneRequestAfterOneRoundTrip() {
+    var cluster = new SimulatedRateCluster(LIMIT, 1);
+    cluster.maxJitterMillis = 0;
+    cluster.getServer(2).backlogCount = 1;
+
+    assertThat(cluster.advanceTime(85)).isEqualTo(1);
+  }
+
+  @Test
+  void servesOccasionalRequestsBesideBacklog() {
+    var cluster = new SimulatedRateCluster(LIMIT, 1);
+    cluster.getServer(2).backlogCount = BACKLOG_COUNT;
+
+    for (int requestCount = 1; requestCount <= 30; requestCount++) {
+      cluster.advanceTime(1_400);
+      cluster.getServer(1).backlogCount = 1;
+      cluster.advanceTime(600);
+      assertThat(cluster.getServer(1).sentAtMillis).hasSize(requestCount);
+    }
+
+    assertThat(cluster.getServer(2).sentAtMillis.size())
+        .isGreaterThanOrEqualTo(LIMIT * 60 * 9 / 10);
+  }
+
+  @Test
+  void keepsSharesThroughPlannedChangeOfCoordinator() {
+    var cluster = new SimulatedRateCluster(LIMIT, 1);
+    cluster.getServer(2).backlogCount = BACKLOG_COUNT;
+    cluster.advanceTime(5_000);
+
+    cluster.changeCoordinator(0, 1);
+
+    assertThat(cluster.advanceTime(4_000)).isGreaterThanOrEqualTo(LIMIT * 4 * 9 / 10);
+  }
+
+  @Test
+  void holdsLimitWhenPausedCoordinatorResumes() {
+    var cluster = new SimulatedRateCluster(LIMIT, 1);
+    var pausedServer = cluster.getServer(0);
+    var successor = cluster.getServer(1);
+    pausedServer.backlogCount = BACKLOG_COUNT;
+    successor.backlogCount = BACKLOG_COUNT;
+    cluster.advanceTime(3_000);
+    pausedServer.paused = true;
+    cluster.advanceTime(1_000);
+    successor.coordinator.startCoordination();
+    successor.coordinatorIndex = 1;
+    cluster.advanceTime(4_000);
+
+    pausedServer.paused = false;
+
+    assertThat(cluster.advanceTime(2_000)).isGreaterThan(LIMIT);
+    assertThat(cluster.getMaxCountInOneSecond()).isLessThanOrEqualTo(LIMIT);
+  }
+
+  @Property(tries = 40, seed = "1")
+  void holdsLimitUnderLossReorderingAndChangesOfCoordinator(
+      @ForAll long seed, @ForAll @IntRange(min = 1, max = LIMIT) int limit) {
+    var random = new Random(seed);
+    var cluster = new SimulatedRateCluster(limit, seed);
+    int coordinatorIndex = 0;
+
+    for (int step = 0; step < 40; step++) {
+      cluster.maxJitterMillis = random.nextInt(4) == 0 ? 1_500 : 50;
+      cluster.lossProbability = random.nextInt(4) == 0 ? 0.5 : 0;
+      cluster.getServer(random.nextInt(SimulatedRateCluster.SERVER_COUNT)).backlogCount =
+          random.nextInt(3 * limit);
+      if (random.nextInt(8) == 0) {
+        int newIndex =
+            (coordinatorIndex + 1 + random.nextInt(2)) % SimulatedRateCluster.SERVER_COUNT;
+        cluster.changeCoordinator(coordinatorIndex, newIndex);
+        coordinatorIndex = newIndex;
+      }
+      cluster.advanceTime(random.nextInt(2_000));
+    }
+
+    assertThat(cluster.getMaxCountInOneSecond()).isBetween(1, limit);
+  }
+}

@@ -1,0 +1,159 @@
+package dev.baton.gateway.limit;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.baton.core.port.MonotonicClock;
+import dev.baton.core.port.SendPermit;
+import dev.baton.protocol.RateShareGrant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/**
+ * Three servers with real shares and coordinators, unrelated clocks and a seeded network, in steps
+ * of 1 ms.
+ */
+final class SimulatedRateCluster {
+  static final int SERVER_COUNT = 3;
+
+  private static final int[][] ONE_WAY_MILLIS = {{0, 20, 40}, {20, 0, 30}, {40, 30, 0}};
+
+  private record Event(long atMillis, Runnable action) {}
+
+  final class Server {
+    final RateCoordinator coordinator;
+    final List<Long> sentAtMillis = new ArrayList<>();
+    int backlogCount;
+    int coordinatorIndex;
+    boolean paused;
+    private final RateShare share;
+    private final Deque<RateShare.Ticket> tickets = new ArrayDeque<>();
+
+    private Server(int index) {
+      long offsetNanos = random.nextLong();
+      MonotonicClock clock = () -> offsetNanos + MILLISECONDS.toNanos(nowMillis);
+      coordinator = new RateCoordinator(clock);
+      share =
+          new RateShare(
+              "queries",
+              index,
+              clock,
+              (request, callback) -> {
+                int targetIndex = coordinatorIndex;
+                sendMessage(
+                    index,
+                    targetIndex,
+                    () -> {
+                      RateShareGrant grant = getServer(targetIndex).coordinator.grantShare(request);
+                      if (grant != null) {
+                        sendMessage(targetIndex, index, () -> callback.accept(grant));
+                      }
+                    });
+              });
+    }
+
+    private void runStep() {
+      if (nowMillis % ClusterRateLimits.RENEWAL_INTERVAL_MILLIS == 0) {
+        coordinator.detectPause();
+        share.renewLease();
+      }
+      while (backlogCount > 0) {
+        RateShare.Ticket ticket = share.tryIssueTicket(limit);
+        if (ticket == null) {
+          break;
+        }
+        tickets.add(ticket);
+        backlogCount--;
+      }
+      // The sender polls held requests at about this interval.
+      while (nowMillis % 4 == 0
+          && !tickets.isEmpty()
+          && tickets.getFirst().tryConsume(() -> SendPermit.Decision.SEND)
+              == SendPermit.Decision.SEND) {
+        tickets.removeFirst();
+        sentAtMillis.add(nowMillis);
+      }
+    }
+  }
+
+  int maxJitterMillis = 10;
+  double lossProbability;
+  long nowMillis;
+  private final int limit;
+  private final Random random;
+  private final List<Server> servers;
+  private final Queue<Event> events =
+      new PriorityQueue<>(Comparator.comparingLong(Event::atMillis));
+
+  /** Server 0 coordinates and has finished its recovery period. */
+  SimulatedRateCluster(int limit, long seed) {
+    this.limit = limit;
+    random = new Random(seed);
+    servers = IntStream.range(0, SERVER_COUNT).mapToObj(Server::new).toList();
+    getServer(0).coordinator.startCoordination();
+    advanceTime(3_000);
+  }
+
+  Server getServer(int index) {
+    return servers.get(index);
+  }
+
+  /** Returns the number of requests that were sent meanwhile. */
+  int advanceTime(int durationMillis) {
+    int initialCount = getSendTimes().size();
+    for (int step = 0; step < durationMillis; step++) {
+      nowMillis++;
+      while (!events.isEmpty() && events.peek().atMillis() <= nowMillis) {
+        events.remove().action().run();
+      }
+      for (Server server : servers) {
+        if (!server.paused) {
+          server.runStep();
+        }
+      }
+    }
+    return getSendTimes().size() - initialCount;
+  }
+
+  /** The previous coordinator keeps serving itself for the longest allowed overlap. */
+  void changeCoordinator(int oldIndex, int newIndex) {
+    getServer(newIndex).coordinator.startCoordination();
+    servers.forEach(server -> server.coordinatorIndex = newIndex);
+    getServer(oldIndex).coordinatorIndex = oldIndex;
+    advanceTime((int) TimeUnit.NANOSECONDS.toMillis(RateCoordinator.MAX_OVERLAP_NANOS));
+    getServer(oldIndex).coordinator.stopCoordination();
+    getServer(oldIndex).coordinatorIndex = newIndex;
+  }
+
+  int getMaxCountInOneSecond() {
+    List<Long> times = getSendTimes();
+    int maxCount = 0;
+    int firstIndex = 0;
+    for (int lastIndex = 0; lastIndex < times.size(); lastIndex++) {
+      while (times.get(lastIndex) - times.get(firstIndex) > 1_000) {
+        firstIndex++;
+      }
+      maxCount = Math.max(maxCount, lastIndex - firstIndex + 1);
+    }
+    return maxCount;
+  }
+
+  private List<Long> getSendTimes() {
+    return servers.stream().flatMap(server -> server.sentAtMillis.stream()).sorted().toList();
+  }
+
+  private void sendMessage(int sourceIndex, int targetIndex, Runnable delivery) {
+    if (random.nextDouble() >= lossProbability && !getServer(targetIndex).paused) {
+      long delayMillis =
+          ONE_WAY_MILLIS[sourceIndex][targetIndex] + random.nextLong(maxJitterMillis + 1);
+      events.add(new Event(nowMillis + delayMillis, delivery));
+    }
+  }
+}
