@@ -36,10 +36,17 @@ final class DataDirectory implements Closeable {
     Path root = options.dataDirectory();
     ImmutableMap<String, String> identity =
         ImmutableMap.of(
-            "format_version", Integer.toString(FORMAT_VERSION),
-            "cluster_name", options.clusterName(),
-            "node_name", options.nodeName(),
-            "shard_count", Integer.toString(options.shardCount()));
+            "format_version",
+            Integer.toString(FORMAT_VERSION),
+            "cluster_name",
+            options.clusterName(),
+            "node_name",
+            options.nodeName(),
+            "shard_count",
+            Integer.toString(options.shardCount()),
+            // Other nodes would give the existing shards other voters, without their data.
+            "nodes",
+            options.membership());
     Path identityFile = root.resolve(IDENTITY_FILE_NAME);
     if (Files.exists(identityFile)) {
       verifyProperties(identityFile, identity);

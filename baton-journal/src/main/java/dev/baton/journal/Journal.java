@@ -121,7 +121,6 @@ public final class Journal implements AutoCloseable {
    * @param voterNames every voter, this node included, in the same order on each of them. The first
    *     campaigns first.
    * @param shardExecutor runs tasks one at a time and in order until {@link #close} has returned
-   * @throws UncheckedIOException if the data directory holds this shard with other voters
    */
   public Replica startReplica(
       int shard, List<String> voterNames, Executor shardExecutor, ReplicaListener listener) {
@@ -130,11 +129,6 @@ public final class Journal implements AutoCloseable {
         "voterNames=%s must include nodeName=%s",
         voterNames,
         options.nodeName());
-    try {
-      dataDirectory.bindVoters(shard, voterNames);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e.getMessage(), e);
-    }
     var context =
         new ReplicaContext(
             options.nodeName(),

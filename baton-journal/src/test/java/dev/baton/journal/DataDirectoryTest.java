@@ -14,11 +14,11 @@ import org.junit.jupiter.api.io.TempDir;
 
 class DataDirectoryTest {
   @TempDir Path root;
+  private String membership = "a1,b1,c1";
 
   @BeforeEach
   void createDirectory() throws IOException {
     try (DataDirectory directory = openDirectory("zimlo", "a1", 24)) {
-      directory.bindVoters(0, List.of("a1", "b1", "c1"));
       Files.createDirectories(directory.getCheckpointsDirectory());
     }
   }
@@ -53,13 +53,10 @@ class DataDirectoryTest {
   }
 
   @Test
-  void refusesOtherVoters() throws IOException {
-    try (DataDirectory directory = openDirectory("zimlo", "a1", 24)) {
-      directory.bindVoters(0, List.of("b1", "c1", "a1"));
+  void refusesOtherNodes() throws IOException {
+    membership = "a1,b2,c1";
 
-      assertThatThrownBy(() -> directory.bindVoters(0, List.of("a1", "b2", "c1")))
-          .hasMessageContaining("voters=a1,b1,c1, expected a1,b2,c1");
-    }
+    assertRefusedWithoutChange("zimlo", "a1", 24, "nodes=a1,b1,c1, expected a1,b2,c1");
   }
 
   private void assertRefusedWithoutChange(
@@ -85,6 +82,7 @@ class DataDirectoryTest {
         new JournalOptions(
             clusterName,
             nodeName,
+            membership,
             shardCount,
             root,
             root.resolve("marker"),

@@ -35,8 +35,12 @@ class ReplicationTest extends ClusterTestBase {
     assertThat(proposals).succeedsWithin(TIMEOUT);
     assertThat(cluster.getAcknowledgedCount()).isEqualTo(acknowledgedCount);
     cluster.commitValues(5);
+    long newTerm = cluster.awaitLeader().leaderTerms.getLast();
     cluster.network.reconnectNode(oldLeader.name);
     cluster.assertNoLossOnAnyNode();
+    assertThat(cluster.awaitLeader().leaderTerms)
+        .as("the old leader forces no election")
+        .endsWith(newTerm);
     assertThat(oldLeader.getLocalValues()).isEqualTo(cluster.awaitLeader().getLocalValues());
   }
 

@@ -207,6 +207,7 @@ final class TestCluster implements AutoCloseable {
         new JournalOptions(
             "test",
             name,
+            "a,b,c",
             1,
             getDataDirectory(name),
             getMarkerDirectory(name),

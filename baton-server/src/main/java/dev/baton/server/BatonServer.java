@@ -43,6 +43,7 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -199,6 +200,10 @@ public final class BatonServer implements Closeable {
     return new JournalOptions(
         config.clusterName(),
         node.name(),
+        config.nodes().stream()
+            .map(member -> member.name() + "@" + member.region())
+            .sorted()
+            .collect(Collectors.joining(",")),
         config.shardCount(),
         options.dataDirectory(),
         options.markerDirectory(),

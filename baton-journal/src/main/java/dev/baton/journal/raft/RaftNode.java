@@ -186,7 +186,9 @@ public final class RaftNode implements Replica {
    * one.
    */
   private void terminateLeadership(long term) {
-    if (!node.isLeader(false)
+    // Takes the node's lock, because a step-down fails the pending proposals before it changes the
+    // state. An isolated node that raised its term then would depose the new leader on its return.
+    if (!node.isLeader(true)
         || context.log().getTerm() != term
         || lastTerminatedTerm.getAndSet(term) == term) {
       return;
