@@ -13,6 +13,8 @@ final class Peer {
   /** TCP's default send buffer caps one connection near 50 MB/s at a round trip of 60 ms. */
   private static final int REPLICATION_CONNECTION_COUNT = 4;
 
+  private static final long MAX_SILENCE_NANOS = Duration.ofMillis(300).toNanos();
+
   private final String name;
   private final ImmutableListMultimap<Lane, OutboundConnection> connections;
   private final OutboundConnection controlConnection;
@@ -41,7 +43,8 @@ final class Peer {
 
   /** Returns whether the direct link is responsive and can carry every lane. */
   boolean isLinkUp() {
-    return controlConnection.isResponsive()
+    // A retransmission timeout can stall one connection while the others still answer.
+    return (controlConnection.isResponsive() || getSilenceNanos() < MAX_SILENCE_NANOS)
         && connections.values().stream().allMatch(OutboundConnection::isEstablished);
   }
 

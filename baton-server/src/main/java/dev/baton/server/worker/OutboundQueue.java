@@ -35,6 +35,11 @@ final class OutboundQueue {
     return messages.isEmpty();
   }
 
+  /** Frees the messages of an ended session, whose socket may take minutes to close. */
+  void discardMessages() {
+    messages.clear();
+  }
+
   ServerFrame removeFrame() {
     ServerFrame.Builder frame = ServerFrame.newBuilder();
     int sizeBytes = 0;

@@ -207,6 +207,7 @@ final class WorkerConnection implements WorkerSession {
       return;
     }
     closed = true;
+    outboundQueue.discardMessages();
     context.owner().cancelTimer(timerId);
     endpoint.removeSession(this);
     socket.close((short) status.code(), Ascii.truncate(reason, MAX_CLOSE_REASON_LENGTH, "..."));
