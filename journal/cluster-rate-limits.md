@@ -41,5 +41,17 @@ that period again.
 
 A lone request starts after one round trip in an idle cluster, and within 600 ms beside another server's backlog.
 
-The bound holds where requests are written. If the network or the provider delays some requests by over 70 ms more
-than others, the provider can count more than its limit.
+## Late arrivals
+
+The first version counted each request for 1.07 s from its write. A provider that pauses then reads its queued requests
+at once, and counts more than its limit. Counting a request until 1 s after a late reply fixes that, but costs
+throughput at a provider whose replies are normally late. `SendWindow` therefore does it only while most replies take
+under 70 ms. Simulated with a limit of 500, and log-normal latency with sigma 0.8:
+
+| Count from a late reply | Most in one second, after a pause of 150, 400 or 1,500 ms | Share of the limit at a median latency of 20, 50, 70, 200 or 700 ms |
+|---|---|---|
+| Never | 538, 663, 1,177 | 93.2% for each |
+| While under half are late | 500, 500, 500 | 93.0%, 91.4%, 89.7%, 92.8%, 91.6% |
+| While under a third are late (chosen) | 500, 500, 500 | 93.0%, 91.4%, 93.0%, 92.8%, 91.6% |
+
+A slow provider can still count more than its limit if some requests take over 70 ms longer than others to arrive.

@@ -98,7 +98,7 @@ final class ProviderAdmission {
         effectKey,
         () -> ticket.tryConsume(() -> SendPermit.Decision.SEND),
         (result, reply) -> {
-          ticket.releaseDemand();
+          ticket.finishRequest();
           statusQueryCount.increment();
           if (result instanceof StatusQueryResult.Inconclusive) {
             queryBreaker.recordFailure(startedAtNanos);
@@ -192,7 +192,7 @@ final class ProviderAdmission {
     private void releaseResources() {
       releaseCapacity(requestBytes);
       if (ticket != null) {
-        ticket.releaseDemand();
+        ticket.finishRequest();
       }
     }
   }

@@ -28,7 +28,7 @@ final class RateCoordinator {
   /** How long the previous coordinator may keep granting after this one has started. */
   static final long MAX_OVERLAP_NANOS = MILLISECONDS.toNanos(500);
 
-  private static final long HOLDER_EXPIRY_NANOS = RateShare.LEASE_NANOS + RateShare.WINDOW_NANOS;
+  private static final long HOLDER_EXPIRY_NANOS = RateShare.LEASE_NANOS + SendWindow.WINDOW_NANOS;
   private static final long ROTATION_NANOS = SECONDS.toNanos(4);
 
   private record Holder(

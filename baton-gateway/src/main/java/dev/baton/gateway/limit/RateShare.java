@@ -7,8 +7,6 @@ import dev.baton.core.port.MonotonicClock;
 import dev.baton.core.port.SendPermit;
 import dev.baton.protocol.RateShareGrant;
 import dev.baton.protocol.RateShareRequest;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * were sent in the latest window.
  */
 public final class RateShare {
-  /** One second, plus a margin for requests that take unequal times to reach the provider. */
-  static final long WINDOW_NANOS = MILLISECONDS.toNanos(1_070);
 
   static final long LEASE_NANOS = SECONDS.toNanos(1);
 
@@ -36,7 +32,7 @@ public final class RateShare {
   private final long holderId;
   private final MonotonicClock clock;
   private final BiConsumer<RateShareRequest, Consumer<RateShareGrant>> coordinator;
-  private final Deque<Long> sentAtNanos = new ArrayDeque<>();
+  private final SendWindow window = new SendWindow();
   private int maxPerSecond;
   private int waitingCount;
   private int share;
@@ -58,16 +54,16 @@ public final class RateShare {
     this.holderId = holderId;
     this.clock = clock;
     this.coordinator = coordinator;
-    long pastNanos = clock.getNanos() - WINDOW_NANOS;
+    long pastNanos = clock.getNanos() - LEASE_NANOS;
     requestedAtNanos = pastNanos;
     leaseDeadlineNanos = pastNanos;
     backlogDeadlineNanos = pastNanos;
     pacedAtNanos = pastNanos;
   }
 
-  /** A request that counts as demand until it is sent or released. */
+  /** One request, which counts as demand until it is sent and then as part of the window. */
   public final class Ticket {
-    private boolean waiting = true;
+    private SendWindow.@Nullable Entry windowEntry;
 
     /**
      * Consults {@code permit} only if the share allows a request now, and counts the request if it
@@ -81,20 +77,21 @@ public final class RateShare {
         }
         SendPermit.Decision decision = permit.tryConsume();
         if (decision == SendPermit.Decision.SEND) {
-          sentAtNanos.add(nowNanos);
+          windowEntry = window.addRequest(nowNanos);
           pacingTokens--;
-          releaseDemand();
+          waitingCount--;
         }
         return decision;
       }
     }
 
-    /** Idempotent. */
-    public void releaseDemand() {
+    /** Must be called once, when the request has ended or will not be sent. */
+    public void finishRequest() {
       synchronized (RateShare.this) {
-        if (waiting) {
-          waiting = false;
+        if (windowEntry == null) {
           waitingCount--;
+        } else {
+          window.recordReply(windowEntry, clock.getNanos(), maxPerSecond);
         }
       }
     }
@@ -112,7 +109,7 @@ public final class RateShare {
       }
       waitingCount++;
       removeExpiredState(nowNanos);
-      needsLargerShare = sentAtNanos.size() + waitingCount > share;
+      needsLargerShare = window.getRequestCount() + waitingCount > share;
     }
     if (needsLargerShare) {
       renewLease();
@@ -138,7 +135,7 @@ public final class RateShare {
     int demand =
         nowNanos - backlogDeadlineNanos < 0
             ? maxPerSecond
-            : Math.min(maxPerSecond, sentAtNanos.size() + waitingCount);
+            : Math.min(maxPerSecond, window.getRequestCount() + waitingCount);
     if (demand == 0) {
       if (!registered) {
         return null;
@@ -154,7 +151,7 @@ public final class RateShare {
         .setHolderId(holderId)
         .setSequence(++sequence)
         .setCurrentShare(share)
-        .setSentCount(sentAtNanos.size())
+        .setSentCount(window.getRequestCount())
         .setDemand(demand)
         .build();
   }
@@ -172,7 +169,7 @@ public final class RateShare {
 
   private boolean canSend(long nowNanos) {
     removeExpiredState(nowNanos);
-    if (sentAtNanos.size() >= share) {
+    if (window.getRequestCount() >= share) {
       return false;
     }
     double elapsedSeconds = (nowNanos - pacedAtNanos) / 1e9;
@@ -185,8 +182,6 @@ public final class RateShare {
     if (nowNanos - leaseDeadlineNanos >= 0) {
       share = 0;
     }
-    while (!sentAtNanos.isEmpty() && nowNanos - sentAtNanos.getFirst() >= WINDOW_NANOS) {
-      sentAtNanos.removeFirst();
-    }
+    window.removeExpiredRequests(nowNanos);
   }
 }

@@ -10,6 +10,7 @@ import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterRateLimitTest {
   private static final int LIMIT = 500;
@@ -34,6 +35,33 @@ class ClusterRateLimitTest {
             server ->
                 assertThat(server.sentAtMillis.size())
                     .isGreaterThan(sentCount / backlogServerCount / 2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {150, 400, 1_500})
+  void holdsLimitAtProviderThatPauses(int pauseMillis) {
+    var cluster = new SimulatedRateCluster(LIMIT, 1);
+    cluster.getServer(1).backlogCount = BACKLOG_COUNT;
+    cluster.getServer(2).backlogCount = BACKLOG_COUNT;
+
+    for (int index = 0; index < 5; index++) {
+      cluster.providerPausedUntilMillis = cluster.nowMillis + pauseMillis;
+      cluster.advanceTime(5_000);
+    }
+
+    assertThat(cluster.getMaxCountInOneSecond()).isLessThanOrEqualTo(LIMIT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 50, 70, 200, 700})
+  void givesBacklogNinetyPercentAtAnyLatency(int medianLatencyMillis) {
+    var cluster = new SimulatedRateCluster(LIMIT, 1);
+    cluster.medianLatencyMillis = medianLatencyMillis;
+    cluster.getServer(2).backlogCount = BACKLOG_COUNT;
+
+    int sentCount = cluster.advanceTime(60_000);
+
+    assertThat(sentCount).isGreaterThanOrEqualTo(LIMIT * 60 * 9 / 10);
   }
 
   @Test

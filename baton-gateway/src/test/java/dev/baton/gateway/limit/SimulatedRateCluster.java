@@ -77,18 +77,21 @@ final class SimulatedRateCluster {
           && !tickets.isEmpty()
           && tickets.getFirst().tryConsume(() -> SendPermit.Decision.SEND)
               == SendPermit.Decision.SEND) {
-        tickets.removeFirst();
         sentAtMillis.add(nowMillis);
+        deliverToProvider(tickets.removeFirst());
       }
     }
   }
 
   int maxJitterMillis = 10;
   double lossProbability;
+  int medianLatencyMillis;
+  long providerPausedUntilMillis;
   long nowMillis;
   private final int limit;
   private final Random random;
   private final List<Server> servers;
+  private final List<Long> arrivedAtMillis = new ArrayList<>();
   private final Queue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::atMillis));
 
@@ -107,7 +110,7 @@ final class SimulatedRateCluster {
 
   /** Returns the number of requests that were sent meanwhile. */
   int advanceTime(int durationMillis) {
-    int initialCount = getSendTimes().size();
+    int initialCount = arrivedAtMillis.size();
     for (int step = 0; step < durationMillis; step++) {
       nowMillis++;
       while (!events.isEmpty() && events.peek().atMillis() <= nowMillis) {
@@ -119,7 +122,7 @@ final class SimulatedRateCluster {
         }
       }
     }
-    return getSendTimes().size() - initialCount;
+    return arrivedAtMillis.size() - initialCount;
   }
 
   /** The previous coordinator keeps serving itself for the longest allowed overlap. */
@@ -133,11 +136,10 @@ final class SimulatedRateCluster {
   }
 
   int getMaxCountInOneSecond() {
-    List<Long> times = getSendTimes();
     int maxCount = 0;
     int firstIndex = 0;
-    for (int lastIndex = 0; lastIndex < times.size(); lastIndex++) {
-      while (times.get(lastIndex) - times.get(firstIndex) > 1_000) {
+    for (int lastIndex = 0; lastIndex < arrivedAtMillis.size(); lastIndex++) {
+      while (arrivedAtMillis.get(lastIndex) - arrivedAtMillis.get(firstIndex) > 1_000) {
         firstIndex++;
       }
       maxCount = Math.max(maxCount, lastIndex - firstIndex + 1);
@@ -145,8 +147,14 @@ final class SimulatedRateCluster {
     return maxCount;
   }
 
-  private List<Long> getSendTimes() {
-    return servers.stream().flatMap(server -> server.sentAtMillis.stream()).sorted().toList();
+  private void deliverToProvider(RateShare.Ticket ticket) {
+    long arrivalMillis = Math.max(nowMillis, providerPausedUntilMillis);
+    arrivedAtMillis.add(arrivalMillis);
+    long latencyMillis =
+        medianLatencyMillis == 0
+            ? 0
+            : Math.round(medianLatencyMillis * Math.exp(random.nextGaussian(0, 0.8)));
+    events.add(new Event(arrivalMillis + latencyMillis + 1, ticket::finishRequest));
   }
 
   private void sendMessage(int sourceIndex, int targetIndex, Runnable delivery) {
