@@ -4,6 +4,7 @@ import dev.baton.core.port.WorkerSession;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.Hello;
 import dev.baton.protocol.ServerMessage;
+import dev.baton.protocol.TaskHistory;
 import dev.baton.protocol.TaskNotification;
 import dev.baton.protocol.TaskType;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ final class RecordingWorker implements WorkerSession {
   static final String TASK_TYPE = "booking";
 
   final List<TaskNotification> notifications = new ArrayList<>();
+  final List<TaskHistory> histories = new ArrayList<>();
   private final Map<String, ExecutionId> executions = new HashMap<>();
   private final Hello hello;
 
@@ -39,7 +41,9 @@ final class RecordingWorker implements WorkerSession {
 
   @Override
   public void sendMessage(ServerMessage message) {
-    if (message.hasNotification()) {
+    if (message.hasHistory()) {
+      histories.add(message.getHistory());
+    } else if (message.hasNotification()) {
       TaskNotification notification = message.getNotification();
       notifications.add(notification);
       executions.put(notification.getExecution().getTaskId(), notification.getExecution());

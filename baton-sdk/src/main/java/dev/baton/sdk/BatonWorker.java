@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.baton.sdk.connection.ConnectionPool;
+import dev.baton.sdk.runtime.RuntimeSettings;
 import dev.baton.sdk.runtime.TaskRegistry;
 import dev.baton.sdk.runtime.TaskRuntime;
 import java.time.Duration;
@@ -30,7 +31,10 @@ public final class BatonWorker implements AutoCloseable {
   private BatonWorker(Builder builder) {
     runtime =
         new TaskRuntime(
-            builder.registry, InstantSource.system(), builder.cacheLimitBytes, builder.codeTimeout);
+            builder.registry,
+            InstantSource.system(),
+            new RuntimeSettings(
+                builder.cacheLimitBytes, builder.codeTimeout, builder.deploymentTimeout));
     connections =
         new ConnectionPool(
             builder.endpoint, runtime.createHello(builder.name, builder.region), runtime);
@@ -68,8 +72,9 @@ public final class BatonWorker implements AutoCloseable {
     private final String region;
     private final String name;
     private TaskRegistry registry = TaskRegistry.EMPTY;
-    private long cacheLimitBytes = TaskRuntime.DEFAULT_CACHE_LIMIT_BYTES;
-    private Duration codeTimeout = TaskRuntime.DEFAULT_CODE_TIMEOUT;
+    private long cacheLimitBytes = RuntimeSettings.DEFAULT.cacheLimitBytes();
+    private Duration codeTimeout = RuntimeSettings.DEFAULT.codeTimeout();
+    private Duration deploymentTimeout = RuntimeSettings.DEFAULT.deploymentTimeout();
 
     private Builder(ClusterEndpoint endpoint, String region) {
       checkArgument(!region.isBlank(), "region must not be blank");
@@ -97,7 +102,6 @@ public final class BatonWorker implements AutoCloseable {
     /** Sets the estimated heap use above which idle tasks are evicted, to be replayed later. */
     @CanIgnoreReturnValue
     public Builder setCacheLimitBytes(long cacheLimitBytes) {
-      checkArgument(cacheLimitBytes >= 0, "cacheLimitBytes=%s is negative", cacheLimitBytes);
       this.cacheLimitBytes = cacheLimitBytes;
       return this;
     }
@@ -105,8 +109,14 @@ public final class BatonWorker implements AutoCloseable {
     /** Sets how long task code or one local step may run before its task is suspended. */
     @CanIgnoreReturnValue
     public Builder setCodeTimeout(Duration codeTimeout) {
-      checkArgument(codeTimeout.isPositive(), "codeTimeout=%s is not positive", codeTimeout);
       this.codeTimeout = codeTimeout;
+      return this;
+    }
+
+    /** Sets how long a task that needs newer code waits to be moved before it is suspended. */
+    @CanIgnoreReturnValue
+    public Builder setDeploymentTimeout(Duration deploymentTimeout) {
+      this.deploymentTimeout = deploymentTimeout;
       return this;
     }
 

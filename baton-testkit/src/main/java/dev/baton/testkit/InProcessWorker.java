@@ -7,8 +7,10 @@ import dev.baton.protocol.Hello;
 import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.WorkerMessage;
 import dev.baton.sdk.runtime.RuntimeSession;
+import dev.baton.sdk.runtime.RuntimeSettings;
 import dev.baton.sdk.runtime.TaskRegistry;
 import dev.baton.sdk.runtime.TaskRuntime;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -20,6 +22,11 @@ final class InProcessWorker implements WorkerSession, AutoCloseable {
   static final String REGION = "test";
 
   private static final long POLL_INTERVAL_NANOS = 20_000;
+  private static final RuntimeSettings SETTINGS =
+      new RuntimeSettings(
+          RuntimeSettings.DEFAULT.cacheLimitBytes(),
+          RuntimeSettings.DEFAULT.codeTimeout(),
+          /* deploymentTimeout= */ Duration.ZERO);
 
   private final Queue<WorkerMessage> sentMessages = new ConcurrentLinkedQueue<>();
   private final TaskRuntime runtime;
@@ -27,12 +34,7 @@ final class InProcessWorker implements WorkerSession, AutoCloseable {
   private final Hello hello;
 
   InProcessWorker(String name, TaskRegistry registry, InstantSource clock) {
-    runtime =
-        new TaskRuntime(
-            registry,
-            clock,
-            TaskRuntime.DEFAULT_CACHE_LIMIT_BYTES,
-            TaskRuntime.DEFAULT_CODE_TIMEOUT);
+    runtime = new TaskRuntime(registry, clock, SETTINGS);
     session = runtime.openSession(sentMessages::add);
     hello = runtime.createHello(name, REGION);
   }

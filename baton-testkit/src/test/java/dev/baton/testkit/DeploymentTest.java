@@ -192,6 +192,15 @@ class DeploymentTest extends EnvironmentFixture {
   }
 
   @Test
+  void suspendsATaskOfNewerCodeAfterARollback() {
+    TestTask task = startTask(DeploymentTest::runVersionedCode);
+    deployCode(DeploymentTest::runOriginalCode);
+
+    assertThat(task.awaitStop()).isEqualTo(TASK_STATE_SUSPENDED);
+    assertThat(task.getReason()).contains("baton:version:add-room");
+  }
+
+  @Test
   void taskStaysOnItsTypeVersion() {
     TestTask oldTask = startSleepingTask();
     environment.deployTaskType("test", 2, String.class, (context, input) -> "version 2");

@@ -3,12 +3,14 @@ package dev.baton.sdk.runtime;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.TaskHistory;
 import dev.baton.protocol.TaskNotification;
 import dev.baton.protocol.TaskState;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -31,13 +33,15 @@ final class Execution {
   /** Code that has caught this many {@link ExecutionEndedError}s is in a retry loop. */
   private static final int MAX_UNWIND_COUNT = 100;
 
+  private static final Duration END_POLL_INTERVAL = Duration.ofSeconds(1);
+
   private final ExecutionId id;
   private final RuntimeSession session;
   private final RuntimeActivity activity;
   private final StepTable steps = new StepTable();
   private final UpdateBuffer updates;
 
-  /** Watchdog ticks since the thread last resumed, or -1 while it waits for a carrier thread. */
+  /** Watchdog ticks since the thread last resumed, or -1 while it waits. */
   private final AtomicInteger runningTickCount = new AtomicInteger(-1);
 
   private @Nullable List<TaskNotification> notificationsDuringLoad = new ArrayList<>();
@@ -195,6 +199,20 @@ final class Execution {
       }
     }
     parkUntilResumed();
+  }
+
+  /** Leaves the task runnable for its next owner, and waits without becoming evictable. */
+  void awaitEnd(Duration timeout) {
+    synchronized (this) {
+      checkNotEnded();
+      updates.flushAsRunnable(steps.getStepCount());
+      runningTickCount.set(-1);
+      activity.isolationQueue.releaseExecution(this);
+    }
+    long startNanos = System.nanoTime();
+    while (!ended && Duration.ofNanos(System.nanoTime() - startNanos).compareTo(timeout) < 0) {
+      Uninterruptibles.sleepUninterruptibly(END_POLL_INTERVAL);
+    }
   }
 
   /** Throws unless the caller is the thread of this execution and may continue. */

@@ -149,7 +149,7 @@ final class ReplayingContext implements TaskContext {
     scheduler.checkCaller();
     checkArgument(
         latestVersion > INITIAL_VERSION, "latestVersion=%s must be at least 1", latestVersion);
-    String stepName = StepRules.deriveName(GENERATED_NAME_PREFIX + "version:", changeId, 1);
+    String stepName = StepRules.deriveName(StepScheduler.VERSION_STEP_PREFIX, changeId, 1);
     int version =
         versionsByChangeId.computeIfAbsent(
             changeId,
@@ -158,6 +158,7 @@ final class ReplayingContext implements TaskContext {
                     ? INITIAL_VERSION
                     : scheduler.recordValue(stepName, Integer.class, () -> latestVersion));
     if (version > latestVersion) {
+      scheduler.awaitNewerWorker();
       throw scheduler.suspendAfterMismatch(
           "step \"%s\" recorded version %d, but latestVersion=%d"
               .formatted(stepName, version, latestVersion));

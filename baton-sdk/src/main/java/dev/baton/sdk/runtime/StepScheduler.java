@@ -7,6 +7,7 @@ import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepResult;
 import dev.baton.sdk.EffectRequest;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -24,14 +25,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class StepScheduler {
 
+  static final String VERSION_STEP_PREFIX = "baton:version:";
+
   private final Execution execution;
   private final RecordedHistory history;
+  private final Duration deploymentTimeout;
   private final Set<String> usedStepNames = new HashSet<>();
   private @Nullable String runningLocalStepName;
 
-  StepScheduler(Execution execution, RecordedHistory history) {
+  StepScheduler(Execution execution, RecordedHistory history, Duration deploymentTimeout) {
     this.execution = execution;
     this.history = history;
+    this.deploymentTimeout = deploymentTimeout;
   }
 
   Execution getExecution() {
@@ -112,7 +117,19 @@ final class StepScheduler {
     }
   }
 
+  /**
+   * Called when newer code has run the task. In a rolling deployment this worker is about to be
+   * replaced, which resumes the task without an operator.
+   */
+  void awaitNewerWorker() {
+    execution.awaitEnd(deploymentTimeout);
+  }
+
   ExecutionEndedError suspendAfterMismatch(String difference) {
+    String skippedName = history.getNextStepName();
+    if (skippedName != null && skippedName.startsWith(VERSION_STEP_PREFIX)) {
+      awaitNewerWorker();
+    }
     Suspensions.suspendTask(execution, "Replay mismatch: " + difference, null);
     return new ExecutionEndedError();
   }

@@ -6,6 +6,7 @@ import dev.baton.protocol.TaskState;
 import dev.baton.sdk.TaskCancelledException;
 import dev.baton.sdk.TaskDefinition;
 import dev.baton.sdk.TaskFailedException;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 
@@ -16,10 +17,10 @@ final class TaskRunner {
   private final StepScheduler scheduler;
   private final CompensationStack compensations;
 
-  TaskRunner(Execution execution, RecordedHistory history) {
+  TaskRunner(Execution execution, RecordedHistory history, Duration deploymentTimeout) {
     this.execution = execution;
     this.history = history;
-    scheduler = new StepScheduler(execution, history);
+    scheduler = new StepScheduler(execution, history, deploymentTimeout);
     compensations = new CompensationStack(scheduler, history.getCompensationFailureCount());
   }
 

@@ -3,30 +3,24 @@ package dev.baton.sdk.runtime;
 import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.Hello;
 import dev.baton.protocol.WorkerMessage;
-import java.time.Duration;
 import java.time.InstantSource;
 import java.util.function.Consumer;
 
 /** The executions of one worker, across all its sessions. */
 public final class TaskRuntime {
-  /** Leaves the collector and the estimate's error half of the heap. */
-  public static final long DEFAULT_CACHE_LIMIT_BYTES =
-      Math.min(Runtime.getRuntime().maxMemory() / 2, 2L << 30);
-
-  public static final Duration DEFAULT_CODE_TIMEOUT = Duration.ofMinutes(1);
-
+  private final RuntimeSettings settings;
   private final TaskRegistry registry;
   private final InstantSource clock;
   private final RuntimeActivity activity = new RuntimeActivity();
   private final ExecutionCache cache;
   private final CodeWatchdog watchdog;
 
-  public TaskRuntime(
-      TaskRegistry registry, InstantSource clock, long cacheLimitBytes, Duration codeTimeout) {
+  public TaskRuntime(TaskRegistry registry, InstantSource clock, RuntimeSettings settings) {
+    this.settings = settings;
     this.registry = registry;
     this.clock = clock;
-    cache = new ExecutionCache(activity, cacheLimitBytes);
-    watchdog = new CodeWatchdog(activity, codeTimeout);
+    cache = new ExecutionCache(activity, settings.cacheLimitBytes());
+    watchdog = new CodeWatchdog(activity, settings.codeTimeout());
   }
 
   public Hello createHello(String workerName, String region) {
@@ -71,6 +65,6 @@ public final class TaskRuntime {
   }
 
   void runTask(Execution execution, RecordedHistory history) {
-    new TaskRunner(execution, history).runTask(registry, clock);
+    new TaskRunner(execution, history, settings.deploymentTimeout()).runTask(registry, clock);
   }
 }

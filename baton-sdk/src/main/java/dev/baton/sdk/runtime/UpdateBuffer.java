@@ -55,6 +55,11 @@ final class UpdateBuffer {
     }
   }
 
+  void flushAsRunnable(int stepCount) {
+    openUpdate(stepCount);
+    flush();
+  }
+
   void flushWithStateChange(int stepCount, StateChanged change) {
     openUpdate(stepCount).setStateChange(change);
     flush();

@@ -59,6 +59,19 @@ class HistoryLoadTest extends RuntimeFixture {
   }
 
   @Test
+  void leavesATaskOfNewerCodeRunnableForTheNextWorker() throws InterruptedException {
+    wakeTask(ID);
+    takeMessages();
+
+    sendHistory(createHistory(ID, "baton:version:change"));
+
+    assertThat(sentMessages.take().getUpdate())
+        .isEqualTo(TaskUpdate.newBuilder().setExecution(ID).setFirstStepIndex(1).build());
+    revokeEpoch(ID.getEpoch());
+    assertThat(takeMessages()).isEmpty();
+  }
+
+  @Test
   void boundsAndPipelinesLoads() {
     IntStream.range(0, 1_000).forEach(index -> wakeTask(createId("task-" + index)));
     assertThat(takeMessages()).hasSize(HistoryLoader.MAX_CONCURRENT_LOAD_COUNT);

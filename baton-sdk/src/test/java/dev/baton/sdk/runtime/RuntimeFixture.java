@@ -78,14 +78,14 @@ abstract class RuntimeFixture {
     return input;
   }
 
-  /** The cache has room for one execution, and the code timeout is five maintenance runs. */
+  /** The cache has room for one execution, and the code timeout is ten maintenance runs. */
   void openSession(TaskDefinition<String, ?> code) {
     runtime =
         new TaskRuntime(
             TaskRegistry.EMPTY.withTaskType("test", 1, String.class, code),
             InstantSource.system(),
-            6_000,
-            CodeWatchdog.TICK_INTERVAL.multipliedBy(5));
+            new RuntimeSettings(
+                6_000, CodeWatchdog.TICK_INTERVAL.multipliedBy(10), Duration.ofHours(1)));
     session = runtime.openSession(sentMessages::add);
   }
 

@@ -1,0 +1,77 @@
+package dev.baton.core;
+
+import static dev.baton.protocol.CrashEvidence.CRASH_EVIDENCE_CONFIRMED;
+import static dev.baton.protocol.CrashEvidence.CRASH_EVIDENCE_NONE;
+import static dev.baton.protocol.CrashEvidence.CRASH_EVIDENCE_SUSPECTED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.protocol.CrashEvidence;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class CrashEvidenceTest extends ShardFixture {
+  private int workerCount;
+
+  private void crashWorker() {
+    worker = new RecordingWorker("worker-" + workerCount++, "a", 1);
+    shard.setWorkers(List.of(worker));
+    settle();
+  }
+
+  private CrashEvidence loadTask() {
+    shard.loadHistory(worker, worker.getExecution(TASK_ID));
+    return worker.histories.getLast().getCrashEvidence();
+  }
+
+  private CrashEvidence loadTaskInIsolation() {
+    shard.loadHistoryInIsolation(worker, worker.getExecution(TASK_ID));
+    return worker.histories.getLast().getCrashEvidence();
+  }
+
+  @BeforeEach
+  void loadTaskAfterACrash() {
+    startTask(TASK_ID);
+    crashWorker();
+    assertThat(loadTask()).isEqualTo(CRASH_EVIDENCE_NONE);
+  }
+
+  @Test
+  void confirmsAfterTwoCrashesInIsolation() {
+    for (int crashIndex = 0; crashIndex < 2; crashIndex++) {
+      crashWorker();
+      assertThat(loadTask()).isEqualTo(CRASH_EVIDENCE_SUSPECTED);
+      assertThat(loadTaskInIsolation()).isEqualTo(CRASH_EVIDENCE_NONE);
+    }
+    crashWorker();
+
+    assertThat(loadTask()).isEqualTo(CRASH_EVIDENCE_CONFIRMED);
+  }
+
+  @Test
+  void neverConfirmsATaskThatOnlyWaitedForIsolation() {
+    for (int crashIndex = 0; crashIndex < 5; crashIndex++) {
+      crashWorker();
+      assertThat(loadTask()).isEqualTo(CRASH_EVIDENCE_SUSPECTED);
+    }
+  }
+
+  @Test
+  void updateClearsTheEvidence() {
+    scheduleStep(TASK_ID, 0, buildSleep(Duration.ZERO));
+    crashWorker();
+
+    assertThat(loadTask()).isEqualTo(CRASH_EVIDENCE_NONE);
+    assertThat(worker.histories.getLast().getEventsList()).isNotEmpty();
+  }
+
+  @Test
+  void newSessionOfTheSameWorkerIsNotACrash() {
+    workerCount--;
+    crashWorker();
+
+    assertThat(loadTask()).isEqualTo(CRASH_EVIDENCE_NONE);
+    assertThat(worker.histories.getLast().getEventsList()).isNotEmpty();
+  }
+}

@@ -1,0 +1,25 @@
+package dev.baton.sdk.runtime;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.time.Duration;
+
+/**
+ * The limits of a {@link TaskRuntime}, as {@link dev.baton.sdk.BatonWorker.Builder} defines them.
+ */
+public record RuntimeSettings(
+    long cacheLimitBytes, Duration codeTimeout, Duration deploymentTimeout) {
+  /** The cache leaves half of the heap for the collector and for errors of its estimate. */
+  public static final RuntimeSettings DEFAULT =
+      new RuntimeSettings(
+          Math.min(Runtime.getRuntime().maxMemory() / 2, 2L << 30),
+          Duration.ofMinutes(1),
+          Duration.ofMinutes(10));
+
+  public RuntimeSettings {
+    checkArgument(cacheLimitBytes >= 0, "cacheLimitBytes=%s is negative", cacheLimitBytes);
+    checkArgument(codeTimeout.isPositive(), "codeTimeout=%s is not positive", codeTimeout);
+    checkArgument(
+        !deploymentTimeout.isNegative(), "deploymentTimeout=%s is negative", deploymentTimeout);
+  }
+}
