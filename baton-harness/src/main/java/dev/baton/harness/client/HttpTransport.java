@@ -3,6 +3,7 @@ package dev.baton.harness.client;
 import dev.baton.harness.client.TaskClient.Reply;
 import dev.baton.harness.client.TaskClient.Request;
 import dev.baton.harness.record.ReplyCode;
+import io.netty.handler.timeout.ReadTimeoutException;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
@@ -128,7 +129,8 @@ final class HttpTransport implements AutoCloseable {
       RequestOptions options,
       @Nullable Supplier<Buffer> body,
       Promise<Response> response) {
-    long timerId = vertx.setTimer(TIMEOUT_MILLIS, _ -> response.tryFail("The request timed out"));
+    long timerId =
+        vertx.setTimer(TIMEOUT_MILLIS, _ -> response.tryFail(ReadTimeoutException.INSTANCE));
     response.future().onComplete(_ -> vertx.cancelTimer(timerId));
     client
         .request(options)
@@ -136,10 +138,17 @@ final class HttpTransport implements AutoCloseable {
             request -> {
               request.exceptionHandler(response::tryFail);
               Future<Response> received = sendRequest(request, body);
-              response.future().onFailure(_ -> request.reset(HTTP2_CANCEL));
+              response.future().onFailure(failure -> resetIfTimedOut(request, failure));
               return received;
             })
         .onComplete(response::tryComplete, response::tryFail);
+  }
+
+  /** A reset on a broken connection would fail its other streams recursively. */
+  private static void resetIfTimedOut(HttpClientRequest request, Throwable failure) {
+    if (failure instanceof ReadTimeoutException) {
+      request.reset(HTTP2_CANCEL);
+    }
   }
 
   private static Future<Response> sendRequest(

@@ -12,7 +12,7 @@ import java.time.Duration;
  * This is setup, not measurement, so it slows down if the cluster does.
  */
 final class Preloader {
-  private static final int MIN_CONCURRENCY = 256;
+  private static final int MIN_CONCURRENCY = 32;
 
   private final WorkloadSettings settings;
   private final PlanGenerator plans;
@@ -31,18 +31,21 @@ final class Preloader {
     this.starter = starter;
     this.sender = sender;
     this.totalCount = settings.waitingTaskCount() + settings.preloadedTaskCount();
-    this.concurrency = Math.max(MIN_CONCURRENCY, (int) (2 * settings.startsPerSecond()));
+    // Keeps the pace as long as a start takes at most half a second.
+    this.concurrency =
+        Math.max(
+            MIN_CONCURRENCY, (int) (totalCount * 0.5e9 / settings.preloadDuration().toNanos()));
   }
 
   boolean isFinished() {
     return answeredCount == totalCount;
   }
 
-  /** Returns the part of the steady-state population that has been started. */
+  /** Returns the part of the steady-state population that has been saved. */
   double getLoadedFraction() {
-    return sentCount == totalCount
+    return isFinished()
         ? 1
-        : Math.max(0.0, sentCount - settings.waitingTaskCount())
+        : Math.max(0.0, answeredCount - settings.waitingTaskCount())
             / Math.max(1, settings.preloadedTaskCount());
   }
 
