@@ -45,3 +45,12 @@ compiler still active:
 | Generator | 5% |
 
 Scaled linearly, the clients would need 3 cores at full size, so they get up to six event loops.
+
+## Wrong guesses
+
+- **The timeout began on the client's event loop.** In the first real run, at a load average over 20, that loop fell 47 s behind while the
+  report showed a lag of 3.7 s, because only the generator's and providers' threads were monitored. The timeout now counts from submission,
+  and the wait for the event loop is recorded as lag.
+- **Every failed request was reset.** On a broken connection each reset failed the next stream recursively, until the stack overflowed.
+  Some attempts of that run were never recorded, and the checker reported three refused starts as saved. Now only a timeout resets a stream, and
+  the generator fails if an attempt has not ended when it closes.

@@ -77,7 +77,7 @@ public final class BatonHttpClient implements TaskClient {
         HttpMethod.PUT,
         target,
         body,
-        response -> new Reply<>(classifyResponse(response), response.receivedNanos(), null));
+        response -> response.createReply(classifyResponse(response), null));
   }
 
   private <T> Request<T> createRead(String target, BodyParser<T> parser) {
@@ -88,7 +88,7 @@ public final class BatonHttpClient implements TaskClient {
         response -> {
           ReplyCode code = classifyResponse(response);
           T value = code.isSuccess() ? parser.parse(response.body().getBytes()) : null;
-          return new Reply<>(code, response.receivedNanos(), value);
+          return response.createReply(code, value);
         });
   }
 

@@ -36,13 +36,17 @@ final class HttpTransport implements AutoCloseable {
   private static final int EVENT_LOOP_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() - 2, 1, 6);
   private static final int TIMEOUT_MILLIS = (int) TaskClient.REQUEST_TIMEOUT.toMillis();
-  private static final int MAX_CONNECTIONS_PER_SERVER = 32;
-  private static final int MAX_STREAMS_PER_CONNECTION = 256;
+  private static final int MAX_CONNECTIONS_PER_SERVER = 8;
+  private static final int MAX_STREAMS_PER_CONNECTION = 1024;
   private static final int WINDOW_BYTES = 4 << 20;
   private static final int MAX_LOGGED_REPLY_COUNT = 10;
   private static final long HTTP2_CANCEL = 8;
 
-  record Response(int statusCode, Buffer body, long receivedNanos) {}
+  record Response(int statusCode, Buffer body, long sentNanos, long receivedNanos) {
+    <T> Reply<T> createReply(ReplyCode code, @Nullable T value) {
+      return new Reply<>(code, sentNanos, receivedNanos, value);
+    }
+  }
 
   /** Throws for a response that the interface does not permit. */
   @FunctionalInterface
@@ -107,15 +111,20 @@ final class HttpTransport implements AutoCloseable {
               .setPort(server.getPort())
               .setURI(target)
               .setConnectTimeout(TIMEOUT_MILLIS);
-      Promise<Response> response = Promise.promise();
-      response
-          .future()
-          .onComplete(
-              received -> handler.accept(decodeResponse(target, received, decoder)),
-              _ -> handler.accept(new Reply<>(ReplyCode.NO_REPLY, System.nanoTime(), null)));
+      long deadlineNanos = System.nanoTime() + TaskClient.REQUEST_TIMEOUT.toNanos();
       eventLoop
           .context()
-          .runOnContext(_ -> openStream(eventLoop.client(), options, body, response));
+          .runOnContext(
+              _ -> {
+                long sentNanos = System.nanoTime();
+                sendWithTimeout(eventLoop.client(), options, body, sentNanos, deadlineNanos)
+                    .onComplete(
+                        response -> handler.accept(decodeResponse(target, response, decoder)),
+                        _ ->
+                            handler.accept(
+                                new Reply<>(
+                                    ReplyCode.NO_REPLY, sentNanos, System.nanoTime(), null)));
+              });
     };
   }
 
@@ -124,24 +133,30 @@ final class HttpTransport implements AutoCloseable {
     vertx.close().await();
   }
 
-  private void openStream(
+  private Future<Response> sendWithTimeout(
       HttpClient client,
       RequestOptions options,
       @Nullable Supplier<Buffer> body,
-      Promise<Response> response) {
+      long sentNanos,
+      long deadlineNanos) {
+    long remainingMillis = TimeUnit.NANOSECONDS.toMillis(deadlineNanos - sentNanos);
+    if (remainingMillis <= 0) {
+      return Future.failedFuture(ReadTimeoutException.INSTANCE);
+    }
+    Promise<Response> response = Promise.promise();
     long timerId =
-        vertx.setTimer(TIMEOUT_MILLIS, _ -> response.tryFail(ReadTimeoutException.INSTANCE));
-    response.future().onComplete(_ -> vertx.cancelTimer(timerId));
+        vertx.setTimer(remainingMillis, _ -> response.tryFail(ReadTimeoutException.INSTANCE));
     client
         .request(options)
         .compose(
             request -> {
               request.exceptionHandler(response::tryFail);
-              Future<Response> received = sendRequest(request, body);
+              Future<Response> received = sendRequest(request, body, sentNanos);
               response.future().onFailure(failure -> resetIfTimedOut(request, failure));
               return received;
             })
         .onComplete(response::tryComplete, response::tryFail);
+    return response.future().onComplete(_ -> vertx.cancelTimer(timerId));
   }
 
   /** A reset on a broken connection would fail its other streams recursively. */
@@ -152,7 +167,7 @@ final class HttpTransport implements AutoCloseable {
   }
 
   private static Future<Response> sendRequest(
-      HttpClientRequest request, @Nullable Supplier<Buffer> body) {
+      HttpClientRequest request, @Nullable Supplier<Buffer> body, long sentNanos) {
     var head =
         body == null
             ? request.send()
@@ -161,7 +176,9 @@ final class HttpTransport implements AutoCloseable {
         response ->
             response
                 .body()
-                .map(bytes -> new Response(response.statusCode(), bytes, System.nanoTime())));
+                .map(
+                    bytes ->
+                        new Response(response.statusCode(), bytes, sentNanos, System.nanoTime())));
   }
 
   private <T> Reply<T> decodeResponse(
@@ -176,7 +193,7 @@ final class HttpTransport implements AutoCloseable {
             response.statusCode(),
             e.toString());
       }
-      return new Reply<>(ReplyCode.UNEXPECTED, response.receivedNanos(), null);
+      return response.createReply(ReplyCode.UNEXPECTED, null);
     }
   }
 

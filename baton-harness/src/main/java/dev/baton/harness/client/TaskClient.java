@@ -27,8 +27,12 @@ public interface TaskClient extends AutoCloseable {
     void send(int regionIndex, Consumer<Reply<T>> handler);
   }
 
-  /** The result of an attempt. Only a successful read has a value. */
-  record Reply<T>(ReplyCode code, long receivedNanos, @Nullable T value) {}
+  /**
+   * The result of an attempt. Only a successful read has a value.
+   *
+   * @param sentNanos when the client began to send it, after any wait for its own threads
+   */
+  record Reply<T>(ReplyCode code, long sentNanos, long receivedNanos, @Nullable T value) {}
 
   /** A task's status, with the steps that it has scheduled. */
   record TaskStatus(StatusSummary summary, List<StepStatus> steps) {}

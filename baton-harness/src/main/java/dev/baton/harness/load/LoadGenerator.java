@@ -1,5 +1,6 @@
 package dev.baton.harness.load;
 
+import static com.google.common.base.Preconditions.checkState;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import com.google.common.base.Stopwatch;
@@ -20,13 +21,14 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Runs a workload and records what its clients see. Any thread may call its methods. */
 public final class LoadGenerator implements AutoCloseable {
-  private static final Duration SEND_INTERVAL = Duration.ofMillis(2);
+  private static final Duration SEND_INTERVAL = Duration.ofMillis(5);
   private static final Duration PROVIDER_EVENT_POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(200);
-  private static final Duration FINAL_READ_PROGRESS_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration DRAIN_PROGRESS_TIMEOUT = Duration.ofSeconds(20);
 
   private final WorkloadSettings settings;
   private final List<ProviderSettings> providers;
@@ -116,12 +118,11 @@ public final class LoadGenerator implements AutoCloseable {
       sleepUninterruptibly(DRAIN_POLL_INTERVAL);
     }
     thread.execute(statusReader::readAllFinalStatuses);
-    awaitFinalStatuses();
+    waitWhileDecreasing(liveTasks::getCount);
     // An attempt is recorded when it ends, and the checker must know every write that was sent.
     thread.execute(sender::stopSending);
-    while (thread.runQuery(sender::getOpenAttemptCount) > 0) {
-      sleepUninterruptibly(DRAIN_POLL_INTERVAL);
-    }
+    int openCount = waitWhileDecreasing(sender::getOpenAttemptCount);
+    checkState(openCount == 0, "The client never ended %s requests", openCount);
   }
 
   @Override
@@ -149,17 +150,18 @@ public final class LoadGenerator implements AutoCloseable {
     }
   }
 
-  private void awaitFinalStatuses() {
+  /** Returns the count once it is zero or has stopped decreasing. */
+  private int waitWhileDecreasing(Supplier<Integer> count) {
     Stopwatch sinceProgress = Stopwatch.createStarted();
-    int remainingCount = thread.runQuery(liveTasks::getCount);
-    while (remainingCount > 0
-        && sinceProgress.elapsed().compareTo(FINAL_READ_PROGRESS_TIMEOUT) < 0) {
+    int remainingCount = thread.runQuery(count);
+    while (remainingCount > 0 && sinceProgress.elapsed().compareTo(DRAIN_PROGRESS_TIMEOUT) < 0) {
       sleepUninterruptibly(DRAIN_POLL_INTERVAL);
       int previousCount = remainingCount;
-      remainingCount = thread.runQuery(liveTasks::getCount);
+      remainingCount = thread.runQuery(count);
       if (remainingCount < previousCount) {
         sinceProgress.reset().start();
       }
     }
+    return remainingCount;
   }
 }

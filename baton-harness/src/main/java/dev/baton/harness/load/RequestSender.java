@@ -2,9 +2,12 @@ package dev.baton.harness.load;
 
 import dev.baton.harness.client.TaskClient.Reply;
 import dev.baton.harness.client.TaskClient.Request;
+import dev.baton.harness.record.Component;
 import dev.baton.harness.record.Event;
+import dev.baton.harness.record.Event.HarnessLagged;
 import dev.baton.harness.record.Event.WriteAttempted;
 import dev.baton.harness.record.Event.WriteKind;
+import dev.baton.harness.record.LagMonitor;
 import dev.baton.harness.record.ReplyCode;
 import dev.baton.harness.workload.CallId;
 import java.time.Duration;
@@ -15,7 +18,7 @@ final class RequestSender {
   private static final Duration BACKOFF_AFTER_ALL_REGIONS = Duration.ofMillis(500);
 
   /** One attempt and its reply. */
-  record Attempt<T>(int regionIndex, long sentNanos, Reply<T> reply) {}
+  record Attempt<T>(int regionIndex, Reply<T> reply) {}
 
   /** When a request is given up. */
   enum RetryPolicy {
@@ -33,6 +36,7 @@ final class RequestSender {
   private int openRequestCount;
   private int openAttemptCount;
   private long refusedRequestCount;
+  private long lagRecordedNanos = System.nanoTime();
   private boolean stopped;
 
   RequestSender(GeneratorThread thread, Consumer<Event> recorder, int regionCount) {
@@ -90,7 +94,7 @@ final class RequestSender {
                     step.stepIndex(),
                     kind,
                     attempt.regionIndex(),
-                    attempt.sentNanos(),
+                    attempt.reply().sentNanos(),
                     attempt.reply().receivedNanos(),
                     attempt.reply().code()));
     new OpenRequest<>(request, policy, attemptRecorder, last -> handler.accept(last.reply().code()))
@@ -101,6 +105,15 @@ final class RequestSender {
   <T> void sendRead(
       Request<T> request, int regionIndex, RetryPolicy policy, Consumer<Attempt<T>> handler) {
     new OpenRequest<>(request, policy, _ -> {}, handler).sendAttempt(regionIndex);
+  }
+
+  private void recordClientLag(long submittedNanos, long sentNanos) {
+    long intervalNanos = LagMonitor.INTERVAL.toNanos();
+    if (sentNanos - submittedNanos > intervalNanos
+        && sentNanos - lagRecordedNanos > intervalNanos) {
+      lagRecordedNanos = sentNanos;
+      recorder.accept(new HarnessLagged(sentNanos, Component.CLIENTS, sentNanos - submittedNanos));
+    }
   }
 
   private final class OpenRequest<T> {
@@ -129,11 +142,15 @@ final class RequestSender {
       }
       attemptCount++;
       openAttemptCount++;
-      long sentNanos = System.nanoTime();
+      long submittedNanos = System.nanoTime();
       request.send(
           regionIndex,
           reply ->
-              thread.execute(() -> handleAttempt(new Attempt<>(regionIndex, sentNanos, reply))));
+              thread.execute(
+                  () -> {
+                    recordClientLag(submittedNanos, reply.sentNanos());
+                    handleAttempt(new Attempt<>(regionIndex, reply));
+                  }));
     }
 
     private void handleAttempt(Attempt<T> attempt) {

@@ -116,7 +116,7 @@ final class StatusReader {
         task.taskIndex,
         attempt.regionIndex(),
         scheduledNanos,
-        attempt.sentNanos(),
+        attempt.reply().sentNanos(),
         attempt.reply().receivedNanos(),
         getStatus(attempt).summary());
   }
