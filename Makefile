@@ -1,4 +1,4 @@
-.PHONY: test test-examples install-sdk format clean
+.PHONY: test test-examples install-sdk format dist clean
 
 # Starts from a clean tree, because the linter only sees the files that are compiled.
 test: clean
@@ -16,6 +16,16 @@ install-sdk:
 
 format:
 	bin/maven --quiet spotless:apply
+
+# Running bin/baton builds the JARs.
+dist:
+	set -e; version=$$(bin/baton --version); name=baton-$${version#baton }; \
+	rm -rf target/$$name; \
+	mkdir -p target/$$name/bin target/$$name/lib; \
+	cp bin/baton bin/find-jdk target/$$name/bin; \
+	cp baton-cli/target/lib/*.jar target/$$name/lib; \
+	cp -R LICENSE README.md deploy docs scenarios target/$$name; \
+	tar -czf target/$$name.tar.gz -C target $$name
 
 clean:
 	rm -rf target baton-*/target examples/*/target

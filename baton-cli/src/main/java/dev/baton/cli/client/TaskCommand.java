@@ -133,7 +133,7 @@ public final class TaskCommand {
     try (ApiClient client = options.openClient()) {
       while (true) {
         Optional<List<JsonNode>> events =
-            client.getEvents(path.withQuery("last_event_id", lastEventId));
+            client.getEvents(path.withQuery("after_sequence", lastEventId));
         for (JsonNode event : events.orElse(List.of())) {
           output.printDocument(event, () -> output.printEvent(event));
           lastEventId = event.path("sequence").asInt();

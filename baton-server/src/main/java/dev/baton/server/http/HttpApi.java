@@ -61,6 +61,7 @@ public final class HttpApi {
     routes.addEffectRoutes(new EffectEndpoints(shards));
     routes.addProviderRoutes(new ProviderEndpoints(shards, () -> providerNames));
     routes.addServerRoutes(new ClusterEndpoints(config.clusterName(), backend.monitor()), backend);
+    StaticFiles.loadFiles().forEach(routes::addStaticFile);
   }
 
   /** Returns a server that is ready to listen, with TLS and limits added to {@code baseOptions}. */

@@ -18,6 +18,7 @@ import dev.baton.server.http.endpoint.ProviderEndpoints;
 import dev.baton.server.http.endpoint.TaskCommandEndpoints;
 import dev.baton.server.http.endpoint.TaskQueryEndpoints;
 import dev.baton.server.http.exchange.ApiException;
+import dev.baton.server.http.exchange.ApiResponse;
 import dev.baton.server.http.exchange.ErrorCode;
 import dev.baton.server.http.exchange.RequestPipeline;
 import dev.baton.server.http.exchange.RequestPipeline.Endpoint;
@@ -84,6 +85,19 @@ final class RouteTable {
     addHandler(GET, "/metrics", pipeline.protectHandler(CLUSTER_READERS, backend.metricsHandler()));
     addHandler(GET, "/healthz", pipeline.createPublicHandler(cluster::getHealth));
     addHandler(GET, "/readyz", pipeline.createPublicHandler(cluster::getReadiness));
+  }
+
+  void addStaticFile(String path, ApiResponse.Complete file) {
+    Handler<RoutingContext> handler = pipeline.createPublicHandler(() -> file);
+    addHandler(
+        GET,
+        path,
+        context -> {
+          context
+              .response()
+              .putHeader("Content-Security-Policy", StaticFiles.CONTENT_SECURITY_POLICY);
+          handler.handle(context);
+        });
   }
 
   Router createRouter(Vertx vertx) {

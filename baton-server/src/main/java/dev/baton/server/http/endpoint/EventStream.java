@@ -43,7 +43,7 @@ final class EventStream {
     includePayloads = request.isEnabled("include_payloads");
     followsTask = request.isEnabled("follow");
     String header = request.getHeader("Last-Event-ID");
-    String lastEventId = header.isEmpty() ? request.getQueryValue("last_event_id", "") : header;
+    String lastEventId = header.isEmpty() ? request.getQueryValue("after_sequence", "") : header;
     if (!lastEventId.isEmpty()) {
       nextSequence =
           ApiRequest.parseInteger("Last-Event-ID", lastEventId, 0, Integer.MAX_VALUE - 1) + 1;

@@ -1,0 +1,184 @@
+// Regions, live charts, providers, workers and shard leaders.
+
+import { openActionDialog } from "./action-dialog.js";
+import { encodePath, getJson, postJson } from "./api.js";
+import { Chart } from "./chart.js";
+import {
+  createBadge,
+  createButton,
+  createElement,
+  createIncompleteNotice,
+  createLink,
+  createNotice,
+  createTable,
+  formatAttribution,
+  formatCount,
+  updateChildren,
+} from "./dom.js";
+
+const sumBy = (items, getValue) => items.reduce((sum, item) => sum + getValue(item), 0);
+
+export function showOverview(page) {
+  const [summary, providers, members] = Array.from({ length: 3 }, () => createElement("div"));
+  const charts = {
+    calls: new Chart("Provider calls per second", "#3b74e6"),
+    delay: new Chart("Mean call delay (ms)", "#8b5cd6"),
+    unresolved: new Chart("Unresolved effects", "#d98613"),
+    tasks: new Chart("Live tasks", "#1d9a6c"),
+  };
+  const chartElements = Object.values(charts).map((chart) => chart.element);
+  page.append(
+    summary,
+    createElement("div", { className: "cards" }, chartElements),
+    providers,
+    members,
+  );
+
+  // The two requests are polled separately, because only the second needs a quorum.
+  let previousNodes = [];
+  page.pollTask(async () => {
+    const cluster = await getJson("v1/cluster");
+    updateChildren(summary, renderSummary(cluster));
+    updateChildren(members, renderWorkers(cluster), renderServers(cluster));
+    const { callsPerSecond, meanDelayMillis } = computeRates(previousNodes, cluster.nodes);
+    previousNodes = cluster.nodes;
+    charts.calls.addSample(callsPerSecond);
+    charts.delay.addSample(meanDelayMillis);
+  });
+  page.pollTask(async () => {
+    let listing;
+    try {
+      listing = await getJson("v1/providers");
+      updateChildren(providers, renderProviders(listing));
+    } finally {
+      const isComplete = listing && !listing.incomplete;
+      const countUnresolved = (provider) => provider.unresolved_count;
+      charts.unresolved.addSample(isComplete ? sumBy(listing.providers, countUnresolved) : null);
+      charts.tasks.addSample(isComplete ? listing.live_task_count : null);
+    }
+  });
+}
+
+/** Uses the servers that answered both times and did not restart in between. */
+function computeRates(previousNodes, nodes) {
+  const deltas = nodes.flatMap(({ name, calls }) => {
+    const previous = previousNodes.find((node) => node.name === name)?.calls;
+    if (!calls || !previous || calls.uptime_ms <= previous.uptime_ms) {
+      return [];
+    }
+    return Object.fromEntries(Object.keys(calls).map((key) => [key, calls[key] - previous[key]]));
+  });
+  const callsPerSecond = sumBy(deltas, (delta) => (1000 * delta.finished_count) / delta.uptime_ms);
+  const delayCount = sumBy(deltas, (delta) => delta.delay_count);
+  const delaySumMillis = sumBy(deltas, (delta) => delta.delay_sum_us / 1000);
+  return {
+    callsPerSecond: deltas.length > 0 ? callsPerSecond : null,
+    meanDelayMillis: delayCount > 0 ? delaySumMillis / delayCount : null,
+  };
+}
+
+function renderSummary(cluster) {
+  const regions = [...Map.groupBy(cluster.nodes, (node) => node.region)];
+  const leaderlessCount = cluster.shards.filter((shard) => !shard.leader).length;
+  const problems = [
+    ...regions
+      .filter(([, nodes]) => getRegionState(nodes) === "unreachable")
+      .map(([name]) => `Region ${name} is unreachable from server ${cluster.observer}.`),
+    leaderlessCount > 0 && `${leaderlessCount} of ${cluster.shards.length} shards have no leader.`,
+    cluster.workers.length === 0 && "No worker is connected, so no task can make progress.",
+  ];
+  const cards = regions.map(([name, nodes]) => renderRegion(name, nodes, cluster));
+  return [
+    createElement("h1", {}, `Cluster ${cluster.cluster_name}`),
+    problems.filter(Boolean).map((problem) => createNotice("failure", problem)),
+    createElement("div", { className: "cards" }, cards),
+  ];
+}
+
+function renderRegion(name, nodes, cluster) {
+  const readyCount = nodes.filter((node) => node.ready).length;
+  const leaderCount = sumBy(nodes, (node) => node.leader_count);
+  const workerCount = cluster.workers.filter((worker) => worker.region === name).length;
+  return createElement(
+    "section",
+    { className: "card" },
+    createElement("h3", {}, `Region ${name} `, createBadge(getRegionState(nodes))),
+    `Servers ready: ${readyCount}/${nodes.length} · Leaders: ${leaderCount} · Workers: ${workerCount}`,
+  );
+}
+
+function getRegionState(nodes) {
+  if (nodes.every((node) => !node.reachable)) {
+    return "unreachable";
+  }
+  const isHealthy = (node) => node.ready && node.unreachable_providers.length === 0;
+  return nodes.every(isHealthy) ? "healthy" : "degraded";
+}
+
+function getNodeState(node) {
+  if (!node.reachable) {
+    return "unreachable";
+  }
+  if (node.draining) {
+    return "draining";
+  }
+  return node.ready ? "ready" : "not_ready";
+}
+
+function renderProviders(listing) {
+  const columns = {
+    Provider: (provider) => provider.name,
+    State: (provider) => createBadge(provider.state),
+    "Unresolved effects": (provider) =>
+      createLink(formatCount(provider.unresolved_count), "unresolved", { provider: provider.name }),
+    "Paused by": (provider) => formatAttribution(provider.paused_by),
+    Actions: ({ name, state }) => [
+      state !== "paused" &&
+        createProviderButton(name, "Pause", "New calls wait. Open calls finish."),
+      " ",
+      state !== "active" && createProviderButton(name, "Resume", "The waiting calls are sent."),
+    ],
+  };
+  return [
+    createElement("h2", {}, "Providers"),
+    createIncompleteNotice(listing.unreachable_shards),
+    createTable(listing.providers, columns, "No provider is configured."),
+  ];
+}
+
+function createProviderButton(name, action, description) {
+  const path = encodePath`v1/providers/${name}/${action.toLowerCase()}`;
+  const submit = (values) => postJson(path, values);
+  return createButton(action, () =>
+    openActionDialog({ title: `${action} provider ${name}`, description, submit }),
+  );
+}
+
+function renderWorkers(cluster) {
+  const columns = {
+    Worker: (worker) => worker.name,
+    Region: (worker) => worker.region,
+    "Task types": (worker) =>
+      worker.task_types.map((type) => `${type.name} v${type.version}`).join(", "),
+    "Connected to": (worker) => worker.nodes.join(", "),
+  };
+  return [createElement("h2", {}, "Workers"), createTable(cluster.workers, columns, "None.")];
+}
+
+function renderServers(cluster) {
+  const shardsByLeader = Map.groupBy(cluster.shards, (shard) => shard.leader);
+  const columns = {
+    Server: (node) => [node.name, node.name === cluster.observer && " (this server)"],
+    Region: (node) => node.region,
+    State: (node) => createBadge(getNodeState(node)),
+    Console: (node) => createElement("a", { href: `//${node.address}/` }, node.address),
+    "Leads shards": (node) =>
+      shardsByLeader
+        .get(node.name)
+        ?.map((shard) => shard.index)
+        .join(", "),
+    "Open calls": (node) => node.calls && formatCount(node.calls.open_count),
+    "Unreachable providers": (node) => node.unreachable_providers.join(", "),
+  };
+  return [createElement("h2", {}, "Servers"), createTable(cluster.nodes, columns)];
+}

@@ -1,0 +1,79 @@
+// The dialogs that resolve effects and acknowledge conflicts.
+
+import { openActionDialog } from "./action-dialog.js";
+import { encodePath, parseJson, postJson } from "./api.js";
+import { createButton, createElement, createField, createSelect, formatCount } from "./dom.js";
+
+const MAX_KEYS_PER_REQUEST = 500;
+const OUTCOME_LABELS = {
+  "": "Select…",
+  succeeded: "succeeded: the provider applied it",
+  declined: "declined: the provider refused it",
+  not_applied: "not_applied: it did not and will not take effect",
+};
+
+export function createResolveButton(label, effectKeys, properties) {
+  return createButton(label, () => openResolveDialog(effectKeys), properties);
+}
+
+export function createAcknowledgeButton(effectKey) {
+  return createButton("Acknowledge", () =>
+    openActionDialog({
+      title: `Acknowledge the conflict of ${effectKey}`,
+      description:
+        "The provider applied this effect after another outcome was saved. Correct that at the " +
+        "provider first. Acknowledging only removes the effect from the list.",
+      submit: (values) => postJson(encodePath`v1/effects/${effectKey}/acknowledge`, values),
+    }),
+  );
+}
+
+function openResolveDialog(effectKeys) {
+  const subject =
+    effectKeys.length === 1 ? effectKeys[0] : `${formatCount(effectKeys.length)} effects`;
+  const statusCodeInput = createElement("input", {
+    name: "status_code",
+    type: "number",
+    min: 100,
+    max: 599,
+  });
+  openActionDialog({
+    title: `Resolve ${subject}`,
+    description:
+      "Look up each effect key in the provider's records first. The task continues with this " +
+      "outcome at once, and it cannot be changed.",
+    fields: [
+      createField("Outcome", createSelect({ name: "outcome", required: true }, OUTCOME_LABELS)),
+      createField("Status code (optional)", statusCodeInput),
+      createField(
+        "Reply body as JSON, if the task uses it",
+        createElement("textarea", { name: "body", rows: 4 }),
+      ),
+    ],
+    submit: (values, reportProgress) => resolveEffects(effectKeys, values, reportProgress),
+  });
+}
+
+async function resolveEffects(effectKeys, values, reportProgress) {
+  const request = {
+    ...values,
+    status_code: values.status_code ? Number(values.status_code) : null,
+    body: parseJson(values.body.trim() || "null"),
+  };
+  const failures = [];
+  for (let offset = 0; offset < effectKeys.length; offset += MAX_KEYS_PER_REQUEST) {
+    reportProgress(
+      `Saved ${formatCount(offset - failures.length)} of ${formatCount(effectKeys.length)}…`,
+    );
+    request.effect_keys = effectKeys.slice(offset, offset + MAX_KEYS_PER_REQUEST);
+    const { results } = await postJson("v1/effects/outcomes", request);
+    failures.push(...results.filter((result) => !result.saved));
+  }
+  if (failures.length > 0) {
+    const [first] = failures;
+    throw new Error(
+      `${formatCount(failures.length)} of ${formatCount(effectKeys.length)} were not confirmed. ` +
+        `It is safe to confirm again. The first is ${first.effect_key}: ${first.code}: ${first.detail}`,
+    );
+  }
+}

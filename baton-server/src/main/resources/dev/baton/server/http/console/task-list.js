@@ -1,0 +1,105 @@
+// Task search by ID, state, type and label.
+
+import { getJson } from "./api.js";
+import {
+  createBadge,
+  createButton,
+  createElement,
+  createField,
+  createIncompleteNotice,
+  createSelect,
+  createTable,
+  createTaskLink,
+  createTime,
+  createToolbar,
+  formatCount,
+  updateChildren,
+} from "./dom.js";
+
+const TASKS_PER_PAGE = 100;
+const STATES = [
+  "running",
+  "suspended",
+  "compensating",
+  "completed",
+  "failed",
+  "cancelled",
+  "compensation_failed",
+];
+const COLUMNS = {
+  Task: (task) => createTaskLink(task.id),
+  State: (task) => createBadge(task.state),
+  Type: (task) => task.type,
+  Labels: (task) => formatLabels(task.labels),
+  "Owner region": (task) => task.owner_region,
+  Started: (task) => createTime(task.started_at),
+};
+
+export function formatLabels(labels) {
+  return Object.entries(labels)
+    .map((entry) => entry.join("="))
+    .join(", ");
+}
+
+export function showTaskList(page, { state = "", type = "", label = "" }) {
+  const query = { state, type, label, page_size: TASKS_PER_PAGE, page_token: "" };
+  const tasks = [];
+  const unreachableShards = [];
+  const results = createElement("div", {}, "Loading…");
+  const moreButton = createButton("Load more", () => page.runTask(loadTasks), { hidden: true });
+
+  async function loadTasks() {
+    const previousCount = tasks.length;
+    moreButton.hidden = true;
+    try {
+      // A page can be empty before the end, when few tasks match.
+      while (query.page_token !== null && tasks.length === previousCount && page.isOpen) {
+        const listing = await getJson("v1/tasks", query);
+        tasks.push(...listing.tasks);
+        unreachableShards.push(...listing.unreachable_shards);
+        query.page_token = listing.next_page_token;
+      }
+    } finally {
+      moreButton.hidden = query.page_token === null;
+    }
+    updateChildren(
+      results,
+      createIncompleteNotice(unreachableShards),
+      createTable(tasks, COLUMNS, "No task matches."),
+      createElement("p", { className: "muted" }, `Tasks shown: ${formatCount(tasks.length)}`),
+    );
+  }
+
+  page.append(createElement("h1", {}, "Tasks"), createSearchForm(query), results, moreButton);
+  page.runTask(loadTasks);
+}
+
+function createSearchForm({ state, type, label }) {
+  const stateLabels = { "": "any", ...Object.fromEntries(STATES.map((name) => [name, name])) };
+  const onsubmit = (event) => {
+    event.preventDefault();
+    const { id, ...filters } = Object.fromEntries(new FormData(event.target));
+    const fragment = id
+      ? `#task?${new URLSearchParams({ id })}`
+      : `#tasks?${new URLSearchParams(filters)}`;
+    if (location.hash === fragment) {
+      location.reload();
+    } else {
+      location.hash = fragment;
+    }
+  };
+  return createElement(
+    "form",
+    { onsubmit },
+    createToolbar(
+      createField("Exact ID", createElement("input", { name: "id" })),
+      createField("State", createSelect({ name: "state" }, stateLabels, state)),
+      createField("Type", createElement("input", { name: "type", value: type })),
+      createField(
+        "Label",
+        createElement("input", { name: "label", value: label, placeholder: "key=value" }),
+      ),
+      createElement("button", { className: "primary" }, "Search"),
+    ),
+  );
+}

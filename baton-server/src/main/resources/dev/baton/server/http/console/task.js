@@ -1,0 +1,87 @@
+// One task: its status, steps, actions and timeline.
+
+import { openActionDialog } from "./action-dialog.js";
+import { encodePath, getEvents, getJson, postJson } from "./api.js";
+import {
+  createBadge,
+  createButton,
+  createEffectLink,
+  createElement,
+  createProperties,
+  createTable,
+  createTime,
+  createToolbar,
+  updateChildren,
+} from "./dom.js";
+import { createResolveButton } from "./resolution.js";
+import { formatLabels } from "./task-list.js";
+import { Timeline, formatRequest, renderResult, renderStepState } from "./timeline.js";
+
+const ACTIONS = [
+  {
+    label: "Cancel",
+    states: ["running", "suspended"],
+    description: "The task stops, waits for its open effects, and runs its compensations.",
+  },
+  {
+    label: "Retry",
+    states: ["suspended", "compensation_failed"],
+    description: "The task's code runs again. Completed steps are not repeated.",
+  },
+  {
+    label: "Terminate",
+    states: ["running", "suspended", "compensating", "compensation_failed"],
+    description: "The task fails at once. Its compensations do not run.",
+  },
+];
+const STEP_COLUMNS = {
+  Step: (step) => step.name,
+  Action: formatRequest,
+  State: renderStepState,
+  Outcome: (step) =>
+    step.state === "unresolved"
+      ? createResolveButton("Resolve", [step.effect_key])
+      : renderResult(step.result),
+  Attempts: (step) => step.attempt_count,
+  "Effect key": (step) => step.effect_key && createEffectLink(step.effect_key),
+};
+
+export function showTask(page, { id }) {
+  const summary = createElement("div");
+  const timeline = new Timeline({ expandsPayloads: false });
+  page.append(createElement("h1", {}, `Task ${id}`), summary, timeline.element);
+  let events = [];
+  page.pollTask(async () => {
+    const task = await getJson(encodePath`v1/tasks/${id}`, { include_payloads: false });
+    updateChildren(summary, renderSummary(task));
+    events = events.concat(await getEvents(id, events.at(-1)?.sequence ?? ""));
+    timeline.setEvents(events);
+  });
+}
+
+function renderSummary(task) {
+  const actions = ACTIONS.filter((action) => action.states.includes(task.state));
+  return [
+    createProperties({
+      State: [createBadge(task.state), task.cancel_requested && " cancellation requested"],
+      Reason: task.reason,
+      Type: [task.type, task.type_version && ` v${task.type_version}`],
+      Owner: task.owner_region && `${task.owner_worker} in region ${task.owner_region}`,
+      "Owner epoch": task.owner_epoch,
+      Labels: formatLabels(task.labels),
+      Started: createTime(task.started_at),
+      Finished: task.finished_at && createTime(task.finished_at),
+    }),
+    createToolbar(actions.map((action) => createActionButton(task.id, action))),
+    createElement("h2", {}, "Steps"),
+    createTable(task.steps, STEP_COLUMNS, "The task has no step yet."),
+  ];
+}
+
+function createActionButton(taskId, { label, description }) {
+  const submit = (values) =>
+    postJson(encodePath`v1/tasks/${taskId}/${label.toLowerCase()}`, values);
+  return createButton(`${label} task`, () =>
+    openActionDialog({ title: `${label} task ${taskId}`, description, submit }),
+  );
+}

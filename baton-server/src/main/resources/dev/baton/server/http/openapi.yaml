@@ -1,0 +1,645 @@
+openapi: 3.0.3
+info:
+  title: Baton
+  version: "1"
+  description: >-
+    Any server accepts any request. After a timeout or a 503, repeat the same request on any
+    server. x-roles lists the roles whose tokens may call an operation.
+  license: {name: Apache-2.0, url: "https://www.apache.org/licenses/LICENSE-2.0"}
+security:
+  - token: []
+paths:
+  /v1/tasks:
+    get:
+      operationId: listTasks
+      tags: [tasks]
+      summary: Lists the tasks that match every filter.
+      x-roles: [client, viewer, operator]
+      parameters:
+        - {name: state, in: query, schema: {$ref: "#/components/schemas/TaskState"}}
+        - {name: type, in: query, schema: {type: string}}
+        - $ref: "#/components/parameters/Label"
+        - $ref: "#/components/parameters/PageSize"
+        - $ref: "#/components/parameters/PageToken"
+      responses:
+        "200":
+          description: One page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/TaskPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tasks/{id}:
+    put:
+      operationId: startTask
+      tags: [tasks]
+      summary: Starts a task. Repeating the request is safe.
+      x-roles: [client, operator]
+      parameters:
+        - $ref: "#/components/parameters/TaskId"
+        - {name: traceparent, in: header, schema: {type: string}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/StartRequest"}}}
+      responses:
+        "201":
+          description: The task is saved.
+          content: {application/json: {schema: {$ref: "#/components/schemas/TaskReference"}}}
+        "200":
+          description: The task was already saved with the same type and input.
+          content: {application/json: {schema: {$ref: "#/components/schemas/TaskReference"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: getTask
+      tags: [tasks]
+      summary: Returns the status of a task.
+      x-roles: [client, viewer, operator]
+      parameters:
+        - $ref: "#/components/parameters/TaskId"
+        - $ref: "#/components/parameters/IncludePayloads"
+      responses:
+        "200":
+          description: The status.
+          content: {application/json: {schema: {$ref: "#/components/schemas/TaskStatus"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tasks/{id}/events:
+    get:
+      operationId: streamEvents
+      tags: [tasks]
+      summary: Streams a task's history as server-sent events whose data is an Event.
+      x-roles: [client, viewer, operator]
+      parameters:
+        - $ref: "#/components/parameters/TaskId"
+        - $ref: "#/components/parameters/IncludePayloads"
+        - {name: follow, in: query, schema: {type: boolean, default: true}}
+        - {name: Last-Event-ID, in: header, schema: {type: integer, minimum: 0}}
+        - {name: after_sequence, in: query, schema: {type: integer, minimum: 0}}
+      responses:
+        "200":
+          description: The events.
+          content: {text/event-stream: {schema: {type: string}}}
+        "204":
+          description: The task has finished and has no further event.
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tasks/{id}/history:
+    get:
+      operationId: exportHistory
+      tags: [tasks]
+      summary: Exports a task's history for replay in the test kit.
+      x-roles: [client, viewer, operator]
+      parameters:
+        - $ref: "#/components/parameters/TaskId"
+      responses:
+        "200":
+          description: A baton.TaskSnapshot message.
+          content: {application/x-protobuf: {schema: {type: string, format: binary}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tasks/{id}/signals/{name}:
+    put:
+      operationId: signalTask
+      tags: [tasks]
+      summary: Sends a signal, which is kept until the task waits for it.
+      x-roles: [client, operator]
+      parameters:
+        - $ref: "#/components/parameters/TaskId"
+        - $ref: "#/components/parameters/Name"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {}}}
+      responses:
+        "201":
+          description: The signal is saved.
+          content: {application/json: {schema: {$ref: "#/components/schemas/TaskReference"}}}
+        "200":
+          description: The same value was already saved.
+          content: {application/json: {schema: {$ref: "#/components/schemas/TaskReference"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tasks/{id}/signals/{name}/{signal_id}:
+    put:
+      operationId: queueSignal
+      tags: [tasks]
+      summary: Sends one of several signals of a name. They are consumed in order.
+      x-roles: [client, operator]
+      parameters:
+        - $ref: "#/components/parameters/TaskId"
+        - $ref: "#/components/parameters/Name"
+        - {name: signal_id, in: path, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {}}}
+      responses:
+        "201":
+          description: The signal is saved.
+          content: {application/json: {schema: {$ref: "#/components/schemas/TaskReference"}}}
+        "200":
+          description: The same value was already saved.
+          content: {application/json: {schema: {$ref: "#/components/schemas/TaskReference"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tasks/{id}/cancel:
+    post:
+      operationId: cancelTask
+      tags: [tasks]
+      summary: Cancels a task, which then runs its compensations.
+      x-roles: [client, operator]
+      parameters:
+        - $ref: "#/components/parameters/TaskId"
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/CancelRequest"}}}
+      responses:
+        "202":
+          description: The request is saved.
+          content: {application/json: {schema: {$ref: "#/components/schemas/TaskReference"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tasks/{id}/retry:
+    post:
+      operationId: retryTask
+      tags: [tasks]
+      summary: Resumes a task that is suspended or whose compensation failed.
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/TaskId"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RetryRequest"}}}
+      responses:
+        "202":
+          description: The request is saved.
+          content: {application/json: {schema: {$ref: "#/components/schemas/TaskReference"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tasks/{id}/terminate:
+    post:
+      operationId: terminateTask
+      tags: [tasks]
+      summary: Fails a task without running its compensations.
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/TaskId"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/OperatorRequest"}}}
+      responses:
+        "202":
+          description: The request is saved.
+          content: {application/json: {schema: {$ref: "#/components/schemas/TaskReference"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/effects:
+    get:
+      operationId: listEffects
+      tags: [effects]
+      summary: Lists unresolved or conflicted effects.
+      x-roles: [viewer, operator]
+      parameters:
+        - {name: state, in: query, schema: {type: string, enum: [unresolved, conflicted]}}
+        - {name: provider, in: query, schema: {type: string}}
+        - $ref: "#/components/parameters/PageSize"
+        - $ref: "#/components/parameters/PageToken"
+      responses:
+        "200":
+          description: One page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/EffectPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/effects/outcomes:
+    post:
+      operationId: resolveEffects
+      tags: [effects]
+      summary: Gives many effects the same outcome.
+      x-roles: [operator]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/BulkOutcomeRequest"}}}
+      responses:
+        "200":
+          description: One result for each distinct key.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BulkOutcomeResult"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/effects/{effect_key}:
+    get:
+      operationId: getEffect
+      tags: [effects]
+      summary: Returns an effect's state, request and attempts.
+      x-roles: [viewer, operator]
+      parameters:
+        - $ref: "#/components/parameters/EffectKey"
+      responses:
+        "200":
+          description: The evidence.
+          content: {application/json: {schema: {$ref: "#/components/schemas/EffectStatus"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/effects/{effect_key}/outcome:
+    put:
+      operationId: resolveEffect
+      tags: [effects]
+      summary: Saves an operator's decision or a provider's report.
+      x-roles: [webhook, operator]
+      parameters:
+        - $ref: "#/components/parameters/EffectKey"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/OutcomeRequest"}}}
+      responses:
+        "200":
+          description: The effect has this outcome.
+          content: {application/json: {schema: {$ref: "#/components/schemas/OutcomeResult"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/effects/{effect_key}/acknowledge:
+    post:
+      operationId: acknowledgeConflict
+      tags: [effects]
+      summary: Removes an effect from the conflicted list.
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/EffectKey"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/OperatorRequest"}}}
+      responses:
+        "200":
+          description: The effect is not listed as conflicted.
+          content: {application/json: {schema: {$ref: "#/components/schemas/OutcomeResult"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/providers:
+    get:
+      operationId: listProviders
+      tags: [providers]
+      summary: Lists the providers with their backlog.
+      x-roles: [viewer, operator]
+      responses:
+        "200":
+          description: The providers.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ProviderList"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/providers/{name}/pause:
+    post:
+      operationId: pauseProvider
+      tags: [providers]
+      summary: Holds new calls to a provider.
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/Name"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/OperatorRequest"}}}
+      responses:
+        "200":
+          description: Every shard has saved the change.
+          content: {application/json: {schema: {$ref: "#/components/schemas/PauseResult"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/providers/{name}/resume:
+    post:
+      operationId: resumeProvider
+      tags: [providers]
+      summary: Ends a pause.
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/Name"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/OperatorRequest"}}}
+      responses:
+        "200":
+          description: Every shard has saved the change.
+          content: {application/json: {schema: {$ref: "#/components/schemas/PauseResult"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster:
+    get:
+      operationId: getCluster
+      tags: [cluster]
+      summary: Returns this server's view of the cluster. It needs no quorum.
+      x-roles: [viewer, operator]
+      responses:
+        "200":
+          description: Nodes, shards and workers.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /healthz:
+    get:
+      operationId: getHealth
+      tags: [cluster]
+      summary: Succeeds while the process serves requests.
+      security: []
+      responses:
+        "200":
+          description: The server is running.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /readyz:
+    get:
+      operationId: getReadiness
+      tags: [cluster]
+      summary: Succeeds while the server has caught up and reaches a majority.
+      security: []
+      responses:
+        "200":
+          description: The server is ready.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      tags: [cluster]
+      summary: Returns this server's metrics.
+      x-roles: [viewer, operator]
+      responses:
+        "200":
+          description: The Prometheus text format.
+          content: {text/plain: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+  parameters:
+    TaskId: {name: id, in: path, required: true, schema: {type: string}}
+    Name: {name: name, in: path, required: true, schema: {type: string}}
+    EffectKey: {name: effect_key, in: path, required: true, schema: {type: string}}
+    IncludePayloads: {name: include_payloads, in: query, schema: {type: boolean, default: true}}
+    Label:
+      name: label
+      in: query
+      description: KEY=VALUE
+      schema: {type: array, items: {type: string}}
+    PageSize:
+      name: page_size
+      in: query
+      schema: {type: integer, minimum: 1, maximum: 5000, default: 500}
+    PageToken:
+      name: page_token
+      in: query
+      description: The next_page_token of the previous page, which is null on the last page.
+      schema: {type: string}
+  responses:
+    Problem:
+      description: An RFC 9457 problem document.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+  schemas:
+    TaskState:
+      type: string
+      enum: [running, suspended, compensating, completed, failed, cancelled, compensation_failed]
+    StepKind:
+      type: string
+      enum: [effect, query, local, sleep, signal]
+    StepState:
+      type: string
+      enum: [pending, accepted, unresolved, completed]
+    Outcome:
+      type: string
+      enum: [succeeded, declined, not_applied]
+    BodyEncoding:
+      type: string
+      enum: [text, base64]
+    StartRequest:
+      type: object
+      required: [type]
+      properties:
+        type: {type: string}
+        type_version: {type: integer}
+        input: {description: Any JSON value., nullable: true}
+        labels: {type: object, additionalProperties: {type: string}}
+        timeout: {type: string, example: 40m}
+    CancelRequest:
+      type: object
+      properties:
+        reason: {type: string}
+    OperatorRequest:
+      type: object
+      required: [reason]
+      properties:
+        reason: {type: string}
+    RetryRequest:
+      type: object
+      required: [reason]
+      properties:
+        reason: {type: string}
+        type_version: {type: integer}
+    OutcomeRequest:
+      type: object
+      required: [outcome]
+      properties:
+        outcome: {$ref: "#/components/schemas/Outcome"}
+        status_code: {type: integer, minimum: 100, maximum: 599}
+        body: {description: Any JSON value., nullable: true}
+        reason: {type: string}
+    BulkOutcomeRequest:
+      type: object
+      required: [effect_keys, outcome, reason]
+      properties:
+        effect_keys: {type: array, items: {type: string}, minItems: 1, maxItems: 500}
+        outcome: {$ref: "#/components/schemas/Outcome"}
+        status_code: {type: integer, minimum: 100, maximum: 599}
+        body: {description: Any JSON value., nullable: true}
+        reason: {type: string}
+    TaskReference:
+      type: object
+      required: [id]
+      properties:
+        id: {type: string}
+    Attribution:
+      type: object
+      required: [actor]
+      properties:
+        actor: {type: string}
+        reason: {type: string}
+    TaskSummary:
+      type: object
+      required: [id, type, state, owner_epoch, labels, started_at]
+      properties:
+        id: {type: string}
+        type: {type: string}
+        type_version: {type: integer}
+        state: {$ref: "#/components/schemas/TaskState"}
+        owner_epoch: {type: integer, format: int64}
+        owner_region: {type: string, nullable: true}
+        owner_worker: {type: string}
+        labels: {type: object, additionalProperties: {type: string}}
+        started_at: {type: string, format: date-time}
+        finished_at: {type: string, format: date-time}
+    TaskStatus:
+      allOf:
+        - $ref: "#/components/schemas/TaskSummary"
+        - type: object
+          required: [steps, unresolved_effects]
+          properties:
+            reason: {type: string}
+            cancel_requested: {type: boolean}
+            input: {description: Any JSON value., nullable: true}
+            result: {description: Any JSON value., nullable: true}
+            steps: {type: array, items: {$ref: "#/components/schemas/Step"}}
+            unresolved_effects: {type: array, items: {$ref: "#/components/schemas/EffectSummary"}}
+    Step:
+      type: object
+      required: [name, kind, state]
+      properties:
+        name: {type: string}
+        kind: {$ref: "#/components/schemas/StepKind"}
+        state: {$ref: "#/components/schemas/StepState"}
+        effect_key: {type: string}
+        provider: {type: string}
+        method: {type: string}
+        path: {type: string}
+        signal: {type: string}
+        duration_ms: {type: integer, format: int64}
+        compensation: {type: boolean}
+        scheduled_at: {type: string, format: date-time}
+        completed_at: {type: string, format: date-time}
+        reason: {type: string}
+        attempt_count: {type: integer}
+        conflicted: {type: boolean}
+        resolved_by: {$ref: "#/components/schemas/Attribution"}
+        result: {$ref: "#/components/schemas/StepResult"}
+    StepResult:
+      type: object
+      required: [outcome]
+      properties:
+        outcome: {$ref: "#/components/schemas/Outcome"}
+        interruption: {type: string, enum: [step_timeout, task_stopping]}
+        status_code: {type: integer}
+        content_type: {type: string}
+        body: {description: Any JSON value., nullable: true}
+        body_encoding: {$ref: "#/components/schemas/BodyEncoding"}
+        body_omitted: {type: boolean}
+        value: {description: Any JSON value., nullable: true}
+    Event:
+      type: object
+      required: [sequence, event, time, owner_epoch]
+      properties:
+        sequence: {type: integer}
+        event: {type: string}
+        time: {type: string, format: date-time}
+        owner_epoch: {type: integer, format: int64}
+        step_index: {type: integer}
+      additionalProperties: true
+    TaskPage:
+      type: object
+      required: [tasks, incomplete, unreachable_shards]
+      properties:
+        tasks: {type: array, items: {$ref: "#/components/schemas/TaskSummary"}}
+        next_page_token: {type: string, nullable: true}
+        incomplete: {type: boolean}
+        unreachable_shards: {type: array, items: {type: integer}}
+    EffectSummary:
+      type: object
+      required: [task_id, step_name, provider, effect_key, reason, unresolved_at]
+      properties:
+        task_id: {type: string}
+        step_name: {type: string}
+        provider: {type: string}
+        effect_key: {type: string}
+        reason: {type: string}
+        unresolved_at: {type: string, format: date-time}
+        attempt_count: {type: integer}
+        last_status_code: {type: integer}
+        saved_outcome: {$ref: "#/components/schemas/Outcome"}
+    EffectPage:
+      type: object
+      required: [effects, incomplete, unreachable_shards]
+      properties:
+        effects: {type: array, items: {$ref: "#/components/schemas/EffectSummary"}}
+        next_page_token: {type: string, nullable: true}
+        incomplete: {type: boolean}
+        unreachable_shards: {type: array, items: {type: integer}}
+    EffectStatus:
+      type: object
+      required: [task_id, step, events]
+      properties:
+        task_id: {type: string}
+        step: {$ref: "#/components/schemas/Step"}
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+    OutcomeResult:
+      type: object
+      required: [effect_key, saved]
+      properties:
+        effect_key: {type: string}
+        saved: {type: boolean}
+        task_id: {type: string}
+        code: {type: string}
+        detail: {type: string}
+    BulkOutcomeResult:
+      type: object
+      required: [results]
+      properties:
+        results: {type: array, items: {$ref: "#/components/schemas/OutcomeResult"}}
+    Provider:
+      type: object
+      required: [name, state, unresolved_count]
+      properties:
+        name: {type: string}
+        state: {type: string, enum: [active, paused, partially_paused]}
+        paused_by: {$ref: "#/components/schemas/Attribution"}
+        unresolved_count: {type: integer, format: int64}
+    ProviderList:
+      type: object
+      required: [providers, live_task_count, incomplete, unreachable_shards]
+      properties:
+        providers: {type: array, items: {$ref: "#/components/schemas/Provider"}}
+        live_task_count: {type: integer, format: int64}
+        incomplete: {type: boolean}
+        unreachable_shards: {type: array, items: {type: integer}}
+    PauseResult:
+      type: object
+      required: [name, paused]
+      properties:
+        name: {type: string}
+        paused: {type: boolean}
+    Cluster:
+      type: object
+      required: [cluster_name, observer, nodes, shards, workers]
+      properties:
+        cluster_name: {type: string}
+        observer: {type: string}
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        shards: {type: array, items: {$ref: "#/components/schemas/Shard"}}
+        workers: {type: array, items: {$ref: "#/components/schemas/Worker"}}
+    Node:
+      type: object
+      required: [name, region, address, reachable, ready]
+      properties:
+        name: {type: string}
+        region: {type: string}
+        address: {type: string}
+        reachable: {type: boolean}
+        ready: {type: boolean}
+        draining: {type: boolean}
+        replica_count: {type: integer}
+        leader_count: {type: integer}
+        unreachable_providers: {type: array, items: {type: string}}
+        calls: {$ref: "#/components/schemas/CallCounters"}
+    CallCounters:
+      type: object
+      properties:
+        uptime_ms: {type: integer, format: int64}
+        finished_count: {type: integer, format: int64}
+        open_count: {type: integer}
+        delay_count: {type: integer, format: int64}
+        delay_sum_us: {type: integer, format: int64}
+    Shard:
+      type: object
+      required: [index, term, replicas]
+      properties:
+        index: {type: integer}
+        leader: {type: string, nullable: true}
+        term: {type: integer, format: int64}
+        replicas: {type: array, items: {type: string}}
+    Worker:
+      type: object
+      required: [name, region, task_types, nodes]
+      properties:
+        name: {type: string}
+        region: {type: string}
+        task_types: {type: array, items: {$ref: "#/components/schemas/TaskType"}}
+        nodes: {type: array, items: {type: string}}
+    TaskType:
+      type: object
+      required: [name, version]
+      properties:
+        name: {type: string}
+        version: {type: integer}
+    Health:
+      type: object
+      required: [status]
+      properties:
+        status: {type: string}
+    Problem:
+      type: object
+      required: [status, code, detail]
+      properties:
+        type: {type: string}
+        title: {type: string}
+        status: {type: integer}
+        code: {type: string}
+        detail: {type: string}

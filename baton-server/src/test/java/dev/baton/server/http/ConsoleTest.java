@@ -1,0 +1,122 @@
+package dev.baton.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.baton.protocol.EffectSummary;
+import dev.baton.protocol.Outcome;
+import dev.baton.protocol.Query;
+import dev.baton.protocol.ResolveEffect;
+import dev.baton.server.config.SecurityConfig.Mode;
+import dev.baton.server.http.exchange.HttpLimits;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.Keys;
+
+/** Drives the console in a browser, and saves screenshots in target/screenshots. */
+class ConsoleTest {
+  private static final String TASK_ID = "<img src=x onerror=alert(1)>/ü?&#";
+
+  @AutoClose private static Browser browser;
+  @AutoClose private ApiFixture api;
+
+  @BeforeEach
+  void startApi(@TempDir Path directory) throws Exception {
+    startBrowser();
+    api = new ApiFixture(directory, Mode.INSECURE, HttpLimits.DEFAULT);
+    api.cluster.task = Samples.createTask(TASK_ID, ByteString.copyFromUtf8("<b>reserved</b>"));
+  }
+
+  /** Not in a BeforeAll method, whose failed assumption Surefire would not count as skipped. */
+  private static void startBrowser() {
+    if (browser == null) {
+      browser = new Browser();
+    }
+  }
+
+  @Test
+  void showsTheFailedRegionAndLiveRates() throws Exception {
+    browser.openPage(api.resolvePath("/"));
+
+    browser.waitForText("Region c is unreachable", "<i>worker</i>", "70,000", "2,000");
+    browser.saveScreenshot("overview");
+
+    api.cluster.unreachableShards =
+        Set.copyOf(IntStream.range(0, FakeCluster.SHARD_COUNT).boxed().toList());
+    browser.waitForText("NO_QUORUM", "Region c is unreachable");
+  }
+
+  @Test
+  void showsMarkupAsTextAndNumbersAsWritten() throws Exception {
+    browser.openPage(api.resolvePath("/#tasks"));
+    browser.waitForText(TASK_ID, "customer=<b>17</b>");
+    browser.saveScreenshot("tasks");
+
+    browser.clickLabel(TASK_ID);
+    browser.waitForText("Task " + TASK_ID, "3 → 7", "gateway_unreachable, attempt 1");
+    browser.saveScreenshot("task");
+    assertThat(browser.countElements("main img, main b")).isZero();
+
+    browser.clickLabel(Samples.CAPTURE_KEY);
+    browser.waitForText("19.90", "9007199254740993", "<img src=x>");
+    browser.saveScreenshot("effect");
+    assertThat(browser.countElements("main img, main b")).isZero();
+  }
+
+  @Test
+  void resolvesTheFilteredPartOfALargeBacklog() throws Exception {
+    api.cluster.effects = Samples.createEffects(TASK_ID, 30_000);
+    browser.openPage(api.resolvePath("/#unresolved"));
+    browser.waitForText("1 to 50 of 30,000");
+    browser.saveScreenshot("effects");
+
+    browser.typeText("[name=step_name]", "capture");
+    browser.clickLabel("Select all 3,000");
+    browser.clickLabel("Resolve 3,000 selected");
+    browser.typeText("[name=outcome]", "s");
+    browser.typeText("[name=body]", "{\"amount\": 19.90}");
+    browser.typeText("dialog [name=reason]", "settlement report");
+    browser.saveScreenshot("resolve");
+    browser.clickLabel("Confirm");
+    browser.waitUntil(() -> assertThat(browser.countElements("dialog")).isZero());
+
+    var captureKeys =
+        api.cluster.effects.stream()
+            .filter(effect -> effect.getStepName().equals("capture"))
+            .map(EffectSummary::getEffectKey);
+    assertThat(
+            api.cluster.queries.stream()
+                .filter(Query::hasFindEffectKey)
+                .map(Query::getFindEffectKey)
+                .sorted()
+                .toList())
+        .isEqualTo(captureKeys.sorted().toList());
+    assertThat(api.cluster.commands).hasSize(3_000);
+    ResolveEffect resolution = api.cluster.commands.getLast().getResolveEffect();
+    assertThat(resolution.getResult().getOutcome()).isEqualTo(Outcome.OUTCOME_SUCCEEDED);
+    assertThat(resolution.getResult().getResponse().getBody().toStringUtf8())
+        .isEqualTo("{\"amount\":19.90}");
+    assertThat(resolution.getAttribution().getReason()).isEqualTo("settlement report");
+  }
+
+  @Test
+  void asksForATokenAndShowsARefusedAction(@TempDir Path secureDirectory) throws Exception {
+    try (var secureApi = new ApiFixture(secureDirectory, Mode.SECURE, HttpLimits.DEFAULT)) {
+      browser.openPage(secureApi.resolvePath("/"));
+      browser.typeText("[name=token]", "invalid" + Keys.ENTER);
+      browser.waitForText("does not accept that token");
+      browser.typeText("[name=token]", secureApi.readToken("viewer") + Keys.ENTER);
+
+      browser.clickLabel("Pause");
+      browser.typeText("dialog [name=reason]", "outage" + Keys.ENTER);
+
+      browser.waitForText("FORBIDDEN");
+      assertThat(secureApi.cluster.commands).isEmpty();
+    }
+  }
+}
