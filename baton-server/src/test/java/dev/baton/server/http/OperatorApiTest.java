@@ -97,10 +97,10 @@ class OperatorApiTest {
   @Test
   void reportsEachResultOfABulkResolution() throws Exception {
     String body =
-        "{\"effect_keys\":[\"%s\",\"typo\"],\"outcome\":\"declined\",\"body\":[1.50],\"reason\":\"report\"}";
+        "{\"effect_keys\":[\"%s\",\"typo\"],\"outcome\":\"declined\",\"body\":[1.50],\"reason\":\"report\"}"
+            .formatted(Samples.CAPTURE_KEY);
 
-    var response =
-        api.sendRequest("POST", "/v1/effects/outcomes", body.formatted(Samples.CAPTURE_KEY));
+    var response = api.sendRequest("POST", "/v1/effects/outcomes", body);
 
     assertThat(parseJson(response.body()).findValuesAsText("saved"))
         .containsExactly("true", "false");

@@ -8,8 +8,10 @@ import dev.baton.server.config.Role;
 import dev.baton.server.security.Principal;
 import io.vertx.core.Future;
 import io.vertx.core.Handler;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpVersion;
 import io.vertx.ext.web.RoutingContext;
 import java.net.URLDecoder;
 import java.util.Set;
@@ -56,11 +58,18 @@ public final class RequestPipeline {
   /** Passes a request with a well-formed URI on to {@code router}. */
   public void admitRequest(HttpServerRequest request, Handler<HttpServerRequest> router) {
     connections.recordRequest(request.connection());
-    if (isPercentEncodedUtf8(String.valueOf(request.uri()))) {
-      router.handle(request);
-    } else {
+    if (!isPercentEncodedUtf8(String.valueOf(request.uri()))) {
       writer.sendProblem(
           request, ApiException.rejectRequest("The URI must be percent-encoded UTF-8"));
+    } else if (mayBeUpgradedRead(request)) {
+      // The JDK's HttpClient can hang on a large reply that directly follows the 101 of an h2c
+      // upgrade. An answered ping shows that the client has switched protocols.
+      request
+          .connection()
+          .ping(Buffer.buffer(new byte[Long.BYTES]))
+          .onSuccess(_ -> router.handle(request));
+    } else {
+      router.handle(request);
     }
   }
 
@@ -173,6 +182,13 @@ public final class RequestPipeline {
       writer.sendProblem(
           request, new ApiException(ErrorCode.INTERNAL_ERROR, "The server's log has the cause"));
     }
+  }
+
+  private static boolean mayBeUpgradedRead(HttpServerRequest request) {
+    return request.version() == HttpVersion.HTTP_2
+        && request.streamId() == 1
+        && !request.isSSL()
+        && request.method().equals(HttpMethod.GET);
   }
 
   /** The router would replace malformed bytes, so that different IDs would name one task. */

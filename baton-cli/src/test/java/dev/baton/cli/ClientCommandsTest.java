@@ -1,0 +1,200 @@
+package dev.baton.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.baton.server.config.ConfigLoader;
+import dev.baton.server.security.ServerSecurity;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Runs the client commands against a server that gives prepared replies. */
+class ClientCommandsTest {
+  private record Reply(int statusCode, String body) {}
+
+  private record Result(int exitCode, String output, String errors) {}
+
+  private final Queue<Reply> replies = new ConcurrentLinkedQueue<>();
+  private final List<String> requests = new CopyOnWriteArrayList<>();
+  @TempDir Path directory;
+  private HttpServer server;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext("/", this::handleRequest);
+    server.start();
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.stop(0);
+  }
+
+  @Test
+  void startSendsAPlanFileWithItsValuesUnchanged() throws IOException {
+    Files.writeString(directory.resolve("plan.json"), "\uFEFF{\"é\":\r\n19.90}\r\n");
+    addReply(201, "{}");
+
+    Result result = runClient("task start a/b --label k=v --input @DIR/plan.json");
+
+    assertThat(result).isEqualTo(new Result(0, "Saved task a/b\n", ""));
+    assertThat(requests)
+        .singleElement()
+        .asString()
+        .startsWith("PUT /v1/tasks/a%2Fb ")
+        .contains("\"input\":{\"é\":19.90}", "\"labels\":{\"k\":\"v\"}");
+  }
+
+  @Test
+  void listJoinsPagesEscapesControlCharactersAndReportsMissingShards() {
+    addReply(
+        200, "{'tasks':[{'id':'a\\u001b[2J'}],'next_page_token':'t','unreachable_shards':[4]}");
+    addReply(200, "{'tasks':[{'id':'second'}],'next_page_token':null,'unreachable_shards':[]}");
+
+    Result result = runClient("task list --label a=b&c");
+
+    assertThat(requests.getLast()).contains("label=a%3Db%26c", "page_token=t");
+    assertThat(result.output()).contains("a\\u001b[2J", "second").doesNotContain("\u001b");
+    assertThat(result.errors()).contains("shards [4]");
+    assertThat(result.exitCode()).isEqualTo(6);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "400, INVALID_REQUEST, 1",
+    "404, TASK_NOT_FOUND, 3",
+    "409, INVALID_TASK_STATE, 4",
+    "403, FORBIDDEN, 5",
+    "503, NO_QUORUM, 6"
+  })
+  void refusalGivesOneLineAndItsExitCode(int statusCode, String code, int expectedExitCode) {
+    addReply(statusCode, "{'code':'" + code + "','detail':'cause'}");
+
+    Result result = runClient("task cancel trip");
+
+    assertThat(result.exitCode()).isEqualTo(expectedExitCode);
+    assertThat(result.errors()).hasLineCount(1).contains(code);
+  }
+
+  @Test
+  void waitFailsUnlessTheTaskCompletes() {
+    List.of("running", "failed", "failed")
+        .forEach(state -> addReply(200, "{'state':'" + state + "'}"));
+
+    assertThat(runClient("task wait trip --json"))
+        .isEqualTo(new Result(1, "{\"state\":\"failed\"}\n", ""));
+  }
+
+  @Test
+  void followContinuesAfterTheLastEvent() {
+    addReply(200, "id: 0\ndata: {'sequence':0}\n\n");
+    addReply(200, ": heartbeat\n\n");
+    addReply(204, "");
+
+    assertThat(runClient("task events trip --follow --json"))
+        .isEqualTo(new Result(0, "{\"sequence\":0}\n", ""));
+    assertThat(requests).hasSize(3).last().asString().contains("after_sequence=0");
+  }
+
+  @Test
+  void resolveNeedsAReasonSendsBatchesAndReportsAConflict() throws IOException {
+    Files.writeString(directory.resolve("keys"), "key\r\n".repeat(500) + "last\r\n");
+    addReply(200, "{'results':[{'effect_key':'key','saved':true}]}");
+    addReply(200, "{'results':[{'effect_key':'last','saved':false,'code':'OUTCOME_CONFLICT'}]}");
+    String command = "effect resolve @DIR/keys --outcome declined";
+
+    assertThat(runClient(command).exitCode()).isEqualTo(2);
+    assertThat(runClient(command + " --reason report").exitCode()).isEqualTo(4);
+    assertThat(requests).hasSize(2).last().asString().contains("\"effect_keys\":[\"last\"]");
+  }
+
+  @Test
+  void clusterStatusNamesTheFailedRegion() {
+    addReply(200, "{'nodes':[{'region':'a','reachable':true,'ready':true},{'region':'b'}]}");
+
+    Result result = runClient("cluster status");
+
+    assertThat(result.output()).contains(": region b is unreachable\n");
+    assertThat(result.exitCode()).isEqualTo(1);
+  }
+
+  @Test
+  void setupCommandsWriteFilesThatAServerAccepts() throws IOException {
+    Path configFile = directory.resolve("cluster.yaml");
+    assertThat(runCommand("cluster init --output-dir DIR --node a1,a,a.test:7100").errors())
+        .contains("exactly 3 regions");
+    assertThat(directory).isEmptyDirectory();
+
+    assertThat(runCommand("cluster init --output-dir DIR").exitCode()).isZero();
+    assertThat(
+            runCommand("cluster issue-certificate --config DIR/cluster.yaml --node a1").exitCode())
+        .isZero();
+    String entry =
+        runCommand("cluster create-token --name ana --role operator --output DIR/ana").output();
+    Files.writeString(
+        configFile, Files.readString(configFile).replace("tokens:\n", "tokens:\n" + entry));
+
+    var security = new ServerSecurity(ConfigLoader.loadConfig(configFile), "a1");
+    assertThat(security.findPrincipal(Files.readString(directory.resolve("ana")).strip()).name())
+        .isEqualTo("ana");
+  }
+
+  private void addReply(int statusCode, String singleQuotedJson) {
+    replies.add(new Reply(statusCode, singleQuotedJson.replace('\'', '"')));
+  }
+
+  private void handleRequest(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+      requests.add(exchange.getRequestMethod() + " " + exchange.getRequestURI() + " " + body);
+      Reply reply = replies.remove();
+      byte[] replyBody = reply.body().getBytes(UTF_8);
+      exchange.sendResponseHeaders(
+          reply.statusCode(), replyBody.length == 0 ? -1 : replyBody.length);
+      exchange.getResponseBody().write(replyBody);
+    }
+  }
+
+  private Result runClient(String commandLine) {
+    return runCommand(
+        commandLine
+            + " --retry-timeout 0s --server http://127.0.0.1:"
+            + server.getAddress().getPort());
+  }
+
+  /** DIR in {@code commandLine} stands for the temporary directory. */
+  private Result runCommand(String commandLine) {
+    var output = new StringWriter();
+    var errors = new StringWriter();
+    String[] arguments =
+        Splitter.on(' ')
+            .splitToStream(commandLine)
+            .map(argument -> argument.replace("DIR", directory.toString()))
+            .toArray(String[]::new);
+    int exitCode =
+        BatonCommand.createCommandLine()
+            .setOut(new PrintWriter(output))
+            .setErr(new PrintWriter(errors))
+            .execute(arguments);
+    return new Result(exitCode, output.toString(), errors.toString());
+  }
+}
