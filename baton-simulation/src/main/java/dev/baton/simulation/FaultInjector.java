@@ -13,6 +13,7 @@ final class FaultInjector {
 
   private enum Fault {
     ISOLATE_REGION,
+    ISOLATE_REGION_AND_START_ELECTION,
     CUT_ONE_WAY,
     KILL_SERVER,
     CUT_POWER,
@@ -51,6 +52,10 @@ final class FaultInjector {
     machine.backUpDisk();
     switch (scheduler.drawElement(faults)) {
       case ISOLATE_REGION -> isolateRegion(machine.region, durationMillis);
+      case ISOLATE_REGION_AND_START_ELECTION -> {
+        isolateRegion(machine.region, durationMillis);
+        cluster.machines.get(peer).getServer().runOnRaft(ModelRaft::startElection);
+      }
       case CUT_ONE_WAY -> cluster.network.cutLink(machine.region, peer, durationMillis);
       case KILL_SERVER -> restartAfter(machine, Machine::killServer, durationMillis);
       case CUT_POWER -> restartAfter(machine, Machine::cutPower, durationMillis);
