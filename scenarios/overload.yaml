@@ -5,4 +5,4 @@ duration: 60s
 cluster: {cores_per_region: 1}
 faults:
   - {at: 5s, duration: 15s, inject: {kind: overload, multiplier: 50}}
-expect: {overload_refused: true, max_takeover: null, max_heal_takeover: 30s}
+expect: {overload_refused: true, owners_unchanged: true, max_takeover: null, max_heal_takeover: 30s}

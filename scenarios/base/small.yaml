@@ -11,3 +11,4 @@ providers:
 expect:
   max_takeover: 10s
   max_heal_takeover: 10s
+  query_cap_respected: true

@@ -69,7 +69,7 @@ public final class TestCluster {
     }
     providerControl =
         new ProviderControl(layout.network().getProviderAddress(), Topology.PROVIDER_CONTROL_PORT);
-    scope.register(providerControl::close);
+    scope.register(providerControl);
     awaitServersReady(hosts);
     providerControl.awaitReady(PROVIDER_TIMEOUT);
   }

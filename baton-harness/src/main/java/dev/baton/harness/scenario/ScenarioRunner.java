@@ -45,7 +45,7 @@ final class ScenarioRunner {
     this.scenario = scenario;
     this.cluster = cluster;
     TaskClient client = cluster.getSystem().createClient();
-    scope.register(client::close);
+    scope.register(client);
     load =
         new LoadGenerator(
             scenario.workload(),
@@ -53,7 +53,7 @@ final class ScenarioRunner {
             client,
             cluster.getProviderControl(),
             recordDirectory);
-    scope.register(load::close);
+    scope.register(load);
     scope.register(executor::shutdownNow);
     sampler = new ResourceSampler(cluster);
     progress = new ProgressPrinter(System.out, scenario.duration());
