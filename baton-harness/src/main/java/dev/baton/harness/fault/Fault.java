@@ -1,7 +1,6 @@
 package dev.baton.harness.fault;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
-import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.baton.harness.check.FaultImpact;
 import dev.baton.harness.cluster.ClusterSpec;
@@ -10,19 +9,19 @@ import java.io.IOException;
 /** One kind of fault with its parameters. {@link ScheduledFault} adds the time and the target. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "kind")
 @JsonSubTypes({
-  @Type(name = "crash", value = CrashFault.class),
-  @Type(name = "kill", value = ProcessFaults.Kill.class),
-  @Type(name = "pause", value = ProcessFaults.Pause.class),
-  @Type(name = "restart", value = ProcessFaults.Restart.class),
-  @Type(name = "isolate", value = NetworkFaults.Isolate.class),
-  @Type(name = "cut_link", value = NetworkFaults.CutLink.class),
-  @Type(name = "cut_providers", value = NetworkFaults.CutProviders.class),
-  @Type(name = "copy_disk", value = DiskFaults.CopyDisk.class),
-  @Type(name = "fill_disk", value = DiskFaults.FillDisk.class),
-  @Type(name = "shift_clock", value = ClockFault.class),
-  @Type(name = "degrade_provider", value = LoadFaults.DegradeProvider.class),
-  @Type(name = "overload", value = LoadFaults.Overload.class),
-  @Type(name = "signal_waiting_tasks", value = LoadFaults.SignalWaitingTasks.class),
+  @JsonSubTypes.Type(name = "crash", value = CrashFault.class),
+  @JsonSubTypes.Type(name = "kill", value = ProcessFaults.Kill.class),
+  @JsonSubTypes.Type(name = "pause", value = ProcessFaults.Pause.class),
+  @JsonSubTypes.Type(name = "restart", value = ProcessFaults.Restart.class),
+  @JsonSubTypes.Type(name = "isolate", value = NetworkFaults.Isolate.class),
+  @JsonSubTypes.Type(name = "cut_link", value = NetworkFaults.CutLink.class),
+  @JsonSubTypes.Type(name = "cut_providers", value = NetworkFaults.CutProviders.class),
+  @JsonSubTypes.Type(name = "copy_disk", value = DiskFaults.CopyDisk.class),
+  @JsonSubTypes.Type(name = "fill_disk", value = DiskFaults.FillDisk.class),
+  @JsonSubTypes.Type(name = "shift_clock", value = ClockFault.class),
+  @JsonSubTypes.Type(name = "degrade_provider", value = LoadFaults.DegradeProvider.class),
+  @JsonSubTypes.Type(name = "overload", value = LoadFaults.Overload.class),
+  @JsonSubTypes.Type(name = "signal_waiting_tasks", value = LoadFaults.SignalWaitingTasks.class),
 })
 public interface Fault {
   /** Returns once the fault is completely in effect. */
