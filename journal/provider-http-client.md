@@ -35,6 +35,10 @@ comparable with the prototype's. Single runs on 2 shared cores, with the server 
   that. The HTTP/1.1 benchmark had 11,029 open calls on at most 4,000 connections, and a crash would have made all of them
   unknown. Reservations are now bounded by what the connections can carry.
 
+When a region is cut off from its providers silently, every call written before the gateway notices becomes unknown.
+With a limit of 2 s of silence, `provider-cut.yaml` left 128 effects for an operator at about 500 calls/s. The limit is
+now 1 s; a false alarm only opens another connection. The gain has not been measured.
+
 ## The circuit breaker
 
 A plain failure ratio fails in two ways under this workload; both were reasoned out first and are now in

@@ -162,8 +162,8 @@ class ConnectionFailureTest {
           });
       var lost = fixture.startCall("/lost", VALID_PERMIT);
       waitUntil(() -> droppedPort.get() != 0);
-      // After 2 s of silence the connection takes no further call.
-      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(2_100));
+      // After 1 s of silence the connection takes no further call.
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1_500));
       var slow = fixture.startCall("/slow", VALID_PERMIT);
 
       assertThat(lost.join())

@@ -1,5 +1,6 @@
 package dev.baton.gateway.http;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.primitives.Ints;
@@ -31,8 +32,8 @@ final class Http2Connection extends HttpConnection {
   private static final int MAX_HEADER_BYTES = 64 << 10;
   private static final int RECEIVE_WINDOW_BYTES = 4 << 20;
   private static final int MIN_SEND_WINDOW_BYTES = 16 << 10;
-  private static final long PING_AFTER_SILENCE_NANOS = SECONDS.toNanos(1);
-  private static final long MAX_SILENCE_FOR_SEND_NANOS = SECONDS.toNanos(2);
+  private static final long PING_AFTER_SILENCE_NANOS = MILLISECONDS.toNanos(400);
+  private static final long MAX_SILENCE_FOR_SEND_NANOS = SECONDS.toNanos(1);
   private static final long PING_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
   // By stream ID, in the order of the writes and so of the request timeouts.
