@@ -47,6 +47,7 @@ final class ServerDrain {
     monitor.markDraining();
     waitForHandovers();
 
+    gateway.stopAdmission();
     logger.info("Draining: waiting for open_call_count={} calls", gateway.getOpenCallCount());
     // Every call ends within its provider's request_timeout.
     while (gateway.getOpenCallCount() > 0) {
