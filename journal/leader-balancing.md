@@ -1,0 +1,35 @@
+# Leader balancing and drain
+
+## Problem
+
+A leader's server sends all of its shard's calls, so leaders must be spread evenly. Elections do not do that: in the first three-process run,
+on an overloaded machine, one server won 16 of 24 shards. Each handover makes workers reload runnable tasks, so there should be few.
+
+## Options
+
+Only the last was built. The others were rejected by reasoning, not by measurement.
+
+| Option | Verdict |
+|---|---|
+| The Raft library's election priorities | They delay the election after a failure, and cannot release the send lease first. |
+| A coordinator that assigns leaders | It is one more role to take over, and its plan is stale when it matters most. |
+| One computed assignment for each set of live servers | After a failure it moves shards that the elections had already spread evenly. |
+| Leader counts alone | With several servers a region it can stop at an uneven spread, because a shard can move only among its three replicas. |
+| Return to a preferred leader, and use counts only for shards that cannot | The spread is exact when all servers are up, and no coordination is needed. |
+
+In `HandoverPlannerTest`, with statuses one tick old, 24 shards on one server reach 8, 8 and 8 in the minimum of 16 handovers. After a failure,
+16 and 8 become 12 and 12.
+
+One inefficiency remains. When servers become stable at different times, a shard can move by count and then again to its preferred leader.
+Three shards did so in one start-up.
+
+## Providers
+
+A server that has sent no call reports no unreachable provider, so "another server reaches it" may only mean that it has not tried. Shards move
+only to a server whose unreachable providers are a strict subset of the leader's, and never to one that lacks a provider that the leader has.
+A provider that is down for everybody can therefore cause a few handovers, but no cycle.
+
+## Drain
+
+Handing over is not enough when all servers get SIGTERM at once, because none can take the shards. After 3 s without a handover, the server
+admits no more calls, waits for the open ones, and commits an empty command behind their results.
