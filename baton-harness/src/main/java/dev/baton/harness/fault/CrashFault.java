@@ -42,13 +42,15 @@ record CrashFault(DiskState disk, @Nullable String flipByteIn) implements Fault 
   @Override
   public ActiveFault inject(FaultContext context) {
     List<Host> hosts = context.listTargetHosts();
+    Network network = context.cluster().getNetwork();
     // The cut comes first, so that the resets for the killed processes' connections are dropped.
-    Network.Cut cut = context.cluster().getNetwork().disconnectHosts(context.listTargetIds());
+    Network.Cut cut = network.disconnectHosts(context.listTargetIds());
     ManagedProcess.killAll(ProcessSelection.BOTH.listRunningProcesses(hosts));
     return new ActiveFault(
         () -> {
           for (Host host : hosts) {
             host.clearMemory();
+            network.resetHost(host.getId());
             damageDisk(host.getDisk());
           }
           cut.heal();

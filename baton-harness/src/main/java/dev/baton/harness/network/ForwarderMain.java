@@ -15,59 +15,49 @@ import java.util.SplittableRandom;
  * separate from the load generator, whose garbage collection pauses would look like partitions.
  *
  * <p>The arguments are a seed and one address for each namespace; the first namespace is the one in
- * which the process starts. It prints each namespace's path, then answers every {@link LinkState}
- * on standard input with the number of packets that the link has dropped.
+ * which the process starts. The greeting holds the namespaces' paths. A request is either {@link
+ * #RESET_PREFIX} and a namespace's index, or a {@link LinkState}, which is answered with the number
+ * of packets that the link has dropped.
  */
 public final class ForwarderMain {
-  private ForwarderMain() {}
+  static final String RESET_PREFIX = "reset ";
+
+  private final ObjectMapper mapper = new ObjectMapper();
+  private final List<String> addresses;
+  private final List<NetworkNamespace> namespaces = new ArrayList<>();
+  private final LinkForwarder[][] links;
+
+  private ForwarderMain(List<String> addresses) {
+    this.addresses = addresses;
+    links = new LinkForwarder[addresses.size()][addresses.size()];
+    for (int index = 0; index < addresses.size(); index++) {
+      namespaces.add(createNamespace(index));
+    }
+  }
 
   public static void main(String[] arguments) throws IOException {
-    List<String> addresses = List.of(arguments).subList(1, arguments.length);
-    var namespaces = new ArrayList<NetworkNamespace>();
-    int[][] tunnels = new int[addresses.size()][];
-    for (int index = 0; index < addresses.size(); index++) {
-      if (index > 0) {
-        Libc.unshare(Libc.CLONE_NEWNET);
-      }
-      namespaces.add(new NetworkNamespace());
-      tunnels[index] = createTunnels(namespaces.getLast(), index, addresses);
-    }
-    LinkForwarder[][] links = startLinks(tunnels, Long.parseLong(arguments[0]));
-
-    var mapper = new ObjectMapper();
+    var forwarder = new ForwarderMain(List.of(arguments).subList(1, arguments.length));
+    forwarder.startLinks(new SplittableRandom(Long.parseLong(arguments[0])));
     HelperProcess.serveRequests(
-        namespaces.stream().map(NetworkNamespace::getPath).collect(joining(" ")),
-        request -> {
-          LinkState state = mapper.readValue(request, LinkState.class);
-          LinkForwarder link = links[state.source()][state.destination()];
-          link.setState(state);
-          return Long.toString(link.getDroppedPacketCount());
-        });
+        forwarder.namespaces.stream().map(NetworkNamespace::getPath).collect(joining(" ")),
+        forwarder::handleRequest);
   }
 
-  /** Returns the namespace's TUN descriptors, indexed by peer. */
-  private static int[] createTunnels(
-      NetworkNamespace namespace, int index, List<String> addresses) {
-    int[] tunnels = new int[addresses.size()];
-    for (int peer = 0; peer < addresses.size(); peer++) {
-      if (peer != index) {
-        tunnels[peer] =
-            namespace.createTunnel("tun" + peer, addresses.get(index), addresses.get(peer));
-      }
+  private NetworkNamespace createNamespace(int index) {
+    if (index > 0) {
+      Libc.unshare(Libc.CLONE_NEWNET);
     }
-    return tunnels;
+    return new NetworkNamespace(addresses, index);
   }
 
-  private static LinkForwarder[][] startLinks(int[][] tunnels, long seed) {
-    var random = new SplittableRandom(seed);
-    var links = new LinkForwarder[tunnels.length][tunnels.length];
-    for (int source = 0; source < tunnels.length; source++) {
-      for (int destination = 0; destination < tunnels.length; destination++) {
+  private void startLinks(SplittableRandom random) {
+    for (int source = 0; source < links.length; source++) {
+      for (int destination = 0; destination < links.length; destination++) {
         if (source != destination) {
           links[source][destination] =
               new LinkForwarder(
-                  tunnels[source][destination],
-                  tunnels[destination][source],
+                  namespaces.get(source).getTunnelDescriptor(destination),
+                  namespaces.get(destination).getTunnelDescriptor(source),
                   new LinkState(source, destination, 0, 0, 0, false),
                   random.split());
           Thread.ofPlatform()
@@ -77,6 +67,17 @@ public final class ForwarderMain {
         }
       }
     }
-    return links;
+  }
+
+  private String handleRequest(String request) throws IOException {
+    if (request.startsWith(RESET_PREFIX)) {
+      int index = Integer.parseInt(request.substring(RESET_PREFIX.length()));
+      namespaces.get(index).replaceWith(createNamespace(index));
+      return "done";
+    }
+    LinkState state = mapper.readValue(request, LinkState.class);
+    LinkForwarder link = links[state.source()][state.destination()];
+    link.setState(state);
+    return Long.toString(link.getDroppedPacketCount());
   }
 }

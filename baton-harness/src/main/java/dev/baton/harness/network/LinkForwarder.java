@@ -18,10 +18,12 @@ import java.util.random.RandomGenerator;
 final class LinkForwarder implements Runnable {
   private static final int QUEUE_BYTES = 16 << 20;
   private static final int MAX_READS_PER_ITERATION = 64;
-  private static final long NANOS_PER_SECOND = 1_000_000_000;
   private static final short POLLIN = 1;
   private static final ValueLayout.OfShort PORT =
       ValueLayout.JAVA_SHORT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
+
+  // A waiting ppoll does not notice that a reboot has replaced the file behind its descriptor.
+  private static final long MAX_WAIT_NANOS = 200_000_000;
 
   // Packets due this soon leave with the current batch, which saves a wakeup for each of them.
   // It is about what a timer overshoots, so the mean delay stays at the configured value.
@@ -71,18 +73,16 @@ final class LinkForwarder implements Runnable {
 
   /** Waits until a packet can be read, and returns false if one became due first. */
   private boolean awaitInput() {
-    MemorySegment timeout = MemorySegment.NULL;
-    if (!queue.isEmpty()) {
-      long waitNanos = Math.max(0, queue.getHeadDueNanos() - System.nanoTime());
-      if (queue.getTailBuffer() == null) {
-        LockSupport.parkNanos(waitNanos);
-        return false;
-      }
-      pollTimeout.setAtIndex(JAVA_LONG, 0, waitNanos / NANOS_PER_SECOND);
-      pollTimeout.setAtIndex(JAVA_LONG, 1, waitNanos % NANOS_PER_SECOND);
-      timeout = pollTimeout;
+    long waitNanos =
+        queue.isEmpty()
+            ? MAX_WAIT_NANOS
+            : Math.clamp(queue.getHeadDueNanos() - System.nanoTime(), 0, MAX_WAIT_NANOS);
+    if (queue.getTailBuffer() == null) {
+      LockSupport.parkNanos(waitNanos);
+      return false;
     }
-    return Libc.ppoll(pollDescriptor, timeout);
+    pollTimeout.setAtIndex(JAVA_LONG, 1, waitNanos);
+    return Libc.ppoll(pollDescriptor, pollTimeout);
   }
 
   private void receivePackets() {

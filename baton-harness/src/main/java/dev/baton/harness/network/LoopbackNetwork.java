@@ -69,6 +69,9 @@ public final class LoopbackNetwork implements Network {
   }
 
   @Override
+  public void resetHost(HostId host) {}
+
+  @Override
   public void close() {}
 
   private static void checkPortIsFree(int port) throws IOException {

@@ -99,6 +99,11 @@ public final class NamespaceNetwork implements Network {
   }
 
   @Override
+  public void resetHost(HostId host) {
+    forwarder.sendRequests(List.of(ForwarderMain.RESET_PREFIX + getIndex(host)));
+  }
+
+  @Override
   public void close() {
     forwarder.close();
   }

@@ -25,6 +25,9 @@ public interface Network extends AutoCloseable {
   /** Drops every packet to and from the hosts, so that no TCP reset reveals their failure. */
   Cut disconnectHosts(List<HostId> hosts);
 
+  /** Forgets all connections of a stopped host, as a reboot does, so that none retransmits. */
+  void resetHost(HostId host);
+
   @Override
   void close();
 

@@ -2,6 +2,7 @@ package dev.baton.harness.network;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.net.InetAddresses;
 import dev.baton.harness.system.Libc;
@@ -10,6 +11,9 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /**
  * Configures the calling thread's network namespace with ioctls, so that iproute2 is not needed.
@@ -33,11 +37,32 @@ final class NetworkNamespace {
 
   private final int controlSocket = Libc.socket(AF_INET, SOCK_DGRAM);
   private final int namespaceDescriptor = Libc.open("/proc/thread-self/ns/net", Libc.O_RDONLY);
+  private final Map<Integer, Integer> tunnelDescriptorsByPeer = new HashMap<>();
 
-  NetworkNamespace() {
+  /** Takes the address at {@code index}, with one tunnel toward each of the other addresses. */
+  NetworkNamespace(List<String> addresses, int index) {
     enableInterface(createRequest("lo"));
     raiseBufferLimit("tcp_rmem");
     raiseBufferLimit("tcp_wmem");
+    for (int peer = 0; peer < addresses.size(); peer++) {
+      if (peer != index) {
+        tunnelDescriptorsByPeer.put(
+            peer, createTunnel("tun" + peer, addresses.get(index), addresses.get(peer)));
+      }
+    }
+  }
+
+  int getTunnelDescriptor(int peer) {
+    return requireNonNull(tunnelDescriptorsByPeer.get(peer));
+  }
+
+  /** Makes this object's descriptors and path refer to {@code replacement}, which is consumed. */
+  void replaceWith(NetworkNamespace replacement) {
+    Libc.moveDescriptor(replacement.controlSocket, controlSocket);
+    Libc.moveDescriptor(replacement.namespaceDescriptor, namespaceDescriptor);
+    tunnelDescriptorsByPeer.forEach(
+        (peer, descriptor) ->
+            Libc.moveDescriptor(replacement.getTunnelDescriptor(peer), descriptor));
   }
 
   /** Returns a path by which other processes can enter the namespace while this one lives. */
@@ -46,7 +71,7 @@ final class NetworkNamespace {
   }
 
   /** Creates a point-to-point TUN interface and returns its non-blocking file descriptor. */
-  int createTunnel(String interfaceName, String localAddress, String peerAddress) {
+  private int createTunnel(String interfaceName, String localAddress, String peerAddress) {
     int descriptor =
         Libc.open(NamespaceNetwork.TUN_DEVICE.toString(), Libc.O_RDWR | Libc.O_NONBLOCK);
     MemorySegment request = createRequest(interfaceName);

@@ -6,7 +6,7 @@ import java.time.Duration;
 
 /** Prints a run's live progress as table rows, with its events between them. */
 final class ProgressPrinter {
-  private static final int MAX_ROWS_PER_DURATION = 60;
+  private static final int MAX_ROWS_PER_DURATION = 120;
   private static final double NANOS_PER_SECOND = 1e9;
 
   private final PrintStream output;

@@ -18,6 +18,7 @@ import dev.baton.harness.fault.FaultContext;
 import dev.baton.harness.fault.FaultExecution;
 import dev.baton.harness.fault.ScheduledFault;
 import dev.baton.harness.load.LoadGenerator;
+import dev.baton.harness.load.LoadProgress;
 import dev.baton.harness.network.Topology;
 import dev.baton.harness.system.ResourceScope;
 import java.io.IOException;
@@ -32,6 +33,9 @@ import java.util.concurrent.TimeoutException;
 
 /** Takes a running cluster through a scenario's phases: preload, warm-up, faults and drain. */
 final class ScenarioRunner {
+  private static final int STEADY_STATE_SECONDS = 4;
+  private static final int MAX_EXTRA_WARM_UP_SECONDS = 120;
+
   private final Scenario scenario;
   private final TestCluster cluster;
   private final LoadGenerator load;
@@ -39,6 +43,7 @@ final class ScenarioRunner {
   private final ProgressPrinter progress;
   private final ListeningExecutorService executor =
       MoreExecutors.listeningDecorator(Executors.newCachedThreadPool());
+  private long nextTickNanos;
 
   ScenarioRunner(Scenario scenario, TestCluster cluster, Path recordDirectory, ResourceScope scope)
       throws IOException {
@@ -57,12 +62,14 @@ final class ScenarioRunner {
     scope.register(executor::shutdownNow);
     sampler = new ResourceSampler(cluster);
     progress = new ProgressPrinter(System.out, scenario.duration());
+    nextTickNanos = System.nanoTime() + SECONDS.toNanos(1);
   }
 
   RunDescription runScenario(RunRequest request) throws InterruptedException, ExecutionException {
     progress.printEvent("Warming up");
     monitorUntilDone(load.start());
     monitorUntil(System.nanoTime() + scenario.warmUp().toNanos());
+    awaitSteadyState();
 
     progress.printEvent("Measuring");
     long startNanos = System.nanoTime();
@@ -94,6 +101,17 @@ final class ScenarioRunner {
         sampler.getSamples(),
         staleRefusalCount,
         scenario.expect());
+  }
+
+  /** Cold JVMs on few cores build up a backlog, which must not count toward the first fault. */
+  private void awaitSteadyState() throws InterruptedException, ExecutionException {
+    int steadySeconds = 0;
+    for (int i = 0; i < MAX_EXTRA_WARM_UP_SECONDS && steadySeconds < STEADY_STATE_SECONDS; i++) {
+      monitorUntil(System.nanoTime() + SECONDS.toNanos(1));
+      LoadProgress current = load.getProgress();
+      steadySeconds =
+          1000L * current.overdueTaskCount() > current.liveTaskCount() ? 0 : steadySeconds + 1;
+    }
   }
 
   private List<FaultEvent> runFaults(int regionOffset, long startNanos, long endNanos)
@@ -142,11 +160,12 @@ final class ScenarioRunner {
   /** Waits for the future while checking processes, sampling resources and printing progress. */
   private <T> T monitorUntilDone(Future<T> future) throws InterruptedException, ExecutionException {
     while (true) {
-      cluster.checkProcesses();
-      sampler.sampleProcesses();
       try {
-        return future.get(1, SECONDS);
+        return future.get(nextTickNanos - System.nanoTime(), NANOSECONDS);
       } catch (TimeoutException stillRunning) {
+        nextTickNanos += SECONDS.toNanos(1);
+        cluster.checkProcesses();
+        sampler.sampleProcesses();
         progress.printProgress(load.getProgress());
       }
     }

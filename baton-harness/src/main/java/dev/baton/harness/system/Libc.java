@@ -27,6 +27,8 @@ public final class Libc {
 
   private static final MethodHandle OPEN = link("open", JAVA_INT, ADDRESS, JAVA_INT);
   private static final MethodHandle SOCKET = link("socket", JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT);
+  private static final MethodHandle DUP2 = link("dup2", JAVA_INT, JAVA_INT, JAVA_INT);
+  private static final MethodHandle CLOSE = link("close", JAVA_INT, JAVA_INT);
   private static final MethodHandle UNSHARE = link("unshare", JAVA_INT, JAVA_INT);
   private static final MethodHandle IOCTL = link("ioctl", JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS);
   private static final MethodHandle READ = link("read", JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_LONG);
@@ -55,6 +57,12 @@ public final class Libc {
     return invoke("socket", state -> (int) SOCKET.invokeExact(state, domain, type, 0));
   }
 
+  /** Atomically makes {@code target} refer to the file of {@code source}, and closes the latter. */
+  public static void moveDescriptor(int source, int target) {
+    invoke("dup2", state -> (int) DUP2.invokeExact(state, source, target));
+    invoke("close", state -> (int) CLOSE.invokeExact(state, source));
+  }
+
   /** Moves the calling thread, and no other, into new namespaces. */
   public static void unshare(int flags) {
     invoke("unshare", state -> (int) UNSHARE.invokeExact(state, flags));
@@ -80,7 +88,7 @@ public final class Libc {
         state -> (long) WRITE.invokeExact(state, descriptor, buffer.address(), buffer.byteSize()));
   }
 
-  /** Returns whether one {@code struct pollfd} became ready. A NULL timeout never expires. */
+  /** Returns whether one {@code struct pollfd} became ready. */
   public static boolean ppoll(MemorySegment pollDescriptor, MemorySegment timeout) {
     return 0
         < invoke(

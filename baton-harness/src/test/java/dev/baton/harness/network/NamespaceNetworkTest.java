@@ -46,6 +46,7 @@ class NamespaceNetworkTest {
       assertSilent(address, 1);
       assertReachable(network.getHostAddress(B1), 1);
       assertThat(crash.hasTakenEffect()).isTrue();
+      network.resetHost(A1);
       crash.heal();
 
       Network.Cut providerCut = network.cutProviders(List.of(A1));
