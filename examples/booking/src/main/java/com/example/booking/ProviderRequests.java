@@ -8,13 +8,12 @@ import java.util.Map;
 record ProviderRequests(String bookingId, Trip trip) {
   EffectRequest<Receipt> holdSeat() {
     return createRequest("airline", "/holds", Map.of("flight", trip.flight()))
-        .withCompensation(hold -> EffectRequest.delete("airline", "/holds/{id}", hold.reference()));
+        .withCompensation(hold -> createDeletion("airline", "/holds/{id}", hold));
   }
 
   EffectRequest<Receipt> reserveRoom() {
     return createRequest("hotel", "/reservations", Map.of("hotel", trip.hotel()))
-        .withCompensation(
-            room -> EffectRequest.delete("hotel", "/reservations/{id}", room.reference()));
+        .withCompensation(room -> createDeletion("hotel", "/reservations/{id}", room));
   }
 
   EffectRequest<Receipt> capturePayment() {
@@ -31,6 +30,11 @@ record ProviderRequests(String bookingId, Trip trip) {
 
   EffectRequest<Receipt> sendEmail(String template) {
     return createRequest("email", "/messages/" + template, Map.of("to", trip.email()));
+  }
+
+  private EffectRequest<?> createDeletion(String provider, String path, Receipt receipt) {
+    return EffectRequest.delete(provider, path, receipt.reference())
+        .withHeader("Booking-Id", bookingId);
   }
 
   private EffectRequest<Receipt> createRequest(String provider, String path, Map<String, ?> body) {

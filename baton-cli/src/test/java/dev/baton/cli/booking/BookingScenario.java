@@ -1,0 +1,176 @@
+package dev.baton.cli.booking;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.baton.harness.cluster.BatonSystem;
+import dev.baton.harness.cluster.ClusterLayout;
+import dev.baton.harness.cluster.ClusterSpec;
+import dev.baton.harness.cluster.CoreAllocation;
+import dev.baton.harness.cluster.Host;
+import dev.baton.harness.cluster.RunDirectory;
+import dev.baton.harness.cluster.TestCluster;
+import dev.baton.harness.network.NamespaceNetwork;
+import dev.baton.harness.network.NetworkSpec;
+import dev.baton.harness.network.Topology;
+import dev.baton.harness.system.JavaCommand;
+import dev.baton.harness.system.ManagedProcess;
+import dev.baton.harness.system.ResourceScope;
+import dev.baton.harness.system.Sandbox;
+import dev.baton.harness.workload.Settings;
+import dev.baton.sdk.BatonClient;
+import dev.baton.sdk.ClusterEndpoint;
+import dev.baton.sdk.TaskStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/**
+ * Runs examples/booking on the test cluster. Region a is lost directly after it has received the
+ * new release, so its bookings move back to the previous release before the deployment continues.
+ * Throughout, every third customer cancels while the capture's outcome is unknown.
+ */
+public final class BookingScenario {
+  private static final String IN_SANDBOX_ARGUMENT = "--in-sandbox";
+  private static final String PREVIOUS_MAIN_CLASS = "com.example.booking.PreviousRelease";
+  private static final String CURRENT_MAIN_CLASS = "com.example.booking.BookingWorker";
+  private static final long SEED = 1;
+  private static final int BOOKINGS_PER_PHASE = 80;
+  private static final Duration START_INTERVAL = Duration.ofMillis(125);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(30);
+
+  private final TestCluster cluster;
+  private final BookingProviders providers;
+  private final BatonClient client;
+  private final Path mainClassFile;
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private final Map<Customer, Future<TaskStatus>> bookings = new LinkedHashMap<>();
+  private final CountDownLatch deploymentFinished = new CountDownLatch(1);
+
+  private BookingScenario(RunDirectory directory, ResourceScope scope) throws Exception {
+    var network =
+        scope.register(
+            new NamespaceNetwork(
+                Topology.listHosts(1), Settings.createDefaults(NetworkSpec.class), SEED));
+    providers = scope.register(new BookingProviders(network.getProviderAddress()));
+    ClusterSpec spec =
+        new ObjectMapper()
+            .convertValue(
+                Map.of("serverConfig", Map.of("providers", providers.buildConfig())),
+                ClusterSpec.class);
+    var layout = new ClusterLayout(spec, List.of(), network, directory);
+    mainClassFile =
+        Files.writeString(directory.root().resolve("worker-main-class"), PREVIOUS_MAIN_CLASS);
+    var system = new BookingSystem(new BatonSystem(layout), layout, mainClassFile);
+    cluster =
+        new TestCluster(
+            layout, _ -> system, new CoreAllocation(List.of(), spec), SEED, null, scope);
+    client =
+        scope.register(
+            new BatonClient(
+                ClusterEndpoint.of(
+                    layout.listHosts().stream()
+                        .map(host -> layout.getServerUrl(host).toString())
+                        .toList())));
+  }
+
+  public static void main(String[] arguments) throws Exception {
+    if (!List.of(arguments).contains(IN_SANDBOX_ARGUMENT)) {
+      System.exit(runInSandbox());
+    }
+    Sandbox.exitWithParent();
+    RunDirectory directory = RunDirectory.createDirectory(null);
+    System.out.println(
+        "Starting three regions. If the run fails, its logs stay in " + directory.root());
+    try (var scope = new ResourceScope()) {
+      var scenario = new BookingScenario(directory, scope);
+      scenario.runPhases();
+      scenario.checkBookings();
+    }
+    directory.deleteIfTemporary();
+  }
+
+  private static int runInSandbox() throws IOException, InterruptedException {
+    List<String> command =
+        JavaCommand.buildCommand(
+            JavaCommand.LOW_OVERHEAD_OPTIONS,
+            BookingScenario.class.getName(),
+            List.of(IN_SANDBOX_ARGUMENT));
+    Process process =
+        new ProcessBuilder(Sandbox.wrapCommand(command)).redirectErrorStream(true).start();
+    process.getInputStream().transferTo(System.out);
+    return process.waitFor();
+  }
+
+  private void runPhases() throws IOException, InterruptedException {
+    List<Host> hosts = cluster.getHosts();
+    startBookings("All regions run the previous release");
+    deployRelease(hosts.getFirst());
+    startBookings("Region a runs the new release");
+    var cut = cluster.getNetwork().disconnectHosts(List.of(hosts.getFirst().getId()));
+    ManagedProcess.killAll(hosts.getFirst().getProcesses());
+    startBookings("Region a has crashed");
+    assertThat(cut.hasTakenEffect()).isTrue();
+    for (Host host : hosts.subList(1, hosts.size())) {
+      deployRelease(host);
+      startBookings("Region " + host.getId().region() + " runs the new release");
+    }
+    deploymentFinished.countDown();
+  }
+
+  private void deployRelease(Host host) throws IOException, InterruptedException {
+    Files.writeString(mainClassFile, CURRENT_MAIN_CLASS);
+    for (ManagedProcess worker : host.getWorkers()) {
+      worker.terminate(DRAIN_TIMEOUT);
+      worker.start();
+    }
+  }
+
+  /** Every tenth customer confirms only after the deployment, so that the booking spans it. */
+  private void startBookings(String phase) throws InterruptedException {
+    System.out.println(phase);
+    for (int index = 0; index < BOOKINGS_PER_PHASE; index++) {
+      var customer = new Customer(client, providers, "trip-" + bookings.size(), index % 3 == 0);
+      CountDownLatch confirmationGate =
+          index % 10 == 0 ? deploymentFinished : new CountDownLatch(0);
+      bookings.put(customer, executor.submit(() -> customer.runBooking(confirmationGate)));
+      Thread.sleep(START_INTERVAL);
+    }
+    cluster.checkProcesses();
+  }
+
+  private void checkBookings() throws InterruptedException, ExecutionException {
+    List<TaskStatus> statuses = new ArrayList<>();
+    for (Future<TaskStatus> booking : bookings.values()) {
+      statuses.add(booking.get());
+    }
+    bookings.forEach((customer, status) -> customer.checkBooking(status.resultNow()));
+    cluster.checkProcesses();
+    long previousReleaseCount =
+        statuses.stream()
+            .filter(status -> Customer.getStepState(status, "email-reminder").isEmpty())
+            .count();
+    assertThat(previousReleaseCount)
+        .as("bookings of the previous release")
+        .isStrictlyBetween(0L, (long) statuses.size());
+    System.out.printf(
+        "PASSED: %d bookings, %d begun by the previous release, %d cancelled during an unknown capture, %d emails listed as unresolved%n",
+        statuses.size(),
+        previousReleaseCount,
+        bookings.keySet().stream().filter(Customer::cancelsDuringCapture).count(),
+        statuses.stream()
+            .flatMap(status -> status.steps().stream())
+            .filter(step -> step.state().equals("unresolved"))
+            .count());
+  }
+}
