@@ -6,6 +6,7 @@ import dev.baton.sdk.JsonPayload;
 import dev.baton.sdk.plan.PlanTask;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -24,10 +25,20 @@ final class WorkerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    BatonWorker.builder(connection.createEndpoint(), region)
-        .registerTaskType(Plan.TASK_TYPE, PlanTask.VERSION, JsonPayload.class, new PlanTask())
-        .start()
-        .runUntilShutdown();
-    return 0;
+    BatonWorker worker =
+        BatonWorker.builder(connection.createEndpoint(), region)
+            .registerTaskType(Plan.TASK_TYPE, PlanTask.VERSION, JsonPayload.class, new PlanTask())
+            .start();
+    // The JVM would report the signal as its exit status, which supervisors treat as a failure.
+    Runtime runtime = Runtime.getRuntime();
+    runtime.addShutdownHook(
+        new Thread(
+            () -> {
+              worker.close();
+              runtime.halt(ExitCode.OK);
+            },
+            "drain"));
+    worker.awaitClose();
+    return ExitCode.OK;
   }
 }

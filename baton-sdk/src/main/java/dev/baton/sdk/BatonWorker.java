@@ -56,6 +56,10 @@ public final class BatonWorker implements AutoCloseable {
   /** Blocks until the worker is closed, and closes it when the JVM shuts down, as on SIGTERM. */
   public void runUntilShutdown() throws InterruptedException {
     Runtime.getRuntime().addShutdownHook(new Thread(this::close, "baton-drain"));
+    awaitClose();
+  }
+
+  public void awaitClose() throws InterruptedException {
     maintenanceThread.join();
   }
 

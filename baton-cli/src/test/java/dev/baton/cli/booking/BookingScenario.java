@@ -149,6 +149,10 @@ public final class BookingScenario {
     cluster.checkProcesses();
   }
 
+  private static boolean hasReminder(TaskStatus status) {
+    return !Customer.getStepState(status, "email-reminder").isEmpty();
+  }
+
   private void checkBookings() throws InterruptedException, ExecutionException {
     List<TaskStatus> statuses = new ArrayList<>();
     for (Future<TaskStatus> booking : bookings.values()) {
@@ -156,10 +160,10 @@ public final class BookingScenario {
     }
     bookings.forEach((customer, status) -> customer.checkBooking(status.resultNow()));
     cluster.checkProcesses();
-    long previousReleaseCount =
-        statuses.stream()
-            .filter(status -> Customer.getStepState(status, "email-reminder").isEmpty())
-            .count();
+    assertThat(statuses.subList(0, 2 * BOOKINGS_PER_PHASE))
+        .as("bookings that started before the crash")
+        .anyMatch(BookingScenario::hasReminder);
+    long previousReleaseCount = statuses.stream().filter(status -> !hasReminder(status)).count();
     assertThat(previousReleaseCount)
         .as("bookings of the previous release")
         .isStrictlyBetween(0L, (long) statuses.size());
