@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * has changed. Polling also sees replaced symbolic links and network file systems.
  */
 public final class ConfigWatcher {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ConfigWatcher.class);
+  private static final Logger logger = LoggerFactory.getLogger(ConfigWatcher.class);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
   private static final Map<String, Function<ClusterConfig, Object>> RESTART_KEYS =
       Map.of(
@@ -74,9 +74,9 @@ public final class ConfigWatcher {
       ClusterConfig config = loadConfig();
       checkReloadable(config);
       listener.accept(config);
-      LOGGER.info("Reloaded certificates, tokens and providers from file={}", file);
+      logger.info("Reloaded certificates, tokens and providers from file={}", file);
     } catch (RuntimeException e) {
-      LOGGER.error("Cannot reload file={}: {}", file, e.getMessage());
+      logger.error("Cannot reload file={}: {}", file, e.getMessage());
     }
   }
 
@@ -99,7 +99,7 @@ public final class ConfigWatcher {
     RESTART_KEYS.forEach(
         (key, getValue) -> {
           if (!getValue.apply(config).equals(getValue.apply(initialConfig))) {
-            LOGGER.warn("The change of key={} in file={} needs a restart", key, file);
+            logger.warn("The change of key={} in file={} needs a restart", key, file);
           }
         });
   }

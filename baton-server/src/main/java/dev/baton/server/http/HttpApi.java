@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /** The HTTP API of one process. The servers of its event loops share its limits. */
 public final class HttpApi {
-  private static final Logger LOGGER = LoggerFactory.getLogger(HttpApi.class);
+  private static final Logger logger = LoggerFactory.getLogger(HttpApi.class);
   private static final int MAX_REQUEST_HEAD_BYTES = 32 << 10;
   private static final int HTTP2_STREAM_WINDOW_BYTES = 1 << 20;
   private static final int HTTP2_CONNECTION_WINDOW_BYTES = 8 << 20;
@@ -91,7 +91,7 @@ public final class HttpApi {
         vertx
             .createHttpServer(options)
             .connectionHandler(connections::registerConnection)
-            .exceptionHandler(failure -> LOGGER.debug("HTTP connection failed", failure))
+            .exceptionHandler(failure -> logger.debug("HTTP connection failed", failure))
             .invalidRequestHandler(pipeline::rejectMalformedRequest)
             .requestHandler(request -> pipeline.admitRequest(request, router));
     if (security.isSecure()) {

@@ -1,5 +1,6 @@
 package dev.baton.server.http.endpoint;
 
+import com.google.protobuf.TextFormat;
 import dev.baton.protocol.Attribution;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.Query;
@@ -20,9 +21,13 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The requests that concern a provider. Each shard keeps its own pause flag and backlog. */
 public final class ProviderEndpoints {
+  private static final Logger logger = LoggerFactory.getLogger(ProviderEndpoints.class);
+
   private final ShardClient shards;
   private final Supplier<Set<String>> configuredNames;
 
@@ -62,6 +67,11 @@ public final class ProviderEndpoints {
   }
 
   private Future<ApiResponse> submitToAllShards(SetProviderPaused change) {
+    // No task's history records this action. The text format escapes the operator's reason.
+    logger.info(
+        "Provider {} requested: {}",
+        change.getPaused() ? "pause" : "resume",
+        TextFormat.shortDebugString(change));
     Command command = Command.newBuilder().setSetProviderPaused(change).build();
     List<Future<Boolean>> replies =
         IntStream.range(0, shards.getShardCount())

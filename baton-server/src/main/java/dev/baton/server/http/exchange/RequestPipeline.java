@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /** Turns endpoints into route handlers that authorize a request before they read its body. */
 public final class RequestPipeline {
-  private static final Logger LOGGER = LoggerFactory.getLogger(RequestPipeline.class);
+  private static final Logger logger = LoggerFactory.getLogger(RequestPipeline.class);
   private static final long PUBLIC_BUDGET_BYTES = 16 << 20;
   private static final byte[] EMPTY_BODY = {};
 
@@ -178,7 +178,7 @@ public final class RequestPipeline {
     if (failure instanceof ApiException problem) {
       writer.sendProblem(request, problem);
     } else if (!request.response().closed()) {
-      LOGGER.error("Request failed: method={} path={}", request.method(), request.path(), failure);
+      logger.error("Request failed: method={} path={}", request.method(), request.path(), failure);
       writer.sendProblem(
           request, new ApiException(ErrorCode.INTERNAL_ERROR, "The server's log has the cause"));
     }
