@@ -48,12 +48,22 @@ public final class BatonCommand {
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setUsageHelpWidth(100)
+        .registerConverter(String.class, BatonCommand::checkDecodedText)
         .registerConverter(Duration.class, BatonCommand::convertDuration)
         .setOut(new PrintWriter(System.out, true, UTF_8))
         .setErr(new PrintWriter(System.err, true, UTF_8))
         .setParameterExceptionHandler((error, _) -> ErrorHandler.reportUsageError(error))
         .setExecutionExceptionHandler(
             (failure, command, _) -> ErrorHandler.reportFailure(failure, command));
+  }
+
+  /** The JVM replaces bytes that the locale cannot decode, which would make different IDs equal. */
+  private static String checkDecodedText(String text) {
+    if (text.contains("\uFFFD")) {
+      throw new CommandLine.TypeConversionException(
+          "the text is not valid in the locale's encoding; set LC_ALL=C.UTF-8");
+    }
+    return text;
   }
 
   private static Duration convertDuration(String text) {

@@ -96,6 +96,12 @@ class ClientCommandsTest {
   }
 
   @Test
+  void refusesAnIdThatTheLocaleCouldNotDecode() {
+    assertThat(runClient("task start trip-\uFFFD").errors()).contains("LC_ALL");
+    assertThat(requests).isEmpty();
+  }
+
+  @Test
   void waitFailsUnlessTheTaskCompletes() {
     List.of("running", "failed", "failed")
         .forEach(state -> addReply(200, "{'state':'" + state + "'}"));

@@ -62,6 +62,9 @@ class OperatorApiTest {
     assertThat(page.path("incomplete").asBoolean()).isTrue();
     assertThat(page.path("unreachable_shards")).hasToString("[20,69]");
 
+    api.cluster.unreachableShards = Set.of(64, 65, 66, 67, 68, 69);
+    assertThat(api.getJson("/v1/effects").path("effects")).hasSize(138);
+
     api.cluster.unreachableShards =
         Set.copyOf(IntStream.range(0, FakeCluster.SHARD_COUNT).boxed().toList());
     assertProblem(api.sendRequest("GET", "/v1/effects", ""), 503, "NO_QUORUM", "");

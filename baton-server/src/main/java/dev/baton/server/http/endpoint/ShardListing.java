@@ -70,6 +70,13 @@ final class ShardListing<T> {
     int limit = Math.ceilDiv(pageSize - items.size(), cursors.size());
     return ShardResults.queryShards(
             shards, Maps.transformValues(cursors, cursor -> queries.createQuery(cursor, limit)))
+        // If no shard answers the first round, the client should try another server.
+        .recover(
+            failure ->
+                roundCount == MAX_ROUND_COUNT
+                    ? Future.failedFuture(failure)
+                    : Future.succeededFuture(
+                        new ShardResults(Map.of(), List.copyOf(cursors.keySet()))))
         .compose(
             results -> {
               results.resultsByShard().forEach(this::addItems);

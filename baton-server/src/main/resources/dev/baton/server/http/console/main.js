@@ -37,6 +37,7 @@ function showSignIn() {
   const input = createElement("input", {
     name: "token",
     type: "password",
+    autocomplete: "current-password",
     required: true,
     pattern: "[ -~]+",
     size: 50,
