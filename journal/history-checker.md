@@ -54,3 +54,6 @@ Scaled linearly, the clients would need 3 cores at full size, so they get up to 
 - **Every failed request was reset.** On a broken connection each reset failed the next stream recursively, until the stack overflowed.
   Some attempts of that run were never recorded, and the checker reported three refused starts as saved. Now only a timeout resets a stream, and
   the generator fails if an attempt has not ended when it closes.
+- **Every call open in the last second before a fault was exposed.** That included replies that had been saved in time, so their successors,
+  which only the takeover delays, were left out of the takeover time. An isolation at 680 calls/s showed 175 reconciled calls, when about 70
+  were open. A reply that was saved without being listed or requested again is now not exposed.

@@ -13,7 +13,7 @@ record ExposureRules(FaultTimeline timeline) {
   static final long MARGIN_NANOS = SECOND;
 
   boolean isExposed(CallHistory call, FaultEvent fault) {
-    if (!canExpose(call, fault)) {
+    if (!canExpose(call, fault) || wasSavedInTime(call, fault)) {
       return false;
     }
     return wasOpen(call, fault, fault.injectedNanos() + MARGIN_NANOS)
@@ -70,6 +70,14 @@ record ExposureRules(FaultTimeline timeline) {
     return fault.impact() != FaultImpact.NO_EXPOSURE
         && fault.impact() != FaultImpact.PROVIDER_FAULT
         && (call.knownSavedNanos > fault.startNanos() || wasListedAfter(call, fault));
+  }
+
+  /** Returns whether a reply from just before the fault was saved without any reconciliation. */
+  private static boolean wasSavedInTime(CallHistory call, FaultEvent fault) {
+    return call.deliveries.size() == 1
+        && call.getFirstDeliveryNanos() < fault.startNanos()
+        && !call.wasListed()
+        && Times.hasHappened(call.knownSavedNanos);
   }
 
   private static boolean wasListedAfter(CallHistory call, FaultEvent fault) {

@@ -4,13 +4,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /** The timings of a run, before they are reduced to figures. One thread fills an instance. */
 public final class Measurements {
-  private static final int MAX_DELAYED_TASK_COUNT = 5;
+  private static final long EXAMPLE_INTERVAL_NANOS = 2 * Times.SECOND;
+
+  private record DelayedTask(long delayNanos, TaskExample example) {}
 
   /** The time series are cumulative. */
   public record ProviderMeasurements(
@@ -29,7 +30,7 @@ public final class Measurements {
   public final LongSummaryStatistics burstRecoveryNanos = new LongSummaryStatistics();
 
   private final Map<FaultEvent, FaultEffects> effectsByFault = new HashMap<>();
-  private final NavigableMap<Long, TaskExample> tasksByDelayNanos = new TreeMap<>();
+  private final Map<Long, DelayedTask> mostDelayedTasksByInterval = new TreeMap<>();
 
   Measurements(RunDescription run) {
     long originNanos = run.measurementStartNanos();
@@ -51,18 +52,17 @@ public final class Measurements {
     return effectsByFault.getOrDefault(fault, FaultEffects.NONE);
   }
 
-  /** Returns the tasks whose calls were overdue the longest. */
+  /** Returns the most delayed task of every two seconds in which a call was overdue. */
   public List<TaskExample> listMostDelayedTasks() {
-    return List.copyOf(tasksByDelayNanos.reversed().values());
+    return mostDelayedTasksByInterval.values().stream().map(DelayedTask::example).toList();
   }
 
-  void addDelayedTask(long delayNanos, Supplier<TaskExample> task) {
-    if (tasksByDelayNanos.size() < MAX_DELAYED_TASK_COUNT
-        || delayNanos > tasksByDelayNanos.firstKey()) {
-      tasksByDelayNanos.put(delayNanos, task.get());
-    }
-    if (tasksByDelayNanos.size() > MAX_DELAYED_TASK_COUNT) {
-      tasksByDelayNanos.pollFirstEntry();
+  void addDelayedTask(long timeNanos, long delayNanos, Supplier<TaskExample> example) {
+    long intervalStartNanos = timeNanos - Math.floorMod(timeNanos, EXAMPLE_INTERVAL_NANOS);
+    DelayedTask previous = mostDelayedTasksByInterval.get(intervalStartNanos);
+    if (previous == null || delayNanos > previous.delayNanos()) {
+      mostDelayedTasksByInterval.put(
+          intervalStartNanos, new DelayedTask(delayNanos, example.get()));
     }
   }
 
@@ -77,7 +77,8 @@ public final class Measurements {
     readLatencies.addAll(other.readLatencies);
     burstRecoveryNanos.combine(other.burstRecoveryNanos);
     other.effectsByFault.forEach(this::addEffects);
-    other.tasksByDelayNanos.forEach((delayNanos, task) -> addDelayedTask(delayNanos, () -> task));
+    other.mostDelayedTasksByInterval.forEach(
+        (timeNanos, task) -> addDelayedTask(timeNanos, task.delayNanos(), task::example));
     for (int index = 0; index < providers.size(); index++) {
       ProviderMeasurements target = providers.get(index);
       ProviderMeasurements source = other.providers.get(index);

@@ -64,11 +64,15 @@ record TaskMeasurer(RunDescription run, FaultTimeline timeline, ExposureRules ex
         overdueUntilNanos = Math.max(overdueUntilNanos, sentNanos);
         if (task.isMeasured(call.readyNanos)) {
           measurements.addDelayedTask(
+              sentNanos,
               delayNanos,
               () ->
                   task.createExample(
-                      "%s was delayed by %s ms"
-                          .formatted(task.getStepName(call), delayNanos / Times.MILLISECOND)));
+                      "%s was delayed by %s ms, until %s"
+                          .formatted(
+                              task.getStepName(call),
+                              delayNanos / Times.MILLISECOND,
+                              task.formatTime(sentNanos))));
         }
       }
     }

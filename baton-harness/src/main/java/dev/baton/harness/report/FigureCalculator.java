@@ -10,7 +10,6 @@ import dev.baton.harness.check.FaultEffects;
 import dev.baton.harness.check.FaultEvent;
 import dev.baton.harness.check.FaultImpact;
 import dev.baton.harness.check.HistoryChecker;
-import dev.baton.harness.check.LatencySamples;
 import dev.baton.harness.check.Measurements;
 import dev.baton.harness.check.Measurements.ProviderMeasurements;
 import dev.baton.harness.check.RunDescription;
@@ -93,8 +92,10 @@ final class FigureCalculator {
         (double)
                 starts.getCountBetweenValues(0, Math.min(START_TARGET_MICROS, starts.getMaxValue()))
             / starts.getTotalCount(),
-        takeoverFinder.countStalls(
-            run.measurementStartNanos(), findNextTransition(run.measurementStartNanos())),
+        takeoverFinder
+            .findStallEnds(
+                run.measurementStartNanos(), findNextTransition(run.measurementStartNanos()))
+            .size(),
         transitions,
         steadyPeriods.asRanges().stream()
             .map(period -> computePhase(describePhase(period), period))
@@ -133,6 +134,9 @@ final class FigureCalculator {
         description,
         computeSeconds(run.measurementStartNanos(), timeNanos),
         computeSeconds(timeNanos, endNanos),
+        findStallEnds(timeNanos).stream()
+            .map(stallEndNanos -> computeSeconds(timeNanos, stallEndNanos))
+            .toList(),
         result.quorumLosses().intersects(Range.closed(timeNanos, endNanos)),
         exposure);
   }
@@ -162,8 +166,8 @@ final class FigureCalculator {
             ? Double.NaN
             : resourceUsage.computeClusterCpuNanos(period) / 1000 / callCount,
         computeCallDelay(steadyParts),
-        summarizeLatency(measurements.startLatencies.createHistogram(steadyParts)),
-        summarizeLatency(measurements.readLatencies.createHistogram(steadyParts)));
+        Latency.summarizeMicros(measurements.startLatencies.createHistogram(steadyParts)),
+        Latency.summarizeMicros(measurements.readLatencies.createHistogram(steadyParts)));
   }
 
   private Figures.Provider computeProvider(int providerIndex) {
@@ -178,7 +182,7 @@ final class FigureCalculator {
             .toArray();
     return new Figures.Provider(
         run.providers().get(providerIndex).name(),
-        summarizeLatency(provider.callDelays().createHistogram(steadyPeriods)),
+        Latency.summarizeMicros(provider.callDelays().createHistogram(steadyPeriods)),
         queryCounts.applyAsInt(Times.NEVER),
         cap,
         IntStream.of(queryRates)
@@ -224,7 +228,12 @@ final class FigureCalculator {
   }
 
   private long findTakeoverEnd(long transitionNanos) {
-    return takeoverFinder.findLastStallEnd(
+    List<Long> stallEnds = findStallEnds(transitionNanos);
+    return stallEnds.isEmpty() ? transitionNanos : stallEnds.getLast();
+  }
+
+  private List<Long> findStallEnds(long transitionNanos) {
+    return takeoverFinder.findStallEnds(
         transitionNanos, findNextTransition(transitionNanos + MIN_TRANSITION_GAP_NANOS));
   }
 
@@ -257,24 +266,7 @@ final class FigureCalculator {
     var total = new Histogram(3);
     measurements.providers.forEach(
         provider -> total.add(provider.callDelays().createHistogram(periods)));
-    return summarizeLatency(total);
-  }
-
-  private static Latency summarizeLatency(Histogram micros) {
-    return new Latency(
-        micros.getTotalCount(),
-        findPercentileMillis(micros, 50),
-        findPercentileMillis(micros, 99),
-        findPercentileMillis(micros, 99.9),
-        findPercentileMillis(micros, 100));
-  }
-
-  private static double findPercentileMillis(Histogram micros, double percentile) {
-    if (micros.getTotalCount() == 0) {
-      return Double.NaN;
-    }
-    long value = micros.getValueAtPercentile(percentile);
-    return value >= LatencySamples.UNBOUNDED_MICROS ? Double.POSITIVE_INFINITY : value / 1000.0;
+    return Latency.summarizeMicros(total);
   }
 
   private static double computeSeconds(long fromNanos, long toNanos) {

@@ -1,8 +1,10 @@
 package dev.baton.harness.report;
 
+import dev.baton.harness.check.LatencySamples;
 import dev.baton.harness.check.ResourceSample.Role;
 import dev.baton.harness.check.TaskExample;
 import java.util.List;
+import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,11 +31,29 @@ public record Figures(
 
   /** A distribution of latencies. */
   public record Latency(
-      long count, double p50Millis, double p99Millis, double p999Millis, double maxMillis) {}
+      long count, double p50Millis, double p99Millis, double p999Millis, double maxMillis) {
+    static Latency summarizeMicros(Histogram micros) {
+      return new Latency(
+          micros.getTotalCount(),
+          findPercentileMillis(micros, 50),
+          findPercentileMillis(micros, 99),
+          findPercentileMillis(micros, 99.9),
+          findPercentileMillis(micros, 100));
+    }
+
+    private static double findPercentileMillis(Histogram micros, double percentile) {
+      if (micros.getTotalCount() == 0) {
+        return Double.NaN;
+      }
+      long value = micros.getValueAtPercentile(percentile);
+      return value >= LatencySamples.UNBOUNDED_MICROS ? Double.POSITIVE_INFINITY : value / 1000.0;
+    }
+  }
 
   /**
    * A fault or a heal.
    *
+   * @param stallEndSeconds how long after it each stall ended; the last is the takeover time
    * @param quorumLost no majority was left, so no takeover was possible
    * @param exposure null for a heal
    */
@@ -41,6 +61,7 @@ public record Figures(
       String description,
       double timeSeconds,
       double takeoverSeconds,
+      List<Double> stallEndSeconds,
       boolean quorumLost,
       @Nullable Exposure exposure) {}
 

@@ -3,6 +3,8 @@ package dev.baton.harness.report;
 import static dev.baton.harness.check.TimeSeries.RESOLUTION_NANOS;
 
 import dev.baton.harness.check.Measurements;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.LongToIntFunction;
 
 /** Finds the stalls: the periods in which over 0.1% of the live tasks have an overdue call. */
@@ -11,29 +13,19 @@ record TakeoverFinder(LongToIntFunction liveTaskCounts, LongToIntFunction overdu
     this(measurements.liveTasks.computeCounts(), measurements.overdueTasks.computeCounts());
   }
 
-  /**
-   * Returns the end of the last stall in a period, which may outlast it; else {@code fromNanos}.
-   */
-  long findLastStallEnd(long fromNanos, long toNanos) {
-    long endNanos = fromNanos;
-    for (long timeNanos = fromNanos;
-        timeNanos < toNanos || timeNanos == endNanos;
-        timeNanos += RESOLUTION_NANOS) {
-      if (isStalled(timeNanos)) {
-        endNanos = timeNanos + RESOLUTION_NANOS;
-      }
-    }
-    return endNanos;
-  }
-
-  int countStalls(long fromNanos, long toNanos) {
-    int stallCount = 0;
+  /** Returns the end of each stall in a period. The last one may outlast the period. */
+  List<Long> findStallEnds(long fromNanos, long toNanos) {
+    List<Long> endNanos = new ArrayList<>();
     boolean wasStalled = false;
-    for (long timeNanos = fromNanos; timeNanos < toNanos; timeNanos += RESOLUTION_NANOS) {
-      stallCount += isStalled(timeNanos) && !wasStalled ? 1 : 0;
+    for (long timeNanos = fromNanos;
+        timeNanos < toNanos || wasStalled;
+        timeNanos += RESOLUTION_NANOS) {
+      if (wasStalled && !isStalled(timeNanos)) {
+        endNanos.add(timeNanos);
+      }
       wasStalled = isStalled(timeNanos);
     }
-    return stallCount;
+    return endNanos;
   }
 
   int findPeakOverdueCount(long fromNanos, long toNanos) {

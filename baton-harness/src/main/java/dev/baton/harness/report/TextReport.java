@@ -126,23 +126,31 @@ final class TextReport {
             "Fault or heal",
             "at s",
             "takeover s",
+            "stalls",
+            "first ends s",
             "resolution s",
             "reconciled",
-            "for operator",
+            "operator",
             "unresolved");
     for (Transition transition : figures.transitions()) {
       String description =
           transition.description() + (transition.quorumLost() ? " (no quorum)" : "");
       String time = formatNumber(transition.timeSeconds(), 1);
       String takeover = formatNumber(transition.takeoverSeconds(), 2);
+      List<Double> stallEnds = transition.stallEndSeconds();
+      String stallCount = formatCount(stallEnds.size());
+      String firstStallEnd =
+          formatNumber(stallEnds.isEmpty() ? Double.NaN : stallEnds.getFirst(), 2);
       Exposure exposure = transition.exposure();
       if (exposure == null) {
-        table.addRow(description, time, takeover);
+        table.addRow(description, time, takeover, stallCount, firstStallEnd);
       } else {
         table.addRow(
             description,
             time,
             takeover,
+            stallCount,
+            firstStallEnd,
             formatNumber(exposure.resolutionSeconds(), 2),
             formatCount(exposure.reconciledCount()),
             formatCount(exposure.operatorCount()),

@@ -84,6 +84,21 @@ class ReportTest {
     runDelayedTask(18, 20);
 
     assertThat(computeFigures().takeoverSeconds()).isCloseTo(10, within(0.011));
+    assertThat(computeFigures().transitions().getFirst().stallEndSeconds())
+        .containsExactly(2.5, 10.0);
+    assertThat(computeFigures().mostDelayedTasks()).hasSize(2);
+  }
+
+  @Test
+  void countsSuccessorOfReplySavedBeforeFaultTowardTakeover() throws IOException {
+    history
+        .startTask(9, CALL, CALL)
+        .sendCall(0, 9.2, 9.9)
+        .setOwner(REGION_B, 2)
+        .sendCall(1, 13, 14)
+        .readCompletedStatus(15);
+
+    assertThat(computeFigures().takeoverSeconds()).isCloseTo(3, within(0.011));
   }
 
   @Test
