@@ -53,7 +53,10 @@ final class SupervisedReplica implements Replica {
             failure -> stopReason.complete(failure));
     exporter =
         new CheckpointExporter(
-            dataDirectory.getCheckpointsDirectory(), context.log(), storeDirectory);
+            dataDirectory.getCheckpointsDirectory(),
+            context.log(),
+            storeDirectory,
+            this::refreshSnapshot);
     recovery = new ReplicaRecovery(context, storeDirectory, downloadPermits, this::isClosed);
     supervisorThread =
         Thread.ofPlatform()
@@ -91,7 +94,7 @@ final class SupervisedReplica implements Replica {
     }
     RaftNode node = runningNode;
     if (node != null && policy.isSnapshotDue(context.log(), hasLaggingPeer())) {
-      node.startSnapshot();
+      var _ = node.saveSnapshot();
     }
   }
 
@@ -198,6 +201,13 @@ final class SupervisedReplica implements Replica {
       } finally {
         runningNode = null;
       }
+    }
+  }
+
+  private void refreshSnapshot() {
+    RaftNode node = runningNode;
+    if (node != null) {
+      node.saveSnapshot().join();
     }
   }
 

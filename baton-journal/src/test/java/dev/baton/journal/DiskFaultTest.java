@@ -54,6 +54,21 @@ class DiskFaultTest extends ClusterTestBase {
   }
 
   @Test
+  void replacesLeaderWithStalledDisk() {
+    TestNode leader = cluster.awaitLeader();
+
+    FaultySegmentStore disk = leader.disk;
+    // Every write of the faulty store takes its monitor.
+    synchronized (disk) {
+      var _ = cluster.proposeValues(leader, 5);
+      awaitCondition().until(() -> !cluster.awaitLeader().name.equals(leader.name));
+      cluster.commitValues(5);
+    }
+
+    cluster.assertNoLossOnAnyNode();
+  }
+
+  @Test
   void acknowledgesNothingAfterFailedSync() {
     cluster.crashNode(cluster.getFollowerName());
     TestNode leader = cluster.awaitLeader();

@@ -9,11 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.journal.file.FileOperations;
 import dev.baton.journal.rpc.RpcMethod;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 
 class RejoinTest extends ClusterTestBase {
@@ -39,9 +36,8 @@ class RejoinTest extends ClusterTestBase {
   @Test
   void waitsWithOldDiskForOnlyOtherHolderOfWrite() throws IOException {
     String restoredName = cluster.getFollowerName();
-    Path backup = root.resolve("backup");
     cluster.crashNode(restoredName);
-    FileUtils.copyDirectory(cluster.getDataDirectory(restoredName).toFile(), backup.toFile());
+    cluster.backUpDisk(restoredName);
     cluster.startNode(restoredName);
     String holderName = getOtherNames(restoredName).getFirst();
     String laggingName = getOtherNames(restoredName).getLast();
@@ -50,8 +46,7 @@ class RejoinTest extends ClusterTestBase {
 
     cluster.network.isolateNode(holderName);
     cluster.crashNode(restoredName);
-    FileOperations.deleteDirectory(cluster.getDataDirectory(restoredName));
-    Files.move(backup, cluster.getDataDirectory(restoredName));
+    cluster.restoreDisk(restoredName);
     cluster.startNode(restoredName);
     cluster.network.reconnectNode(laggingName);
 

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.commons.io.FileUtils;
 import org.awaitility.core.ConditionFactory;
 
 /** Three {@link TestNode}s with real files, and the values that they have acknowledged. */
@@ -89,6 +90,18 @@ final class TestCluster implements AutoCloseable {
       crashNode(name);
       FileOperations.deleteDirectory(getMarkerDirectory(name));
     }
+  }
+
+  /** Copies the data directory of a stopped node. */
+  void backUpDisk(String name) throws IOException {
+    replaceDirectory(getDataDirectory(name), root.resolve(name + "-backup"));
+  }
+
+  /**
+   * Rolls a stopped node's data directory back to its last backup, or empties it if there is none.
+   */
+  void restoreDisk(String name) throws IOException {
+    replaceDirectory(root.resolve(name + "-backup"), getDataDirectory(name));
   }
 
   boolean hasLeader() {
@@ -196,6 +209,13 @@ final class TestCluster implements AutoCloseable {
   public void close() {
     nodes.values().forEach(TestNode::close);
     network.close();
+  }
+
+  private static void replaceDirectory(Path source, Path target) throws IOException {
+    FileOperations.deleteDirectory(target);
+    if (Files.exists(source)) {
+      FileUtils.copyDirectory(source.toFile(), target.toFile());
+    }
   }
 
   private Path getMarkerDirectory(String name) {

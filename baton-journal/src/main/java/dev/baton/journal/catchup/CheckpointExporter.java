@@ -38,14 +38,25 @@ public final class CheckpointExporter {
   private final Path checkpointsDirectory;
   private final ShardLog log;
   private final StoreDirectory storeDirectory;
+  private final Runnable snapshotRefresher;
   private final Map<Long, Export> exports = new ConcurrentHashMap<>();
 
-  /** {@code checkpointsDirectory} must be on the store's file system, which hard links require. */
+  /**
+   * Creates an exporter without checkpoints.
+   *
+   * @param checkpointsDirectory on the store's file system, which hard links require
+   * @param snapshotRefresher tries to save a new snapshot, so that the receiver need not also copy
+   *     the entries since the last one
+   */
   public CheckpointExporter(
-      Path checkpointsDirectory, ShardLog log, StoreDirectory storeDirectory) {
+      Path checkpointsDirectory,
+      ShardLog log,
+      StoreDirectory storeDirectory,
+      Runnable snapshotRefresher) {
     this.checkpointsDirectory = checkpointsDirectory;
     this.log = log;
     this.storeDirectory = storeDirectory;
+    this.snapshotRefresher = snapshotRefresher;
   }
 
   public boolean hasOpenCheckpoint() {
@@ -62,6 +73,7 @@ public final class CheckpointExporter {
   }
 
   CheckpointManifest openCheckpoint(OpenCheckpointRequest request) throws IOException {
+    snapshotRefresher.run();
     // Read before the checkpoint is made, so that the checkpoint is at or after the snapshot.
     SnapshotDescriptor snapshot = log.getSnapshot();
     RocksStateStore store = storeDirectory.getStore();

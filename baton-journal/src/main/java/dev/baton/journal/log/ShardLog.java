@@ -53,6 +53,11 @@ public final class ShardLog {
     marker.setJoined(shard, true);
   }
 
+  /** Returns whether the disk has left a write unfinished for several seconds. */
+  public boolean isStalled() {
+    return sharedLog.isStalled();
+  }
+
   public synchronized long getTerm() {
     return term;
   }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
@@ -14,6 +15,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +25,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class SharedLog implements Closeable {
   private static final Logger logger = LoggerFactory.getLogger(SharedLog.class);
+
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(5);
 
   private record PendingWrite(List<LogRecord> records, CompletableFuture<Void> completion) {}
 
@@ -34,6 +38,7 @@ public final class SharedLog implements Closeable {
   private final BlockingQueue<PendingWrite> pendingWrites = new LinkedBlockingQueue<>();
   private final ExecutorService writerExecutor =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("log-writer").daemon().factory());
+  private volatile @Nullable Long writeStartNanos;
 
   /**
    * Recovers the log. The caller keeps ownership of {@code store} and {@code marker}.
@@ -92,6 +97,11 @@ public final class SharedLog implements Closeable {
     writerExecutor.close();
   }
 
+  boolean isStalled() {
+    Long startNanos = writeStartNanos;
+    return startNanos != null && System.nanoTime() - startNanos > STALL_TIMEOUT.toNanos();
+  }
+
   long getSyncedPosition() {
     return appender.getSyncedPosition();
   }
@@ -145,6 +155,7 @@ public final class SharedLog implements Closeable {
     }
     var records = new ArrayList<LogRecord>();
     writes.forEach(write -> records.addAll(write.records()));
+    writeStartNanos = System.nanoTime();
     try {
       if (!appender.canAppend()) {
         startSegment();
@@ -158,6 +169,8 @@ public final class SharedLog implements Closeable {
       writes.forEach(write -> write.completion().complete(null));
     } catch (IOException | RuntimeException e) {
       writes.forEach(write -> write.completion().completeExceptionally(e));
+    } finally {
+      writeStartNanos = null;
     }
   }
 

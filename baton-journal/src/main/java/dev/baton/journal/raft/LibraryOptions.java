@@ -39,7 +39,8 @@ final class LibraryOptions extends NodeOptions {
         ElectionPolicy.CANDIDATE_TIMEOUT_MILLIS / HEARTBEAT_INTERVAL_MILLIS);
     raftOptions.setMaxElectionDelayMs(MAX_VOTE_JITTER_MILLIS);
     raftOptions.setDisruptorBufferSize(2048);
-    raftOptions.setMaxLogsInMemoryBytes(128L << 20);
+    // Must exceed a leader's uncommitted bytes, or a follower refuses the entry that commits them.
+    raftOptions.setMaxLogsInMemoryBytes(40L << 20);
     raftOptions.setMaxAppendBufferSize(4 << 20);
     // About 4 MiB in flight to a follower that is catching up.
     raftOptions.setMaxReplicatorInflightMsgs(64);

@@ -1,5 +1,6 @@
 package dev.baton.journal.raft;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.alipay.sofa.jraft.conf.Configuration;
@@ -18,11 +19,10 @@ import dev.baton.journal.log.EntryLocation;
 import dev.baton.journal.log.LogRecord;
 import dev.baton.journal.log.RecordType;
 import dev.baton.journal.log.ShardLog;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -140,11 +140,9 @@ final class LogStorageAdapter implements LogStorage {
   }
 
   private ByteString readPayload(long index, EntryLocation location) {
-    try {
-      return log.readPayload(index, location);
-    } catch (IOException e) {
-      guard.reportFailure(e);
-      throw new UncheckedIOException(e);
-    }
+    var payload = new AtomicReference<>(ByteString.EMPTY);
+    boolean read = guard.runOperation(() -> payload.set(log.readPayload(index, location)));
+    checkState(read, "Cannot read index=%s of shard=%s", index, log.getShard());
+    return requireNonNull(payload.get());
   }
 }

@@ -13,6 +13,10 @@ import dev.baton.journal.store.RocksStateStore;
 import dev.baton.protocol.LogEntry;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +38,16 @@ public final class RaftNode implements Replica {
   private final StorageGuard storageGuard;
   private final NodeImpl node;
   private final ManualTimer electionTimer = new ManualTimer();
+  // Runs the library calls that wait for the disk. Tasks that arrive after the stop are dropped.
+  private final ExecutorService electionExecutor =
+      new ThreadPoolExecutor(
+          0,
+          Integer.MAX_VALUE,
+          10,
+          TimeUnit.SECONDS,
+          new SynchronousQueue<>(),
+          Thread.ofPlatform().name("election").daemon().factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
   private final ElectionPolicy electionPolicy;
   private final TransportRpcClient rpcClient;
   private final RaftRequestHandler requestHandler;
@@ -56,8 +70,9 @@ public final class RaftNode implements Replica {
     electionPolicy =
         new ElectionPolicy(
             context.nodeName(), context.voterNames(), context.channel()::getSilenceDuration);
-    rpcClient = new TransportRpcClient(context, electionPolicy);
-    requestHandler = new RaftRequestHandler(context, node, electionPolicy, failureHandler);
+    rpcClient = new TransportRpcClient(context, electionPolicy, electionExecutor);
+    requestHandler =
+        new RaftRequestHandler(context, node, electionPolicy, electionExecutor, failureHandler);
     stateMachine =
         new ListenerStateMachine(
             context,
@@ -97,6 +112,9 @@ public final class RaftNode implements Replica {
     try {
       node.join();
       storageGuard.close();
+      // After a failed append the library never answers a vote's query for the last log ID. The
+      // guard is closed first, because an interrupted read would close a segment for every shard.
+      electionExecutor.shutdownNow();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new IllegalStateException("Interrupted while stopping shard=" + context.getShard(), e);
@@ -111,7 +129,7 @@ public final class RaftNode implements Replica {
     if (node.getNodeState() != State.STATE_FOLLOWER) {
       electionPolicy.postponeCampaign();
     } else if (electionPolicy.advanceTime(elapsedMillis)) {
-      context.blockingExecutor().execute(electionTimer::expireTimeout);
+      electionExecutor.execute(electionTimer::expireTimeout);
     }
   }
 
@@ -121,8 +139,10 @@ public final class RaftNode implements Replica {
   }
 
   /** Saves a snapshot in the background, then releases the entries up to the previous snapshot. */
-  public void startSnapshot() {
-    node.snapshot(null);
+  public CompletableFuture<Status> saveSnapshot() {
+    var status = new CompletableFuture<Status>();
+    node.snapshot(status::complete);
+    return status;
   }
 
   @Override
@@ -161,19 +181,17 @@ public final class RaftNode implements Replica {
   @Override
   public void transferLeadership(String nodeName) {
     long term = context.log().getTerm();
-    context
-        .blockingExecutor()
-        .execute(
-            () -> {
-              Status status = node.transferLeadershipTo(PeerIds.toPeerId(nodeName));
-              logger.debug(
-                  "Leadership transfer of shard={} to node={}: {}",
-                  context.getShard(),
-                  nodeName,
-                  status);
-              // Has no effect if the transfer has started.
-              terminateLeadership(term);
-            });
+    electionExecutor.execute(
+        () -> {
+          Status status = node.transferLeadershipTo(PeerIds.toPeerId(nodeName));
+          logger.debug(
+              "Leadership transfer of shard={} to node={}: {}",
+              context.getShard(),
+              nodeName,
+              status);
+          // Has no effect if the transfer has started.
+          terminateLeadership(term);
+        });
   }
 
   private boolean isLeader() {

@@ -42,6 +42,7 @@ final class RaftRequestHandler {
   private final ShardLog log;
   private final NodeImpl node;
   private final ElectionPolicy electionPolicy;
+  private final Executor electionExecutor;
   private final Consumer<Throwable> failureHandler;
   private final Executor appendExecutor;
   private final Semaphore appendQueuePermits = new Semaphore(MAX_QUEUED_APPEND_COUNT);
@@ -52,18 +53,19 @@ final class RaftRequestHandler {
       ReplicaContext context,
       NodeImpl node,
       ElectionPolicy electionPolicy,
+      Executor electionExecutor,
       Consumer<Throwable> failureHandler) {
     this.context = context;
     this.log = context.log();
     this.node = node;
     this.electionPolicy = electionPolicy;
+    this.electionExecutor = electionExecutor;
     this.failureHandler = failureHandler;
     this.appendExecutor = MoreExecutors.newSequentialExecutor(context.replicationExecutor());
   }
 
   void registerHandlers() {
     ShardChannel channel = context.channel();
-    Executor executor = context.blockingExecutor();
     channel.setHandler(RpcMethod.APPEND_ENTRIES, this::handleAppendEntries);
     channel.setHandler(RpcMethod.INSTALL_SNAPSHOT, this::handleInstallSnapshot);
     channel.setHandler(RpcMethod.READ_INDEX, (_, request) -> handleReadIndex(request));
@@ -71,14 +73,16 @@ final class RaftRequestHandler {
         RpcMethod.REQUEST_VOTE,
         (senderName, request) ->
             collectResponse(
-                RequestVoteResponse.class, executor, _ -> handleVoteRequest(senderName, request)));
+                RequestVoteResponse.class,
+                electionExecutor,
+                _ -> handleVoteRequest(senderName, request)));
     channel.setHandler(RpcMethod.TIMEOUT_NOW, (_, request) -> handleTimeoutNow(request));
   }
 
   CompletableFuture<TimeoutNowResponse> handleTimeoutNow(TimeoutNowRequest request) {
     return collectResponse(
         TimeoutNowResponse.class,
-        context.blockingExecutor(),
+        electionExecutor,
         done -> node.handleTimeoutNowRequest(request, done));
   }
 

@@ -33,7 +33,8 @@ final class StorageGuard {
       operation.run();
       return true;
     } catch (IOException | RuntimeException e) {
-      reportFailure(e);
+      closed = true;
+      failureHandler.accept(e);
       return false;
     } finally {
       closeLock.readLock().unlock();
@@ -51,10 +52,5 @@ final class StorageGuard {
     } finally {
       closeLock.writeLock().unlock();
     }
-  }
-
-  void reportFailure(Exception failure) {
-    closed = true;
-    failureHandler.accept(failure);
   }
 }

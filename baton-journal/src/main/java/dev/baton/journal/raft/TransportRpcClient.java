@@ -17,6 +17,7 @@ import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.Message;
 import dev.baton.journal.rpc.RpcMethod;
 import dev.baton.journal.transport.Lane;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +34,7 @@ final class TransportRpcClient implements RpcClient {
 
   private final ReplicaContext context;
   private final ElectionPolicy electionPolicy;
+  private final Executor electionExecutor;
   private final Map<Endpoint, Peer> peers = new ConcurrentHashMap<>();
 
   private final class Peer {
@@ -46,9 +48,11 @@ final class TransportRpcClient implements RpcClient {
     }
   }
 
-  TransportRpcClient(ReplicaContext context, ElectionPolicy electionPolicy) {
+  TransportRpcClient(
+      ReplicaContext context, ElectionPolicy electionPolicy, Executor electionExecutor) {
     this.context = context;
     this.electionPolicy = electionPolicy;
+    this.electionExecutor = electionExecutor;
   }
 
   /** Returns whether {@code nodeName} has recently acknowledged every committed entry. */
@@ -79,12 +83,16 @@ final class TransportRpcClient implements RpcClient {
               throw new IllegalArgumentException("Unsupported request " + request.getClass());
         };
     Executor executor =
-        request instanceof RequestVoteRequest ? context.blockingExecutor() : peer.responseExecutor;
+        request instanceof RequestVoteRequest ? electionExecutor : peer.responseExecutor;
     var _ = response.whenCompleteAsync(callback::complete, executor);
   }
 
   private CompletableFuture<AppendEntriesResponse> sendEntries(
       Peer peer, AppendEntriesRequest request) {
+    // A step-down needs the disk too, so a leader with a stalled disk lets its followers time out.
+    if (context.log().isStalled()) {
+      return CompletableFuture.failedFuture(new IOException("The local disk has stalled"));
+    }
     // A heartbeat refers only to acknowledged entries, so it may overtake those in flight. A probe,
     // which has empty data, may not.
     boolean heartbeat = request.getEntriesCount() == 0 && !request.hasData();

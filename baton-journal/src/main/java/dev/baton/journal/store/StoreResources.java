@@ -23,6 +23,7 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
+import org.rocksdb.VectorMemTableConfig;
 import org.rocksdb.WriteBufferManager;
 import org.rocksdb.WriteOptions;
 
@@ -104,7 +105,9 @@ public final class StoreResources implements Closeable {
 
   private ColumnFamilyOptions createKeyspaceOptions(Keyspace keyspace) {
     return switch (keyspace) {
-      case LIVE -> createFamilyOptions(createTableConfig());
+      // Never read while it is written, so its write buffer is sorted only once, at the flush.
+      case LIVE ->
+          createFamilyOptions(createTableConfig()).setMemTableConfig(new VectorMemTableConfig());
       case INDEX ->
           createFamilyOptions(createTableConfig().setFilterPolicy(register(new BloomFilter())));
       // Payloads go to blob files, so that compaction rewrites only their keys.
