@@ -27,7 +27,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between the harness's types and the documents of Baton's HTTP API. */
-final class BatonJson {
+public final class BatonJson {
   private static final ObjectMapper MAPPER =
       new ObjectMapper()
           .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -53,7 +53,7 @@ final class BatonJson {
   private BatonJson() {}
 
   /** Appends bytes instead of building a tree, because payloads are 30 MB/s at full size. */
-  static Buffer formatStart(int taskIndex, TaskPlan plan, IntFunction<CallRequest> calls) {
+  public static Buffer formatStart(int taskIndex, TaskPlan plan, IntFunction<CallRequest> calls) {
     Buffer json = Buffer.buffer(plan.getStepCount() * ESTIMATED_STEP_BYTES);
     json.appendString("{\"type\":\"plan\",\"input\":{\"on_decline\":\"continue\",\"steps\":[");
     for (int start = 0; start < plan.getStepCount(); start = plan.findStageEnd(start)) {
@@ -88,7 +88,7 @@ final class BatonJson {
         .toBuffer();
   }
 
-  static TaskStatus parseStatus(byte[] json) throws IOException {
+  public static TaskStatus parseStatus(byte[] json) throws IOException {
     StatusDocument status = STATUS_READER.readValue(json);
     StatusSummary.State state =
         switch (status.state()) {

@@ -31,7 +31,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Sends HTTP/2 requests with a timeout. Bodies are encoded and decoded on its event loops. */
-final class HttpTransport implements AutoCloseable {
+public final class HttpTransport implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(HttpTransport.class);
   private static final int EVENT_LOOP_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() - 2, 1, 6);
@@ -42,15 +42,15 @@ final class HttpTransport implements AutoCloseable {
   private static final int MAX_LOGGED_REPLY_COUNT = 10;
   private static final long HTTP2_CANCEL = 8;
 
-  record Response(int statusCode, Buffer body, long sentNanos, long receivedNanos) {
-    <T> Reply<T> createReply(ReplyCode code, @Nullable T value) {
+  public record Response(int statusCode, Buffer body, long sentNanos, long receivedNanos) {
+    public <T> Reply<T> createReply(ReplyCode code, @Nullable T value) {
       return new Reply<>(code, sentNanos, receivedNanos, value);
     }
   }
 
   /** Throws for a response that the interface does not permit. */
   @FunctionalInterface
-  interface ResponseDecoder<T> {
+  public interface ResponseDecoder<T> {
     Reply<T> decode(Response response) throws IOException;
   }
 
@@ -62,7 +62,7 @@ final class HttpTransport implements AutoCloseable {
   private final List<List<URI>> serversByRegion;
   private final AtomicInteger unexpectedReplyCount = new AtomicInteger();
 
-  HttpTransport(List<List<URI>> serversByRegion) {
+  public HttpTransport(List<List<URI>> serversByRegion) {
     this.serversByRegion = serversByRegion;
     var options =
         new HttpClientOptions()
@@ -96,7 +96,7 @@ final class HttpTransport implements AutoCloseable {
     }
   }
 
-  <T> Request<T> createRequest(
+  public <T> Request<T> createRequest(
       HttpMethod method,
       String target,
       @Nullable Supplier<Buffer> body,

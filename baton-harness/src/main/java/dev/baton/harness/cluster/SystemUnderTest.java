@@ -1,7 +1,9 @@
 package dev.baton.harness.cluster;
 
+import dev.baton.harness.check.RunDescription;
 import dev.baton.harness.client.TaskClient;
 import dev.baton.harness.network.HostId;
+import dev.baton.harness.report.Report;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -9,9 +11,14 @@ import java.util.Map;
 
 /** Everything that the test cluster knows about the product that runs on it. */
 public interface SystemUnderTest {
-  /** Writes the system's configuration. */
+  /** A {@link java.util.ServiceLoader} provider of this interface replaces Baton in scenarios. */
   interface Factory {
+    /** Writes the system's configuration. */
     SystemUnderTest createSystem(ClusterLayout layout) throws IOException;
+
+    default Report createReport(RunDescription run, Path recordDirectory) throws IOException {
+      return Report.create(run, recordDirectory);
+    }
   }
 
   List<String> buildServerCommand(HostId host, Path dataDirectory, List<String> javaOptions);

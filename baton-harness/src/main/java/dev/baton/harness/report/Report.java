@@ -16,7 +16,7 @@ import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,12 +39,22 @@ public record Report(
 
   /** Checks the records of a run. The load generator and the providers must have been closed. */
   public static Report create(RunDescription run, Path recordDirectory) throws IOException {
+    Report report = createWithFigures(run, recordDirectory, EnumSet.allOf(Rule.class));
+    boolean safe =
+        report.rules.stream()
+            .noneMatch(rule -> rule.rule().isSafetyRule() && rule.violationCount() > 0);
+    return safe ? report : report.withoutFigures();
+  }
+
+  /** Reports on a system that Baton is compared with. It has figures even if it violates a rule. */
+  public static Report createWithFigures(
+      RunDescription run, Path recordDirectory, Set<Rule> applicableRules) throws IOException {
     HistoryChecker.Result result = HistoryChecker.checkRun(run, recordDirectory);
     Findings findings = result.findings();
     Figures figures = new FigureCalculator(run, result).computeFigures();
-    List<String> failures = Verdict.listFailures(run, result, figures);
+    List<String> failures = Verdict.listFailures(run, result, figures, applicableRules);
     List<RuleResult> rules =
-        Stream.of(Rule.values())
+        applicableRules.stream()
             .map(
                 rule ->
                     new RuleResult(
@@ -54,8 +64,6 @@ public record Report(
                         findings.getViolationCount(rule),
                         findings.getExamples(rule)))
             .toList();
-    boolean safe =
-        rules.stream().noneMatch(rule -> rule.rule().isSafetyRule() && rule.violationCount() > 0);
     return new Report(
         run.name(),
         failures.isEmpty(),
@@ -63,7 +71,11 @@ public record Report(
         rules,
         Maps.toMap(EnumSet.allOf(Counter.class), findings::getCount),
         HarnessHealth.assessRun(run, result),
-        safe ? figures : null);
+        figures);
+  }
+
+  private Report withoutFigures() {
+    return new Report(name, passed, failures, rules, counts, harness, null);
   }
 
   /** Returns the report. Its last line has the verdict and the main figures. */

@@ -15,6 +15,7 @@ import dev.baton.harness.report.Figures.Transition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Lists why a run has failed: a violated rule, a test of nothing, or a missed expectation. */
@@ -33,9 +34,9 @@ final class Verdict {
   }
 
   static List<String> listFailures(
-      RunDescription run, HistoryChecker.Result result, Figures figures) {
+      RunDescription run, HistoryChecker.Result result, Figures figures, Set<Rule> rules) {
     var verdict = new Verdict(run, result);
-    verdict.checkRules();
+    verdict.checkRules(rules);
     verdict.checkCoverage();
     run.faults().forEach(verdict::checkFaultCoverage);
     figures.transitions().forEach(verdict::checkTransition);
@@ -44,8 +45,8 @@ final class Verdict {
     return List.copyOf(verdict.failures);
   }
 
-  private void checkRules() {
-    for (Rule rule : Rule.values()) {
+  private void checkRules(Set<Rule> rules) {
+    for (Rule rule : rules) {
       int count = findings.getViolationCount(rule);
       requireThat(
           count == 0,

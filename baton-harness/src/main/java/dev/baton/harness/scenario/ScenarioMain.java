@@ -9,6 +9,7 @@ import dev.baton.harness.cluster.BatonSystem;
 import dev.baton.harness.cluster.ClusterLayout;
 import dev.baton.harness.cluster.CoreAllocation;
 import dev.baton.harness.cluster.RunDirectory;
+import dev.baton.harness.cluster.SystemUnderTest;
 import dev.baton.harness.cluster.TestCluster;
 import dev.baton.harness.network.HostId;
 import dev.baton.harness.network.LoopbackNetwork;
@@ -23,6 +24,7 @@ import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.ServiceLoader;
 import java.util.concurrent.ExecutionException;
 
 /**
@@ -30,6 +32,9 @@ import java.util.concurrent.ExecutionException;
  * as JSON, and whether the process is in a sandbox.
  */
 public final class ScenarioMain {
+  private static final SystemUnderTest.Factory SYSTEM_FACTORY =
+      ServiceLoader.load(SystemUnderTest.Factory.class).findFirst().orElse(BatonSystem::new);
+
   private ScenarioMain() {}
 
   public static void main(String[] arguments) throws IOException {
@@ -42,7 +47,7 @@ public final class ScenarioMain {
     boolean passed = false;
     try {
       RunDescription run = runOnCluster(request, directory, Boolean.parseBoolean(arguments[1]));
-      Report report = Report.create(run, directory.getRecordDirectory());
+      Report report = SYSTEM_FACTORY.createReport(run, directory.getRecordDirectory());
       publishReport(report, request, directory);
       passed = report.passed();
     } catch (IOException | InterruptedException | ExecutionException | RuntimeException failure) {
@@ -77,7 +82,7 @@ public final class ScenarioMain {
                   : new LoopbackNetwork(hosts));
       var layout = new ClusterLayout(scenario.cluster(), scenario.providers(), network, directory);
       Path recordDirectory = Files.createDirectories(directory.getRecordDirectory());
-      var cluster = new TestCluster(layout, BatonSystem::new, cores, seed, recordDirectory, scope);
+      var cluster = new TestCluster(layout, SYSTEM_FACTORY, cores, seed, recordDirectory, scope);
       return new ScenarioRunner(scenario, cluster, recordDirectory, scope).runScenario(request);
     }
   }

@@ -4,7 +4,7 @@ import com.google.common.collect.ImmutableList;
 import java.nio.file.Path;
 import java.util.List;
 
-/** Builds command lines for child JVMs with this JVM's executable and class path. */
+/** Builds command lines for child JVMs with this JVM's executable and, by default, class path. */
 public final class JavaCommand {
   /**
    * For many JVMs on few cores, where the optimizing compiler and concurrent garbage collectors
@@ -17,6 +17,11 @@ public final class JavaCommand {
 
   public static ImmutableList<String> buildCommand(
       List<String> javaOptions, String mainClass, List<String> arguments) {
+    return buildCommand(javaOptions, System.getProperty("java.class.path"), mainClass, arguments);
+  }
+
+  public static ImmutableList<String> buildCommand(
+      List<String> javaOptions, String classPath, String mainClass, List<String> arguments) {
     return ImmutableList.<String>builder()
         .add(Path.of(System.getProperty("java.home"), "bin", "java").toString())
         .add("--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow")
@@ -24,7 +29,7 @@ public final class JavaCommand {
         // Process IDs repeat between PID namespaces, and so would the names of hsperfdata files.
         .add("-XX:-UsePerfData")
         .addAll(javaOptions)
-        .add("-cp", System.getProperty("java.class.path"), mainClass)
+        .add("-cp", classPath, mainClass)
         .addAll(arguments)
         .build();
   }

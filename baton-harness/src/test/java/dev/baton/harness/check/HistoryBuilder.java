@@ -96,23 +96,25 @@ public final class HistoryBuilder {
   }
 
   public Report createReport(Path directory, Expectations expectations) throws IOException {
+    return Report.create(writeRun(directory, expectations), directory);
+  }
+
+  RunDescription writeRun(Path directory, Expectations expectations) throws IOException {
     new EventWriter(directory, Component.PROVIDERS).close();
     try (var writer = new EventWriter(directory, Component.CLIENTS)) {
       events.forEach(writer);
     }
-    return Report.create(
-        new RunDescription(
-            "test",
-            List.of("a", "b", "c"),
-            PROVIDERS,
-            Duration.ofSeconds(20),
-            toNanos(0),
-            toNanos(DURATION_SECONDS),
-            faults,
-            resourceSamples,
-            0,
-            expectations),
-        directory);
+    return new RunDescription(
+        "test",
+        List.of("a", "b", "c"),
+        PROVIDERS,
+        Duration.ofSeconds(20),
+        toNanos(0),
+        toNanos(DURATION_SECONDS),
+        faults,
+        resourceSamples,
+        0,
+        expectations);
   }
 
   List<Rule> findViolatedRules(Path directory) throws IOException {

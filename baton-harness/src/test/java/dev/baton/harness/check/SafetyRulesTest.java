@@ -30,6 +30,7 @@ import dev.baton.harness.record.StepStatus;
 import dev.baton.harness.report.Report;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -138,6 +139,22 @@ class SafetyRulesTest {
     assertThat(createReport().figures()).isNull();
     assertThat(createReport().formatText())
         .contains("trip-0: provider=airline applied call-0 2 times");
+  }
+
+  @Test
+  void reportsFiguresAndOnlyApplicableRulesOfAnotherSystem() throws IOException {
+    history.startTask(0, CALL).sendCall(0, 0.2, 1).sendCall(0, 2, 3).readCompletedStatus(4);
+    history.startTask(0, CALL, CALL).sendCall(0, 0.2, 1).sendCall(1, 0.9, 2).readCompletedStatus(3);
+
+    Report report =
+        Report.createWithFigures(
+            history.writeRun(directory, Expectations.NONE), directory, Set.of(Rule.APPLIED_ONCE));
+
+    assertThat(report.failures()).singleElement().asString().startsWith("P2: 1 violations");
+    assertThat(report.rules())
+        .extracting(Report.RuleResult::rule)
+        .containsExactly(Rule.APPLIED_ONCE);
+    assertThat(report.figures()).isNotNull();
   }
 
   @Test
