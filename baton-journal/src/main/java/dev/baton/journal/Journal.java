@@ -1,9 +1,9 @@
 package dev.baton.journal;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Closer;
+import dev.baton.journal.file.FileOperations;
 import dev.baton.journal.log.FileSegmentStore;
 import dev.baton.journal.log.Marker;
 import dev.baton.journal.log.SegmentStore;
@@ -17,7 +17,8 @@ import java.io.UncheckedIOException;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -50,7 +51,7 @@ public final class Journal implements AutoCloseable {
   private final ExecutorService replicationExecutor;
   private final ExecutorService blockingExecutor;
   private final Semaphore downloadPermits = new Semaphore(MAX_DOWNLOAD_COUNT, true);
-  private final List<SupervisedReplica> replicas = new CopyOnWriteArrayList<>();
+  private final Map<Integer, SupervisedReplica> replicas = new ConcurrentHashMap<>();
   private long lastTickMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   private long deletablePosition;
 
@@ -118,17 +119,14 @@ public final class Journal implements AutoCloseable {
    * Starts this node's replica of {@code shard} in the background. After a failure the replica
    * repairs its storage and starts again, with another {@link ReplicaListener#onStateLoaded}.
    *
-   * @param voterNames every voter, this node included, in the same order on each of them. The first
-   *     campaigns first.
+   * @param voterNames the shard's voters, in the same order on each of them; the first campaigns
+   *     first. They bootstrap the shard if all their logs are empty, and are otherwise asked for
+   *     the actual voters. A node that is about to be added passes the current ones, without
+   *     itself.
    * @param shardExecutor runs tasks one at a time and in order until {@link #close} has returned
    */
   public Replica startReplica(
       int shard, List<String> voterNames, Executor shardExecutor, ReplicaListener listener) {
-    checkArgument(
-        voterNames.contains(options.nodeName()),
-        "voterNames=%s must include nodeName=%s",
-        voterNames,
-        options.nodeName());
     var context =
         new ReplicaContext(
             options.nodeName(),
@@ -140,16 +138,32 @@ public final class Journal implements AutoCloseable {
             replicationExecutor,
             blockingExecutor);
     var replica = new SupervisedReplica(context, dataDirectory, storeResources, downloadPermits);
-    replicas.add(replica);
+    replicas.put(shard, replica);
     replica.start();
     return replica;
+  }
+
+  /**
+   * Stops this node's replica of {@code shard}, if it runs, and deletes its data, if there is any.
+   * The leader's {@link Replica#getVoterNames} must exclude this node. Must not run on a shard's
+   * executor.
+   */
+  public void removeReplica(int shard) throws IOException {
+    SupervisedReplica replica = replicas.remove(shard);
+    if (replica != null) {
+      replica.requestClose();
+      replica.awaitClose();
+      dispatcher.closeChannel(shard);
+    }
+    sharedLog.getShardLog(shard).writeTombstone();
+    FileOperations.deleteDirectory(dataDirectory.getShardDirectory(shard));
   }
 
   /** Stops every replica and releases the data directory. Must not run on a shard's executor. */
   @Override
   public void close() {
-    replicas.forEach(SupervisedReplica::requestClose);
-    replicas.forEach(SupervisedReplica::awaitClose);
+    replicas.values().forEach(SupervisedReplica::requestClose);
+    replicas.values().forEach(SupervisedReplica::awaitClose);
     try {
       resources.close();
     } catch (IOException e) {
@@ -161,7 +175,7 @@ public final class Journal implements AutoCloseable {
     long nowMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     long elapsedMillis = Math.min(nowMillis - lastTickMillis, MAX_TICK_GAP_MILLIS);
     lastTickMillis = nowMillis;
-    replicas.forEach(replica -> replica.handleTick(elapsedMillis));
+    replicas.values().forEach(replica -> replica.handleTick(elapsedMillis));
   }
 
   private void runMaintenance() {
@@ -170,7 +184,7 @@ public final class Journal implements AutoCloseable {
       sharedLog.deleteSegmentsBefore(deletablePosition);
       deletablePosition = sharedLog.getRetainedPosition();
       var policy = new SnapshotPolicy(options.snapshotIntervalBytes());
-      for (SupervisedReplica replica : replicas) {
+      for (SupervisedReplica replica : replicas.values()) {
         replica.runMaintenance(policy);
       }
     } catch (IOException e) {

@@ -1,6 +1,7 @@
 package dev.baton.journal;
 
 import dev.baton.core.port.ReplicatedLog;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -24,4 +25,18 @@ public interface Replica extends ReplicatedLog {
 
   /** Ends this replica's leadership, and asks {@code nodeName} to campaign at once. */
   void transferLeadership(String nodeName);
+
+  /**
+   * Returns every node that may be a voter according to this replica's log: during a change and
+   * shortly after it, both the old and the new one. The list of a lagging replica is stale.
+   */
+  List<String> getVoterNames();
+
+  /**
+   * Replaces one voter by joint consensus, and completes when that is committed. It is idempotent,
+   * and fails if this replica does not lead, {@code oldName} is the leader, another change is
+   * running, or the replica of {@code newName} has not finished copying. A change that has failed
+   * may still take effect.
+   */
+  CompletableFuture<Void> replaceVoter(String oldName, String newName);
 }

@@ -12,7 +12,11 @@ record SnapshotPolicy(long intervalBytes) {
   // Entries are cheaper to send than a checkpoint, but the disk use must level off.
   private static final int LAGGING_PEER_FACTOR = 4;
 
-  boolean isSnapshotDue(ShardLog log, boolean hasLaggingPeer) {
+  boolean isSnapshotDue(ShardLog log, long appliedIndex, boolean hasLaggingPeer) {
+    // Until a snapshot records a change as committed, a rejoining peer waits for the old voter too.
+    if (log.getVoterHistory().hasRemovedVoter(appliedIndex)) {
+      return true;
+    }
     int factor = hasLaggingPeer ? LAGGING_PEER_FACTOR : 1;
     return log.getBytesSinceSnapshot() >= factor * intervalBytes
         || log.getLastIndex() - log.getSnapshot().getIndex() >= factor * INTERVAL_ENTRY_COUNT;

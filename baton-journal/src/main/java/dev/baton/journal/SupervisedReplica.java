@@ -13,6 +13,7 @@ import dev.baton.journal.store.StoreResources;
 import dev.baton.protocol.LogEntry;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -93,7 +94,9 @@ final class SupervisedReplica implements Replica {
       stopReason.complete(new IOException("The log has an unreadable entry"));
     }
     RaftNode node = runningNode;
-    if (node != null && policy.isSnapshotDue(context.log(), hasLaggingPeer())) {
+    if (node != null
+        && node.hasJoined()
+        && policy.isSnapshotDue(context.log(), node.getLastAppliedIndex(), hasLaggingPeer())) {
       var _ = node.saveSnapshot();
     }
   }
@@ -121,10 +124,7 @@ final class SupervisedReplica implements Replica {
   @Override
   public CompletableFuture<Void> awaitReadIndex() {
     RaftNode node = runningNode;
-    return node == null
-        ? CompletableFuture.failedFuture(
-            new IOException("The replica of shard=%d has not joined".formatted(context.getShard())))
-        : node.awaitReadIndex();
+    return node == null ? failAsNotJoined() : node.awaitReadIndex();
   }
 
   @Override
@@ -139,6 +139,22 @@ final class SupervisedReplica implements Replica {
     if (node != null) {
       node.transferLeadership(nodeName);
     }
+  }
+
+  @Override
+  public List<String> getVoterNames() {
+    return context.getCurrentVoterNames();
+  }
+
+  @Override
+  public CompletableFuture<Void> replaceVoter(String oldName, String newName) {
+    RaftNode node = runningNode;
+    return node == null ? failAsNotJoined() : node.replaceVoter(oldName, newName);
+  }
+
+  private CompletableFuture<Void> failAsNotJoined() {
+    return CompletableFuture.failedFuture(
+        new IOException("The replica of shard=%d has not joined".formatted(context.getShard())));
   }
 
   private void superviseNode() {

@@ -36,7 +36,7 @@ final class TestNode implements ReplicaListener, AutoCloseable {
   final AtomicBoolean failNextEntry = new AtomicBoolean();
   FaultySegmentStore disk;
 
-  private final Journal journal;
+  final Journal journal;
   private final ExecutorService shardExecutor = Executors.newSingleThreadExecutor();
   private final Map<Long, CompletableFuture<LogEntry>> proposals = new HashMap<>();
   private volatile StateStore store;

@@ -1,6 +1,7 @@
 package dev.baton.simulation;
 
-import com.google.common.collect.Lists;
+import com.google.common.collect.ImmutableList;
+import dev.baton.core.rejoin.PeerAnswer;
 import dev.baton.core.rejoin.RejoinAction;
 import dev.baton.core.rejoin.RejoinProtocol;
 import java.util.function.Consumer;
@@ -8,6 +9,7 @@ import java.util.function.Consumer;
 /** Carries out the actions of the real {@link RejoinProtocol} over the simulated network. */
 final class Rejoiner {
   private static final int RETRY_INTERVAL_MILLIS = 50;
+  private static final ImmutableList<String> VOTER_NAMES = ImmutableList.of("0", "1", "2");
 
   private final RejoinProtocol protocol;
   private final ServerProcess process;
@@ -21,9 +23,7 @@ final class Rejoiner {
     this.onJoined = onJoined;
     protocol =
         new RejoinProtocol(
-            Lists.transform(Network.getPeers(process.region), String::valueOf),
-            isDiskCurrent,
-            scheduler::drawLong);
+            String.valueOf(process.region), VOTER_NAMES, isDiskCurrent, scheduler::drawLong);
   }
 
   void runNextAction() {
@@ -52,7 +52,11 @@ final class Rejoiner {
     requestDisk(
         peerName,
         peerDisk ->
-            protocol.recordAnswer(peerName, nonce, peerDisk.term, peerDisk.getLastPosition()));
+            protocol.recordAnswer(
+                peerName,
+                nonce,
+                new PeerAnswer(
+                    peerDisk.term, peerDisk.getLastPosition(), VOTER_NAMES, /* joined= */ false)));
   }
 
   private void copyLog(RejoinAction.CopyLog copy) {

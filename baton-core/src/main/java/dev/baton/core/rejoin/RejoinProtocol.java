@@ -1,9 +1,12 @@
 package dev.baton.core.rejoin;
 
-import static java.util.Objects.requireNonNull;
-
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -12,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * Decides when a starting replica may take part in its Raft group.
  *
  * <p>Every vote and acknowledgement that the replica may have forgotten is reflected in the term or
- * log of the peer that received it. The highest term and log position of all peers, the floor,
- * therefore cover them.
+ * log of the peer that received it. The highest term and log position of all other voters, the
+ * floor, therefore cover them. The peer with the highest position defines who the voters are.
  */
 public final class RejoinProtocol {
   // One round is not enough. After follower F has answered, the leader can commit an entry with the
@@ -21,29 +24,35 @@ public final class RejoinProtocol {
   // itself, and answer without it. F reports that entry in the second round.
   private static final int QUERY_ROUND_COUNT = 2;
 
-  private final List<String> peerNames;
+  private final String nodeName;
   private final boolean diskCurrent;
   private final LongSupplier nonceGenerator;
-  private final Set<String> unansweredPeerNames = new LinkedHashSet<>();
-  private int roundNumber;
+  private final Set<String> knownNames = new LinkedHashSet<>();
+  private final Map<String, PeerAnswer> answersByName = new LinkedHashMap<>();
+  private int completedRoundCount;
   private long nonce;
   private long floorTerm;
-  private LogPosition floor = LogPosition.EMPTY;
-  private @Nullable String floorHolderName;
 
   /**
    * Starts the first query round.
    *
-   * @param peerNames every other voter, according to the configuration and not the disk
+   * @param voterNames the voters according to the configuration, which may be out of date
    * @param diskCurrent whether the marker or an operator states that the disk has lost nothing. If
    *     false, the caller has deleted the marker.
    * @param nonceGenerator returns values that no earlier process of this node has used
    */
-  public RejoinProtocol(List<String> peerNames, boolean diskCurrent, LongSupplier nonceGenerator) {
-    this.peerNames = List.copyOf(peerNames);
+  public RejoinProtocol(
+      String nodeName, List<String> voterNames, boolean diskCurrent, LongSupplier nonceGenerator) {
+    this.nodeName = nodeName;
     this.diskCurrent = diskCurrent;
     this.nonceGenerator = nonceGenerator;
-    startRound(1);
+    knownNames.addAll(voterNames);
+    startRound();
+  }
+
+  /** Adds the voters that the local disk names to the peers that are queried. */
+  public void recordLocalVoters(List<String> voterNames) {
+    knownNames.addAll(voterNames);
   }
 
   /** Returns the next step, given the replica's durable term, vote and last log position. */
@@ -51,30 +60,34 @@ public final class RejoinProtocol {
     if (diskCurrent) {
       return new RejoinAction.Join();
     }
-    if (!unansweredPeerNames.isEmpty()) {
-      return new RejoinAction.QueryPeers(nonce, List.copyOf(unansweredPeerNames));
+    if (isAwaitingAnswers(nonce)) {
+      return new RejoinAction.QueryPeers(nonce, excludeSelf(knownNames));
     }
     if (term < floorTerm || (term == floorTerm && !hasVoted)) {
       return new RejoinAction.AdoptTerm(floorTerm);
     }
-    if (syncedPosition.isBefore(floor)) {
-      return new RejoinAction.CopyLog(requireNonNull(floorHolderName), floor);
+    Map.Entry<String, PeerAnswer> holder = findFloorHolder();
+    if (holder != null && syncedPosition.isBefore(holder.getValue().position())) {
+      return new RejoinAction.CopyLog(holder.getKey(), holder.getValue().position());
     }
     return new RejoinAction.Join();
   }
 
-  /** Records a peer's answer, unless it is repeated or belongs to an earlier query. */
-  public void recordAnswer(String peerName, long answerNonce, long term, LogPosition position) {
-    if (answerNonce != nonce || !unansweredPeerNames.remove(peerName)) {
+  /** Returns whether the round with {@code roundNonce} is still open. */
+  public boolean isAwaitingAnswers(long roundNonce) {
+    return roundNonce == nonce && completedRoundCount < QUERY_ROUND_COUNT;
+  }
+
+  /** Records a peer's answer, unless its round has ended. */
+  public void recordAnswer(String peerName, long answerNonce, PeerAnswer answer) {
+    if (!isAwaitingAnswers(answerNonce)) {
       return;
     }
-    floorTerm = Math.max(floorTerm, term);
-    if (floor.isBefore(position)) {
-      floor = position;
-      floorHolderName = peerName;
-    }
-    if (unansweredPeerNames.isEmpty() && roundNumber < QUERY_ROUND_COUNT) {
-      startRound(roundNumber + 1);
+    answersByName.put(peerName, answer);
+    knownNames.addAll(answer.voterNames());
+    floorTerm = Math.max(floorTerm, answer.term());
+    if (hasRequiredAnswers() && ++completedRoundCount < QUERY_ROUND_COUNT) {
+      startRound();
     }
   }
 
@@ -82,14 +95,47 @@ public final class RejoinProtocol {
    * Discards the floor, because its holder is unreachable or has truncated that part of its log.
    */
   public void recordCopyFailure() {
-    startRound(1);
+    completedRoundCount = 0;
+    startRound();
   }
 
-  private void startRound(int newRoundNumber) {
-    roundNumber = newRoundNumber;
+  private boolean hasRequiredAnswers() {
+    Map.Entry<String, PeerAnswer> holder = findFloorHolder();
+    Collection<String> voterNames = holder == null ? knownNames : holder.getValue().voterNames();
+    List<PeerAnswer> voterAnswers =
+        voterNames.stream().map(answersByName::get).filter(Objects::nonNull).toList();
+    if (voterNames.contains(nodeName)) {
+      var requiredNames = new HashSet<>(voterNames);
+      // A removed voter has deleted its log, and may be the only one that knows its successor.
+      voterAnswers.stream()
+          .filter(answer -> !answer.joined())
+          .forEach(answer -> requiredNames.addAll(answer.voterNames()));
+      return answersByName.keySet().containsAll(excludeSelf(requiredNames));
+    }
+    // A committed change that added this node would be known to one member of any majority that has
+    // forgotten nothing. A node that is no voter has nothing to forget.
+    return 2 * voterAnswers.stream().filter(PeerAnswer::joined).count() > voterNames.size();
+  }
+
+  /** Returns the answer with the highest position, or null if every log is empty. */
+  private Map.@Nullable Entry<String, PeerAnswer> findFloorHolder() {
+    Map.Entry<String, PeerAnswer> holder = null;
+    LogPosition floor = LogPosition.EMPTY;
+    for (Map.Entry<String, PeerAnswer> entry : answersByName.entrySet()) {
+      if (floor.isBefore(entry.getValue().position())) {
+        floor = entry.getValue().position();
+        holder = entry;
+      }
+    }
+    return holder;
+  }
+
+  private List<String> excludeSelf(Collection<String> names) {
+    return names.stream().filter(name -> !name.equals(nodeName)).toList();
+  }
+
+  private void startRound() {
     nonce = nonceGenerator.getAsLong();
-    floor = LogPosition.EMPTY;
-    floorHolderName = null;
-    unansweredPeerNames.addAll(peerNames);
+    answersByName.clear();
   }
 }

@@ -2,6 +2,7 @@ package dev.baton.core.rejoin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableList;
 import dev.baton.core.rejoin.RejoinAction.AdoptTerm;
 import dev.baton.core.rejoin.RejoinAction.CopyLog;
 import dev.baton.core.rejoin.RejoinAction.Join;
@@ -13,27 +14,28 @@ import org.junit.jupiter.api.Test;
 class RejoinProtocolTest {
   private static final LogPosition LONG_OLD_LOG = new LogPosition(2, 90);
   private static final LogPosition SHORT_NEW_LOG = new LogPosition(3, 50);
+  private static final ImmutableList<String> VOTERS = ImmutableList.of("a", "b", "c");
 
   private final AtomicLong lastNonce = new AtomicLong();
   private final RejoinProtocol protocol =
-      new RejoinProtocol(List.of("b", "c"), false, lastNonce::incrementAndGet);
+      new RejoinProtocol("a", VOTERS, false, lastNonce::incrementAndGet);
 
   @Test
   void joinsWithoutPeersIfDiskIsCurrent() {
-    var current = new RejoinProtocol(List.of("b", "c"), true, lastNonce::incrementAndGet);
+    var current = new RejoinProtocol("a", VOTERS, true, lastNonce::incrementAndGet);
 
     assertThat(current.getNextAction(2, false, LONG_OLD_LOG)).isEqualTo(new Join());
   }
 
   @Test
   void waitsForFreshAnswerOfEveryPeer() {
-    protocol.recordAnswer("b", 1, 2, LONG_OLD_LOG);
-    protocol.recordAnswer("b", 1, 2, LONG_OLD_LOG);
-    protocol.recordAnswer("c", 0, 2, LONG_OLD_LOG);
-    protocol.recordAnswer("d", 1, 2, LONG_OLD_LOG);
+    protocol.recordAnswer("b", 1, new PeerAnswer(2, LONG_OLD_LOG, VOTERS, false));
+    protocol.recordAnswer("b", 1, new PeerAnswer(2, LONG_OLD_LOG, VOTERS, false));
+    protocol.recordAnswer("c", 0, new PeerAnswer(2, LONG_OLD_LOG, VOTERS, false));
+    protocol.recordAnswer("d", 1, new PeerAnswer(2, LONG_OLD_LOG, VOTERS, false));
 
     assertThat(protocol.getNextAction(2, true, LONG_OLD_LOG))
-        .isEqualTo(new QueryPeers(1, List.of("c")));
+        .isEqualTo(new QueryPeers(1, List.of("b", "c")));
   }
 
   @Test
@@ -72,9 +74,57 @@ class RejoinProtocolTest {
     assertThat(protocol.getNextAction(5, true, LONG_OLD_LOG)).isEqualTo(new Join());
   }
 
+  @Test
+  void waitsForAddedVoterButNotForRemovedOne() {
+    var answer = new PeerAnswer(5, SHORT_NEW_LOG, List.of("a", "b", "d"), true);
+    protocol.recordAnswer("c", 1, new PeerAnswer(2, LONG_OLD_LOG, VOTERS, true));
+    protocol.recordAnswer("b", 1, answer);
+    assertThat(protocol.getNextAction(5, true, SHORT_NEW_LOG))
+        .isEqualTo(new QueryPeers(1, List.of("b", "c", "d")));
+
+    protocol.recordAnswer("d", 1, answer);
+    protocol.recordAnswer("b", 2, answer);
+    protocol.recordAnswer("d", 2, answer);
+
+    assertThat(protocol.getNextAction(5, true, SHORT_NEW_LOG)).isEqualTo(new Join());
+  }
+
+  @Test
+  void needsMajorityOfJoinedVotersToConfirmThatItIsNoVoter() {
+    List<String> voterNames = List.of("b", "c", "d");
+    protocol.recordAnswer("b", 1, new PeerAnswer(5, SHORT_NEW_LOG, voterNames, true));
+    protocol.recordAnswer("c", 1, new PeerAnswer(5, SHORT_NEW_LOG, voterNames, false));
+    assertThat(protocol.isAwaitingAnswers(1)).isTrue();
+
+    protocol.recordAnswer("c", 1, new PeerAnswer(5, SHORT_NEW_LOG, voterNames, true));
+
+    assertThat(protocol.isAwaitingAnswers(1)).isFalse();
+  }
+
+  @Test
+  void doesNotBootstrapWhileLocalDiskNamesAnotherVoter() {
+    protocol.recordLocalVoters(List.of("a", "b", "c", "d"));
+    var emptyAnswer = new PeerAnswer(0, LogPosition.EMPTY, List.of(), false);
+
+    protocol.recordAnswer("b", 1, emptyAnswer);
+    protocol.recordAnswer("c", 1, emptyAnswer);
+
+    assertThat(protocol.getNextAction(0, false, LogPosition.EMPTY))
+        .isEqualTo(new QueryPeers(1, List.of("b", "c", "d")));
+  }
+
+  @Test
+  void waitsForSuccessorThatOnlyRemovedVoterKnows() {
+    protocol.recordAnswer("b", 1, new PeerAnswer(2, LONG_OLD_LOG, VOTERS, true));
+    protocol.recordAnswer(
+        "c", 1, new PeerAnswer(2, LogPosition.EMPTY, List.of("a", "b", "c", "d"), false));
+
+    assertThat(protocol.isAwaitingAnswers(1)).isTrue();
+  }
+
   private void answerRound(LogPosition positionOfB, LogPosition positionOfC) {
     long nonce = lastNonce.get();
-    protocol.recordAnswer("b", nonce, 5, positionOfB);
-    protocol.recordAnswer("c", nonce, 3, positionOfC);
+    protocol.recordAnswer("b", nonce, new PeerAnswer(5, positionOfB, VOTERS, false));
+    protocol.recordAnswer("c", nonce, new PeerAnswer(3, positionOfC, VOTERS, false));
   }
 }

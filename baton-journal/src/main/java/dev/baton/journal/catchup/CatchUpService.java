@@ -59,13 +59,18 @@ public final class CatchUpService {
   private PositionResponse getPosition(PositionRequest request) throws IOException {
     // A leader counts a forgotten acknowledgement even for an entry that it has not synced itself.
     log.awaitEntry(lastAppendedIndex.getAsLong(), SYNC_TIMEOUT);
-    LogPosition position = log.getLastPosition();
-    return PositionResponse.newBuilder()
-        .setNonce(request.getNonce())
-        .setTerm(log.getTerm())
-        .setLastLogTerm(position.term())
-        .setLastLogIndex(position.index())
-        .build();
+    boolean joined = log.hasJoined();
+    synchronized (log) {
+      LogPosition position = log.getLastPosition();
+      return PositionResponse.newBuilder()
+          .setNonce(request.getNonce())
+          .setTerm(log.getTerm())
+          .setLastLogTerm(position.term())
+          .setLastLogIndex(position.index())
+          .addAllVoterNames(log.getVoterHistory().getVoterNames())
+          .setJoined(joined)
+          .build();
+    }
   }
 
   private ReadLogResponse readLog(ReadLogRequest request) throws IOException {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.baton.core.rejoin.LogPosition;
+import dev.baton.core.rejoin.PeerAnswer;
 import dev.baton.core.rejoin.RejoinAction;
 import dev.baton.core.rejoin.RejoinProtocol;
 import dev.baton.journal.format.PositionResponse;
@@ -13,6 +14,7 @@ import dev.baton.journal.store.StoreDirectory;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -60,7 +62,12 @@ public final class ReplicaRecovery {
   /** Carries out the {@link RejoinProtocol}. */
   public void joinGroup() throws IOException {
     var protocol =
-        new RejoinProtocol(context.getPeerNames(), log.hasJoined(), new SecureRandom()::nextLong);
+        new RejoinProtocol(
+            context.nodeName(),
+            context.voterNames(),
+            log.hasJoined(),
+            new SecureRandom()::nextLong);
+    protocol.recordLocalVoters(log.getVoterHistory().getVoterNames());
     while (true) {
       switch (protocol.getNextAction(
           log.getTerm(), !log.getVotedFor().isEmpty(), log.getLastPosition())) {
@@ -107,19 +114,24 @@ public final class ReplicaRecovery {
     query
         .peerNames()
         .forEach(name -> responses.put(name, client.queryPosition(name, query.nonce())));
+    var failures = new ArrayList<String>();
     responses.forEach(
         (peerName, response) -> {
           try {
             PositionResponse answer = client.awaitResponse(response);
+            var position = new LogPosition(answer.getLastLogTerm(), answer.getLastLogIndex());
             protocol.recordAnswer(
                 peerName,
                 answer.getNonce(),
-                answer.getTerm(),
-                new LogPosition(answer.getLastLogTerm(), answer.getLastLogIndex()));
+                new PeerAnswer(
+                    answer.getTerm(), position, answer.getVoterNamesList(), answer.getJoined()));
           } catch (CatchUpException e) {
-            delayRetry(peerName, e);
+            failures.add("node=%s: %s".formatted(peerName, e.getMessage()));
           }
         });
+    if (protocol.isAwaitingAnswers(query.nonce())) {
+      delayRetry(String.join("; ", failures));
+    }
   }
 
   private void copyFloor(RejoinProtocol protocol, RejoinAction.CopyLog copy) throws IOException {
@@ -127,18 +139,17 @@ public final class ReplicaRecovery {
       logCopier.copyLog(copy.peerName(), copy.floor());
     } catch (CatchUpException e) {
       protocol.recordCopyFailure();
-      delayRetry(copy.peerName(), e);
+      delayRetry("node=%s: %s".formatted(copy.peerName(), e.getMessage()));
     }
   }
 
-  private void delayRetry(String peerName, CatchUpException failure) {
+  private void delayRetry(String reason) {
     if (System.nanoTime() - lastWarningNanos > WARNING_INTERVAL_NANOS) {
       lastWarningNanos = System.nanoTime();
       logger.warn(
-          "shard={} waits for node={}, because no marker shows that the local disk is current. {}",
+          "shard={} waits for its peers, because no marker shows that the local disk is current. {}",
           log.getShard(),
-          peerName,
-          failure.getMessage());
+          reason);
     }
     Uninterruptibles.sleepUninterruptibly(QUERY_RETRY_INTERVAL);
   }

@@ -1,7 +1,10 @@
 package dev.baton.journal.log;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +19,14 @@ public record LogRecord(RecordType type, int shard, long index, long term, ByteS
 
   int getSizeBytes() {
     return HEADER_BYTES + payload.size();
+  }
+
+  <M> M parsePayload(Parser<M> parser) {
+    try {
+      return parser.parseFrom(payload);
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   void encode(ByteBuffer target) {

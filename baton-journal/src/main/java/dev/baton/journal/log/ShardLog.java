@@ -3,14 +3,15 @@ package dev.baton.journal.log;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.baton.core.rejoin.LogPosition;
 import dev.baton.journal.format.SnapshotDescriptor;
+import dev.baton.journal.format.VoterConfiguration;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ public final class ShardLog {
   private final SharedLog sharedLog;
   private final Marker marker;
   private final List<EntryLocation> locations = new ArrayList<>();
+  private final NavigableMap<Long, VoterConfiguration> configurationsByIndex = new TreeMap<>();
   private final AtomicLong corruptIndex = new AtomicLong();
   private long firstLocationIndex;
   private long term;
@@ -69,6 +71,16 @@ public final class ShardLog {
 
   public synchronized SnapshotDescriptor getSnapshot() {
     return snapshot;
+  }
+
+  /** Returns the entry at {@code index}, from memory, if it is a configuration. */
+  public synchronized @Nullable VoterConfiguration findConfiguration(long index) {
+    return configurationsByIndex.get(index);
+  }
+
+  public synchronized VoterHistory getVoterHistory() {
+    return new VoterHistory(
+        snapshot, new TreeMap<>(configurationsByIndex.tailMap(snapshot.getIndex(), false)));
   }
 
   public synchronized long getFirstIndex() {
@@ -154,6 +166,22 @@ public final class ShardLog {
             createSnapshotRecord(matches ? RecordType.SNAPSHOT : RecordType.RESET, newSnapshot)));
   }
 
+  /**
+   * Releases every entry of a removed replica. The names of the voters remain, so that it never
+   * bootstraps the shard again, and refers a peer with an old disk to its successors.
+   */
+  public void writeTombstone() throws IOException {
+    marker.setJoined(shard, false);
+    if (getFirstIndex() <= getLastIndex()) {
+      SnapshotDescriptor tombstone =
+          getSnapshot().toBuilder()
+              .clearSuccessorNames()
+              .addAllSuccessorNames(getVoterHistory().getVoterNames())
+              .build();
+      sharedLog.writeRecords(List.of(createSnapshotRecord(RecordType.RESET, tombstone)));
+    }
+  }
+
   public void truncateSuffix(long lastRetainedIndex) throws IOException {
     sharedLog.writeRecords(
         List.of(
@@ -170,6 +198,7 @@ public final class ShardLog {
     int removedCount = countEntriesBefore(firstRetainedIndex);
     locations.subList(0, removedCount).clear();
     firstLocationIndex += removedCount;
+    configurationsByIndex.headMap(firstRetainedIndex).clear();
   }
 
   public boolean hasCorruptEntry() {
@@ -236,6 +265,10 @@ public final class ShardLog {
         }
         locations.add(
             new EntryLocation(record.type(), record.term(), position, record.getSizeBytes()));
+        if (record.type() == RecordType.CONFIGURATION) {
+          configurationsByIndex.put(
+              record.index(), record.parsePayload(VoterConfiguration.parser()));
+        }
         notifyAll();
       }
       case TRUNCATION -> removeEntriesFrom(record.index() + 1);
@@ -243,10 +276,10 @@ public final class ShardLog {
         term = record.term();
         votedFor = record.payload().toStringUtf8();
       }
-      case SNAPSHOT -> snapshot = parseSnapshot(record);
+      case SNAPSHOT -> snapshot = record.parsePayload(SnapshotDescriptor.parser());
       case RESET -> {
-        snapshot = parseSnapshot(record);
-        locations.clear();
+        snapshot = record.parsePayload(SnapshotDescriptor.parser());
+        removeEntriesFrom(0);
       }
       case SEGMENT_HEADER -> throw new IllegalArgumentException("A segment header has no shard");
     }
@@ -254,6 +287,7 @@ public final class ShardLog {
 
   private void removeEntriesFrom(long index) {
     locations.subList(countEntriesBefore(index), locations.size()).clear();
+    configurationsByIndex.tailMap(index).clear();
   }
 
   private int countEntriesBefore(long index) {
@@ -266,13 +300,5 @@ public final class ShardLog {
 
   private LogRecord createSnapshotRecord(RecordType type, SnapshotDescriptor descriptor) {
     return new LogRecord(type, shard, 0, 0, descriptor.toByteString());
-  }
-
-  private static SnapshotDescriptor parseSnapshot(LogRecord record) {
-    try {
-      return SnapshotDescriptor.parseFrom(record.payload());
-    } catch (InvalidProtocolBufferException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

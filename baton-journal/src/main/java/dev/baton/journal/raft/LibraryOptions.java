@@ -26,10 +26,12 @@ final class LibraryOptions extends NodeOptions {
       ListenerStateMachine stateMachine,
       StorageFactory storage) {
     this.node = node;
-    setInitialConf(new Configuration(voterNames.stream().map(PeerIds::toPeerId).toList()));
+    setInitialConf(new Configuration(PeerIds.toPeerIds(voterNames)));
     setFsm(stateMachine);
     setServiceFactory(storage);
     setSnapshotIntervalSecs(0);
+    // The lag, in entries, below which a new replica becomes a voter.
+    setCatchupMargin(100);
     setSharedTimerPool(true);
     setSharedVoteTimer(true);
     setSharedStepDownTimer(true);

@@ -8,54 +8,39 @@ import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
-import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
-import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.baton.journal.format.VoterConfiguration;
 import dev.baton.journal.log.EntryLocation;
 import dev.baton.journal.log.LogRecord;
 import dev.baton.journal.log.RecordType;
 import dev.baton.journal.log.ShardLog;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the library's entries in the {@link ShardLog}. */
-final class LogStorageAdapter implements LogStorage {
-  static final LogEntryCodecFactory CODEC = LogEntryV2CodecFactory.getInstance();
-
-  private final ShardLog log;
-  private final StorageGuard guard;
-  private final List<ConfigurationEntry> initialConfigurations = new ArrayList<>();
-
-  /** Reads the disk here, because a node whose {@link #init} has failed cannot be shut down. */
-  LogStorageAdapter(ShardLog log, StorageGuard guard) {
-    this.log = log;
-    this.guard = guard;
-    // The library adds the snapshot's configuration itself.
-    for (long index = log.getSnapshot().getIndex() + 1; index <= log.getLastIndex(); index++) {
-      LogEntry entry = requireNonNull(getEntry(index));
-      if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
-        var configuration = new Configuration(entry.getPeers(), entry.getLearners());
-        Configuration oldConfiguration =
-            entry.getOldPeers() == null
-                ? new Configuration()
-                : new Configuration(entry.getOldPeers(), entry.getOldLearners());
-        initialConfigurations.add(
-            new ConfigurationEntry(entry.getId(), configuration, oldConfiguration));
-      }
-    }
-  }
-
+record LogStorageAdapter(ShardLog log, StorageGuard guard) implements LogStorage {
+  // The library adds the snapshot's configuration itself.
   @Override
   public boolean init(LogStorageOptions options) {
-    initialConfigurations.forEach(options.getConfigurationManager()::add);
+    log.getVoterHistory()
+        .entriesByIndex()
+        .forEach(
+            (index, voters) ->
+                options
+                    .getConfigurationManager()
+                    .add(
+                        new ConfigurationEntry(
+                            new LogId(index, log.getEntryTerm(index)),
+                            new Configuration(PeerIds.toPeerIds(voters.getVoterNamesList())),
+                            new Configuration(PeerIds.toPeerIds(voters.getOldVoterNamesList())))));
     return true;
   }
 
@@ -69,14 +54,16 @@ final class LogStorageAdapter implements LogStorage {
     return log.getLastIndex();
   }
 
+  // Must not throw: an exception here makes the library's apply thread miss its shutdown.
   @Override
   public @Nullable LogEntry getEntry(long index) {
     EntryLocation location = log.findEntry(index);
     if (location == null) {
       return null;
     }
-    if (location.type() == RecordType.CONFIGURATION) {
-      return CODEC.decoder().decode(readPayload(index, location).toByteArray());
+    VoterConfiguration voters = log.findConfiguration(index);
+    if (voters != null) {
+      return createConfigurationEntry(new LogId(index, location.term()), voters);
     }
     // The library fetches an entry for its term at every heartbeat, so the payload is read on
     // demand.
@@ -135,8 +122,19 @@ final class LogStorageAdapter implements LogStorage {
         log.getShard(),
         entry.getId().getIndex(),
         entry.getId().getTerm(),
-        UnsafeByteOperations.unsafeWrap(
-            data ? entry.getData() : ByteBuffer.wrap(CODEC.encoder().encode(entry))));
+        data
+            ? UnsafeByteOperations.unsafeWrap(entry.getData())
+            : PeerIds.toVoterConfiguration(
+                    entry.getPeers(), Objects.requireNonNullElse(entry.getOldPeers(), List.of()))
+                .toByteString());
+  }
+
+  private static LogEntry createConfigurationEntry(LogId id, VoterConfiguration voters) {
+    var entry = new LogEntry(EntryType.ENTRY_TYPE_CONFIGURATION);
+    entry.setId(id);
+    entry.setPeers(PeerIds.toPeerIds(voters.getVoterNamesList()));
+    entry.setOldPeers(PeerIds.toPeerIds(voters.getOldVoterNamesList()));
+    return entry;
   }
 
   private ByteString readPayload(long index, EntryLocation location) {

@@ -12,6 +12,7 @@ import dev.baton.journal.Replica;
 import dev.baton.journal.store.RocksStateStore;
 import dev.baton.protocol.LogEntry;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.SynchronousQueue;
@@ -138,6 +139,10 @@ public final class RaftNode implements Replica {
     return node.getLastLogIndex();
   }
 
+  public long getLastAppliedIndex() {
+    return node.getLastAppliedLogIndex();
+  }
+
   /** Saves a snapshot in the background, then releases the entries up to the previous snapshot. */
   public CompletableFuture<Status> saveSnapshot() {
     var status = new CompletableFuture<Status>();
@@ -192,6 +197,16 @@ public final class RaftNode implements Replica {
           // Has no effect if the transfer has started.
           terminateLeadership(term);
         });
+  }
+
+  @Override
+  public List<String> getVoterNames() {
+    return context.getCurrentVoterNames();
+  }
+
+  @Override
+  public CompletableFuture<Void> replaceVoter(String oldName, String newName) {
+    return new VoterReplacement(context, node, oldName, newName).startChange();
   }
 
   private boolean isLeader() {

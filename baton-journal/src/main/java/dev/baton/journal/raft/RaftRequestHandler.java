@@ -164,6 +164,13 @@ final class RaftRequestHandler {
     if (request.getPreVote() && shouldRefusePreVote(candidateName, request)) {
       return RequestVoteResponse.newBuilder().setTerm(log.getTerm()).setGranted(false).build();
     }
+    if (request.getPreVote() && !context.getCurrentVoterNames().contains(candidateName)) {
+      // The library refuses unknown candidates, but a voter that was added while this node lagged
+      // may be the only one that can be elected.
+      boolean granted =
+          getRemoteLeaderName() == null && log.getLastPosition().isBefore(getLastPosition(request));
+      return RequestVoteResponse.newBuilder().setTerm(log.getTerm()).setGranted(granted).build();
+    }
     Message response =
         request.getPreVote()
             ? node.handlePreVoteRequest(request)
@@ -177,10 +184,14 @@ final class RaftRequestHandler {
   // The library lets a leader grant a pre-vote when its slowest live follower has been slow to
   // answer.
   private boolean shouldRefusePreVote(String candidateName, RequestVoteRequest request) {
-    var candidatePosition = new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
+    LogPosition candidatePosition = getLastPosition(request);
     return node.isLeader(false)
         || (candidatePosition.equals(log.getLastPosition())
             && electionPolicy.hasPrecedenceOver(candidateName));
+  }
+
+  private static LogPosition getLastPosition(RequestVoteRequest request) {
+    return new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
   }
 
   private CompletableFuture<ReadIndexResponse> handleReadIndex(ReadIndexRequest request) {

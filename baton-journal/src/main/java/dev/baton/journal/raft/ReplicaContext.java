@@ -9,7 +9,7 @@ import java.util.concurrent.Executor;
 /**
  * The parts of a replica that outlive its Raft node.
  *
- * @param voterNames every voter, this node included; the first is the preferred leader
+ * @param voterNames the voters when the replica was started; the first is the preferred leader
  * @param replicationExecutor a small pool for short tasks
  * @param blockingExecutor a pool for tasks that wait for the disk
  */
@@ -26,8 +26,14 @@ public record ReplicaContext(
     return log.getShard();
   }
 
-  /** Returns the voters other than this node. */
+  /** Returns every node that may be a voter now, according to the log. */
+  public List<String> getCurrentVoterNames() {
+    List<String> names = log.getVoterHistory().getVoterNames();
+    return names.isEmpty() ? voterNames : names;
+  }
+
+  /** Returns the current voters other than this node. */
   public List<String> getPeerNames() {
-    return voterNames.stream().filter(name -> !name.equals(nodeName)).toList();
+    return getCurrentVoterNames().stream().filter(name -> !name.equals(nodeName)).toList();
   }
 }

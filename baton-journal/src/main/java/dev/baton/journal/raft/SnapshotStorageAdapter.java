@@ -1,5 +1,6 @@
 package dev.baton.journal.raft;
 
+import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.option.SnapshotCopierOptions;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
@@ -7,13 +8,13 @@ import com.alipay.sofa.jraft.storage.SnapshotThrottle;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotCopier;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.common.collect.Lists;
 import com.google.protobuf.Message;
 import dev.baton.journal.format.SnapshotDescriptor;
+import dev.baton.journal.format.VoterConfiguration;
 import dev.baton.journal.log.ShardLog;
 import dev.baton.journal.store.RocksStateStore;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +84,10 @@ final class SnapshotStorageAdapter implements SnapshotStorage {
             .setIndex(metadata.getLastIncludedIndex())
             .setTerm(metadata.getLastIncludedTerm())
             .setStoreAppliedIndex(storeAppliedIndex)
-            .setRaftMetadata(metadata.toByteString())
+            .setConfiguration(
+                PeerIds.toVoterConfiguration(
+                    Lists.transform(metadata.getPeersList(), PeerId::parsePeer),
+                    Lists.transform(metadata.getOldPeersList(), PeerId::parsePeer)))
             .build());
   }
 
@@ -142,11 +146,15 @@ final class SnapshotStorageAdapter implements SnapshotStorage {
 
     @Override
     public SnapshotMeta load() {
-      try {
-        return SnapshotMeta.parseFrom(snapshot.getRaftMetadata());
-      } catch (InvalidProtocolBufferException e) {
-        throw new UncheckedIOException(e);
-      }
+      VoterConfiguration voters = snapshot.getConfiguration();
+      return SnapshotMeta.newBuilder()
+          .setLastIncludedIndex(snapshot.getIndex())
+          .setLastIncludedTerm(snapshot.getTerm())
+          .addAllPeers(
+              Lists.transform(PeerIds.toPeerIds(voters.getVoterNamesList()), PeerId::toString))
+          .addAllOldPeers(
+              Lists.transform(PeerIds.toPeerIds(voters.getOldVoterNamesList()), PeerId::toString))
+          .build();
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.baton.journal.raft;
 
 import com.alipay.sofa.jraft.JRaftServiceFactory;
 import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
+import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
@@ -30,6 +31,6 @@ record StorageFactory(
 
   @Override
   public LogEntryCodecFactory createLogEntryCodecFactory() {
-    return LogStorageAdapter.CODEC;
+    return LogEntryV2CodecFactory.getInstance();
   }
 }

@@ -1,5 +1,7 @@
 package dev.baton.journal.raft;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.alipay.sofa.jraft.ReplicatorGroup;
 import com.alipay.sofa.jraft.option.RpcOptions;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
@@ -15,6 +17,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.util.Endpoint;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.Message;
+import dev.baton.journal.log.VoterHistory;
 import dev.baton.journal.rpc.RpcMethod;
 import dev.baton.journal.transport.Lane;
 import java.io.IOException;
@@ -111,11 +114,22 @@ final class TransportRpcClient implements RpcClient {
                     REPLICATION_TIMEOUT);
     return future.thenApply(
         response -> {
+          checkState(
+              !heartbeat || !response.getSuccess() || canConfirmReads(peer),
+              "The heartbeats of node=%s do not count during a change of voters",
+              peer.name);
           if (reachesCommitIndex && response.getSuccess()) {
             peer.currentUntilNanos = System.nanoTime() + MAX_CURRENT_FOLLOWER_LAG.toNanos();
           }
           return response;
         });
+  }
+
+  // During joint consensus the library confirms a read with a majority of the new voters alone,
+  // while the old voters can elect another leader. Voters that are in both form a majority of each.
+  private boolean canConfirmReads(Peer peer) {
+    VoterHistory voters = context.log().getVoterHistory();
+    return voters.isContinuingVoter(context.nodeName()) && voters.isContinuingVoter(peer.name);
   }
 
   private CompletableFuture<RequestVoteResponse> requestVote(

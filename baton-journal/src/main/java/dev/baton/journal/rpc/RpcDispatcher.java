@@ -33,6 +33,10 @@ public final class RpcDispatcher {
     return channel;
   }
 
+  public void closeChannel(int shard) {
+    channels.remove(shard);
+  }
+
   private CompletableFuture<ByteString> dispatchRequest(
       int serviceId, String senderName, ByteString request) {
     try {

@@ -1,0 +1,64 @@
+package dev.baton.journal.raft;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.alipay.sofa.jraft.Node;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.conf.Configuration;
+import dev.baton.journal.format.PositionRequest;
+import dev.baton.journal.format.PositionResponse;
+import dev.baton.journal.rpc.RpcMethod;
+import dev.baton.journal.transport.Lane;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One attempt of a leader to replace a voter. The new replica has copied the state by itself, so it
+ * needs no learner stage, and the library only has to send it the latest entries.
+ */
+record VoterReplacement(ReplicaContext context, Node node, String oldName, String newName) {
+  private static final Duration POSITION_TIMEOUT = Duration.ofSeconds(2);
+
+  CompletableFuture<Void> startChange() {
+    return context
+        .channel()
+        .sendRequest(
+            newName,
+            Lane.CONTROL,
+            RpcMethod.GET_POSITION,
+            PositionRequest.getDefaultInstance(),
+            POSITION_TIMEOUT)
+        .thenComposeAsync(this::changeVoters, context.blockingExecutor());
+  }
+
+  private CompletableFuture<Void> changeVoters(PositionResponse newReplica) {
+    checkState(
+        newReplica.getJoined(), "node=%s is still copying shard=%s", newName, context.getShard());
+    checkState(
+        !oldName.equals(context.nodeName()),
+        "node=%s leads shard=%s. Transfer the leadership first.",
+        oldName,
+        context.getShard());
+    var voters = new ArrayList<>(node.listPeers());
+    boolean containedOldVoter = voters.remove(PeerIds.toPeerId(oldName));
+    checkState(
+        containedOldVoter != voters.contains(PeerIds.toPeerId(newName)),
+        "Exactly one of oldName=%s and newName=%s must be a voter of shard=%s",
+        oldName,
+        newName,
+        context.getShard());
+    if (containedOldVoter) {
+      voters.add(PeerIds.toPeerId(newName));
+    }
+    var completion = new CompletableFuture<Status>();
+    node.changePeers(new Configuration(voters), completion::complete);
+    return completion.thenAccept(
+        status ->
+            checkState(
+                status.isOk(),
+                "Cannot change the voters of shard=%s: %s",
+                context.getShard(),
+                status));
+  }
+}

@@ -1,0 +1,146 @@
+package dev.baton.journal;
+
+import static dev.baton.journal.TestCluster.ELECTION_WINDOW;
+import static dev.baton.journal.TestCluster.awaitCondition;
+import static dev.baton.journal.TestCluster.getOtherNames;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.baton.journal.transport.Lane;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import org.junit.jupiter.api.Test;
+
+/** Every node starts with the original voters, as if its configuration were out of date. */
+class MembershipTest extends ClusterTestBase {
+  @Test
+  void movesShardToOtherNodes() throws IOException {
+    cluster.commitUntilLogIsTruncated();
+
+    for (String oldName : TestCluster.NODE_NAMES) {
+      cluster.startNode(oldName + "2");
+      replaceVoter(oldName, oldName + "2");
+      cluster.getNode(oldName).journal.removeReplica(0);
+      cluster.crashNode(oldName);
+      assertThat(cluster.getDataDirectory(oldName).resolve("shards")).isEmptyDirectory();
+      cluster.commitValues(5);
+    }
+    cluster.assertNoLossOnAnyNode();
+    assertThat(cluster.awaitLeader().replica.getVoterNames())
+        .containsExactlyInAnyOrder("a2", "b2", "c2");
+
+    // The removed nodes must not form a second group.
+    cluster.startAllNodes();
+    awaitCondition()
+        .during(ELECTION_WINDOW)
+        .until(
+            () ->
+                TestCluster.NODE_NAMES.stream()
+                    .allMatch(name -> cluster.getNode(name).leaderTerms.isEmpty()));
+  }
+
+  @Test
+  void rejoinsWithDiskFromBeforeReplacementOfDeadVoter() throws IOException {
+    cluster.crashNode("b");
+    cluster.backUpDisk("b");
+    cluster.startNode("b");
+    cluster.crashNode("c");
+    cluster.startNode("d");
+    replaceVoter("c", "d");
+    cluster.network.isolateNode("a");
+    cluster.commitValues(20);
+
+    cluster.network.isolateNode("d");
+    cluster.crashNode("b");
+    cluster.restoreDisk("b");
+    cluster.startNode("b");
+    cluster.startNode("c");
+    cluster.network.reconnectNode("a");
+
+    awaitCondition()
+        .failFast(cluster.getNode("b").replica::hasJoined)
+        .during(ELECTION_WINDOW)
+        .until(() -> !cluster.hasLeader());
+    cluster.crashNode("c");
+    cluster.network.reconnectNode("d");
+    cluster.assertNoLossOnAnyNode();
+  }
+
+  @Test
+  void electsAddedVoterWithVoteOfNodeThatMissedChange() throws IOException {
+    String leaderName = cluster.awaitLeader().name;
+    String laggingName = getOtherNames(leaderName).getFirst();
+    String oldName = getOtherNames(leaderName).getLast();
+    cluster.startNode("d");
+    awaitCondition().until(cluster.getNode("d").replica::hasJoined);
+    cluster.network.isolateNode(laggingName);
+    replaceVoter(oldName, "d");
+    cluster.crashNode(oldName);
+    cluster.commitValues(5);
+
+    cluster.crashNode(leaderName);
+    cluster.network.reconnectNode(laggingName);
+
+    cluster.commitValues(5);
+    cluster.assertNoLossOnAnyNode();
+  }
+
+  @Test
+  void refusesReadThatOnlyNewVoterConfirmsDuringJointConsensus() throws IOException {
+    TestNode leader = cluster.awaitLeader();
+    cluster.startNode("d");
+    awaitCondition().until(cluster.getNode("d").replica::hasJoined);
+    cluster.network.setFilter(
+        (_, receiverName, lane, _) -> receiverName.equals("d") || lane != Lane.REPLICATION);
+    awaitCondition()
+        .until(
+            () -> {
+              var _ = leader.replica.replaceVoter(cluster.getFollowerName(), "d");
+              return leader.replica.getVoterNames().contains("d");
+            });
+
+    cluster.network.setFilter(
+        (senderName, receiverName, _, _) ->
+            receiverName.equals("d") || !senderName.equals(leader.name));
+
+    assertThat(leader.readValues())
+        .failsWithin(TIMEOUT)
+        .withThrowableOfType(ExecutionException.class);
+  }
+
+  @Test
+  void refusesInvalidReplacement() throws IOException {
+    TestNode leader = cluster.awaitLeader();
+    List<String> followerNames = getOtherNames(leader.name);
+    cluster.network.setFilter((senderName, _, _, _) -> !senderName.equals("d"));
+    cluster.startNode("d");
+
+    assertThatThrownBy(leader.replica.replaceVoter(followerNames.getFirst(), "d")::join)
+        .hasMessageContaining("still copying");
+    assertThatThrownBy(
+            leader.replica.replaceVoter(followerNames.getFirst(), followerNames.getLast())::join)
+        .hasMessageContaining("Exactly one of");
+    assertThatThrownBy(leader.replica.replaceVoter(leader.name, followerNames.getLast())::join)
+        .hasMessageContaining("Transfer the leadership");
+    assertThat(leader.replica.getVoterNames()).isEqualTo(TestCluster.NODE_NAMES);
+  }
+
+  private void replaceVoter(String oldName, String newName) {
+    awaitCondition()
+        .ignoreExceptions()
+        .until(
+            () -> {
+              TestNode leader = cluster.awaitLeader();
+              if (leader.name.equals(oldName)) {
+                leader.replica.getVoterNames().stream()
+                    .filter(leader.replica::isFollowerCurrent)
+                    .findFirst()
+                    .ifPresent(leader.replica::transferLeadership);
+                return false;
+              }
+              leader.replica.replaceVoter(oldName, newName).get();
+              return !leader.replica.getVoterNames().contains(oldName);
+            });
+  }
+}
