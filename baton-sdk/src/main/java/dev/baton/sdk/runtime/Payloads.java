@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts between task code's values and payload bytes. */
 public final class Payloads {
-  private static final ByteString JSON_NULL = ByteString.copyFromUtf8("null");
 
   private Payloads() {}
 
@@ -23,11 +22,12 @@ public final class Payloads {
     return json;
   }
 
+  @SuppressWarnings("NullAway") // Null is the only value of Void.
   public static <T> T decodeValue(ByteString json, Class<T> type) {
     if (type == JsonPayload.class) {
       return type.cast(new JsonPayload(json));
     }
-    return JsonCodec.PAYLOAD.readValue(type == Void.class ? JSON_NULL : json, type);
+    return type == Void.class ? type.cast(null) : JsonCodec.PAYLOAD.readValue(json, type);
   }
 
   public static void checkSize(ByteString payload) {

@@ -6,12 +6,18 @@ import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.TaskHistory;
 import dev.baton.protocol.TaskNotification;
+import dev.baton.protocol.TaskSpecification;
 import dev.baton.protocol.WorkerMessage;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** Dispatches one session's task messages. Its executions end when it is closed. */
 public final class RuntimeSession implements AutoCloseable {
+  /** Above this backlog of inputs, a start is dropped from memory and loaded like a woken task. */
+  private static final int MAX_QUEUED_START_BYTES = 64 << 20;
+
+  private final AtomicLong queuedStartBytes = new AtomicLong();
   private final TaskRuntime runtime;
   private final ExecutionCache cache;
   private final Consumer<WorkerMessage> sender;
@@ -62,17 +68,44 @@ public final class RuntimeSession implements AutoCloseable {
       return;
     }
     boolean isNew = execution.isNew();
-    if (isNew && notification.hasStarted()) {
-      TaskHistory initial =
-          TaskHistory.newBuilder()
-              .setTypeVersion(notification.getStarted().getTypeVersion())
-              .addEvents(HistoryEvent.newBuilder().setStarted(notification.getStarted()))
-              .build();
-      execution.start(initial, history -> runtime.runTask(execution, history));
+    if (isNew && notification.hasStarted() && queuedStartBytes.get() < MAX_QUEUED_START_BYTES) {
+      startExecution(execution, notification.getStarted());
     } else if (!execution.applyNotification(notification)) {
       reloadExecution(execution);
     } else if (isNew) {
       loader.enqueueLoad(execution);
+    }
+  }
+
+  private void startExecution(Execution execution, TaskSpecification specification) {
+    TaskHistory initial =
+        TaskHistory.newBuilder()
+            .setTypeVersion(specification.getTypeVersion())
+            .addEvents(HistoryEvent.newBuilder().setStarted(specification))
+            .build();
+    int inputBytes = specification.getInput().size();
+    queuedStartBytes.addAndGet(inputBytes);
+    runExecution(execution, initial, () -> queuedStartBytes.addAndGet(-inputBytes));
+  }
+
+  /** Calls {@code onDequeued} once: when the code has a carrier thread, or if it will not run. */
+  private void runExecution(Execution execution, TaskHistory loaded, Runnable onDequeued) {
+    boolean crashesWorkers = loaded.getCrashEvidence() == CrashEvidence.CRASH_EVIDENCE_CONFIRMED;
+    boolean isStarted =
+        execution.start(
+            loaded,
+            history -> {
+              onDequeued.run();
+              if (crashesWorkers) {
+                Suspensions.suspendTask(
+                    execution, "The task's code has repeatedly crashed its worker process", null);
+              } else {
+                runtime.runTask(execution, history);
+              }
+            });
+    if (!isStarted) {
+      onDequeued.run();
+      reloadExecution(execution);
     }
   }
 
@@ -91,23 +124,7 @@ public final class RuntimeSession implements AutoCloseable {
       runtime.isolateExecution(execution);
       return;
     }
-    boolean crashesWorkers = message.getCrashEvidence() == CrashEvidence.CRASH_EVIDENCE_CONFIRMED;
-    boolean isStarted =
-        execution.start(
-            message,
-            history -> {
-              loader.finishLoad();
-              if (crashesWorkers) {
-                Suspensions.suspendTask(
-                    execution, "The task's code has repeatedly crashed its worker process", null);
-              } else {
-                runtime.runTask(execution, history);
-              }
-            });
-    if (!isStarted) {
-      loader.finishLoad();
-      reloadExecution(execution);
-    }
+    runExecution(execution, message, loader::finishLoad);
   }
 
   /** Recovers from a history that lacked the last update of an evicted execution. */

@@ -149,6 +149,29 @@ class ExecutionTest extends RuntimeFixture {
   }
 
   @Test
+  void loadsStartsLaterWhileTheirInputsWouldAccumulate() {
+    var isSpinning = new AtomicBoolean(true);
+    openSession(
+        (context, input) -> {
+          while (isSpinning.get()) {
+            Thread.onSpinWait();
+          }
+          return null;
+        });
+    var specification =
+        SPECIFICATION.toBuilder().setInput(Payloads.encodeValue("x".repeat(2_000_000))).build();
+    int startCount = Runtime.getRuntime().availableProcessors() + 50;
+
+    for (int index = 0; index < startCount; index++) {
+      sendNotification(
+          createId("task-" + index), notification -> notification.setStarted(specification));
+    }
+    isSpinning.set(false);
+
+    assertThat(takeMessages()).hasSize(startCount).anyMatch(WorkerMessage::hasLoad);
+  }
+
+  @Test
   void suspendsSpinningTasksAndRunsOthersMeanwhile() {
     var isSpinning = new AtomicBoolean(true);
     var spinningCount = new AtomicInteger();
