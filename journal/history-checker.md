@@ -44,7 +44,9 @@ compiler still active:
 | Clients' event loop | 20%, about 200 µs a request, mostly in the HTTP/2 client |
 | Generator | 5% |
 
-Scaled linearly, the clients would need 3 cores at full size, so they get up to six event loops.
+Scaled linearly, the clients would need 3 cores at full size and the providers 0.75. Two full-size runs on 32 cores (28,600 and 28,900
+calls/s) measured 1.6 and 1.7 cores for the clients and 1.9 and 1.7 for the providers. With G1's default settings the harness lagged by over
+50 ms for 18% and 8% of those runs, and the reports said so.
 
 ## Wrong guesses
 

@@ -180,14 +180,20 @@ final class TextReport {
 
   private void appendHarnessHealth(HarnessHealth health) {
     appendLine(
-        "%s: longest lag %s ms, lagging %s%% of the time, %s requests omitted"
-            .formatted(
-                health.keptUp()
-                    ? "The harness kept up"
-                    : "WARNING: the harness did not keep up, so latencies are imprecise",
-                formatNumber(health.maxLagMillis(), 0),
-                formatNumber(100 * health.laggingFraction(), 1),
-                formatCount(health.omittedRequestCount())));
+        health.keptUp()
+            ? "The harness kept up:"
+            : "WARNING: the harness did not keep up, so latencies are imprecise:");
+    for (HarnessHealth.Lag lag : health.lags()) {
+      appendLine(
+          "  the %s lagged %s%% of the time, by at most %s ms"
+              .formatted(
+                  lag.component().name().toLowerCase(Locale.ROOT),
+                  formatNumber(100 * lag.laggingFraction(), 1),
+                  formatNumber(lag.maxMillis(), 0)));
+    }
+    if (health.omittedRequestCount() > 0) {
+      appendLine("  %s requests were omitted".formatted(formatCount(health.omittedRequestCount())));
+    }
     appendLine("");
   }
 
