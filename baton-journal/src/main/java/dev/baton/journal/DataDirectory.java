@@ -64,7 +64,6 @@ final class DataDirectory implements Closeable {
     try {
       directory.acquireLock();
       createOrVerifyProperties(identityFile, identity);
-      FileOperations.deleteDirectory(directory.getCheckpointsDirectory());
       return directory;
     } catch (IOException e) {
       directory.close();
@@ -89,10 +88,6 @@ final class DataDirectory implements Closeable {
 
   Path getShardDirectory(int shard) {
     return root.resolve("shards").resolve(Integer.toString(shard));
-  }
-
-  Path getCheckpointsDirectory() {
-    return root.resolve("checkpoints");
   }
 
   @Override

@@ -137,7 +137,9 @@ public final class Journal implements AutoCloseable {
             shardExecutor,
             replicationExecutor,
             blockingExecutor);
-    var replica = new SupervisedReplica(context, dataDirectory, storeResources, downloadPermits);
+    var replica =
+        new SupervisedReplica(
+            context, dataDirectory.getShardDirectory(shard), storeResources, downloadPermits);
     replicas.put(shard, replica);
     replica.start();
     return replica;

@@ -35,8 +35,8 @@ public interface Replica extends ReplicatedLog {
   /**
    * Replaces one voter by joint consensus, and completes when that is committed. It is idempotent,
    * and fails if this replica does not lead, {@code oldName} is the leader, another change is
-   * running, or the replica of {@code newName} has not finished copying. A change that has failed
-   * may still take effect.
+   * running, the replica of {@code newName} has not joined, or a voter that stays is still copying
+   * history. A change that has failed may still take effect.
    */
   CompletableFuture<Void> replaceVoter(String oldName, String newName);
 }

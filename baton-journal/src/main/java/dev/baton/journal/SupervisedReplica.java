@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.baton.journal.catchup.CatchUpService;
 import dev.baton.journal.catchup.CheckpointExporter;
+import dev.baton.journal.catchup.HistoryBackfill;
 import dev.baton.journal.catchup.ReplicaRecovery;
 import dev.baton.journal.raft.RaftNode;
 import dev.baton.journal.raft.ReplicaContext;
@@ -12,6 +13,7 @@ import dev.baton.journal.store.StoreDirectory;
 import dev.baton.journal.store.StoreResources;
 import dev.baton.protocol.LogEntry;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -36,6 +38,7 @@ final class SupervisedReplica implements Replica {
   private final StoreDirectory storeDirectory;
   private final CheckpointExporter exporter;
   private final ReplicaRecovery recovery;
+  private final Semaphore downloadPermits;
   private final Thread supervisorThread;
   private final CountDownLatch closeSignal = new CountDownLatch(1);
   private volatile CompletableFuture<Throwable> stopReason = new CompletableFuture<>();
@@ -43,21 +46,15 @@ final class SupervisedReplica implements Replica {
 
   SupervisedReplica(
       ReplicaContext context,
-      DataDirectory dataDirectory,
+      Path shardDirectory,
       StoreResources storeResources,
       Semaphore downloadPermits) {
     this.context = context;
+    this.downloadPermits = downloadPermits;
     storeDirectory =
-        new StoreDirectory(
-            dataDirectory.getShardDirectory(context.getShard()),
-            storeResources,
-            failure -> stopReason.complete(failure));
-    exporter =
-        new CheckpointExporter(
-            dataDirectory.getCheckpointsDirectory(),
-            context.log(),
-            storeDirectory,
-            this::refreshSnapshot);
+        new StoreDirectory(shardDirectory, storeResources, failure -> stopReason.complete(failure));
+    exporter = new CheckpointExporter(context.log(), storeDirectory, this::refreshSnapshot);
+
     recovery = new ReplicaRecovery(context, storeDirectory, downloadPermits, this::isClosed);
     supervisorThread =
         Thread.ofPlatform()
@@ -67,7 +64,8 @@ final class SupervisedReplica implements Replica {
   }
 
   void start() {
-    new CatchUpService(context, this::getLastAppendedIndex).registerHandlers(exporter);
+    new CatchUpService(context, storeDirectory, this::getLastAppendedIndex)
+        .registerHandlers(exporter);
     supervisorThread.start();
   }
 
@@ -87,9 +85,9 @@ final class SupervisedReplica implements Replica {
     }
   }
 
-  /** Deletes abandoned checkpoints, and starts a log repair or a snapshot if one is due. */
-  void runMaintenance(SnapshotPolicy policy) throws IOException {
-    exporter.deleteIdleCheckpoints();
+  /** Closes abandoned checkpoints, and starts a log repair or a snapshot if one is due. */
+  void runMaintenance(SnapshotPolicy policy) {
+    exporter.closeIdleCheckpoints();
     if (runningNode != null && context.log().hasCorruptEntry()) {
       stopReason.complete(new IOException("The log has an unreadable entry"));
     }
@@ -197,7 +195,6 @@ final class SupervisedReplica implements Replica {
       recovery.copySnapshot(request.getLeaderName(), request.getSnapshotPosition());
     }
     recovery.repairStore();
-    storeDirectory.deleteObsoleteFiles();
   }
 
   /** Runs a Raft node until {@code nodeStopReason} completes, and returns that reason. */
@@ -210,6 +207,9 @@ final class SupervisedReplica implements Replica {
       node.acceptRequests();
       logger.debug(
           "shard={} has joined at {}", context.getShard(), context.log().getLastPosition());
+      new HistoryBackfill(
+              context, storeDirectory.getStore(), downloadPermits, nodeStopReason::isDone)
+          .copyMissingHistories();
       return nodeStopReason.join();
     } finally {
       try {

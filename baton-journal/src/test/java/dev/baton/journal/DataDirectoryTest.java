@@ -19,7 +19,7 @@ class DataDirectoryTest {
   @BeforeEach
   void createDirectory() throws IOException {
     try (DataDirectory directory = openDirectory("zimlo", "a1", 24)) {
-      Files.createDirectories(directory.getCheckpointsDirectory());
+      Files.createDirectories(directory.getShardDirectory(0));
     }
   }
 

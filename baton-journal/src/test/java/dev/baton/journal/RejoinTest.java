@@ -26,7 +26,7 @@ class RejoinTest extends ClusterTestBase {
 
     awaitCondition().until(cluster.getNode("c").replica::hasJoined);
     assertThat(cluster.hasLeader()).isFalse();
-    assertThat(cluster.getNode("c").getLocalValues()).isNotEmpty();
+    assertThat(cluster.getNode("c").countStoredEvents()).isPositive();
     cluster.crashNode("a");
     cluster.network.clearFilter();
     cluster.commitValues(5);

@@ -118,9 +118,9 @@ class ReplicationTest extends ClusterTestBase {
     var chunkCount = new AtomicInteger();
     cluster.network.setFilter(
         (_, _, _, serviceId) ->
-            serviceId != RpcMethod.READ_CHUNK.serviceId() || chunkCount.incrementAndGet() <= 3);
+            serviceId != RpcMethod.READ_CHUNK.serviceId() || chunkCount.incrementAndGet() <= 2);
     cluster.startNode(followerName);
-    awaitCondition().until(() -> chunkCount.get() > 3);
+    awaitCondition().until(() -> chunkCount.get() > 2);
 
     cluster.crashNode(followerName);
     cluster.network.clearFilter();

@@ -2,17 +2,12 @@ package dev.baton.journal;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.primitives.Longs;
-import dev.baton.core.port.Keyspace;
-import dev.baton.core.port.Mutation;
 import dev.baton.core.port.StateStore;
 import dev.baton.journal.transport.PeerTransport;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.LogEntry;
 import dev.baton.protocol.StartTask;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,9 +20,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** One run of a server with one shard, whose state is the list of the committed values. */
 final class TestNode implements ReplicaListener, AutoCloseable {
-  static final int PAYLOAD_BYTES = 4096;
-
-  private static final byte[] COUNT_KEY = {0};
 
   final String name;
   final Replica replica;
@@ -52,11 +44,15 @@ final class TestNode implements ReplicaListener, AutoCloseable {
   }
 
   static LogEntry createEntry(long value) {
-    var padding = StartTask.newBuilder().setTaskId("x".repeat(PAYLOAD_BYTES));
+    var padding = StartTask.newBuilder().setTaskId("x".repeat(TaskSequence.PAYLOAD_BYTES));
     return LogEntry.newBuilder()
         .setSequence(value)
         .addCommands(Command.newBuilder().setStartTask(padding))
         .build();
+  }
+
+  static LogEntry createExpiryEntry() {
+    return LogEntry.newBuilder().setTimeMillis(1).build();
   }
 
   boolean isLeader() {
@@ -84,13 +80,11 @@ final class TestNode implements ReplicaListener, AutoCloseable {
   }
 
   List<Long> getLocalValues() {
-    var values = new ArrayList<Long>();
-    store.scan(
-        Keyspace.HISTORY,
-        Longs.toByteArray(0),
-        Longs.toByteArray(Long.MAX_VALUE),
-        (_, value) -> values.add(Longs.fromByteArray(value)));
-    return values;
+    return TaskSequence.readValues(store);
+  }
+
+  long countStoredEvents() {
+    return TaskSequence.countEvents(store);
   }
 
   @Override
@@ -103,14 +97,11 @@ final class TestNode implements ReplicaListener, AutoCloseable {
   @Override
   public void onEntryCommitted(long index, long term, LogEntry entry) {
     checkState(!failNextEntry.getAndSet(false), "Injected listener failure");
-    byte[] storedCount = store.get(Keyspace.INDEX, COUNT_KEY);
-    long count = storedCount == null ? 0 : Longs.fromByteArray(storedCount);
-    byte[] value = Arrays.copyOf(Longs.toByteArray(entry.getSequence()), PAYLOAD_BYTES);
     store.write(
         index,
-        List.of(
-            new Mutation(Keyspace.HISTORY, Longs.toByteArray(count), value),
-            new Mutation(Keyspace.INDEX, COUNT_KEY, Longs.toByteArray(count + 1))));
+        entry.getTimeMillis() == 0
+            ? TaskSequence.appendValue(store, entry.getSequence())
+            : TaskSequence.expireFinishedTasks(store));
     CompletableFuture<LogEntry> commit = proposals.remove(entry.getSequence());
     if (commit != null) {
       commit.complete(entry);

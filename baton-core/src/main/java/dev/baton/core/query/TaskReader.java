@@ -104,10 +104,13 @@ final class TaskReader {
                         .getEventsCount()
                     < expectedCount);
       }
-      // Events are missing only if the task has expired since it was captured.
-      return snapshot.getEventsCount() == expectedCount
-          ? QueryPlanner.startResult().setTask(snapshot).build()
-          : rejectUnknownTask(task.getId());
+      // The task has expired since it was captured, or the replica is still copying its history. A
+      // retry or another replica gives the right answer.
+      if (snapshot.getEventsCount() != expectedCount) {
+        throw new IllegalStateException(
+            "This replica lacks events of instance=" + task.getInstance());
+      }
+      return QueryPlanner.startResult().setTask(snapshot).build();
     };
   }
 

@@ -1,4 +1,7 @@
-/** Copies the log and the state from a peer while the replica's Raft node is stopped. */
+/**
+ * Copies the log and the state from a peer: first what the replica needs to vote, then the finished
+ * histories.
+ */
 @NullMarked
 package dev.baton.journal.catchup;
 

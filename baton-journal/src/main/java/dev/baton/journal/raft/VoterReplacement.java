@@ -21,20 +21,55 @@ record VoterReplacement(ReplicaContext context, Node node, String oldName, Strin
   private static final Duration POSITION_TIMEOUT = Duration.ofSeconds(2);
 
   CompletableFuture<Void> startChange() {
+    // A change that is already in the log must be able to finish even if the new node has failed.
+    CompletableFuture<Void> preconditions =
+        context.getCurrentVoterNames().contains(newName)
+            ? CompletableFuture.completedFuture(null)
+            : checkPreconditions();
+    return preconditions.thenComposeAsync(_ -> changeVoters(), context.blockingExecutor());
+  }
+
+  private CompletableFuture<Void> checkPreconditions() {
+    var checks = new ArrayList<CompletableFuture<?>>();
+    checks.add(
+        queryPosition(newName)
+            .thenAccept(
+                answer ->
+                    checkState(
+                        answer.getJoined(),
+                        "node=%s is still copying shard=%s",
+                        newName,
+                        context.getShard())));
+    // The old voter may hold the only copy of a history that the others have yet to copy.
+    for (String name : context.getCurrentVoterNames()) {
+      if (!name.equals(oldName)
+          && context.channel().getSilenceDuration(name).compareTo(POSITION_TIMEOUT) < 0) {
+        checks.add(
+            queryPosition(name)
+                .thenAccept(
+                    answer ->
+                        checkState(
+                            answer.getHistoryComplete(),
+                            "node=%s is still copying the history of shard=%s",
+                            name,
+                            context.getShard())));
+      }
+    }
+    return CompletableFuture.allOf(checks.toArray(CompletableFuture[]::new));
+  }
+
+  private CompletableFuture<PositionResponse> queryPosition(String nodeName) {
     return context
         .channel()
         .sendRequest(
-            newName,
+            nodeName,
             Lane.CONTROL,
             RpcMethod.GET_POSITION,
             PositionRequest.getDefaultInstance(),
-            POSITION_TIMEOUT)
-        .thenComposeAsync(this::changeVoters, context.blockingExecutor());
+            POSITION_TIMEOUT);
   }
 
-  private CompletableFuture<Void> changeVoters(PositionResponse newReplica) {
-    checkState(
-        newReplica.getJoined(), "node=%s is still copying shard=%s", newName, context.getShard());
+  private CompletableFuture<Void> changeVoters() {
     checkState(
         !oldName.equals(context.nodeName()),
         "node=%s leads shard=%s. Transfer the leadership first.",

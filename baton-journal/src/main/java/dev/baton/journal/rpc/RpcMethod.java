@@ -20,6 +20,8 @@ import dev.baton.journal.format.PositionRequest;
 import dev.baton.journal.format.PositionResponse;
 import dev.baton.journal.format.ReadChunkRequest;
 import dev.baton.journal.format.ReadChunkResponse;
+import dev.baton.journal.format.ReadHistoryRequest;
+import dev.baton.journal.format.ReadHistoryResponse;
 import dev.baton.journal.format.ReadLogRequest;
 import dev.baton.journal.format.ReadLogResponse;
 
@@ -47,5 +49,8 @@ public record RpcMethod<Q extends Message, R extends Message>(
   public static final RpcMethod<CloseCheckpointRequest, Empty> CLOSE_CHECKPOINT =
       new RpcMethod<>(9, CloseCheckpointRequest.parser(), Empty.parser());
 
-  static final int METHOD_COUNT = 10;
+  public static final RpcMethod<ReadHistoryRequest, ReadHistoryResponse> READ_HISTORY =
+      new RpcMethod<>(10, ReadHistoryRequest.parser(), ReadHistoryResponse.parser());
+
+  static final int METHOD_COUNT = 11;
 }

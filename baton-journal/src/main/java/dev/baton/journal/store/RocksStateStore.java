@@ -13,13 +13,14 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.ReadOptions;
@@ -27,15 +28,23 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
 import org.rocksdb.WriteBatch;
 
 /** One shard's RocksDB database. Writes become durable at the next flush. */
 public final class RocksStateStore implements StateStore, AutoCloseable {
   private static final byte[] APPLIED_INDEX_KEY = "applied_index".getBytes(UTF_8);
+  private static final byte[] BACKFILL_CURSOR_KEY = "backfill_cursor".getBytes(UTF_8);
+  private static final long INCOMPLETE_INDEX = -1;
 
   @FunctionalInterface
   private interface Operation {
     void run() throws RocksDBException;
+  }
+
+  @FunctionalInterface
+  private interface BatchEditor {
+    void editBatch(WriteBatch batch) throws RocksDBException;
   }
 
   private final Path directory;
@@ -46,6 +55,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
   private final Map<Keyspace, ColumnFamilyHandle> handlesByKeyspace = new EnumMap<>(Keyspace.class);
   // Use of a closed native handle crashes the process, so closing excludes every operation.
   private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
+  private final Set<Snapshot> openSnapshots = ConcurrentHashMap.newKeySet();
   private boolean closed;
 
   /**
@@ -71,24 +81,45 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     }
   }
 
-  /** Returns the index of the last entry that was written, or 0. */
+  /**
+   * Returns the index of the last entry that was written, or 0. It is negative during an import.
+   */
   public long getAppliedIndex() {
-    byte[] value = getValue(handles.getFirst(), APPLIED_INDEX_KEY);
+    return readAppliedIndex(null);
+  }
+
+  long readAppliedIndex(@Nullable Snapshot snapshot) {
+    byte[] value = getValue(snapshot, handles.getFirst(), APPLIED_INDEX_KEY);
     return value == null ? 0 : Longs.fromByteArray(value);
+  }
+
+  /** Returns the position after which finished histories may be missing, or null if none is. */
+  public byte @Nullable [] getBackfillCursor() {
+    return getValue(null, handles.getFirst(), BACKFILL_CURSOR_KEY);
   }
 
   @Override
   public byte @Nullable [] get(Keyspace keyspace, byte[] key) {
-    return getValue(getHandle(keyspace), key);
+    return getValue(null, getHandle(keyspace), key);
   }
 
   @Override
   public void scan(
       Keyspace keyspace, byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
+    scanValues(null, keyspace, fromKey, toKey, visitor);
+  }
+
+  void scanValues(
+      @Nullable Snapshot snapshot,
+      Keyspace keyspace,
+      byte[] fromKey,
+      byte[] toKey,
+      BiPredicate<byte[], byte[]> visitor) {
     runOperation(
         () -> {
           try (var upperBound = new Slice(toKey);
-              var options = new ReadOptions().setIterateUpperBound(upperBound);
+              var options =
+                  new ReadOptions().setSnapshot(snapshot).setIterateUpperBound(upperBound);
               RocksIterator iterator = database.newIterator(getHandle(keyspace), options)) {
             iterator.seek(fromKey);
             while (iterator.isValid() && visitor.test(iterator.key(), iterator.value())) {
@@ -101,21 +132,41 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
 
   @Override
   public void write(long appliedIndex, List<Mutation> mutations) {
-    runOperation(
-        () -> {
-          try (var batch = new WriteBatch()) {
-            for (Mutation mutation : mutations) {
-              byte[] value = mutation.value();
-              if (value == null) {
-                batch.delete(getHandle(mutation.keyspace()), mutation.key());
-              } else {
-                batch.put(getHandle(mutation.keyspace()), mutation.key(), value);
-              }
-            }
-            batch.put(APPLIED_INDEX_KEY, Longs.toByteArray(appliedIndex));
-            database.write(resources.writeOptions, batch);
+    writeBatch(mutations, batch -> batch.put(APPLIED_INDEX_KEY, Longs.toByteArray(appliedIndex)));
+  }
+
+  /**
+   * Deletes everything but the history, of which this may be one of the last copies. The store is
+   * incomplete until the next {@link #write}.
+   */
+  public void startImport(byte[] backfillCursor) {
+    writeBatch(
+        List.of(),
+        batch -> {
+          for (KeyRange range : KeyRange.listStateRanges()) {
+            batch.deleteRange(
+                getHandle(range.keyspace()),
+                range.fromKey().toByteArray(),
+                range.toKey().toByteArray());
           }
+          batch.put(APPLIED_INDEX_KEY, Longs.toByteArray(INCOMPLETE_INDEX));
+          batch.put(BACKFILL_CURSOR_KEY, backfillCursor);
         });
+  }
+
+  /** Atomically applies mutations that belong to no log entry. Any thread may call this. */
+  public void importValues(List<Mutation> mutations) {
+    writeBatch(mutations, _ -> {});
+  }
+
+  public void setBackfillCursor(byte[] cursor) {
+    writeBatch(List.of(), batch -> batch.put(BACKFILL_CURSOR_KEY, cursor));
+  }
+
+  /** Records that no history is missing, after the copied histories have become durable. */
+  public void finishBackfill() {
+    flush();
+    writeBatch(List.of(), batch -> batch.delete(BACKFILL_CURSOR_KEY));
   }
 
   /** Blocks until every earlier write is durable. */
@@ -128,32 +179,22 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
         });
   }
 
-  /**
-   * Creates a consistent copy of the store, from hard links, in the new {@code targetDirectory}.
-   */
-  public void createCheckpoint(Path targetDirectory) {
-    runOperation(
-        () -> {
-          try (Checkpoint checkpoint = Checkpoint.create(database)) {
-            checkpoint.createCheckpoint(targetDirectory.toString());
-          }
-        });
+  /** Returns a view of the current contents that later writes do not change. */
+  public StoreView openView() {
+    var snapshot = new AtomicReference<Snapshot>();
+    runOperation(() -> snapshot.setPlain(database.getSnapshot()));
+    openSnapshots.add(snapshot.getPlain());
+    return new StoreView(this, requireNonNull(snapshot.getPlain()));
   }
 
-  /** Reads every value, which unlike {@link RocksDB#verifyChecksum} also covers the blob files. */
-  public void verifyChecksums() {
-    for (ColumnFamilyHandle handle : handles) {
-      runOperation(
-          () -> {
-            try (var options = new ReadOptions().setFillCache(false);
-                RocksIterator iterator = database.newIterator(handle, options)) {
-              iterator.seekToFirst();
-              while (iterator.isValid()) {
-                iterator.next();
-              }
-              iterator.status();
-            }
-          });
+  void releaseSnapshot(Snapshot snapshot) {
+    closeLock.readLock().lock();
+    try {
+      if (!closed && openSnapshots.remove(snapshot)) {
+        database.releaseSnapshot(snapshot);
+      }
+    } finally {
+      closeLock.readLock().unlock();
     }
   }
 
@@ -164,6 +205,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     try {
       if (!closed) {
         closed = true;
+        openSnapshots.forEach(database::releaseSnapshot);
         database.close();
       }
     } finally {
@@ -171,13 +213,40 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     }
   }
 
-  private byte @Nullable [] getValue(ColumnFamilyHandle handle, byte[] key) {
+  private void writeBatch(List<Mutation> mutations, BatchEditor editor) {
+    runOperation(
+        () -> {
+          try (var batch = new WriteBatch()) {
+            for (Mutation mutation : mutations) {
+              byte[] value = mutation.value();
+              if (value == null) {
+                batch.delete(getHandle(mutation.keyspace()), mutation.key());
+              } else {
+                batch.put(getHandle(mutation.keyspace()), mutation.key(), value);
+              }
+            }
+            editor.editBatch(batch);
+            database.write(resources.writeOptions, batch);
+          }
+        });
+  }
+
+  byte @Nullable [] getValue(@Nullable Snapshot snapshot, ColumnFamilyHandle handle, byte[] key) {
     var value = new AtomicReference<byte[]>();
-    runOperation(() -> value.setPlain(database.get(handle, key)));
+    runOperation(
+        () -> {
+          if (snapshot == null) {
+            value.setPlain(database.get(handle, key));
+          } else {
+            try (var options = new ReadOptions().setSnapshot(snapshot)) {
+              value.setPlain(database.get(handle, options, key));
+            }
+          }
+        });
     return value.getPlain();
   }
 
-  private ColumnFamilyHandle getHandle(Keyspace keyspace) {
+  ColumnFamilyHandle getHandle(Keyspace keyspace) {
     return requireNonNull(handlesByKeyspace.get(keyspace));
   }
 

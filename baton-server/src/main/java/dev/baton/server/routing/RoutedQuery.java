@@ -29,13 +29,16 @@ final class RoutedQuery extends RoutedRequest<QueryResult> {
 
   @Override
   @Nullable String selectTarget(int failureCount, Duration elapsed) {
-    boolean prefersLeader = failureCount > 0 || elapsed.compareTo(NEAREST_REPLICA_TIMEOUT) >= 0;
+    // Retries alternate between the leader and each replica in turn, because a leader that has just
+    // caught up may still lack the history of a finished task.
+    boolean prefersLeader =
+        failureCount == 0 ? elapsed.compareTo(NEAREST_REPLICA_TIMEOUT) >= 0 : failureCount % 2 == 1;
     String leaderName = prefersLeader ? locator.findLeader(shard) : null;
     if (leaderName != null) {
       return leaderName;
     }
     List<String> replicaNames = locator.listReachableReplicas(shard);
-    return replicaNames.isEmpty() ? null : replicaNames.get(failureCount % replicaNames.size());
+    return replicaNames.isEmpty() ? null : replicaNames.get(failureCount / 2 % replicaNames.size());
   }
 
   @Override

@@ -1,0 +1,57 @@
+package dev.baton.journal;
+
+import static dev.baton.journal.TestCluster.awaitCondition;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.baton.journal.rpc.RpcMethod;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class HistoryBackfillTest extends ClusterTestBase {
+  @Test
+  void commitsBeforeFinishedHistoriesAreCopiedAndMergesPartialCopies() throws IOException {
+    cluster.network.setFilter(
+        (_, _, _, serviceId) -> serviceId != RpcMethod.READ_HISTORY.serviceId());
+
+    // Each round commits with the node that the previous round left without finished histories.
+    for (String name : List.of("c", "b")) {
+      cluster.crashNode(name);
+      cluster.commitUntilLogIsTruncated();
+      cluster.startNode(name);
+      awaitCondition()
+          .ignoreExceptions()
+          .untilAsserted(() -> cluster.getNode(name).replica.awaitReadIndex().get());
+      assertThatThrownBy(cluster.getNode(name)::getLocalValues).hasMessageContaining("is missing");
+    }
+    cluster.crashNode("a");
+    cluster.startNode("d");
+    awaitCondition()
+        .untilAsserted(
+            () ->
+                assertThatThrownBy(cluster.awaitLeader().replica.replaceVoter("a", "d")::join)
+                    .hasMessageContaining("still copying the history"));
+    cluster.crashNode("d");
+
+    cluster.network.clearFilter();
+    cluster.assertNoLossOnAnyNode();
+  }
+
+  @Test
+  void deletesHistoriesThatExpiredDuringOutage() throws IOException {
+    cluster.crashNode("c");
+    cluster.commitUntilLogIsTruncated();
+    assertThat(cluster.awaitLeader().proposeEntry(TestNode.createExpiryEntry()))
+        .succeedsWithin(TIMEOUT);
+    cluster.commitValues(1100);
+    long expectedEventCount = cluster.awaitLeader().countStoredEvents();
+    List<Long> expectedValues = cluster.awaitLeader().getLocalValues();
+
+    cluster.startNode("c");
+
+    TestNode node = cluster.getNode("c");
+    awaitCondition().ignoreExceptions().until(() -> node.getLocalValues().equals(expectedValues));
+    awaitCondition().until(() -> node.countStoredEvents() == expectedEventCount);
+  }
+}
