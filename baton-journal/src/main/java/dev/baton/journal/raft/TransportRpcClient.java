@@ -44,6 +44,7 @@ final class TransportRpcClient implements RpcClient {
     final String name;
     final Executor responseExecutor =
         MoreExecutors.newSequentialExecutor(context.replicationExecutor());
+    final ProbePredictor probePredictor = new ProbePredictor();
     volatile long currentUntilNanos = System.nanoTime();
 
     Peer(Endpoint endpoint) {
@@ -99,6 +100,15 @@ final class TransportRpcClient implements RpcClient {
     // A heartbeat refers only to acknowledged entries, so it may overtake those in flight. A probe,
     // which has empty data, may not.
     boolean heartbeat = request.getEntriesCount() == 0 && !request.hasData();
+    // The library would take a predicted success of a node that is being added as its catch-up.
+    if (request.getEntriesCount() == 0
+        && !heartbeat
+        && context.log().getVoterHistory().isContinuingVoter(peer.name)) {
+      AppendEntriesResponse prediction = peer.probePredictor.predictResponse(request);
+      if (prediction != null) {
+        return CompletableFuture.completedFuture(prediction);
+      }
+    }
     boolean reachesCommitIndex =
         request.getPrevLogIndex() + request.getEntriesCount() >= request.getCommittedIndex();
     CompletableFuture<AppendEntriesResponse> future =
