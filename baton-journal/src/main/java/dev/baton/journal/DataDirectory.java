@@ -43,10 +43,7 @@ final class DataDirectory implements Closeable {
             "node_name",
             options.nodeName(),
             "shard_count",
-            Integer.toString(options.shardCount()),
-            // Other nodes would give the existing shards other voters, without their data.
-            "nodes",
-            options.membership());
+            Integer.toString(options.shardCount()));
     Path identityFile = root.resolve(IDENTITY_FILE_NAME);
     if (Files.exists(identityFile)) {
       verifyProperties(identityFile, identity);

@@ -7,7 +7,6 @@ import java.nio.file.Path;
 /**
  * The settings of one server's journal.
  *
- * @param membership a canonical description of the nodes, which determines the voters of each shard
  * @param markerDirectory a directory in memory-backed storage, outside {@code dataDirectory}, that
  *     survives a process restart but not a reboot
  * @param diskConfirmedCurrent the operator's statement that {@code dataDirectory} holds every write
@@ -17,7 +16,6 @@ import java.nio.file.Path;
 public record JournalOptions(
     String clusterName,
     String nodeName,
-    String membership,
     int shardCount,
     Path dataDirectory,
     Path markerDirectory,

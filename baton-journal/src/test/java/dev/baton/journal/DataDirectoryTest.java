@@ -14,7 +14,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 class DataDirectoryTest {
   @TempDir Path root;
-  private String membership = "a1,b1,c1";
 
   @BeforeEach
   void createDirectory() throws IOException {
@@ -52,13 +51,6 @@ class DataDirectoryTest {
     }
   }
 
-  @Test
-  void refusesOtherNodes() throws IOException {
-    membership = "a1,b2,c1";
-
-    assertRefusedWithoutChange("zimlo", "a1", 24, "nodes=a1,b1,c1, expected a1,b2,c1");
-  }
-
   private void assertRefusedWithoutChange(
       String clusterName, String nodeName, int shardCount, String expectedMessage)
       throws IOException {
@@ -82,7 +74,6 @@ class DataDirectoryTest {
         new JournalOptions(
             clusterName,
             nodeName,
-            membership,
             shardCount,
             root,
             root.resolve("marker"),

@@ -227,7 +227,6 @@ final class TestCluster implements AutoCloseable {
         new JournalOptions(
             "test",
             name,
-            "a,b,c",
             1,
             getDataDirectory(name),
             getMarkerDirectory(name),

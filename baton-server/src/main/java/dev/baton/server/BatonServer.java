@@ -1,7 +1,6 @@
 package dev.baton.server;
 
 import com.google.common.base.Suppliers;
-import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import com.google.common.io.Closer;
 import dev.baton.core.Shard;
@@ -13,16 +12,23 @@ import dev.baton.journal.JournalOptions;
 import dev.baton.journal.transport.NettyPeerTransport;
 import dev.baton.journal.transport.TransportConfig;
 import dev.baton.protocol.CallCounters;
+import dev.baton.protocol.Membership;
 import dev.baton.protocol.NodeStatus;
 import dev.baton.server.cluster.ClusterDirectory;
 import dev.baton.server.cluster.LeaderBalancer;
 import dev.baton.server.cluster.NodeMonitor;
 import dev.baton.server.cluster.NodeStatusExchange;
-import dev.baton.server.cluster.Placement;
 import dev.baton.server.config.ClusterConfig;
 import dev.baton.server.config.NodeConfig;
 import dev.baton.server.http.ApiBackend;
 import dev.baton.server.http.HttpApi;
+import dev.baton.server.membership.InitialMembership;
+import dev.baton.server.membership.LocalMembership;
+import dev.baton.server.membership.MembershipClient;
+import dev.baton.server.membership.MembershipGossip;
+import dev.baton.server.membership.MoveCoordinator;
+import dev.baton.server.membership.MoveExecutor;
+import dev.baton.server.membership.ReplicaReconciler;
 import dev.baton.server.metrics.LeaderMetrics;
 import dev.baton.server.metrics.MetricsEndpoint;
 import dev.baton.server.metrics.StateCollector;
@@ -34,28 +40,26 @@ import dev.baton.server.shard.ResourceUsage;
 import dev.baton.server.worker.WorkerEndpoint;
 import java.io.Closeable;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Map;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One server: creates and connects its components, and closes them in reverse order. */
 public final class BatonServer implements Closeable {
   private static final Logger logger = LoggerFactory.getLogger(BatonServer.class);
+  private static final Duration MEMBERSHIP_INTERVAL = Duration.ofMillis(200);
   private static final Duration SAMPLING_INTERVAL = Duration.ofMillis(500);
 
   private final ClusterConfig config;
   private final NodeConfig node;
   private final Closer resources;
-  private final Placement placement;
+  private final LocalMembership membership;
   private final NettyPeerTransport transport;
   private final OverloadDetector overloadDetector = new OverloadDetector();
   private final LocalShards shards;
@@ -88,23 +92,34 @@ public final class BatonServer implements Closeable {
     this.config = config;
     this.resources = resources;
     node = config.getNode(options.nodeName());
-    placement = new Placement(config.nodes(), config.shardCount());
+    membership =
+        new LocalMembership(
+            InitialMembership.createProposal(config.nodes(), config.shardCount()),
+            options.dataDirectory(),
+            this::updateAddresses);
     security = new ServerSecurity(config, node.name());
     var metrics = new MetricsEndpoint(options.dataDirectory());
     resources.register(metrics::close);
     leaderMetrics = new LeaderMetrics(metrics.getRegistry());
 
-    transport = new NettyPeerTransport(createTransportConfig());
+    transport =
+        new NettyPeerTransport(
+            new TransportConfig(
+                config.clusterName(),
+                config.shardCount(),
+                node.name(),
+                NodeAddresses.toPeerAddress(node.address()),
+                security.getPeerTls()));
     resources.register(transport::close);
     shards = new LocalShards(overloadDetector);
     resources.register(shards::close);
-    exchange = new NodeStatusExchange(Lists.transform(config.nodes(), NodeConfig::name), transport);
-    var directory = new ClusterDirectory(node, config.nodes(), placement, shards, exchange);
+    exchange = new NodeStatusExchange(transport);
+    var directory = new ClusterDirectory(node, membership::getPlacement, shards, exchange);
     router = new ClusterRouter(node.name(), shards, transport, directory, System::nanoTime);
     var rateBudget = new RateBudgetChannel(transport, directory);
     gateway = new HttpEffectGateway(config.providers(), rateBudget);
     resources.register(gateway::close);
-    workers = new WorkerEndpoint(node.name(), mapNodes(this::formatUrl), shards);
+    workers = new WorkerEndpoint(node.name(), shards);
     monitor = new NodeMonitor(shards, directory, exchange, createStatusSupplier());
     metrics
         .getRegistry()
@@ -113,14 +128,22 @@ public final class BatonServer implements Closeable {
 
     Journal journal = Journal.open(createJournalOptions(options), transport);
     resources.register(journal::close);
+    membership.loadFile();
+    var membershipClient = new MembershipClient(router, membership);
     transport.start();
-    shards.startReplicas(
-        node.name(), placement, journal, this::createShard, rateBudget.attachGateway(gateway));
     startPeriodicTasks(Files.getFileStore(options.dataDirectory()));
+    startMembershipTasks(
+        membershipClient,
+        new LocalShards.ReplicaDependencies(
+            node.name(), journal, this::createShard, rateBudget.attachGateway(gateway)));
 
-    api = new HttpApi(new ApiBackend(router, monitor, gateway, workers, metrics), config, security);
+    api =
+        new HttpApi(
+            new ApiBackend(router, monitor, membershipClient, gateway, workers, metrics),
+            config,
+            security);
     resources.register(new HttpListener()).startListening(api, node.address());
-    logger.info("Started node={} region={} url={}", node.name(), node.region(), formatUrl(node));
+    logger.info("Started node={} region={} address={}", node.name(), node.region(), node.address());
   }
 
   /** Adopts the certificates, tokens and providers of {@code newConfig}. This call blocks. */
@@ -143,8 +166,30 @@ public final class BatonServer implements Closeable {
     resources.close();
   }
 
+  // Each has its own thread, because it blocks. They must stop before the router's timeouts do.
+  private void startMembershipTasks(
+      MembershipClient client, LocalShards.ReplicaDependencies dependencies) {
+    Map<String, Runnable> tasks =
+        Map.of(
+            "membership-gossip",
+                new MembershipGossip(
+                        membership,
+                        transport,
+                        exchange::getStatus,
+                        Lists.transform(config.nodes(), NodeConfig::name))
+                    ::tick,
+            "replica-reconciler",
+                new ReplicaReconciler(membership, client, shards, dependencies)::tick,
+            "move-coordinator",
+                new MoveCoordinator(membership, client, shards, exchange::getStatus)::tick,
+            "move-executor", new MoveExecutor(node.name(), membership, client, shards)::tick);
+    tasks.forEach(
+        (name, task) ->
+            resources.register(new PeriodicTasks(name)).scheduleTask(MEMBERSHIP_INTERVAL, task));
+  }
+
   private void startPeriodicTasks(FileStore fileStore) {
-    var balancer = new LeaderBalancer(node.name(), placement, shards, exchange);
+    var balancer = new LeaderBalancer(node.name(), membership::getPlacement, shards, exchange);
     PeriodicTasks controlTasks = resources.register(new PeriodicTasks("server-control"));
     controlTasks.scheduleTask(ClusterRouter.TICK_INTERVAL, router::tick);
     controlTasks.scheduleTask(NodeMonitor.TICK_INTERVAL, monitor::tick);
@@ -186,24 +231,10 @@ public final class BatonServer implements Closeable {
             .build();
   }
 
-  private TransportConfig createTransportConfig() {
-    Map<String, InetSocketAddress> addresses =
-        mapNodes(
-            peer ->
-                InetSocketAddress.createUnresolved(
-                    peer.address().getHost(), peer.address().getPort() + 1));
-    return new TransportConfig(
-        config.clusterName(), config.shardCount(), node.name(), addresses, security.getPeerTls());
-  }
-
   private JournalOptions createJournalOptions(ServerOptions options) {
     return new JournalOptions(
         config.clusterName(),
         node.name(),
-        config.nodes().stream()
-            .map(member -> member.name() + "@" + member.region())
-            .sorted()
-            .collect(Collectors.joining(",")),
         config.shardCount(),
         options.dataDirectory(),
         options.markerDirectory(),
@@ -211,11 +242,9 @@ public final class BatonServer implements Closeable {
         config.snapshotIntervalBytes());
   }
 
-  private String formatUrl(NodeConfig server) {
-    return config.security().getUrlScheme() + "://" + server.address();
-  }
-
-  private <V> Map<String, V> mapNodes(Function<NodeConfig, V> toValue) {
-    return config.nodes().stream().collect(ImmutableMap.toImmutableMap(NodeConfig::name, toValue));
+  private void updateAddresses(Membership current) {
+    var addresses = new NodeAddresses(config, current);
+    transport.setPeers(addresses.listPeerAddresses());
+    workers.setServerUrls(addresses.listServerUrls());
   }
 }

@@ -2,6 +2,7 @@ package dev.baton.server;
 
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
 import dev.baton.sdk.ClusterEndpoint;
 import dev.baton.server.config.ClusterConfig;
@@ -70,18 +71,33 @@ final class InProcessCluster implements AutoCloseable {
     }
   }
 
-  void startAllServers() throws IOException {
-    for (NodeConfig node : config.nodes()) {
-      startServer(node.name());
+  /** Starts {@code nodeNames} with a configuration that lists no other node. */
+  void startMembers(List<String> nodeNames) throws IOException {
+    var memberConfig =
+        new ClusterConfig(
+            config.clusterName(),
+            SHARD_COUNT,
+            null,
+            null,
+            null,
+            Lists.transform(nodeNames, config::getNode),
+            config.security(),
+            config.providers());
+    for (String nodeName : nodeNames) {
+      startServer(nodeName, memberConfig);
     }
-    config.nodes().forEach(node -> waitUntilReady(node.name()));
+    nodeNames.forEach(this::waitUntilReady);
   }
 
   void startServer(String nodeName) throws IOException {
+    startServer(nodeName, config);
+  }
+
+  private void startServer(String nodeName, ClusterConfig serverConfig) throws IOException {
     var options =
         new ServerOptions(
             nodeName, directory.resolve(nodeName), directory.resolve("markers"), false);
-    servers.put(nodeName, BatonServer.start(config, options));
+    servers.put(nodeName, BatonServer.start(serverConfig, options));
   }
 
   BatonServer getServer(String nodeName) {
@@ -108,8 +124,19 @@ final class InProcessCluster implements AutoCloseable {
 
   HttpResponse<String> fetchPath(String nodeName, String path)
       throws IOException, InterruptedException {
-    ClusterEndpoint endpoint = createEndpoint(nodeName, "viewer");
-    var request = HttpRequest.newBuilder(endpoint.getServerUrls().getFirst().resolve(path));
+    return sendRequest(nodeName, "GET", path, "");
+  }
+
+  NodeConfig getNode(String nodeName) {
+    return config.getNode(nodeName);
+  }
+
+  HttpResponse<String> sendRequest(String nodeName, String method, String path, String body)
+      throws IOException, InterruptedException {
+    ClusterEndpoint endpoint = createEndpoint(nodeName, "operator");
+    var request =
+        HttpRequest.newBuilder(endpoint.getServerUrls().getFirst().resolve(path))
+            .method(method, HttpRequest.BodyPublishers.ofString(body));
     endpoint.getHeaders().forEach(request::header);
     return httpClient.send(request.timeout(TIMEOUT).build(), HttpResponse.BodyHandlers.ofString());
   }

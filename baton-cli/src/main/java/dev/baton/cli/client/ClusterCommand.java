@@ -29,10 +29,13 @@ import picocli.CommandLine.Spec;
 /** The subcommands of {@code baton cluster}. */
 @Command(
     name = "cluster",
-    description = "Sets up a cluster and shows its state.",
+    description = "Sets up a cluster, shows its state and changes its servers.",
     subcommands = {
       ClusterStatusCommand.class,
       ClusterInitCommand.class,
+      NodeCommand.Add.class,
+      NodeCommand.Drain.class,
+      NodeCommand.Remove.class,
     })
 public final class ClusterCommand {
   @Spec private CommandSpec command;

@@ -23,9 +23,11 @@ final class ClusterStatusCommand implements Callable<Integer> {
           "name",
           "region",
           "address",
+          "state",
           "reachable",
           "ready",
           "draining",
+          "replica_count",
           "leader_count",
           "unreachable_providers");
 

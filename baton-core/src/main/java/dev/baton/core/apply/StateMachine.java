@@ -77,6 +77,7 @@ public final class StateMachine {
       case RESOLVE_EFFECT -> outcomes.applyResolution(command.getResolveEffect());
       case SET_PROVIDER_PAUSED -> calls.applyProviderPause(command.getSetProviderPaused());
       case GATEWAY_REPORT -> calls.applyGatewayReport(command.getGatewayReport());
+      case UPDATE_MEMBERSHIP -> MembershipApplier.applyUpdate(state, command.getUpdateMembership());
       case KIND_NOT_SET ->
           throw new IllegalStateException(
               "The log holds a command that this release cannot apply.");

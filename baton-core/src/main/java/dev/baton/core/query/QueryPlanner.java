@@ -4,7 +4,11 @@ import static dev.baton.protocol.ResultCode.RESULT_CODE_NO_QUORUM;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_OK;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_UNSPECIFIED;
 
+import dev.baton.core.port.Keyspace;
+import dev.baton.core.port.StateStore;
 import dev.baton.core.state.ShardState;
+import dev.baton.core.state.StateKeys;
+import dev.baton.core.state.StoredValues;
 import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.ResultCode;
@@ -35,6 +39,7 @@ public final class QueryPlanner {
       case LIST_TASKS -> new TaskListing(state, query.getListTasks())::readPage;
       case LIST_EFFECTS -> new EffectListing(state, query.getListEffects())::readPage;
       case GET_SUMMARY -> prepareSummary(state);
+      case GET_MEMBERSHIP -> () -> readMembership(state.getStore());
       case KIND_NOT_SET ->
           () ->
               buildFailure(RESULT_CODE_UNSPECIFIED, "This release does not know the query's kind.");
@@ -55,6 +60,11 @@ public final class QueryPlanner {
         .putAllUnresolvedCountsByProvider(state.getSteps().countUnresolvedEffectsByProvider())
         .putAllPausedProviders(state.getRecord().getPausedProvidersMap())
         .build();
+  }
+
+  private static QueryResult readMembership(StateStore store) {
+    byte[] value = store.get(Keyspace.INDEX, StateKeys.encodeMembershipKey());
+    return startResult().setMembership(StoredValues.parseMembership(value)).build();
   }
 
   private static Supplier<QueryResult> prepareSummary(ShardState state) {

@@ -30,6 +30,7 @@ public final class StateKeys {
   private static final byte ARCHIVE = 'A';
   private static final byte CONFLICT = 'C';
   private static final byte ATTACHMENT = 'I';
+  private static final byte MEMBERSHIP = 'M';
   private static final byte SIGNAL_DIGEST_PART = 0;
   private static final byte SIGNAL_VALUE_PART = 1;
   private static final byte UNSUCCESSFUL_EFFECT_PART = 2;
@@ -39,6 +40,10 @@ public final class StateKeys {
 
   static byte[] encodeShardKey() {
     return new byte[] {SHARD};
+  }
+
+  public static byte[] encodeMembershipKey() {
+    return new byte[] {MEMBERSHIP};
   }
 
   static byte[] encodeGroupKey(GroupId id) {

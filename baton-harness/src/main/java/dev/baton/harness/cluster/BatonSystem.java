@@ -17,6 +17,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,13 +32,15 @@ public final class BatonSystem implements SystemUnderTest {
   private static final YAMLMapper MAPPER = new YAMLMapper();
 
   private final ClusterLayout layout;
+  private final BatonMembership membership;
   private final HttpClient httpClient =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   public BatonSystem(ClusterLayout layout) throws IOException {
     this.layout = layout;
-    for (String region : Topology.REGIONS) {
-      MAPPER.writeValue(getConfigFile(region).toFile(), buildConfig(region));
+    membership = new BatonMembership(layout, httpClient);
+    for (HostId host : layout.listHosts()) {
+      MAPPER.writeValue(getConfigFile(host).toFile(), buildConfig(host));
     }
   }
 
@@ -49,7 +52,7 @@ public final class BatonSystem implements SystemUnderTest {
         MAIN_CLASS,
         List.of(
             "server",
-            "--config=" + getConfigFile(host.region()),
+            "--config=" + getConfigFile(host),
             "--node=" + host.getName(),
             "--data-dir=" + dataDirectory));
   }
@@ -69,7 +72,7 @@ public final class BatonSystem implements SystemUnderTest {
         List.of(
             "worker",
             "--server=" + Joiner.on(',').join(nearestFirstUrls),
-            "--region=" + host.region()));
+            "--region=" + layout.getConfiguredRegion(host)));
   }
 
   @Override
@@ -91,6 +94,16 @@ public final class BatonSystem implements SystemUnderTest {
     return new BatonHttpClient(Topology.REGIONS.stream().map(layout::listServerUrls).toList());
   }
 
+  @Override
+  public MembershipControl getMembership() {
+    return membership;
+  }
+
+  @Override
+  public boolean isMember(HostId host) {
+    return membership.isMember(host);
+  }
+
   private Optional<String> fetchPage(HostId host, String path) throws InterruptedException {
     URI url = layout.getServerUrl(host).resolve(path);
     try {
@@ -104,26 +117,36 @@ public final class BatonSystem implements SystemUnderTest {
     }
   }
 
-  private Path getConfigFile(String region) {
-    return layout.directory().root().resolve("cluster-%s.yaml".formatted(region));
+  private Path getConfigFile(HostId host) {
+    return layout.directory().root().resolve("cluster-%s.yaml".formatted(host.getName()));
   }
 
-  /** The regions' files differ only in the header that tells providers who is calling. */
-  private ObjectNode buildConfig(String region) {
+  /** A spare host lists itself in place of the other hosts of its region. */
+  private List<HostId> listConfiguredHosts(HostId owner) {
+    List<HostId> hosts = new ArrayList<>(layout.listInitialHosts());
+    if (layout.isSpare(owner)) {
+      hosts.removeIf(host -> host.region().equals(owner.region()));
+      hosts.add(owner);
+    }
+    return hosts;
+  }
+
+  /** Each file has a header that tells providers which region is calling. */
+  private ObjectNode buildConfig(HostId owner) {
     ObjectNode config = MAPPER.createObjectNode().put("cluster_name", "test");
     config.put("retention", formatDuration(layout.spec().retention()));
     config.putObject("security").put("mode", "insecure");
     ArrayNode nodes = config.putArray("nodes");
-    for (HostId host : layout.listHosts()) {
+    for (HostId host : listConfiguredHosts(owner)) {
       nodes
           .addObject()
           .put("name", host.getName())
-          .put("region", host.region())
+          .put("region", layout.getConfiguredRegion(host))
           .put("address", layout.getServerUrl(host).getAuthority());
     }
     ObjectNode providers = config.putObject("providers");
     for (ProviderSettings provider : layout.providers()) {
-      providers.set(provider.name(), buildProviderConfig(provider, region));
+      providers.set(provider.name(), buildProviderConfig(provider, owner.region()));
     }
     layout.spec().serverConfig().forEach(config::putPOJO);
     return config;

@@ -15,6 +15,19 @@ public record ClusterLayout(
     return Topology.listHosts(spec.serversPerRegion());
   }
 
+  List<HostId> listInitialHosts() {
+    return listHosts().stream().filter(host -> !isSpare(host)).toList();
+  }
+
+  boolean isSpare(HostId host) {
+    return spec.spareHosts().containsKey(host.getName());
+  }
+
+  /** Returns the region that the system is told, which for a spare host may be a new one. */
+  String getConfiguredRegion(HostId host) {
+    return spec.spareHosts().getOrDefault(host.getName(), host.region());
+  }
+
   public URI getServerUrl(HostId host) {
     return URI.create("http://%s:%d".formatted(network.getHostAddress(host), host.getFirstPort()));
   }

@@ -14,6 +14,8 @@ import java.util.Map;
 /**
  * The {@code cluster} section of a scenario.
  *
+ * @param spareHosts hosts that run but are not members at first, each with the region as which it
+ *     will be added
  * @param coresPerRegion the cores to which each region is pinned, if the machine has enough
  * @param shiftableClocks whether processes run with the agent that clock faults need
  * @param serverConfig further top-level keys of the servers' configuration file
@@ -21,6 +23,7 @@ import java.util.Map;
  */
 public record ClusterSpec(
     Integer serversPerRegion,
+    Map<String, String> spareHosts,
     Integer workersPerServer,
     Integer coresPerRegion,
     Disk.Kind disk,
@@ -41,6 +44,7 @@ public record ClusterSpec(
     workersPerServer =
         resolveValue("workers_per_server", workersPerServer, 1, Range.closed(1, 100));
     coresPerRegion = resolveValue("cores_per_region", coresPerRegion, 4, Range.closed(1, 1024));
+    spareHosts = requireNonNullElse(spareHosts, Map.of());
     disk = requireNonNullElse(disk, Disk.Kind.PLAIN);
     retention =
         resolveValue("retention", retention, Duration.ofHours(24), Settings.POSITIVE_DURATION);

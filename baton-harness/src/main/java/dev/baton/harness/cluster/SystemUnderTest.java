@@ -35,4 +35,13 @@ public interface SystemUnderTest {
   long countStaleRefusals(HostId host) throws InterruptedException;
 
   TaskClient createClient();
+
+  default MembershipControl getMembership() {
+    throw new UnsupportedOperationException("This system's servers cannot be added or removed");
+  }
+
+  /** Returns whether the host's server is expected to become ready. */
+  default boolean isMember(HostId host) {
+    return true;
+  }
 }

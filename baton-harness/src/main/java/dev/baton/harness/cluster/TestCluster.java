@@ -93,7 +93,7 @@ public final class TestCluster {
   public void awaitServersReady(List<Host> selectedHosts) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + READY_TIMEOUT.toNanos();
     for (Host host : selectedHosts) {
-      while (!system.isServerReady(host.getId())) {
+      while (system.isMember(host.getId()) && !system.isServerReady(host.getId())) {
         checkProcesses();
         checkState(
             System.nanoTime() < deadlineNanos,

@@ -13,6 +13,8 @@ import java.io.IOException;
   @JsonSubTypes.Type(name = "kill", value = ProcessFaults.Kill.class),
   @JsonSubTypes.Type(name = "pause", value = ProcessFaults.Pause.class),
   @JsonSubTypes.Type(name = "restart", value = ProcessFaults.Restart.class),
+  @JsonSubTypes.Type(name = "add_nodes", value = MembershipFaults.AddNodes.class),
+  @JsonSubTypes.Type(name = "remove_nodes", value = MembershipFaults.RemoveNodes.class),
   @JsonSubTypes.Type(name = "isolate", value = NetworkFaults.Isolate.class),
   @JsonSubTypes.Type(name = "cut_link", value = NetworkFaults.CutLink.class),
   @JsonSubTypes.Type(name = "cut_providers", value = NetworkFaults.CutProviders.class),

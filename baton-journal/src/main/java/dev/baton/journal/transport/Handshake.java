@@ -1,6 +1,7 @@
 package dev.baton.journal.transport;
 
 import dev.baton.protocol.PeerHello;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps servers whose configurations or formats are incompatible from exchanging requests. */
@@ -20,7 +21,8 @@ final class Handshake {
   }
 
   /** Returns why the server with {@code config} refuses {@code hello}, or null if it accepts. */
-  static @Nullable String findMismatch(TransportConfig config, PeerHello hello) {
+  static @Nullable String findMismatch(
+      TransportConfig config, Set<String> peerNames, PeerHello hello) {
     if (hello.getFormatVersion() != FORMAT_VERSION) {
       return formatMismatch("format_version", hello.getFormatVersion(), FORMAT_VERSION);
     }
@@ -33,9 +35,11 @@ final class Handshake {
     if (!hello.getTargetName().equals(config.nodeName())) {
       return formatMismatch("target node", hello.getTargetName(), config.nodeName());
     }
-    if (!config.addresses().containsKey(hello.getSenderName())) {
+    if (!peerNames.contains(hello.getSenderName())) {
       return formatMismatch(
-          "sender node", hello.getSenderName(), "one of " + config.addresses().keySet());
+          "sender node",
+          hello.getSenderName(),
+          "one of " + peerNames + "; see 'baton cluster add-node'");
     }
     return null;
   }

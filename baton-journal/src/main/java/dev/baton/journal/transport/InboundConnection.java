@@ -9,6 +9,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,12 +21,14 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private static final long MIN_KEEPALIVE_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
 
   private final TransportConfig config;
+  private final Set<String> peerNames;
   private final ServiceRegistry services;
   private @Nullable String senderName;
   private long lastKeepaliveNanos = System.nanoTime();
 
-  InboundConnection(TransportConfig config, ServiceRegistry services) {
+  InboundConnection(TransportConfig config, Set<String> peerNames, ServiceRegistry services) {
     this.config = config;
+    this.peerNames = peerNames;
     this.services = services;
   }
 
@@ -49,7 +52,7 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private void handleHello(ChannelHandlerContext context, PeerHello hello) {
-    String mismatch = Handshake.findMismatch(config, hello);
+    String mismatch = Handshake.findMismatch(config, peerNames, hello);
     if (mismatch == null) {
       senderName = hello.getSenderName();
       context.writeAndFlush(Frame.createConnectionFrame(Frame.HELLO, ByteString.EMPTY).encode());

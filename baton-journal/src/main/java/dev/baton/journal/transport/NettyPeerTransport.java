@@ -1,12 +1,8 @@
 package dev.baton.journal.transport;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -24,8 +20,10 @@ import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.Set;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * A {@link PeerTransport} over TCP. Each server dials every other server, sends its requests on the
@@ -39,8 +37,8 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
   private final TransportConfig config;
   private final ServiceRegistry services = new ServiceRegistry();
   private final EventLoopGroup eventLoops;
-  private final ImmutableMap<String, Peer> peers;
-  private final ImmutableMap<String, Route> routes;
+  private final Map<String, Peer> peers = new ConcurrentHashMap<>();
+  private final Map<String, Route> routes = new ConcurrentHashMap<>();
 
   public NettyPeerTransport(TransportConfig config) {
     this.config = config;
@@ -48,20 +46,34 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
     eventLoops =
         new MultiThreadIoEventLoopGroup(
             threadCount, new DefaultThreadFactory("peer-io", true), NioIoHandler.newFactory());
-    peers =
-        Maps.toMap(
-            Sets.difference(config.addresses().keySet(), Set.of(config.nodeName())),
-            name -> new Peer(config, name, eventLoops));
-    routes =
-        ImmutableMap.copyOf(
-            Maps.transformValues(
-                peers, peer -> new Route(config.nodeName(), peer, peers.values())));
     RelayService.registerHandlers(services, peers);
+  }
+
+  /**
+   * Sets the servers that this one dials and accepts, by name. An entry for this server is ignored.
+   * Host names are resolved again for each connection.
+   */
+  public synchronized void setPeers(Map<String, InetSocketAddress> addresses) {
+    for (Peer peer : List.copyOf(peers.values())) {
+      if (!peer.getAddress().equals(addresses.get(peer.getName()))) {
+        routes.remove(peer.getName());
+        peers.remove(peer.getName());
+        peer.close();
+      }
+    }
+    addresses.forEach(
+        (name, address) -> {
+          if (!name.equals(config.nodeName()) && !peers.containsKey(name)) {
+            var peer = new Peer(config, name, address, eventLoops);
+            peers.put(name, peer);
+            routes.put(name, new Route(config.nodeName(), peer, peers.values()));
+          }
+        });
   }
 
   /** Binds the peer port, and starts connecting to the other servers in the background. */
   public void start() throws IOException {
-    InetSocketAddress address = config.resolveAddress(config.nodeName());
+    InetSocketAddress address = TransportConfig.resolveAddress(config.address());
     ChannelFuture bindFuture =
         new ServerBootstrap()
             .group(eventLoops)
@@ -107,23 +119,25 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
           "the request has %d bytes, limit %d".formatted(request.size(), Frame.MAX_PAYLOAD_BYTES);
       return CompletableFuture.failedFuture(new PeerUnreachableException(nodeName, cause));
     }
-    return nodeName.equals(config.nodeName())
-        ? services.dispatchRequest(nodeName, serviceId, request)
-        : getRoute(nodeName).sendRequest(lane, orderingKey, serviceId, request, timeout);
+    if (nodeName.equals(config.nodeName())) {
+      return services.dispatchRequest(nodeName, serviceId, request);
+    }
+    Route route = routes.get(nodeName);
+    return route == null
+        ? CompletableFuture.failedFuture(new PeerUnreachableException(nodeName))
+        : route.sendRequest(lane, orderingKey, serviceId, request, timeout);
   }
 
-  /** Returns more than a day for a node that has never answered. */
+  /** Returns more than a day for a node that has never answered or is not a peer. */
   @Override
   public Duration getSilenceDuration(String nodeName) {
-    return nodeName.equals(config.nodeName())
-        ? Duration.ZERO
-        : getRoute(nodeName).getSilenceDuration();
-  }
-
-  private Route getRoute(String nodeName) {
+    if (nodeName.equals(config.nodeName())) {
+      return Duration.ZERO;
+    }
     Route route = routes.get(nodeName);
-    checkArgument(route != null, "Unknown node=%s, expected one of %s", nodeName, routes.keySet());
-    return route;
+    return route == null
+        ? Duration.ofNanos(System.nanoTime() - Peer.NEVER_NANOS)
+        : route.getSilenceDuration();
   }
 
   /** Closes every connection, which fails the pending requests. */
@@ -141,7 +155,7 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
       }
       channel.pipeline().addLast(new ReadTimeoutHandler(INBOUND_IDLE_TIMEOUT_SECONDS));
       Frame.installFraming(channel.pipeline());
-      channel.pipeline().addLast(new InboundConnection(config, services));
+      channel.pipeline().addLast(new InboundConnection(config, peers.keySet(), services));
     }
   }
 }

@@ -45,6 +45,7 @@ final class OutboundConnection {
 
   private final TransportConfig config;
   private final String nodeName;
+  private final InetSocketAddress peerAddress;
   private final Lane lane;
   private final EventLoop eventLoop;
   private final PendingRequests pendingRequests;
@@ -52,6 +53,7 @@ final class OutboundConnection {
   private final AtomicLong queuedBytes = new AtomicLong();
 
   private boolean resolving;
+  private boolean closed;
   private @Nullable Channel channel;
   private volatile boolean established;
   private volatile int silentTicks;
@@ -59,9 +61,15 @@ final class OutboundConnection {
   private volatile long lastReadNanos = Peer.NEVER_NANOS;
   private String lastCloseCause = "";
 
-  OutboundConnection(TransportConfig config, String nodeName, Lane lane, EventLoop eventLoop) {
+  OutboundConnection(
+      TransportConfig config,
+      String nodeName,
+      InetSocketAddress peerAddress,
+      Lane lane,
+      EventLoop eventLoop) {
     this.config = config;
     this.nodeName = nodeName;
+    this.peerAddress = peerAddress;
     this.lane = lane;
     this.eventLoop = eventLoop;
     this.pendingRequests = new PendingRequests(nodeName);
@@ -150,14 +158,14 @@ final class OutboundConnection {
     if (!resolving) {
       resolving = true;
       CompletableFuture.supplyAsync(
-              () -> config.resolveAddress(nodeName), Thread::startVirtualThread)
+              () -> TransportConfig.resolveAddress(peerAddress), Thread::startVirtualThread)
           .thenAcceptAsync(this::connect, eventLoop);
     }
   }
 
   private void connect(InetSocketAddress address) {
     resolving = false;
-    if (eventLoop.isShuttingDown()) {
+    if (closed || eventLoop.isShuttingDown()) {
       return;
     }
     ChannelFuture connectFuture =
@@ -197,6 +205,15 @@ final class OutboundConnection {
         newChannel.pipeline().addLast(new ReplyHandler());
       }
     };
+  }
+
+  /** Disconnects permanently. Safe for use by any thread. */
+  void close() {
+    eventLoop.execute(
+        () -> {
+          closed = true;
+          disconnect("it is no longer a peer");
+        });
   }
 
   private void disconnectIfCurrent(Channel failedChannel, String cause) {

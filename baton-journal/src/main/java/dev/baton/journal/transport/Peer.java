@@ -2,6 +2,7 @@ package dev.baton.journal.transport;
 
 import com.google.common.collect.ImmutableListMultimap;
 import io.netty.channel.EventLoopGroup;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 
@@ -16,16 +17,18 @@ final class Peer {
   private static final long MAX_SILENCE_NANOS = Duration.ofMillis(300).toNanos();
 
   private final String name;
+  private final InetSocketAddress address;
   private final ImmutableListMultimap<Lane, OutboundConnection> connections;
   private final OutboundConnection controlConnection;
 
-  Peer(TransportConfig config, String name, EventLoopGroup eventLoops) {
+  Peer(TransportConfig config, String name, InetSocketAddress address, EventLoopGroup eventLoops) {
     this.name = name;
+    this.address = address;
     var builder = ImmutableListMultimap.<Lane, OutboundConnection>builder();
     for (Lane lane : Lane.values()) {
       int connectionCount = lane == Lane.REPLICATION ? REPLICATION_CONNECTION_COUNT : 1;
       for (int i = 0; i < connectionCount; i++) {
-        builder.put(lane, new OutboundConnection(config, name, lane, eventLoops.next()));
+        builder.put(lane, new OutboundConnection(config, name, address, lane, eventLoops.next()));
       }
     }
     connections = builder.build();
@@ -34,6 +37,14 @@ final class Peer {
 
   String getName() {
     return name;
+  }
+
+  InetSocketAddress getAddress() {
+    return address;
+  }
+
+  void close() {
+    connections.values().forEach(OutboundConnection::close);
   }
 
   OutboundConnection getConnection(Lane lane, int orderingKey) {

@@ -8,7 +8,7 @@ import dev.baton.protocol.PeerHello;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.net.InetSocketAddress;
-import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,11 +18,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 class HandshakeTest {
   private static final InetSocketAddress ADDRESS =
       InetSocketAddress.createUnresolved("localhost", 0);
-  private static final TransportConfig CONFIG =
-      new TransportConfig("test", 4, "a", Map.of("a", ADDRESS, "b", ADDRESS), null);
+  private static final TransportConfig CONFIG = new TransportConfig("test", 4, "a", ADDRESS, null);
 
   private final EmbeddedChannel channel =
-      new EmbeddedChannel(new InboundConnection(CONFIG, new ServiceRegistry()));
+      new EmbeddedChannel(new InboundConnection(CONFIG, Set.of("b"), new ServiceRegistry()));
 
   static Stream<Arguments> listMismatches() {
     return Stream.of(

@@ -147,6 +147,17 @@ class NettyPeerTransportTest {
     await().atMost(TIMEOUT).untilAsserted(this::assertUnreachable);
   }
 
+  @Test
+  void disconnectsFromRemovedPeerAndConnectsToAddedPeer() throws IOException {
+    startCluster("a", "b");
+
+    transports.get("a").setPeers(Map.of());
+    assertUnreachable();
+
+    transports.get("a").setPeers(Map.of("b", links.get("a", "b").getAddress()));
+    waitUntilReachable();
+  }
+
   private void assertUnreachable() {
     assertThatThrownBy(sendRequest(Lane.FORWARDING, ECHO_SERVICE_ID, PAYLOAD)::join)
         .hasRootCauseInstanceOf(PeerUnreachableException.class);
@@ -206,7 +217,9 @@ class NettyPeerTransportTest {
           addresses.put(targetName, link.getAddress());
         }
       }
-      var transport = new NettyPeerTransport(new TransportConfig("test", 4, name, addresses, null));
+      var transport =
+          new NettyPeerTransport(new TransportConfig("test", 4, name, addresses.get(name), null));
+      transport.setPeers(addresses);
       transport.registerHandler(ECHO_SERVICE_ID, (_, request) -> completedFuture(request));
       transports.put(name, transport);
     }

@@ -3,50 +3,53 @@ package dev.baton.server.cluster;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import dev.baton.protocol.Hello;
+import dev.baton.protocol.Member;
 import dev.baton.protocol.NodeStatus;
 import dev.baton.server.config.NodeConfig;
+import dev.baton.server.membership.Placement;
 import dev.baton.server.routing.ShardLocator;
 import dev.baton.server.shard.LocalShards;
 import dev.baton.server.shard.ShardHost;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Locates shards from the placement, the local replicas and the other servers' statuses. */
 public final class ClusterDirectory implements ShardLocator {
   private final NodeConfig localNode;
-  private final List<NodeConfig> nodes;
-  private final Set<String> localRegionNodeNames;
-  private final Placement placement;
+  private final Supplier<Placement> placement;
   private final LocalShards localShards;
   private final NodeStatusExchange exchange;
 
   public ClusterDirectory(
       NodeConfig localNode,
-      List<NodeConfig> nodes,
-      Placement placement,
+      Supplier<Placement> placement,
       LocalShards localShards,
       NodeStatusExchange exchange) {
     this.localNode = localNode;
-    this.nodes = nodes;
     this.placement = placement;
     this.localShards = localShards;
     this.exchange = exchange;
-    localRegionNodeNames =
-        nodes.stream()
-            .filter(node -> node.region().equals(localNode.region()))
-            .map(NodeConfig::name)
-            .collect(Collectors.toSet());
+  }
+
+  String getLocalNodeName() {
+    return localNode.name();
+  }
+
+  Placement getPlacement() {
+    return placement.get();
   }
 
   @Override
   public @Nullable String findLeader(int shard) {
     ShardHost host = localShards.findHost(shard);
-    String leaderName = host == null ? null : host.getReplica().getLeaderName();
+    String leaderName =
+        host == null || !getPlacement().getReplicaNames(shard).contains(localNode.name())
+            ? null
+            : host.getReplica().getLeaderName();
     return leaderName != null && exchange.isReachable(leaderName)
         ? leaderName
         : describeShard(shard).leaderName();
@@ -54,10 +57,11 @@ public final class ClusterDirectory implements ShardLocator {
 
   @Override
   public List<String> listReachableReplicas(int shard) {
+    Placement current = getPlacement();
     List<String> names = new ArrayList<>();
-    for (String name : placement.getReplicaNames(shard)) {
+    for (String name : current.getReplicaNames(shard)) {
       if (exchange.isReachable(name)) {
-        names.add(localRegionNodeNames.contains(name) ? 0 : names.size(), name);
+        names.add(current.getRegion(name).equals(localNode.region()) ? 0 : names.size(), name);
       }
     }
     return names;
@@ -65,18 +69,19 @@ public final class ClusterDirectory implements ShardLocator {
 
   ClusterStatus describeCluster() {
     List<ClusterStatus.ShardInfo> shards =
-        IntStream.range(0, placement.getShardCount()).mapToObj(this::describeShard).toList();
+        IntStream.range(0, getPlacement().getShardCount()).mapToObj(this::describeShard).toList();
     return new ClusterStatus(
         localNode.name(),
-        nodes.stream().map(node -> describeNode(node, shards)).toList(),
+        getPlacement().listMembers().stream().map(node -> describeNode(node, shards)).toList(),
         shards,
-        describeWorkers());
+        describeWorkers(),
+        getPlacement().membership());
   }
 
   private ClusterStatus.ShardInfo describeShard(int shard) {
     String leaderName = null;
     long highestTerm = 0;
-    for (String name : placement.getReplicaNames(shard)) {
+    for (String name : getPlacement().listHolders(shard)) {
       long term = exchange.getStatus(name).getLeaderTermsOrDefault(shard, 0);
       if (term > highestTerm) {
         leaderName = name;
@@ -84,30 +89,30 @@ public final class ClusterDirectory implements ShardLocator {
       }
     }
     return new ClusterStatus.ShardInfo(
-        shard, leaderName, highestTerm, placement.getReplicaNames(shard));
+        shard, leaderName, highestTerm, getPlacement().getReplicaNames(shard));
   }
 
-  private ClusterStatus.NodeInfo describeNode(
-      NodeConfig node, List<ClusterStatus.ShardInfo> shards) {
-    NodeStatus status = exchange.getStatus(node.name());
+  private ClusterStatus.NodeInfo describeNode(Member node, List<ClusterStatus.ShardInfo> shards) {
+    NodeStatus status = exchange.getStatus(node.getName());
     return new ClusterStatus.NodeInfo(
-        node.name(),
-        node.region(),
-        node.address().toString(),
-        exchange.isReachable(node.name()),
+        node.getName(),
+        node.getRegion(),
+        node.getAddress(),
+        node.getState(),
+        exchange.isReachable(node.getName()),
         status.getReady(),
         status.getDraining(),
-        placement.listShards(node.name()).size(),
-        (int) shards.stream().filter(shard -> node.name().equals(shard.leaderName())).count(),
+        getPlacement().listShards(node.getName()).size(),
+        (int) shards.stream().filter(shard -> node.getName().equals(shard.leaderName())).count(),
         status.getUnreachableProvidersList(),
         status.getCallCounters());
   }
 
   private List<ClusterStatus.WorkerInfo> describeWorkers() {
     SetMultimap<Hello, String> nodeNamesByWorker = LinkedHashMultimap.create();
-    for (NodeConfig node : nodes) {
-      for (Hello worker : exchange.getStatus(node.name()).getWorkersList()) {
-        nodeNamesByWorker.put(worker, node.name());
+    for (Member node : getPlacement().listMembers()) {
+      for (Hello worker : exchange.getStatus(node.getName()).getWorkersList()) {
+        nodeNamesByWorker.put(worker, node.getName());
       }
     }
     return nodeNamesByWorker.keySet().stream()

@@ -1,19 +1,26 @@
 package dev.baton.server.cluster;
 
 import dev.baton.protocol.CallCounters;
+import dev.baton.protocol.MemberState;
+import dev.baton.protocol.Membership;
 import dev.baton.protocol.TaskType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes, shards and workers of the cluster, as the server {@code observerName} sees them. */
 public record ClusterStatus(
-    String observerName, List<NodeInfo> nodes, List<ShardInfo> shards, List<WorkerInfo> workers) {
+    String observerName,
+    List<NodeInfo> nodes,
+    List<ShardInfo> shards,
+    List<WorkerInfo> workers,
+    Membership membership) {
 
-  /** A configured server. One that is not reachable is not ready and leads no shard. */
+  /** A member. One that is not reachable is not ready and leads no shard. */
   public record NodeInfo(
       String name,
       String region,
       String address,
+      MemberState state,
       boolean reachable,
       boolean ready,
       boolean draining,

@@ -3,8 +3,10 @@ package dev.baton.server.cluster;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.baton.protocol.Member;
 import dev.baton.protocol.NodeStatus;
 import dev.baton.protocol.TaskType;
+import dev.baton.server.membership.Placement;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +16,7 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -35,7 +38,7 @@ final class HandoverPlanner {
   private static final long PROVIDER_OUTAGE_DELAY_NANOS = SECONDS.toNanos(2);
 
   private final String nodeName;
-  private final Placement placement;
+  private final Supplier<Placement> placement;
   private final Function<String, NodeStatus> statuses;
   private final BiPredicate<Integer, String> isFollowerCurrent;
   private final Map<String, StabilityTracker> trackers = new HashMap<>();
@@ -44,7 +47,7 @@ final class HandoverPlanner {
 
   HandoverPlanner(
       String nodeName,
-      Placement placement,
+      Supplier<Placement> placement,
       Function<String, NodeStatus> statuses,
       BiPredicate<Integer, String> isFollowerCurrent,
       long nowNanos) {
@@ -54,13 +57,11 @@ final class HandoverPlanner {
     this.isFollowerCurrent = isFollowerCurrent;
     lastHandoverNanos = nowNanos;
     providersReachedAtNanos = nowNanos;
-    streamHandovers(placement.listShards(nodeName))
-        .forEach(handover -> trackers.put(handover.successorName(), new StabilityTracker()));
   }
 
   /** Called periodically with the shards that this server leads and is not yet handing over. */
   Optional<Handover> planHandover(List<Integer> leaderShards, long nowNanos) {
-    trackers.forEach((name, tracker) -> tracker.recordHealth(isHealthy(name), nowNanos));
+    updateTrackers(nowNanos);
     if (trackers.keySet().stream().noneMatch(this::reachesMoreProviders)) {
       providersReachedAtNanos = nowNanos;
     }
@@ -88,11 +89,26 @@ final class HandoverPlanner {
     return selected;
   }
 
+  private void updateTrackers(long nowNanos) {
+    List<String> peerNames =
+        placement.get().listMembers().stream()
+            .map(Member::getName)
+            .filter(name -> !name.equals(nodeName))
+            .toList();
+    trackers.keySet().retainAll(peerNames);
+    for (String name : peerNames) {
+      trackers
+          .computeIfAbsent(name, _ -> new StabilityTracker())
+          .recordHealth(isHealthy(name), nowNanos);
+    }
+  }
+
   private Stream<Handover> streamHandovers(List<Integer> shards) {
     return shards.stream()
         .flatMap(
             shard ->
-                placement.getReplicaNames(shard).stream().map(name -> new Handover(shard, name)))
+                placement.get().listLeaderCandidates(shard).stream()
+                    .map(name -> new Handover(shard, name)))
         .filter(handover -> !handover.successorName().equals(nodeName));
   }
 
@@ -105,7 +121,7 @@ final class HandoverPlanner {
   private boolean improvesBalance(Handover handover, int leaderCount, long nowNanos) {
     String successorName = handover.successorName();
     boolean reducesSkew =
-        !placement.getPreferredLeader(handover.shard()).equals(nodeName)
+        !placement.get().getPreferredLeader(handover.shard()).equals(nodeName)
             && leaderCount > getLeaderCount(successorName) + 1;
     return (isToPreferredLeader(handover) || reducesSkew)
         && requireNonNull(trackers.get(successorName)).isStable(nowNanos)
@@ -113,7 +129,7 @@ final class HandoverPlanner {
   }
 
   private boolean isToPreferredLeader(Handover handover) {
-    return placement.getPreferredLeader(handover.shard()).equals(handover.successorName());
+    return placement.get().getPreferredLeader(handover.shard()).equals(handover.successorName());
   }
 
   private int getLeaderCount(String name) {

@@ -2,10 +2,12 @@ package dev.baton.server.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.server.membership.Placement;
 import dev.baton.server.shard.LocalShards;
 import dev.baton.server.shard.ShardHost;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Hands over this server's shards as its {@link HandoverPlanner} decides. */
 public final class LeaderBalancer {
@@ -16,7 +18,10 @@ public final class LeaderBalancer {
   private final HandoverPlanner planner;
 
   public LeaderBalancer(
-      String nodeName, Placement placement, LocalShards localShards, NodeStatusExchange exchange) {
+      String nodeName,
+      Supplier<Placement> placement,
+      LocalShards localShards,
+      NodeStatusExchange exchange) {
     this.localShards = localShards;
     planner =
         new HandoverPlanner(

@@ -1,10 +1,14 @@
 package dev.baton.server.cluster;
 
+import com.google.common.collect.Lists;
+import dev.baton.protocol.Member;
 import dev.baton.protocol.NodeStatus;
+import dev.baton.server.membership.Placement;
 import dev.baton.server.shard.LocalShards;
 import dev.baton.server.shard.ShardHost;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -53,31 +57,60 @@ public final class NodeMonitor implements ClusterMonitor {
     draining = true;
   }
 
-  /** Must always be called by the same thread, and only once all replicas are started. */
+  /** Must always be called by the same thread. */
   public void tick() {
     NodeStatus.Builder status = baseStatus.get().toBuilder();
-    String reason = null;
+    Placement placement = directory.getPlacement();
     for (ShardHost host : localShards.getHosts()) {
-      String shardReason = updateReadiness(host);
-      reason = reason == null ? shardReason : reason;
       long term = host.getLeaderTerm();
       if (term != 0) {
         status.putLeaderTerms(host.getIndex(), term);
       }
     }
-    notReadyReason = reason;
+    notReadyReason = updateReadiness(placement);
     exchange.publishStatus(
-        status.setReady(findNotReadyReason() == null).setDraining(draining).build());
+        Lists.transform(placement.listMembers(), Member::getName),
+        status
+            .setMembershipVersion(placement.membership().getVersion())
+            .setRunningReplicaCount(localShards.getHosts().size())
+            .setReady(findNotReadyReason() == null)
+            .setDraining(draining)
+            .build());
   }
 
-  /** Returns why the replica is not ready, or null. */
-  private @Nullable String updateReadiness(ShardHost host) {
-    int shard = host.getIndex();
+  /** Returns why the server is not ready, or null. */
+  private @Nullable String updateReadiness(Placement placement) {
+    String nodeName = directory.getLocalNodeName();
+    if (!placement.isEstablished()) {
+      return "The server waits for a member of its cluster, or for all nodes of a new cluster.";
+    }
+    if (placement.findMember(nodeName) == null) {
+      return "The server is not a member of the cluster.";
+    }
+    List<Integer> shards = placement.listShards(nodeName);
+    String reason =
+        shards.isEmpty() && !directory.isMajorityReachable(0)
+            ? "The server reaches no majority."
+            : null;
+    for (int shard : shards) {
+      if (placement.getReplicaNames(shard).contains(nodeName)) {
+        String shardReason = updateReplicaReadiness(shard);
+        reason = reason == null ? shardReason : reason;
+      } else {
+        // The target of a move becomes a voter only after it has caught up.
+        catchUpReads.put(shard, CompletableFuture.completedFuture(null));
+      }
+    }
+    return reason;
+  }
+
+  private @Nullable String updateReplicaReadiness(int shard) {
     if (!directory.isMajorityReachable(shard)) {
       catchUpReads.remove(shard);
       return "The server reaches no majority of shard=" + shard + ".";
     }
-    if (!host.getReplica().hasJoined()) {
+    ShardHost host = localShards.findHost(shard);
+    if (host == null || !host.getReplica().hasJoined()) {
       catchUpReads.remove(shard);
       return "The replica of shard=" + shard + " is rejoining, which needs both other replicas.";
     }

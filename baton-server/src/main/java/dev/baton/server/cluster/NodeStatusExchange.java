@@ -8,8 +8,8 @@ import dev.baton.journal.transport.PeerTransport;
 import dev.baton.protocol.NodeStatus;
 import dev.baton.server.routing.ServiceIds;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,14 +21,11 @@ public final class NodeStatusExchange {
 
   private record Delivery(NodeStatus status, long sentAtNanos, CompletableFuture<?> reply) {}
 
-  private final List<String> nodeNames;
   private final PeerTransport transport;
   private final Map<String, NodeStatus> statuses = new ConcurrentHashMap<>();
   private final Map<String, Delivery> lastDeliveries = new HashMap<>();
 
-  /** {@code nodeNames} includes this server, which receives its own status like any other. */
-  public NodeStatusExchange(List<String> nodeNames, PeerTransport transport) {
-    this.nodeNames = nodeNames;
+  public NodeStatusExchange(PeerTransport transport) {
     this.transport = transport;
     transport.registerHandler(
         ServiceIds.NODE_STATUS,
@@ -38,18 +35,21 @@ public final class NodeStatusExchange {
         });
   }
 
-  boolean isReachable(String nodeName) {
+  public boolean isReachable(String nodeName) {
     return transport.getSilenceDuration(nodeName).compareTo(SILENCE_TIMEOUT) < 0;
   }
 
   /** Returns the empty status for a server that is not reachable. */
-  NodeStatus getStatus(String nodeName) {
+  public NodeStatus getStatus(String nodeName) {
     NodeStatus status = isReachable(nodeName) ? statuses.get(nodeName) : null;
     return status == null ? NodeStatus.getDefaultInstance() : status;
   }
 
-  /** Sends {@code status} to the servers that may not have it. Called by one thread only. */
-  void publishStatus(NodeStatus status) {
+  /**
+   * Sends {@code status} to those of {@code nodeNames} that may not have it. This server receives
+   * its own status like any other. Called by one thread only.
+   */
+  void publishStatus(Collection<String> nodeNames, NodeStatus status) {
     long nowNanos = System.nanoTime();
     for (String nodeName : nodeNames) {
       Delivery last = lastDeliveries.get(nodeName);

@@ -1,4 +1,4 @@
-/** Replica placement, the exchange of node status, and leader balancing. */
+/** The exchange of node status, and leader balancing. */
 @NullMarked
 package dev.baton.server.cluster;
 

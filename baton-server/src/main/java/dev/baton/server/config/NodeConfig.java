@@ -25,7 +25,7 @@ public record NodeConfig(String name, String region, HostAndPort address) {
         MAX_PORT);
   }
 
-  boolean sharesPortWith(NodeConfig other) {
+  public boolean sharesPortWith(NodeConfig other) {
     return address.getHost().equals(other.address.getHost())
         && Math.abs(address.getPort() - other.address.getPort()) < PORT_COUNT;
   }

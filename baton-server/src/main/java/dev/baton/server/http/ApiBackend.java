@@ -2,6 +2,7 @@ package dev.baton.server.http;
 
 import dev.baton.core.port.EffectGateway;
 import dev.baton.server.cluster.ClusterMonitor;
+import dev.baton.server.membership.MembershipUpdater;
 import dev.baton.server.routing.ShardRouter;
 import io.vertx.core.Handler;
 import io.vertx.ext.web.RoutingContext;
@@ -14,6 +15,7 @@ import io.vertx.ext.web.RoutingContext;
 public record ApiBackend(
     ShardRouter router,
     ClusterMonitor monitor,
+    MembershipUpdater membership,
     EffectGateway gateway,
     Handler<RoutingContext> workerHandler,
     Handler<RoutingContext> metricsHandler) {}

@@ -3,6 +3,7 @@ package dev.baton.server.http;
 import dev.baton.server.config.ClusterConfig;
 import dev.baton.server.http.endpoint.ClusterEndpoints;
 import dev.baton.server.http.endpoint.EffectEndpoints;
+import dev.baton.server.http.endpoint.MembershipEndpoints;
 import dev.baton.server.http.endpoint.ProviderEndpoints;
 import dev.baton.server.http.endpoint.ShardClient;
 import dev.baton.server.http.endpoint.TaskCommandEndpoints;
@@ -60,6 +61,7 @@ public final class HttpApi {
         new TaskCommandEndpoints(shards, backend.gateway()), new TaskQueryEndpoints(shards));
     routes.addEffectRoutes(new EffectEndpoints(shards));
     routes.addProviderRoutes(new ProviderEndpoints(shards, () -> providerNames));
+    routes.addMembershipRoutes(new MembershipEndpoints(backend.membership()));
     routes.addServerRoutes(new ClusterEndpoints(config.clusterName(), backend.monitor()), backend);
     StaticFiles.loadFiles().forEach(routes::addStaticFile);
   }

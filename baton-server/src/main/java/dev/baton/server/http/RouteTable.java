@@ -14,6 +14,7 @@ import com.google.common.base.Joiner;
 import dev.baton.server.config.Role;
 import dev.baton.server.http.endpoint.ClusterEndpoints;
 import dev.baton.server.http.endpoint.EffectEndpoints;
+import dev.baton.server.http.endpoint.MembershipEndpoints;
 import dev.baton.server.http.endpoint.ProviderEndpoints;
 import dev.baton.server.http.endpoint.TaskCommandEndpoints;
 import dev.baton.server.http.endpoint.TaskQueryEndpoints;
@@ -77,6 +78,12 @@ final class RouteTable {
     addEndpoint(GET, "/v1/providers", CLUSTER_READERS, _ -> providers.listProviders());
     addEndpoint(POST, "/v1/providers/:name/pause", OPERATORS, providers::pauseProvider);
     addEndpoint(POST, "/v1/providers/:name/resume", OPERATORS, providers::resumeProvider);
+  }
+
+  void addMembershipRoutes(MembershipEndpoints nodes) {
+    addEndpoint(PUT, "/v1/cluster/nodes/:name", OPERATORS, nodes::addNode);
+    addEndpoint(POST, "/v1/cluster/nodes/:name/drain", OPERATORS, nodes::drainNode);
+    addEndpoint(POST, "/v1/cluster/nodes/:name/remove", OPERATORS, nodes::removeNode);
   }
 
   void addServerRoutes(ClusterEndpoints cluster, ApiBackend backend) {

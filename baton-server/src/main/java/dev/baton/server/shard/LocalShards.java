@@ -4,7 +4,9 @@ import static dev.baton.protocol.ResultCode.RESULT_CODE_NO_QUORUM;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_OVERLOADED;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import dev.baton.core.Shard;
 import dev.baton.core.apply.CommandResults;
 import dev.baton.core.leader.ShardLeader;
@@ -15,7 +17,6 @@ import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
-import dev.baton.server.cluster.Placement;
 import dev.baton.server.routing.ShardRouter;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
@@ -43,6 +44,13 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
     Shard createShard(int index, Executor shardExecutor, Executor readExecutor);
   }
 
+  /** What all replicas of the server {@code nodeName} share. */
+  public record ReplicaDependencies(
+      String nodeName,
+      Journal journal,
+      ShardFactory factory,
+      ShardHost.LeadershipListener leadershipListener) {}
+
   private static final int MAX_THREAD_COUNT = 8;
   private static final int MAX_QUEUED_READ_COUNT = 8_192;
 
@@ -50,6 +58,7 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
   private final OverloadDetector overloadDetector;
   private final List<ShardThread> threads;
   private final ExecutorService readExecutor;
+  private List<? extends WorkerSession> workerSessions = List.of();
 
   public LocalShards(OverloadDetector overloadDetector) {
     this.overloadDetector = overloadDetector;
@@ -67,30 +76,29 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
             new DefaultThreadFactory("shard-read", true));
   }
 
-  /** Starts the replicas that {@code placement} assigns to {@code nodeName}. */
-  public void startReplicas(
-      String nodeName,
-      Placement placement,
-      Journal journal,
-      ShardFactory factory,
-      ShardHost.LeadershipListener leadershipListener) {
-    // In order of preferred leader, so that each thread gets an equal share of the leaders.
-    List<Integer> indexes =
-        placement.listShards(nodeName).stream()
-            .sorted(Comparator.comparing(placement::getPreferredLeader))
-            .toList();
-    for (int index : indexes) {
-      ShardThread thread = threads.get(hosts.size() % threads.size());
-      List<String> replicaNames = placement.getReplicaNames(index);
-      hosts.put(
-          index,
-          new ShardHost(
-              index,
-              factory.createShard(index, thread, readExecutor),
-              thread,
-              replicaNames.stream().filter(name -> !name.equals(nodeName)).toList(),
-              leadershipListener,
-              listener -> journal.startReplica(index, replicaNames, thread, listener)));
+  /** Starts a replica on the thread that has the fewest. See {@link Journal#startReplica}. */
+  public synchronized void startReplica(
+      int index, List<String> voterNames, ReplicaDependencies dependencies) {
+    Multiset<ShardThread> shardCounts =
+        HashMultiset.create(hosts.values().stream().map(ShardHost::getThread).toList());
+    ShardThread thread = Collections.min(threads, Comparator.comparingInt(shardCounts::count));
+    var host =
+        new ShardHost(
+            index,
+            dependencies.factory().createShard(index, thread, readExecutor),
+            thread,
+            dependencies.nodeName(),
+            dependencies.leadershipListener(),
+            listener -> dependencies.journal().startReplica(index, voterNames, thread, listener));
+    host.setWorkers(workerSessions);
+    hosts.put(index, host);
+  }
+
+  /** Stops using the replica of {@code index}, if there is one. */
+  public void removeHost(int index) {
+    ShardHost host = hosts.remove(index);
+    if (host != null) {
+      host.stopTicks();
     }
   }
 
@@ -110,7 +118,8 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
     return overloadDetector.findOverloadCause(getMaxThreadLag()) != null;
   }
 
-  public void setWorkers(List<? extends WorkerSession> sessions) {
+  public synchronized void setWorkers(List<? extends WorkerSession> sessions) {
+    workerSessions = sessions;
     hosts.values().forEach(host -> host.setWorkers(sessions));
   }
 

@@ -1,5 +1,6 @@
 package dev.baton.server.shard;
 
+import static com.google.common.base.Preconditions.checkState;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_NO_QUORUM;
 
 import dev.baton.core.Shard;
@@ -15,6 +16,7 @@ import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.LogEntry;
 import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
+import dev.baton.protocol.ReplicaMove;
 import dev.baton.protocol.TaskUpdate;
 import java.time.Duration;
 import java.util.List;
@@ -40,26 +42,31 @@ public final class ShardHost {
   private final int index;
   private final Shard shard;
   private final ShardThread thread;
-  private final List<String> peerNames;
+  private final String nodeName;
+  private final Runnable tickListener;
   private final LeadershipListener leadershipListener;
   private final Replica replica;
   private volatile long leaderTerm;
   private volatile boolean handingOver;
 
+  /** Confined to the shard's thread. It must not overlap a handover. */
+  private CompletableFuture<Void> voterChange = CompletableFuture.completedFuture(null);
+
   ShardHost(
       int index,
       Shard shard,
       ShardThread thread,
-      List<String> peerNames,
+      String nodeName,
       LeadershipListener leadershipListener,
       Function<ReplicaListener, Replica> startReplica) {
     this.index = index;
     this.shard = shard;
     this.thread = thread;
-    this.peerNames = peerNames;
+    this.nodeName = nodeName;
     this.leadershipListener = leadershipListener;
     replica = startReplica.apply(new Listener());
-    thread.addTickListener(() -> runGuarded(shard::tick));
+    tickListener = () -> runGuarded(shard::tick);
+    thread.addTickListener(tickListener);
   }
 
   public int getIndex() {
@@ -84,11 +91,41 @@ public final class ShardHost {
   public void startHandover(String successorName) {
     execute(
         () -> {
-          if (shard.prepareHandover(() -> replica.transferLeadership(successorName))) {
+          if (voterChange.isDone()
+              && shard.prepareHandover(() -> replica.transferLeadership(successorName))) {
             handingOver = true;
             logger.info("Handing over shard={} to node={}", index, successorName);
           }
         });
+  }
+
+  /** See {@link Replica#replaceVoter}. Fails unless this replica actively leads in {@code term}. */
+  public CompletableFuture<Void> replaceVoter(long term, ReplicaMove move) {
+    return CompletableFuture.completedFuture(null)
+        .thenComposeAsync(
+            _ -> {
+              checkState(
+                  isActiveLeader() && leaderTerm == term,
+                  "The leadership of shard=%s in term=%s has ended",
+                  index,
+                  term);
+              voterChange = replica.replaceVoter(move.getSourceName(), move.getTargetName());
+              return voterChange;
+            },
+            thread);
+  }
+
+  /** See {@link Shard#isDrained}. */
+  public CompletableFuture<Boolean> checkDrained() {
+    return inspectShard(Shard::isDrained);
+  }
+
+  ShardThread getThread() {
+    return thread;
+  }
+
+  void stopTicks() {
+    thread.removeTickListener(tickListener);
   }
 
   public void submitUpdate(WorkerSession session, TaskUpdate update) {
@@ -155,6 +192,8 @@ public final class ShardHost {
     } catch (RuntimeException e) {
       logger.error("Unexpected failure in shard={} term={}", index, leaderTerm, e);
       if (shard.isLeader()) {
+        List<String> peerNames =
+            replica.getVoterNames().stream().filter(name -> !name.equals(nodeName)).toList();
         replica.transferLeadership(
             peerNames.stream()
                 .filter(replica::isFollowerCurrent)

@@ -41,6 +41,10 @@ final class ShardThread implements Executor, AutoCloseable {
     tickListeners.add(listener);
   }
 
+  void removeTickListener(Runnable listener) {
+    tickListeners.remove(listener);
+  }
+
   /** Returns for how long the next tick has been waiting behind other work. */
   Duration getLag() {
     return Duration.ofNanos(Math.max(0, System.nanoTime() - nextTickNanos));

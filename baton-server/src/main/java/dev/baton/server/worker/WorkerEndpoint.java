@@ -16,21 +16,26 @@ import java.util.Set;
 public final class WorkerEndpoint implements Handler<RoutingContext> {
   private static final int WORKER_IDLE_TIMEOUT_MILLIS = 3_000;
 
-  private final ServerMessage welcome;
+  private final Welcome.Builder welcome;
   private final LocalShards shards;
   private final Set<WorkerSession> sessions = new LinkedHashSet<>();
 
-  /** {@code serverUrls} has the HTTP API base URL of every server, by node name. */
-  public WorkerEndpoint(String nodeName, Map<String, String> serverUrls, LocalShards shards) {
+  public WorkerEndpoint(String nodeName, LocalShards shards) {
     this.shards = shards;
     welcome =
-        ServerMessage.newBuilder()
-            .setWelcome(
-                Welcome.newBuilder()
-                    .setNodeName(nodeName)
-                    .putAllServerUrls(serverUrls)
-                    .setIdleTimeoutMillis(WORKER_IDLE_TIMEOUT_MILLIS))
-            .build();
+        Welcome.newBuilder().setNodeName(nodeName).setIdleTimeoutMillis(WORKER_IDLE_TIMEOUT_MILLIS);
+  }
+
+  /** Tells the workers the HTTP API base URL of every server, by node name. */
+  public synchronized void setServerUrls(Map<String, String> serverUrls) {
+    if (!serverUrls.equals(welcome.getServerUrlsMap())) {
+      welcome.clearServerUrls().putAllServerUrls(serverUrls);
+      sessions.forEach(this::sendWelcome);
+    }
+  }
+
+  private void sendWelcome(WorkerSession session) {
+    session.sendMessage(ServerMessage.newBuilder().setWelcome(welcome).build());
   }
 
   /** Vert.x answers 400 to a request that is not a WebSocket handshake. */
@@ -49,7 +54,7 @@ public final class WorkerEndpoint implements Handler<RoutingContext> {
   }
 
   synchronized void addSession(WorkerSession session) {
-    session.sendMessage(welcome);
+    sendWelcome(session);
     sessions.add(session);
     shards.setWorkers(List.copyOf(sessions));
   }

@@ -308,6 +308,55 @@ paths:
           description: Nodes, shards and workers.
           content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster/nodes/{name}:
+    put:
+      operationId: addNode
+      tags: [cluster]
+      summary: Adds a server, or ends its drain.
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/Name"
+        - {name: new_region, in: query, schema: {type: boolean, default: false}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/AddNodeRequest"}}}
+      responses:
+        "202":
+          description: The change is saved. Replicas move in the background.
+          content: {application/json: {schema: {$ref: "#/components/schemas/MembershipChange"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster/nodes/{name}/drain:
+    post:
+      operationId: drainNode
+      tags: [cluster]
+      summary: Moves a server's replicas to other servers.
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/Name"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/OperatorRequest"}}}
+      responses:
+        "202":
+          description: The change is saved. Replicas move in the background.
+          content: {application/json: {schema: {$ref: "#/components/schemas/MembershipChange"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster/nodes/{name}/remove:
+    post:
+      operationId: removeNode
+      tags: [cluster]
+      summary: Moves a live or dead server's replicas, and then removes it.
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/Name"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/OperatorRequest"}}}
+      responses:
+        "202":
+          description: The change is saved. Replicas move in the background.
+          content: {application/json: {schema: {$ref: "#/components/schemas/MembershipChange"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /healthz:
     get:
       operationId: getHealth
@@ -585,6 +634,29 @@ components:
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         shards: {type: array, items: {$ref: "#/components/schemas/Shard"}}
         workers: {type: array, items: {$ref: "#/components/schemas/Worker"}}
+        membership_version: {type: integer, format: int64}
+        rebalancing: {type: boolean}
+        moves: {type: array, items: {$ref: "#/components/schemas/ReplicaMove"}}
+    ReplicaMove:
+      type: object
+      required: [shard, source, target]
+      properties:
+        shard: {type: integer}
+        source: {type: string}
+        target: {type: string}
+    AddNodeRequest:
+      type: object
+      required: [region, address, reason]
+      properties:
+        region: {type: string}
+        address: {type: string}
+        reason: {type: string}
+    MembershipChange:
+      type: object
+      required: [name, membership_version]
+      properties:
+        name: {type: string}
+        membership_version: {type: integer, format: int64}
     Node:
       type: object
       required: [name, region, address, reachable, ready]
@@ -592,6 +664,7 @@ components:
         name: {type: string}
         region: {type: string}
         address: {type: string}
+        state: {type: string, enum: [active, draining, removing]}
         reachable: {type: boolean}
         ready: {type: boolean}
         draining: {type: boolean}

@@ -8,6 +8,9 @@ import dev.baton.protocol.Hello;
 import dev.baton.protocol.NodeStatus;
 import dev.baton.protocol.TaskType;
 import dev.baton.server.config.NodeConfig;
+import dev.baton.server.membership.InitialMembership;
+import dev.baton.server.membership.Placement;
+import dev.baton.server.membership.TestNodes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -144,15 +147,15 @@ class HandoverPlannerTest {
   }
 
   private void startCluster(int nodesPerRegion, String leaderRegion) {
-    var nodes = PlacementTest.createNodes(nodesPerRegion, nodesPerRegion, nodesPerRegion);
-    var placement = new Placement(nodes, SHARD_COUNT);
+    var nodes = TestNodes.createNodes(nodesPerRegion, nodesPerRegion, nodesPerRegion);
+    var placement = new Placement(InitialMembership.createProposal(nodes, SHARD_COUNT));
     for (NodeConfig node : nodes) {
       liveNodes.put(node.name(), NodeStatus.newBuilder().setReady(true));
       planners.put(
           node.name(),
           new HandoverPlanner(
               node.name(),
-              placement,
+              () -> placement,
               name -> publishedStatuses.getOrDefault(name, NodeStatus.getDefaultInstance()),
               (_, name) -> !laggingNodeNames.contains(name),
               nowNanos));

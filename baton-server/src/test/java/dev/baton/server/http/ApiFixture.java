@@ -10,6 +10,7 @@ import dev.baton.server.config.ConfigLoader;
 import dev.baton.server.config.SecurityConfig;
 import dev.baton.server.config.SecurityConfig.Mode;
 import dev.baton.server.http.exchange.HttpLimits;
+import dev.baton.server.membership.InitialMembership;
 import dev.baton.server.security.ServerSecurity;
 import dev.baton.server.security.TestCredentials;
 import io.vertx.core.Vertx;
@@ -21,6 +22,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 
 /** The HTTP API on an ephemeral port, in front of a {@link FakeCluster}. */
 final class ApiFixture implements AutoCloseable {
@@ -47,6 +49,10 @@ final class ApiFixture implements AutoCloseable {
         new ApiBackend(
             cluster,
             cluster,
+            change ->
+                CompletableFuture.completedFuture(
+                        InitialMembership.createProposal(config.nodes(), 1))
+                    .thenApply(change),
             cluster,
             context -> context.request().toWebSocket(),
             context -> context.end("metrics"));

@@ -53,6 +53,9 @@ class AuthorizationTest {
       POST /v1/providers/{name}/pause operator
       POST /v1/providers/{name}/resume operator
       GET /v1/cluster viewer operator
+      PUT /v1/cluster/nodes/{name} operator
+      POST /v1/cluster/nodes/{name}/drain operator
+      POST /v1/cluster/nodes/{name}/remove operator
       GET /metrics viewer operator
       GET /v1/worker worker
       """;

@@ -5,6 +5,8 @@ import com.google.protobuf.TextFormat;
 import dev.baton.protocol.CallCounters;
 import dev.baton.protocol.EffectKeys;
 import dev.baton.protocol.EffectSummary;
+import dev.baton.protocol.MemberState;
+import dev.baton.protocol.Membership;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.TaskSnapshot;
 import dev.baton.protocol.TaskType;
@@ -71,7 +73,8 @@ final class Samples {
         "a1",
         List.of(createNode("a", true), createNode("b", true), createNode("c", false)),
         List.of(new ShardInfo(0, "a1", 2, List.of("a1", "b1", "c1"))),
-        List.of(new WorkerInfo("<i>worker</i>", "b", List.of(type), List.of("a1", "b1"))));
+        List.of(new WorkerInfo("<i>worker</i>", "b", List.of(type), List.of("a1", "b1"))),
+        Membership.getDefaultInstance());
   }
 
   private static EffectSummary createEffect(String taskId, int index) {
@@ -98,6 +101,7 @@ final class Samples {
         region + "1",
         region,
         "127.0.0.1:7100",
+        MemberState.MEMBER_STATE_ACTIVE,
         isReachable,
         isReachable,
         false,

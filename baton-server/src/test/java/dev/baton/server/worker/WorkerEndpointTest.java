@@ -27,7 +27,6 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -45,8 +44,7 @@ class WorkerEndpointTest {
 
   private final Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1));
   private final LocalShards shards = new LocalShards(new OverloadDetector());
-  private final WorkerEndpoint endpoint =
-      new WorkerEndpoint("a1", Map.of("a1", "http://localhost"), shards);
+  private final WorkerEndpoint endpoint = new WorkerEndpoint("a1", shards);
   private final HttpServer server = startServer();
   private final WebSocketClient client = vertx.createWebSocketClient();
   private final Queue<ServerMessage> receivedMessages = new ConcurrentLinkedQueue<>();

@@ -1,11 +1,15 @@
 package dev.baton.server.http.document;
 
 import dev.baton.protocol.CallCounters;
+import dev.baton.protocol.Membership;
+import dev.baton.protocol.ReplicaMove;
 import dev.baton.protocol.TaskType;
 import dev.baton.server.cluster.ClusterStatus;
 import dev.baton.server.cluster.ClusterStatus.NodeInfo;
 import dev.baton.server.cluster.ClusterStatus.ShardInfo;
 import dev.baton.server.cluster.ClusterStatus.WorkerInfo;
+import dev.baton.server.membership.MovePlanner;
+import dev.baton.server.membership.Placement;
 import java.io.IOException;
 
 /** The nodes, shards and workers of the cluster. */
@@ -19,12 +23,28 @@ public final class ClusterDocuments {
     json.writeObjects("nodes", status.nodes(), ClusterDocuments::writeNode);
     json.writeObjects("shards", status.shards(), ClusterDocuments::writeShard);
     json.writeObjects("workers", status.workers(), ClusterDocuments::writeWorker);
+    writeMembership(json, status.membership());
+  }
+
+  private static void writeMembership(JsonOutput json, Membership membership) throws IOException {
+    json.writeNumberField("membership_version", membership.getVersion());
+    json.writeBooleanField("rebalancing", MovePlanner.isRebalancing(membership));
+    json.writeObjects(
+        "moves",
+        new Placement(membership).listMovingShards(),
+        (output, shard) -> {
+          ReplicaMove move = membership.getShards(shard).getMove();
+          output.writeNumberField("shard", shard);
+          output.writeStringField("source", move.getSourceName());
+          output.writeStringField("target", move.getTargetName());
+        });
   }
 
   private static void writeNode(JsonOutput json, NodeInfo node) throws IOException {
     json.writeStringField("name", node.name());
     json.writeStringField("region", node.region());
     json.writeStringField("address", node.address());
+    json.writeStringField("state", EnumNames.MEMBER_STATES.getName(node.state()));
     json.writeBooleanField("reachable", node.reachable());
     json.writeBooleanField("ready", node.ready());
     json.writeBooleanField("draining", node.draining());

@@ -3,6 +3,7 @@ package dev.baton.server.http.document;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableBiMap;
 import dev.baton.protocol.Interruption;
+import dev.baton.protocol.MemberState;
 import dev.baton.protocol.Outcome;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepState;
@@ -19,6 +20,9 @@ public final class EnumNames<E extends Enum<E>> {
   static final EnumNames<StepState> STEP_STATES = new EnumNames<>(StepState.class, "STEP_STATE_");
   static final EnumNames<Interruption> INTERRUPTIONS =
       new EnumNames<>(Interruption.class, "INTERRUPTION_");
+
+  static final EnumNames<MemberState> MEMBER_STATES =
+      new EnumNames<>(MemberState.class, "MEMBER_STATE_");
 
   private final ImmutableBiMap<E, String> names;
 

@@ -1,5 +1,20 @@
 package dev.baton.server.http.endpoint;
 
+import static dev.baton.protocol.ResultCode.RESULT_CODE_COMMIT_UNKNOWN;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_DUPLICATE;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_EFFECT_NOT_FOUND;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_INVALID_TASK_STATE;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_LIMIT_EXCEEDED;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_NOT_LEADER;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_NO_QUORUM;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_OK;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_OUTCOME_CONFLICT;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_OVERLOADED;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_SIGNAL_CONFLICT;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_STALE_COMMAND;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_TASK_ID_CONFLICT;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_TASK_NOT_FOUND;
+
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.EffectKeys;
@@ -90,7 +105,7 @@ public final class ShardClient {
     return TaskHash.getShard(TaskHash.computeSlot(taskId), shardCount);
   }
 
-  private static ApiException convertRefusal(ResultCode resultCode, String message) {
+  static ApiException convertRefusal(ResultCode resultCode, String message) {
     ErrorCode code =
         switch (resultCode) {
           case RESULT_CODE_NOT_LEADER, RESULT_CODE_NO_QUORUM -> ErrorCode.NO_QUORUM;

@@ -1,12 +1,10 @@
-package dev.baton.server.cluster;
+package dev.baton.server.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import com.google.common.net.HostAndPort;
 import dev.baton.server.config.NodeConfig;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -14,25 +12,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class PlacementTest {
-  /** Names the nodes a1, a2, b1 and so on. */
-  static List<NodeConfig> createNodes(int... countsByRegion) {
-    List<NodeConfig> nodes = new ArrayList<>();
-    for (int regionIndex = 0; regionIndex < countsByRegion.length; regionIndex++) {
-      String region = Character.toString('a' + regionIndex);
-      for (int number = 1; number <= countsByRegion[regionIndex]; number++) {
-        nodes.add(new NodeConfig(region + number, region, HostAndPort.fromParts("localhost", 1)));
-      }
-    }
-    return nodes;
-  }
-
+class InitialMembershipTest {
   @ParameterizedTest
   @CsvSource({"1,1,1,24", "2,2,2,24", "3,3,3,24", "1,2,5,24", "10,10,10,96", "4,4,4,1"})
   void spreadsReplicasAndLeadersEvenly(int countA, int countB, int countC, int shardCount) {
-    List<NodeConfig> nodes = createNodes(countA, countB, countC);
+    List<NodeConfig> nodes = TestNodes.createNodes(countA, countB, countC);
 
-    var placement = new Placement(nodes, shardCount);
+    var placement = new Placement(InitialMembership.createProposal(nodes, shardCount));
 
     Multiset<String> leaderNames = HashMultiset.create();
     for (int shard = 0; shard < shardCount; shard++) {
@@ -49,8 +35,11 @@ class PlacementTest {
 
   @Test
   void ignoresOrderOfNodes() {
-    var placement = new Placement(createNodes(2, 3, 2), 24);
-    var reversedPlacement = new Placement(createNodes(2, 3, 2).reversed(), 24);
+    var placement =
+        new Placement(InitialMembership.createProposal(TestNodes.createNodes(2, 3, 2), 24));
+    var reversedPlacement =
+        new Placement(
+            InitialMembership.createProposal(TestNodes.createNodes(2, 3, 2).reversed(), 24));
 
     for (int shard = 0; shard < 24; shard++) {
       assertThat(reversedPlacement.getReplicaNames(shard))

@@ -1,0 +1,103 @@
+package dev.baton.server.membership;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Lists;
+import com.google.common.net.HostAndPort;
+import dev.baton.protocol.Member;
+import dev.baton.protocol.MemberState;
+import dev.baton.protocol.Membership;
+import dev.baton.server.config.NodeConfig;
+
+/**
+ * An operator's changes. Each is idempotent, and throws {@link IllegalArgumentException} with the
+ * reason if it is not allowed.
+ */
+public final class MembershipChanges {
+  private static final int REGION_COUNT = 3;
+
+  private MembershipChanges() {}
+
+  static Member createMember(NodeConfig node) {
+    return Member.newBuilder()
+        .setName(node.name())
+        .setRegion(node.region())
+        .setAddress(node.address().toString())
+        .build();
+  }
+
+  /** Adds {@code node}. If it is a member, makes it active again and updates its address. */
+  public static Membership addNode(
+      Membership membership, NodeConfig node, boolean allowsNewRegion) {
+    var placement = new Placement(membership);
+    checkArgument(
+        !membership.getRemovedNamesList().contains(node.name()),
+        "node=%s was removed, and a name is never used again. Choose another name.",
+        node.name());
+    for (Member other : placement.listMembers()) {
+      checkArgument(
+          other.getName().equals(node.name())
+              || !node.sharesPortWith(
+                  new NodeConfig(
+                      other.getName(),
+                      other.getRegion(),
+                      HostAndPort.fromString(other.getAddress()))),
+          "The ports of address=%s overlap those of node=%s at address=%s.",
+          node.address(),
+          other.getName(),
+          other.getAddress());
+    }
+    Member existing = placement.findMember(node.name());
+    if (existing != null) {
+      checkArgument(
+          existing.getRegion().equals(node.region()),
+          "node=%s is in region=%s, and cannot move to region=%s.",
+          node.name(),
+          existing.getRegion(),
+          node.region());
+      return replaceMember(membership, existing, createMember(node));
+    }
+    checkArgument(
+        allowsNewRegion || placement.listActiveRegions().contains(node.region()),
+        "region=%s is not one of %s. To replace a region, pass --new-region (new_region=true in the API).",
+        node.region(),
+        placement.listActiveRegions());
+    return membership.toBuilder().addMembers(createMember(node)).build();
+  }
+
+  public static Membership drainNode(Membership membership, String nodeName) {
+    return deactivateNode(membership, nodeName, MemberState.MEMBER_STATE_DRAINING);
+  }
+
+  public static Membership removeNode(Membership membership, String nodeName) {
+    return membership.getRemovedNamesList().contains(nodeName)
+        ? membership
+        : deactivateNode(membership, nodeName, MemberState.MEMBER_STATE_REMOVING);
+  }
+
+  private static Membership deactivateNode(
+      Membership membership, String nodeName, MemberState state) {
+    Member member = new Placement(membership).findMember(nodeName);
+    checkArgument(
+        member != null,
+        "node=%s is not one of %s.",
+        nodeName,
+        Lists.transform(membership.getMembersList(), Member::getName));
+    Membership changed =
+        replaceMember(membership, member, member.toBuilder().setState(state).build());
+    checkArgument(
+        new Placement(changed).listActiveRegions().size() >= REGION_COUNT,
+        "node=%s is the last active server of region=%s, and every shard needs a replica in each of %s regions. First add a server in that region or in a new one.",
+        nodeName,
+        member.getRegion(),
+        REGION_COUNT);
+    return changed;
+  }
+
+  private static Membership replaceMember(
+      Membership membership, Member member, Member replacement) {
+    return membership.toBuilder()
+        .setMembers(membership.getMembersList().indexOf(member), replacement)
+        .build();
+  }
+}

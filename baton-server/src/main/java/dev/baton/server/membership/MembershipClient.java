@@ -1,0 +1,97 @@
+package dev.baton.server.membership;
+
+import static dev.baton.protocol.ResultCode.RESULT_CODE_COMMIT_UNKNOWN;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_DUPLICATE;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_NO_QUORUM;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_OK;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_STALE_COMMAND;
+
+import dev.baton.protocol.Command;
+import dev.baton.protocol.CommandResult;
+import dev.baton.protocol.Membership;
+import dev.baton.protocol.Query;
+import dev.baton.protocol.QueryResult;
+import dev.baton.server.routing.ShardRouter;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+
+/** Reads and changes the membership linearizably, through the shard that holds it. */
+public final class MembershipClient implements MembershipUpdater {
+  static final int SHARD = 0;
+  private static final int MAX_ATTEMPT_COUNT = 10;
+  private static final Query QUERY = Query.newBuilder().setGetMembership(true).build();
+
+  private final ShardRouter router;
+  private final LocalMembership local;
+
+  public MembershipClient(ShardRouter router, LocalMembership local) {
+    this.router = router;
+    this.local = local;
+  }
+
+  /** Yields a version that is at least as new as every version saved before this call. */
+  CompletableFuture<Placement> readPlacement() {
+    var reply = new CompletableFuture<QueryResult>();
+    router.submitQuery(SHARD, QUERY, reply::complete);
+    return reply.thenApply(
+        result -> {
+          if (result.getCode() != RESULT_CODE_OK) {
+            throw new MembershipUnavailableException(result.getCode(), result.getMessage());
+          }
+          local.adoptIfNewer(result.getMembership());
+          if (!local.getPlacement().isEstablished()) {
+            throw new MembershipUnavailableException(
+                RESULT_CODE_NO_QUORUM, "This server has not joined the cluster.");
+          }
+          return local.getPlacement();
+        });
+  }
+
+  @Override
+  public CompletableFuture<Membership> updateMembership(UnaryOperator<Membership> change) {
+    return attemptUpdate(change, 1);
+  }
+
+  private CompletableFuture<Membership> attemptUpdate(
+      UnaryOperator<Membership> change, int attempt) {
+    return readPlacement()
+        .thenCompose(
+            placement ->
+                compareAndSet(placement.membership(), change.apply(placement.membership())))
+        .thenCompose(
+            saved -> {
+              if (saved.isEmpty() && attempt == MAX_ATTEMPT_COUNT) {
+                // A retry inside the router can report a saved change as stale.
+                throw new MembershipUnavailableException(
+                    RESULT_CODE_COMMIT_UNKNOWN,
+                    "The membership keeps changing. Repeat the request.");
+              }
+              return saved
+                  .map(CompletableFuture::completedFuture)
+                  .orElseGet(() -> attemptUpdate(change, attempt + 1));
+            });
+  }
+
+  /** Yields nothing if {@code expected} is no longer the current version. */
+  CompletableFuture<Optional<Membership>> compareAndSet(Membership expected, Membership changed) {
+    if (changed.equals(expected)) {
+      return CompletableFuture.completedFuture(Optional.of(expected));
+    }
+    Membership update = changed.toBuilder().setVersion(expected.getVersion() + 1).build();
+    var reply = new CompletableFuture<CommandResult>();
+    router.submitCommand(
+        SHARD, Command.newBuilder().setUpdateMembership(update).build(), reply::complete);
+    return reply.thenApply(
+        result ->
+            switch (result.getCode()) {
+              case RESULT_CODE_OK, RESULT_CODE_DUPLICATE -> {
+                local.adoptIfNewer(update);
+                yield Optional.of(update);
+              }
+              case RESULT_CODE_STALE_COMMAND -> Optional.empty();
+              default ->
+                  throw new MembershipUnavailableException(result.getCode(), result.getMessage());
+            });
+  }
+}

@@ -1,0 +1,48 @@
+package dev.baton.server.membership;
+
+import dev.baton.protocol.Membership;
+import dev.baton.protocol.NodeStatus;
+import dev.baton.server.shard.LocalShards;
+import dev.baton.server.shard.ShardHost;
+import java.util.function.Function;
+
+/** Saves the steps of the {@link MovePlanner} while this server leads the membership's shard. */
+public final class MoveCoordinator {
+  private final LocalMembership local;
+  private final MembershipClient client;
+  private final LocalShards shards;
+  private final Function<String, NodeStatus> statuses;
+  private long balancedVersion;
+
+  public MoveCoordinator(
+      LocalMembership local,
+      MembershipClient client,
+      LocalShards shards,
+      Function<String, NodeStatus> statuses) {
+    this.local = local;
+    this.client = client;
+    this.shards = shards;
+    this.statuses = statuses;
+  }
+
+  /** Blocks. */
+  public void tick() {
+    ShardHost host = shards.findHost(MembershipClient.SHARD);
+    Membership membership = local.getPlacement().membership();
+    if (host == null || !host.isActiveLeader() || membership.getVersion() == balancedVersion) {
+      return;
+    }
+    if (!MovePlanner.isRebalancing(membership)) {
+      balancedVersion = membership.getVersion();
+    } else if (!planSteps(membership).equals(membership)) {
+      var _ = RetriedSteps.awaitSuccess(client.updateMembership(this::planSteps));
+    }
+  }
+
+  private Membership planSteps(Membership membership) {
+    return MovePlanner.planSteps(
+        membership,
+        name -> statuses.apply(name).getMembershipVersion() > 0,
+        name -> statuses.apply(name).getRunningReplicaCount() > 0);
+  }
+}

@@ -1,0 +1,218 @@
+package dev.baton.server.membership;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
+import dev.baton.protocol.Member;
+import dev.baton.protocol.MemberState;
+import dev.baton.protocol.Membership;
+import dev.baton.protocol.ReplicaMove;
+import dev.baton.protocol.ShardAssignment;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes the next steps toward an even placement on the active members.
+ *
+ * <p>Invariant: a shard's voters are in three different regions, before and after each move.
+ */
+public final class MovePlanner {
+  /** Limits the copying, and the handovers, that compete with running tasks. */
+  private static final int MAX_MOVES_PER_TARGET = 2;
+
+  private final Placement placement;
+  private final Predicate<String> isReachable;
+  private final Membership.Builder plan;
+  private final ListMultimap<String, String> activeNamesByRegion;
+
+  // As they will be after the pending moves.
+  private final Multiset<String> replicaCounts = HashMultiset.create();
+  private final Multiset<String> leaderCounts = HashMultiset.create();
+  private final Multiset<String> moveTargets = HashMultiset.create();
+
+  private MovePlanner(Membership membership, Predicate<String> isReachable) {
+    this.isReachable = isReachable;
+    placement = new Placement(membership);
+    plan = membership.toBuilder();
+    activeNamesByRegion = Multimaps.index(placement.listActiveNames(), placement::getRegion);
+    for (ShardAssignment assignment : membership.getShardsList()) {
+      replicaCounts.addAll(assignment.getReplicaNamesList());
+      leaderCounts.add(assignment.getReplicaNames(0));
+    }
+    placement.listMovingShards().forEach(this::countMove);
+  }
+
+  /**
+   * Returns {@code membership} itself if there is nothing to do now.
+   *
+   * @param runsReplicas whether a server is known to still run a replica, whose open calls need its
+   *     connections
+   */
+  static Membership planSteps(
+      Membership membership, Predicate<String> isReachable, Predicate<String> runsReplicas) {
+    var planner = new MovePlanner(membership, isReachable);
+    planner.planMoves();
+    if (planner.moveTargets.isEmpty()) {
+      planner.balancePreferredLeaders();
+    }
+    planner.removeEmptyMembers(runsReplicas);
+    return planner.plan.build();
+  }
+
+  /** Returns whether a step is pending, or would be if every server were reachable. */
+  public static boolean isRebalancing(Membership membership) {
+    return !new Placement(membership).listMovingShards().isEmpty()
+        || !planSteps(membership, _ -> true, _ -> false).equals(membership);
+  }
+
+  /** Completes or cancels the move of {@code shard}. */
+  static Membership finishMove(Membership membership, int shard, boolean isCommitted) {
+    ShardAssignment assignment = membership.getShards(shard);
+    ReplicaMove move = assignment.getMove();
+    ShardAssignment.Builder finished = assignment.toBuilder().clearMove();
+    if (isCommitted) {
+      finished.setReplicaNames(
+          assignment.getReplicaNamesList().indexOf(move.getSourceName()), move.getTargetName());
+    }
+    return membership.toBuilder().setShards(shard, finished).build();
+  }
+
+  private void planMoves() {
+    Comparator<String> sourceOrder =
+        Comparator.comparing(placement::isActive)
+            .thenComparingInt(name -> -replicaCounts.count(name));
+    boolean hasPlannedMove;
+    do {
+      hasPlannedMove =
+          List.copyOf(replicaCounts.elementSet()).stream()
+              .sorted(sourceOrder)
+              .anyMatch(this::tryPlanMove);
+    } while (hasPlannedMove);
+  }
+
+  private boolean tryPlanMove(String sourceName) {
+    boolean isEvacuation = !placement.isActive(sourceName);
+    for (int shard : listMovableShards(sourceName)) {
+      String targetName = selectTarget(shard, sourceName);
+      if (targetName != null
+          && moveTargets.count(targetName) < MAX_MOVES_PER_TARGET
+          && (isEvacuation || improvesBalance(shard, sourceName, targetName))) {
+        plan.getShardsBuilder(shard)
+            .getMoveBuilder()
+            .setSourceName(sourceName)
+            .setTargetName(targetName);
+        countMove(shard);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A target inherits the preference, so a source with surplus leaders gives those up first. */
+  private List<Integer> listMovableShards(String sourceName) {
+    boolean hasSurplusLeaders =
+        leaderCounts.count(sourceName) * placement.listActiveNames().size()
+            > placement.getShardCount();
+    return placement
+        .filterShards(
+            shard ->
+                !plan.getShardsOrBuilder(shard).hasMove()
+                    && placement.getReplicaNames(shard).contains(sourceName))
+        .stream()
+        .sorted(
+            Comparator.comparing(
+                shard ->
+                    placement.getPreferredLeader(shard).equals(sourceName) != hasSurplusLeaders))
+        .toList();
+  }
+
+  private boolean improvesBalance(int shard, String sourceName, String targetName) {
+    return replicaCounts.count(sourceName) > replicaCounts.count(targetName) + 1
+        && placement.getReplicaNames(shard).stream().allMatch(isReachable);
+  }
+
+  /** A replica leaves its region only if the region has no active member. */
+  private @Nullable String selectTarget(int shard, String sourceName) {
+    String sourceRegion = placement.getRegion(sourceName);
+    List<String> usedRegions =
+        Lists.transform(placement.getReplicaNames(shard), placement::getRegion);
+    Stream<String> candidates =
+        activeNamesByRegion.containsKey(sourceRegion)
+            ? activeNamesByRegion.get(sourceRegion).stream()
+            : activeNamesByRegion.values().stream()
+                .filter(name -> !usedRegions.contains(placement.getRegion(name)));
+    return candidates
+        .filter(isReachable)
+        .min(Comparator.comparingInt(replicaCounts::count))
+        .orElse(null);
+  }
+
+  private void countMove(int shard) {
+    ReplicaMove move = plan.getShards(shard).getMove();
+    moveTargets.add(move.getTargetName());
+    transferCount(replicaCounts, move.getSourceName(), move.getTargetName());
+    if (placement.getPreferredLeader(shard).equals(move.getSourceName())) {
+      transferCount(leaderCounts, move.getSourceName(), move.getTargetName());
+    }
+  }
+
+  private void balancePreferredLeaders() {
+    for (String name : placement.listActiveNames()) {
+      var _ = tryShiftLeader(name, leaderCounts.count(name) - 2, Sets.newHashSet(name));
+    }
+  }
+
+  /**
+   * Passes one preference from {@code sourceName}, along a chain of shards if necessary, to a
+   * server that has at most {@code maxTargetCount}.
+   */
+  private boolean tryShiftLeader(String sourceName, int maxTargetCount, Set<String> visitedNames) {
+    for (ShardAssignment.Builder assignment : plan.getShardsBuilderList()) {
+      if (!assignment.getReplicaNames(0).equals(sourceName)) {
+        continue;
+      }
+      List<String> names =
+          assignment.getReplicaNamesList().stream()
+              .sorted(Comparator.comparingInt(leaderCounts::count))
+              .toList();
+      for (String name : names) {
+        if (placement.isActive(name)
+            && visitedNames.add(name)
+            && (leaderCounts.count(name) <= maxTargetCount
+                || tryShiftLeader(name, maxTargetCount, visitedNames))) {
+          assignment
+              .setReplicaNames(assignment.getReplicaNamesList().indexOf(name), sourceName)
+              .setReplicaNames(0, name);
+          transferCount(leaderCounts, sourceName, name);
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private void removeEmptyMembers(Predicate<String> runsReplicas) {
+    plan.clearMembers();
+    for (Member member : placement.listMembers()) {
+      if (member.getState() == MemberState.MEMBER_STATE_REMOVING
+          && placement.listShards(member.getName()).isEmpty()
+          && !runsReplicas.test(member.getName())) {
+        plan.addRemovedNames(member.getName());
+      } else {
+        plan.addMembers(member);
+      }
+    }
+  }
+
+  private static void transferCount(Multiset<String> counts, String sourceName, String targetName) {
+    counts.remove(sourceName);
+    counts.add(targetName);
+  }
+}

@@ -1,0 +1,92 @@
+package dev.baton.server.membership;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.protocol.Member;
+import dev.baton.protocol.MemberState;
+import dev.baton.protocol.Membership;
+import dev.baton.protocol.ShardAssignment;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Lookups in one version of the {@link Membership}. */
+public record Placement(Membership membership) {
+  /** Returns false for a server's own proposal, under which it must start no replica. */
+  public boolean isEstablished() {
+    return membership.getVersion() > 0;
+  }
+
+  public List<Member> listMembers() {
+    return membership.getMembersList();
+  }
+
+  public @Nullable Member findMember(String nodeName) {
+    for (Member member : listMembers()) {
+      if (member.getName().equals(nodeName)) {
+        return member;
+      }
+    }
+    return null;
+  }
+
+  public String getRegion(String nodeName) {
+    return requireNonNull(findMember(nodeName), nodeName).getRegion();
+  }
+
+  boolean isActive(String nodeName) {
+    Member member = findMember(nodeName);
+    return member != null && member.getState() == MemberState.MEMBER_STATE_ACTIVE;
+  }
+
+  List<String> listActiveNames() {
+    return listMembers().stream().map(Member::getName).filter(this::isActive).toList();
+  }
+
+  List<String> listActiveRegions() {
+    return listActiveNames().stream().map(this::getRegion).distinct().toList();
+  }
+
+  public int getShardCount() {
+    return membership.getShardsCount();
+  }
+
+  /** Returns the voters of {@code shard} before any pending move, the preferred leader first. */
+  public List<String> getReplicaNames(int shard) {
+    return membership.getShards(shard).getReplicaNamesList();
+  }
+
+  /** Returns the servers that must run a replica of {@code shard}, a move's target included. */
+  public List<String> listHolders(int shard) {
+    ShardAssignment assignment = membership.getShards(shard);
+    return assignment.hasMove()
+        ? assignment.toBuilder()
+            .addReplicaNames(assignment.getMove().getTargetName())
+            .getReplicaNamesList()
+        : assignment.getReplicaNamesList();
+  }
+
+  /** Returns the voters of {@code shard} that are not moving away. */
+  public List<String> listLeaderCandidates(int shard) {
+    String sourceName = membership.getShards(shard).getMove().getSourceName();
+    return getReplicaNames(shard).stream().filter(name -> !name.equals(sourceName)).toList();
+  }
+
+  public String getPreferredLeader(int shard) {
+    return getReplicaNames(shard).getFirst();
+  }
+
+  /** Returns the shards of which {@code nodeName} must run a replica. */
+  public List<Integer> listShards(String nodeName) {
+    return filterShards(shard -> listHolders(shard).contains(nodeName));
+  }
+
+  public List<Integer> listMovingShards() {
+    return filterShards(shard -> membership.getShards(shard).hasMove());
+  }
+
+  List<Integer> filterShards(IntPredicate filter) {
+    return IntStream.range(0, getShardCount()).filter(filter).boxed().toList();
+  }
+}

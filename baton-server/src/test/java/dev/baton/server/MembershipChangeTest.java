@@ -1,0 +1,132 @@
+package dev.baton.server;
+
+import static dev.baton.server.InProcessCluster.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.baton.sdk.BatonClient;
+import dev.baton.server.config.NodeConfig;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class MembershipChangeTest extends ServerTestBase {
+  private static final List<String> OLD_NAMES = List.of("a1", "b1", "c1");
+  private static final List<String> NEW_NAMES = List.of("a2", "b2", "c2");
+
+  private InProcessCluster cluster;
+
+  @BeforeEach
+  void startTasksOnThreeServers() throws Exception {
+    cluster =
+        createCluster(
+            "cluster", InProcessCluster.allocateNodes("a1", "b1", "c1", "a2", "b2", "c2"));
+    cluster.startMembers(OLD_NAMES);
+    startWorker(cluster);
+    startTasksAndAwaitCalls(createClient(cluster, "a1", TIMEOUT), "task");
+  }
+
+  @Test
+  void keepsTasksWhileEveryServerIsReplaced() throws Exception {
+    // The new servers reach each other before they are added, and must not create shards.
+    for (String name : NEW_NAMES) {
+      cluster.startServer(name);
+    }
+    for (String name : NEW_NAMES) {
+      addNode(name);
+    }
+    replyPermits.release(TASK_COUNT);
+    for (String name : OLD_NAMES) {
+      cluster.waitUntilReady("a2");
+      removeNode("a2", name);
+    }
+
+    waitForMembers("a2", NEW_NAMES);
+    for (String name : OLD_NAMES) {
+      cluster.stopServer(name);
+    }
+    cluster.stopServer("b2");
+    cluster.startServer("b2");
+    cluster.stopServer("c2");
+
+    assertTasksComplete(createClient(cluster, "b2", TIMEOUT), "task");
+    assertThat(receivedKeys).hasSize(TASK_COUNT).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void rebuildsReplicasOfDeadServer() throws Exception {
+    replyPermits.release(TASK_COUNT);
+    assertTasksComplete(createClient(cluster, "b1", TIMEOUT), "task");
+    cluster.stopServer("a1");
+
+    cluster.startServer("a2");
+    addNode("a2");
+    removeNode("b1", "a1");
+
+    waitForMembers("b1", List.of("a2", "b1", "c1"));
+    cluster.stopServer("b1");
+    assertTasksComplete(createClient(cluster, "a2", TIMEOUT), "task");
+  }
+
+  @Test
+  void cancelsMovesToServerThatDiesAndIsRemoved() throws Exception {
+    replyPermits.release(TASK_COUNT);
+    BatonClient client = createClient(cluster, "b1", TIMEOUT);
+    assertTasksComplete(client, "task");
+    cluster.startServer("a2");
+    addNode("a2");
+    await()
+        .atMost(TIMEOUT)
+        .pollInterval(Duration.ofMillis(10))
+        .until(() -> fetchCluster("b1").at("/nodes/3/replica_count").asInt() > 0);
+    cluster.stopServer("a2");
+
+    removeNode("b1", "a2");
+
+    waitForMembers("b1", OLD_NAMES);
+    cluster.stopServer("c1");
+    assertTasksComplete(client, "task");
+  }
+
+  private void addNode(String name) {
+    NodeConfig node = cluster.getNode(name);
+    String body =
+        "{\"region\":\"%s\",\"address\":\"%s\",\"reason\":\"test\"}"
+            .formatted(node.region(), node.address());
+    submitChange("b1", "PUT", name, body);
+  }
+
+  private void removeNode(String serverName, String name) {
+    submitChange(serverName, "POST", name + "/remove", "{\"reason\":\"test\"}");
+  }
+
+  /** Repeats the request during an election, as clients do. */
+  private void submitChange(String serverName, String method, String path, String body) {
+    var response =
+        await()
+            .atMost(TIMEOUT)
+            .until(
+                () -> cluster.sendRequest(serverName, method, "/v1/cluster/nodes/" + path, body),
+                reply -> reply.statusCode() != 503);
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(202);
+  }
+
+  private JsonNode fetchCluster(String serverName) throws Exception {
+    return new ObjectMapper().readTree(cluster.fetchPath(serverName, "/v1/cluster").body());
+  }
+
+  private void waitForMembers(String serverName, List<String> expectedNames) {
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () -> {
+              JsonNode status = fetchCluster(serverName);
+              assertThat(status.path("nodes").findValuesAsText("name"))
+                  .as("%s", status)
+                  .hasSameElementsAs(expectedNames);
+            });
+  }
+}

@@ -1,0 +1,32 @@
+# Membership and replica moves
+
+## Problem
+
+Placement was first computed from the configuration file. Adding a node to that file gave existing shards other voters, and three new
+nodes could have created an empty shard among themselves. Servers must be added and removed under load, through region failures and old disks.
+
+## Options
+
+Only the last was built. The others were rejected by reasoning, not by measurement.
+
+| Option | Verdict |
+|---|---|
+| Edit the configuration file, and let servers converge | Files change at different times, so two servers can pull one shard in different directions. Nothing can refuse an unsafe change. |
+| A separate Raft group for metadata | One more group to bootstrap, rejoin and move, for a record of a few kilobytes. |
+| One record in shard 0, changed by compare-and-set | It reuses routing, snapshots and moves. Every server keeps a copy on disk, so only changes depend on shard 0. |
+
+## Decisions
+
+- **A new cluster needs unanimity.** A server without a saved membership starts no replica until a peer gives it one, or until every configured node proposes
+  the same one. A cluster that never changes writes nothing to shard 0.
+- **The leader of shard 0 plans moves; each shard's own leader ends them.** Only that leader knows whether the Raft change has begun, so only it can cancel safely.
+  It reads the membership linearizably within its term before each step, and saves the outcome only against that same version.
+- **Deleting a replica needs a quorum read.** A server that lost its copy of the membership could otherwise adopt an older version from a lagging peer, and delete a voter.
+- **A member is removed only when it runs no replica or is unreachable.** A former leader needs its connections to deliver the results of open calls.
+- **Preferred leaders are rebalanced along chains of shards.** A preference can move only among a shard's three replicas, so single swaps can stop at an uneven spread.
+
+In `MovePlannerTest`, 24 shards grow from 3 to 6 servers in the minimum of 36 moves. Growing one server at a time to 24 ends with 3 replicas and 1 leader on each.
+
+## Failures
+
+- The membership threads block on routed requests, whose timeouts another thread drives. That thread was stopped first, so a shutdown could hang. They now stop before it.
