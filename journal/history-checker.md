@@ -46,7 +46,8 @@ compiler still active:
 
 Scaled linearly, the clients would need 3 cores at full size and the providers 0.75. Two full-size runs on 32 cores (28,600 and 28,900
 calls/s) measured 1.6 and 1.7 cores for the clients and 1.9 and 1.7 for the providers. With G1's default settings the harness lagged by over
-50 ms for 18% and 8% of those runs, and the reports said so.
+50 ms for 18% and 8% of those runs, and the reports said so. In two runs after the change to ZGC it lagged for 0.7% and 0.6%; the servers
+may have changed between those runs too.
 
 ## Wrong guesses
 
