@@ -126,10 +126,10 @@ final class OwnerNotifier {
   private void sendNotification(Task task, TaskNotification.Builder notification) {
     WorkerSession owner = findOwner(task.getGroup());
     if (owner != null) {
-      owner.sendMessage(
-          ServerMessage.newBuilder()
-              .setNotification(notification.setExecution(buildExecutionId(task)))
-              .build());
+      notification
+          .setExecution(buildExecutionId(task))
+          .setHistoryBytes(task.getProgress().getHistoryBytes());
+      owner.sendMessage(ServerMessage.newBuilder().setNotification(notification).build());
     }
   }
 

@@ -36,6 +36,7 @@ final class Execution {
   private static final Duration END_POLL_INTERVAL = Duration.ofSeconds(1);
 
   private final ExecutionId id;
+  private final long initialHistoryBytes;
   private final RuntimeSession session;
   private final RuntimeActivity activity;
   private final StepTable steps = new StepTable();
@@ -52,8 +53,9 @@ final class Execution {
   private long retainedBytes;
   private int unwindCount;
 
-  Execution(ExecutionId id, RuntimeSession session, RuntimeActivity activity) {
-    this.id = id;
+  Execution(TaskNotification notification, RuntimeSession session, RuntimeActivity activity) {
+    id = notification.getExecution();
+    initialHistoryBytes = notification.getHistoryBytes();
     this.session = session;
     this.activity = activity;
     updates = new UpdateBuffer(id, session.getSender());
@@ -61,6 +63,10 @@ final class Execution {
 
   ExecutionId getId() {
     return id;
+  }
+
+  long getInitialHistoryBytes() {
+    return initialHistoryBytes;
   }
 
   RuntimeSession getSession() {

@@ -3,6 +3,7 @@ package dev.baton.sdk.runtime;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import dev.baton.protocol.ExecutionId;
+import dev.baton.protocol.TaskNotification;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -45,7 +46,9 @@ final class ExecutionCache {
   }
 
   /** Returns the execution with this ID, replacing an older one, or null if it is superseded. */
-  synchronized @Nullable Execution getOrCreateExecution(ExecutionId id, RuntimeSession session) {
+  synchronized @Nullable Execution getOrCreateExecution(
+      TaskNotification notification, RuntimeSession session) {
+    ExecutionId id = notification.getExecution();
     Execution current = executionsByTaskId.get(id.getTaskId());
     if (current != null) {
       int order = ID_ORDER.compare(id, current.getId());
@@ -57,7 +60,7 @@ final class ExecutionCache {
       }
       discardExecution(current);
     }
-    var execution = new Execution(id, session, activity);
+    var execution = new Execution(notification, session, activity);
     executionsByTaskId.put(id.getTaskId(), execution);
     executionsByOwnership.put(new Ownership(execution), execution);
     return execution;

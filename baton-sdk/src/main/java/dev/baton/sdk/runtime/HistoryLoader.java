@@ -4,6 +4,7 @@ import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.WorkerMessage;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -14,12 +15,15 @@ import org.jspecify.annotations.Nullable;
  * histories do not accumulate on the heap when a takeover wakes many tasks at once.
  */
 final class HistoryLoader {
-  static final int MAX_CONCURRENT_LOAD_COUNT = 256;
+  /** In bytes, because a count that suits the largest histories is too low for a takeover. */
+  static final long WINDOW_BYTES = 64 << 20;
+
+  private static final long MIN_LOAD_BYTES = 16 << 10;
 
   private final Consumer<WorkerMessage> sender;
   private final Queue<Execution> waitingExecutions = new ArrayDeque<>();
   private final Map<ExecutionId, Execution> requestedExecutions = new HashMap<>();
-  private int activeLoadCount;
+  private long activeBytes;
 
   HistoryLoader(Consumer<WorkerMessage> sender) {
     this.sender = sender;
@@ -39,30 +43,43 @@ final class HistoryLoader {
     return requestedExecutions.remove(id);
   }
 
-  synchronized void finishLoad() {
-    activeLoadCount--;
+  synchronized void finishLoad(Execution execution) {
+    activeBytes -= getLoadBytes(execution);
     sendRequests();
   }
 
   /** A server that no longer leads the shard need not answer. */
   synchronized void cancelEndedLoads() {
-    int previousCount = requestedExecutions.size();
-    requestedExecutions.values().removeIf(Execution::isEnded);
-    activeLoadCount -= previousCount - requestedExecutions.size();
+    for (Execution execution : List.copyOf(requestedExecutions.values())) {
+      if (execution.isEnded()) {
+        requestedExecutions.remove(execution.getId());
+        activeBytes -= getLoadBytes(execution);
+      }
+    }
     sendRequests();
   }
 
   private void sendRequests() {
-    while (activeLoadCount < MAX_CONCURRENT_LOAD_COUNT && !waitingExecutions.isEmpty()) {
+    while (activeBytes < WINDOW_BYTES && !waitingExecutions.isEmpty()) {
       Execution execution = waitingExecutions.remove();
       sendRequest(execution, WorkerMessage.newBuilder().setLoad(execution.getId()));
     }
   }
 
   private void sendRequest(Execution execution, WorkerMessage.Builder request) {
-    if (!execution.isEnded() && requestedExecutions.put(execution.getId(), execution) == null) {
-      activeLoadCount++;
-      sender.accept(request.build());
+    if (execution.isEnded()) {
+      return;
     }
+    activeBytes += getLoadBytes(execution);
+    Execution replaced = requestedExecutions.put(execution.getId(), execution);
+    if (replaced == null) {
+      sender.accept(request.build());
+    } else {
+      activeBytes -= getLoadBytes(replaced);
+    }
+  }
+
+  private static long getLoadBytes(Execution execution) {
+    return Math.max(MIN_LOAD_BYTES, execution.getInitialHistoryBytes());
   }
 }

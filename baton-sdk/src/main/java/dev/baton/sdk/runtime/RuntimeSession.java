@@ -59,7 +59,7 @@ public final class RuntimeSession implements AutoCloseable {
   }
 
   private void handleNotification(TaskNotification notification) {
-    Execution execution = cache.getOrCreateExecution(notification.getExecution(), this);
+    Execution execution = cache.getOrCreateExecution(notification, this);
     if (execution == null) {
       return;
     }
@@ -115,16 +115,16 @@ public final class RuntimeSession implements AutoCloseable {
       return;
     }
     if (message.getEventsCount() == 0) {
-      loader.finishLoad();
+      loader.finishLoad(execution);
       cache.discardExecution(execution);
       return;
     }
     if (message.getCrashEvidence() == CrashEvidence.CRASH_EVIDENCE_SUSPECTED) {
-      loader.finishLoad();
+      loader.finishLoad(execution);
       runtime.isolateExecution(execution);
       return;
     }
-    runExecution(execution, message, loader::finishLoad);
+    runExecution(execution, message, () -> loader.finishLoad(execution));
   }
 
   /** Recovers from a history that lacked the last update of an evicted execution. */
@@ -132,7 +132,11 @@ public final class RuntimeSession implements AutoCloseable {
     if (!execution.isEnded()) {
       cache.discardExecution(execution);
       handleNotification(
-          TaskNotification.newBuilder().setExecution(execution.getId()).setWake(true).build());
+          TaskNotification.newBuilder()
+              .setExecution(execution.getId())
+              .setHistoryBytes(execution.getInitialHistoryBytes())
+              .setWake(true)
+              .build());
     }
   }
 

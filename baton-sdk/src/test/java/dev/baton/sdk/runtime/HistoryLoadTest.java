@@ -74,7 +74,7 @@ class HistoryLoadTest extends RuntimeFixture {
   @Test
   void boundsAndPipelinesLoads() {
     IntStream.range(0, 1_000).forEach(index -> wakeTask(createId("task-" + index)));
-    assertThat(takeMessages()).hasSize(HistoryLoader.MAX_CONCURRENT_LOAD_COUNT);
+    assertThat(takeMessages()).hasSize((int) (HistoryLoader.WINDOW_BYTES / HISTORY_BYTES));
 
     sendHistory(createHistory(ID));
     sendHistory(TaskHistory.newBuilder().setExecution(OTHER_ID));

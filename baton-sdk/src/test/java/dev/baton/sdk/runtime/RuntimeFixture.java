@@ -30,6 +30,7 @@ import org.junit.jupiter.api.AfterEach;
 
 /** Exchanges protocol messages with a runtime, in the role of a server. */
 abstract class RuntimeFixture {
+  static final int HISTORY_BYTES = 256 << 10;
   static final ExecutionId ID = createId("task-1");
   static final TaskSpecification SPECIFICATION =
       TaskSpecification.newBuilder()
@@ -101,7 +102,7 @@ abstract class RuntimeFixture {
   }
 
   void wakeTask(ExecutionId id) {
-    sendNotification(id, notification -> notification.setWake(true));
+    sendNotification(id, notification -> notification.setHistoryBytes(HISTORY_BYTES).setWake(true));
   }
 
   void completeStep(ExecutionId id, int stepIndex) {
