@@ -105,7 +105,7 @@ final class CallApplier {
     for (ReportAttempt attempt : report.getAttemptsList()) {
       applyAttemptReport(attempt);
       // Two reports may concern the same archived task, which each of them reads from the store.
-      state.getTasks().saveChanges(state.getTimeMillis());
+      state.getTasks().finishCommand(state.getTimeMillis());
     }
     return CommandResults.OK;
   }

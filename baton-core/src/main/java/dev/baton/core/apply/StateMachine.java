@@ -50,7 +50,7 @@ public final class StateMachine {
           .setTimeMillis(Math.max(record.getTimeMillis(), entry.getTimeMillis()));
       for (Command command : entry.getCommandsList()) {
         CommandResult result = applyCommand(command);
-        state.getTasks().saveChanges(state.getTimeMillis());
+        state.getTasks().finishCommand(state.getTimeMillis());
         observer.onCommandApplied(result);
       }
     }

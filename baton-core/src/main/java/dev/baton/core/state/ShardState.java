@@ -32,7 +32,7 @@ public final class ShardState {
     transaction = new StateTransaction(store);
     ownership = new OwnershipTable(transaction);
     tasks = new TaskTable(transaction, ownership, timers);
-    steps = new StepTable(transaction, timers);
+    steps = new StepTable(transaction, timers, tasks);
     store.scan(
         Keyspace.LIVE,
         new byte[] {StateKeys.GROUP},
@@ -100,6 +100,7 @@ public final class ShardState {
 
   /** Writes the changes of the entry at {@code appliedIndex} to the store. */
   public void commitEntry(long appliedIndex) {
+    tasks.saveProgress();
     transaction.putValue(Keyspace.LIVE, StateKeys.encodeShardKey(), record.build().toByteArray());
     transaction.commitMutations(appliedIndex);
   }
@@ -129,15 +130,20 @@ public final class ShardState {
       record.mergeFrom(stored);
     }
 
+    private void loadProgress(TaskProgress progress) {
+      task = tasks.addTask(requireNonNull(header), progress.toBuilder().clearLatestStep().build());
+      if (progress.hasLatestStep()) {
+        steps.loadLatestStep(task, progress.getLatestStep());
+      }
+    }
+
     private void loadTaskPart(byte part, byte[] value) {
       switch (part) {
         case StateKeys.HEADER_PART -> header = StoredValues.parseValue(TaskHeader.parser(), value);
         case StateKeys.PROGRESS_PART ->
-            task =
-                tasks.addTask(
-                    requireNonNull(header), StoredValues.parseValue(TaskProgress.parser(), value));
+            loadProgress(StoredValues.parseValue(TaskProgress.parser(), value));
         case StateKeys.OPEN_STEP_PART ->
-            steps.addStep(
+            steps.loadEarlierStep(
                 requireNonNull(task), StoredValues.parseValue(OpenStepRecord.parser(), value));
         default -> throw new IllegalStateException("Unknown task key part=" + part);
       }

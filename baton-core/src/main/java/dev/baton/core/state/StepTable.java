@@ -24,8 +24,10 @@ public final class StepTable {
   private final Multiset<String> unresolvedProviders = HashMultiset.create();
   private final StateTransaction transaction;
   private final TimerQueue timers;
+  private final TaskTable tasks;
 
-  StepTable(StateTransaction transaction, TimerQueue timers) {
+  StepTable(StateTransaction transaction, TimerQueue timers, TaskTable tasks) {
+    this.tasks = tasks;
     this.transaction = transaction;
     this.timers = timers;
   }
@@ -45,7 +47,13 @@ public final class StepTable {
   }
 
   public OpenStep createStep(Task task, OpenStepRecord record) {
-    OpenStep step = addStep(task, record);
+    OpenStep previous = task.latestStep;
+    OpenStep step = indexStep(task, record);
+    task.latestStep = step;
+    if (previous != null) {
+      task.addEarlierStep(previous);
+      saveStep(previous);
+    }
     saveStep(step);
     return step;
   }
@@ -60,13 +68,27 @@ public final class StepTable {
   public void removeStep(OpenStep step) {
     setIndexed(step, false);
     calls.remove(step);
-    step.getTask().openSteps.remove(step.getIndex());
-    transaction.deleteValue(Keyspace.LIVE, encodeKey(step));
+    Task task = step.getTask();
+    if (step.equals(task.latestStep)) {
+      task.latestStep = null;
+      tasks.editProgress(task);
+    } else {
+      task.earlierSteps.remove(step.getIndex());
+      transaction.deleteValue(Keyspace.LIVE, encodeKey(step));
+    }
   }
 
-  OpenStep addStep(Task task, OpenStepRecord record) {
+  void loadLatestStep(Task task, OpenStepRecord record) {
+    task.latestStep = indexStep(task, record);
+  }
+
+  void loadEarlierStep(Task task, OpenStepRecord record) {
+    task.addEarlierStep(indexStep(task, record));
+  }
+
+  private OpenStep indexStep(Task task, OpenStepRecord record) {
     OpenStep step = new OpenStep(task, record);
-    task.openSteps.put(step.getIndex(), step);
+
     if (step.isCall()) {
       calls.add(step);
     }
@@ -93,7 +115,11 @@ public final class StepTable {
   }
 
   private void saveStep(OpenStep step) {
-    transaction.putValue(Keyspace.LIVE, encodeKey(step), step.record.toByteArray());
+    if (step.equals(step.getTask().latestStep)) {
+      tasks.editProgress(step.getTask());
+    } else {
+      transaction.putValue(Keyspace.LIVE, encodeKey(step), step.record.toByteArray());
+    }
   }
 
   private static byte[] encodeKey(OpenStep step) {

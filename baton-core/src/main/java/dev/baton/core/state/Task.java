@@ -17,8 +17,9 @@ import dev.baton.protocol.TaskProgress;
 import dev.baton.protocol.TaskProgressOrBuilder;
 import dev.baton.protocol.TaskState;
 import dev.baton.protocol.TaskSummary;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableMap;
+import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -28,10 +29,17 @@ import org.jspecify.annotations.Nullable;
 public final class Task {
   final TaskHeader header;
   final TaskProgress.Builder progress;
-  final NavigableMap<Integer, OpenStep> openSteps = new TreeMap<>();
   OwnershipGroup group;
+
+  /** The step that was opened last, while it is open. It is stored with the progress. */
+  @Nullable OpenStep latestStep;
+
+  /** The other open steps, of which most tasks have none. */
+  Map<Integer, OpenStep> earlierSteps = Map.of();
+
   boolean isArchived;
-  boolean isDirty;
+  boolean isChangedByCommand;
+  boolean isChangedByEntry;
 
   Task(TaskHeader header, TaskProgress progress, OwnershipGroup group) {
     this.header = header;
@@ -78,16 +86,33 @@ public final class Task {
   }
 
   public @Nullable OpenStep findOpenStep(int stepIndex) {
-    return openSteps.get(stepIndex);
+    return latestStep != null && latestStep.getIndex() == stepIndex
+        ? latestStep
+        : earlierSteps.get(stepIndex);
   }
 
   /** Returns a copy, in step order. */
   public List<OpenStep> getOpenSteps() {
-    return List.copyOf(openSteps.values());
+    List<OpenStep> steps = new ArrayList<>(earlierSteps.values());
+    if (latestStep != null) {
+      steps.add(latestStep);
+    }
+    return steps;
   }
 
   public int getCompletedStepCount() {
-    return progress.getStepCount() - openSteps.size();
+    return progress.getStepCount() - getOpenStepCount();
+  }
+
+  void addEarlierStep(OpenStep step) {
+    if (earlierSteps.isEmpty()) {
+      earlierSteps = new TreeMap<>();
+    }
+    earlierSteps.put(step.getIndex(), step);
+  }
+
+  int getOpenStepCount() {
+    return earlierSteps.size() + (latestStep == null ? 0 : 1);
   }
 
   public boolean isFinished() {

@@ -26,7 +26,8 @@ public final class TaskTable {
   private final Map<String, Task> liveTasks = new HashMap<>();
   private final NavigableMap<byte[], Task> liveTasksByArchiveKey =
       new TreeMap<>(Arrays::compareUnsigned);
-  private final List<Task> dirtyTasks = new ArrayList<>();
+  private final List<Task> tasksChangedByCommand = new ArrayList<>();
+  private final List<Task> tasksChangedByEntry = new ArrayList<>();
   private final StateTransaction transaction;
   private final OwnershipTable ownership;
   private final TimerQueue timers;
@@ -80,11 +81,15 @@ public final class TaskTable {
     return task;
   }
 
-  /** Returns the task's progress for modification. {@link #saveChanges} stores it. */
+  /** Returns the task's progress for modification. It is stored with the entry. */
   public TaskProgress.Builder editProgress(Task task) {
-    if (!task.isDirty) {
-      task.isDirty = true;
-      dirtyTasks.add(task);
+    if (!task.isChangedByCommand) {
+      task.isChangedByCommand = true;
+      tasksChangedByCommand.add(task);
+    }
+    if (!task.isChangedByEntry) {
+      task.isChangedByEntry = true;
+      tasksChangedByEntry.add(task);
     }
     return task.progress;
   }
@@ -97,25 +102,39 @@ public final class TaskTable {
   }
 
   /**
-   * Stores the tasks that a command has changed, and archives those that have nothing left open.
+   * Indexes the tasks that a command has changed, and archives those that have nothing left open.
    */
-  public void saveChanges(long nowMillis) {
-    for (Task task : dirtyTasks) {
-      task.isDirty = false;
-      if (!task.isArchived && task.isFinished() && task.openSteps.isEmpty()) {
+  public void finishCommand(long nowMillis) {
+    for (Task task : tasksChangedByCommand) {
+      task.isChangedByCommand = false;
+      if (!task.isArchived && task.isFinished() && task.getOpenStepCount() == 0) {
         archiveTask(task, nowMillis);
       }
       if (task.isArchived) {
         saveArchivedTask(task);
       } else {
         updateRunnableIndex(task);
+      }
+    }
+    tasksChangedByCommand.clear();
+  }
+
+  /** Stores each live task that the entry has changed, once. */
+  void saveProgress() {
+    for (Task task : tasksChangedByEntry) {
+      task.isChangedByEntry = false;
+      if (task.latestStep != null) {
+        task.progress.setLatestStep(task.latestStep.getRecord());
+      }
+      if (!task.isArchived) {
         transaction.putValue(
             Keyspace.LIVE,
             StateKeys.encodeTaskKey(task.getInstance(), StateKeys.PROGRESS_PART),
             task.progress.build().toByteArray());
       }
+      task.progress.clearLatestStep();
     }
-    dirtyTasks.clear();
+    tasksChangedByEntry.clear();
   }
 
   /** Removes the timer of the task's timeout, if there is one. */
