@@ -31,8 +31,12 @@ final class HandoverPlanner {
   /** Each handover makes workers reload the shard's runnable tasks. */
   private static final long BALANCING_INTERVAL_NANOS = SECONDS.toNanos(1);
 
-  /** Keeps balancing from competing with the takeover that follows a failure. */
-  private static final long FAILURE_COOLDOWN_NANOS = SECONDS.toNanos(10);
+  /**
+   * The nearest survivor has the longest logs, and so wins all of a failed server's shards. For
+   * this long after a failure it passes them on without pacing, before its workers have loaded
+   * their tasks.
+   */
+  private static final long TAKEOVER_DURATION_NANOS = SECONDS.toNanos(2);
 
   /** Gives other servers time to report the same providers, if those are down for everybody. */
   private static final long PROVIDER_OUTAGE_DELAY_NANOS = SECONDS.toNanos(2);
@@ -70,7 +74,13 @@ final class HandoverPlanner {
       filter = handover -> statuses.apply(handover.successorName()).getReady();
     } else if (nowNanos - providersReachedAtNanos >= PROVIDER_OUTAGE_DELAY_NANOS) {
       filter = handover -> reachesMoreProviders(handover.successorName());
-    } else if (isBalancingDue(nowNanos)) {
+    } else if (trackers.values().stream()
+        .anyMatch(tracker -> tracker.hasFailedSince(nowNanos - TAKEOVER_DURATION_NANOS))) {
+      filter =
+          handover ->
+              exceedsEqualShare(leaderShards.size())
+                  && improvesBalance(handover, leaderShards.size(), nowNanos);
+    } else if (nowNanos - lastHandoverNanos >= BALANCING_INTERVAL_NANOS) {
       filter = handover -> improvesBalance(handover, leaderShards.size(), nowNanos);
     } else {
       return Optional.empty();
@@ -112,10 +122,10 @@ final class HandoverPlanner {
         .filter(handover -> !handover.successorName().equals(nodeName));
   }
 
-  private boolean isBalancingDue(long nowNanos) {
-    return nowNanos - lastHandoverNanos >= BALANCING_INTERVAL_NANOS
-        && trackers.values().stream()
-            .noneMatch(tracker -> tracker.hasFailedSince(nowNanos - FAILURE_COOLDOWN_NANOS));
+  /** Unlike the other servers' leader counts, this does not lag behind handovers in progress. */
+  private boolean exceedsEqualShare(int leaderCount) {
+    long serverCount = 1 + trackers.keySet().stream().filter(this::isHealthy).count();
+    return leaderCount > Math.ceilDiv(placement.getShardCount(), serverCount);
   }
 
   private boolean improvesBalance(Handover handover, int leaderCount, long nowNanos) {

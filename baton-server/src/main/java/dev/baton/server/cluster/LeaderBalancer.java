@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 /** Hands over this server's shards as its {@link HandoverPlanner} decides. */
 public final class LeaderBalancer {
   /** At most one handover starts in each tick. */
-  public static final Duration TICK_INTERVAL = Duration.ofMillis(200);
+  public static final Duration TICK_INTERVAL = Duration.ofMillis(50);
 
   private final LocalShards localShards;
   private final HandoverPlanner planner;

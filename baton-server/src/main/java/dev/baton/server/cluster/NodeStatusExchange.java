@@ -16,7 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Sends this server's status to every other server, and keeps the latest status of each. */
 public final class NodeStatusExchange {
-  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration SILENCE_TIMEOUT = Duration.ofMillis(700);
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(1);
 
   private record Delivery(NodeStatus status, long sentAtNanos, CompletableFuture<?> reply) {}

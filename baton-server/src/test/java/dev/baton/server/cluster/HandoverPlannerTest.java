@@ -56,17 +56,18 @@ class HandoverPlannerTest {
   }
 
   @Test
-  void spreadsLeadersOverSurvivorsAfterCooldown() {
+  void spreadsLeadersOverSurvivorsAtOnceAndWithoutOvershoot() {
     startCluster(1, "a");
     runForSeconds(60);
     liveNodes.remove("c1");
     Collections.replaceAll(leaderNames, "c1", "a1");
 
-    runForSeconds(9);
-    assertThat(listLeaderCounts()).containsExactly(16, 8);
+    handoverCount = 0;
+    runForSeconds(1);
+    assertThat(listLeaderCounts()).containsExactly(12, 12);
 
     runForSeconds(30);
-    assertThat(listLeaderCounts()).containsExactly(12, 12);
+    assertThat(handoverCount).isEqualTo(4);
   }
 
   @Test
