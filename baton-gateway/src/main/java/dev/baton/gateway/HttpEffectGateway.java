@@ -9,12 +9,12 @@ import dev.baton.core.port.EffectGateway;
 import dev.baton.core.port.ProviderPolicy;
 import dev.baton.core.port.StatusQueryResult;
 import dev.baton.gateway.config.ProviderConfig;
+import dev.baton.gateway.http.BatchingSelectStrategy;
 import dev.baton.gateway.limit.ClusterRateLimits;
 import dev.baton.gateway.limit.RateCoordinatorClient;
 import dev.baton.protocol.ProviderRequest;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.HashMap;
 import java.util.List;
@@ -44,7 +44,7 @@ public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
         new MultiThreadIoEventLoopGroup(
             threadCount,
             new DefaultThreadFactory("baton-gateway", true),
-            NioIoHandler.newFactory());
+            BatchingSelectStrategy.createIoHandlerFactory());
     rateLimits = new ClusterRateLimits(eventLoops.next(), coordinatorClient);
     try {
       reloadProviders(configs);

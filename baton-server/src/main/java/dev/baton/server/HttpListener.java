@@ -19,7 +19,11 @@ final class HttpListener implements Closeable {
 
   private final int threadCount =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREAD_COUNT);
-  private final Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(threadCount));
+  private final Vertx vertx =
+      Vertx.builder()
+          .with(new VertxOptions().setEventLoopPoolSize(threadCount))
+          .withTransport(new BatchingTransport())
+          .build();
 
   void startListening(HttpApi api, HostAndPort address) throws IOException {
     var options =

@@ -1,17 +1,17 @@
 package dev.baton.server.shard;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.netty.util.concurrent.DefaultEventExecutor;
-import io.netty.util.concurrent.EventExecutor;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,15 +26,23 @@ final class ShardThread implements Executor, AutoCloseable {
    */
   private static final long TICK_INTERVAL_NANOS = MILLISECONDS.toNanos(8);
 
+  /** A wake-up costs more than most tasks, so a busy thread polls its queue instead. */
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
+
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
   private static final Logger logger = LoggerFactory.getLogger(ShardThread.class);
 
-  private final EventExecutor executor;
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final List<Runnable> tickListeners = new CopyOnWriteArrayList<>();
-  private volatile long nextTickNanos;
+  private final AtomicBoolean needsWakeUp = new AtomicBoolean();
+  private final Thread thread;
+  private volatile long nextTickNanos = System.nanoTime();
+  private volatile boolean closed;
+  private boolean isTickQueued;
 
   ShardThread(ThreadFactory threadFactory) {
-    executor = new DefaultEventExecutor(threadFactory);
-    scheduleTick();
+    thread = threadFactory.newThread(this::runUntilClosed);
+    thread.start();
   }
 
   void addTickListener(Runnable listener) {
@@ -52,28 +60,56 @@ final class ShardThread implements Executor, AutoCloseable {
 
   @Override
   public void execute(Runnable task) {
-    try {
-      executor.execute(task);
-    } catch (RejectedExecutionException e) {
-      logger.debug("Discarded a task after shutdown", e);
+    tasks.add(task);
+    if (needsWakeUp.get() && needsWakeUp.getAndSet(false)) {
+      LockSupport.unpark(thread);
+    }
+  }
+
+  /** Runs the queued tasks, and discards later ones. */
+  @Override
+  public void close() {
+    execute(() -> closed = true);
+    Uninterruptibles.joinUninterruptibly(thread, CLOSE_TIMEOUT);
+  }
+
+  private void runUntilClosed() {
+    while (!closed) {
+      // A single task, such as a tick, is no sign of load.
+      boolean isBusy = runQueuedTasks() > 1;
+      needsWakeUp.set(!isBusy);
+      if (tasks.isEmpty()) {
+        long untilTickNanos = nextTickNanos - System.nanoTime();
+        LockSupport.parkNanos(
+            isBusy ? Math.min(untilTickNanos, POLL_INTERVAL_NANOS) : untilTickNanos);
+      }
+      needsWakeUp.set(false);
+    }
+  }
+
+  private int runQueuedTasks() {
+    for (int taskCount = 0; ; taskCount++) {
+      if (!isTickQueued && System.nanoTime() - nextTickNanos >= 0) {
+        isTickQueued = true;
+        tasks.add(this::runTick);
+      }
+      Runnable task = tasks.poll();
+      if (task == null || closed) {
+        return taskCount;
+      }
+      try {
+        task.run();
+      } catch (RuntimeException | Error e) {
+        logger.error("A task of thread={} failed", thread.getName(), e);
+      }
     }
   }
 
   // All threads tick at the same instants, so their entries share an fsync and a socket write.
-  private void scheduleTick() {
-    long nowNanos = System.nanoTime();
-    long delayNanos = TICK_INTERVAL_NANOS - Math.floorMod(nowNanos, TICK_INTERVAL_NANOS);
-    nextTickNanos = nowNanos + delayNanos;
-    var _ = executor.schedule(this::runTick, delayNanos, NANOSECONDS);
-  }
-
   private void runTick() {
-    scheduleTick();
+    long nowNanos = System.nanoTime();
+    nextTickNanos = nowNanos + TICK_INTERVAL_NANOS - Math.floorMod(nowNanos, TICK_INTERVAL_NANOS);
+    isTickQueued = false;
     tickListeners.forEach(Runnable::run);
-  }
-
-  @Override
-  public void close() {
-    executor.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly(5, SECONDS);
   }
 }
