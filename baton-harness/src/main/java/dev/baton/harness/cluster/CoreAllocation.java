@@ -24,7 +24,7 @@ public record CoreAllocation(List<Integer> cores, ClusterSpec spec) {
   }
 
   public List<String> getLoadGeneratorJavaOptions() {
-    return getJavaOptions(20, List.of());
+    return getJavaOptions(20, getHarnessCollectorOptions());
   }
 
   List<String> getRegionCommandPrefix(String region) {
@@ -41,7 +41,12 @@ public record CoreAllocation(List<Integer> cores, ClusterSpec spec) {
   }
 
   List<String> getProviderJavaOptions() {
-    return getJavaOptions(8, List.of());
+    return getJavaOptions(8, getHarnessCollectorOptions());
+  }
+
+  /** A pause of the harness would be measured as latency of the system under test. */
+  private List<String> getHarnessCollectorOptions() {
+    return isPinned() ? List.of("-XX:+UseZGC") : List.of();
   }
 
   private int getFirstHarnessIndex() {
