@@ -29,6 +29,7 @@ final class ProposalQueue {
   private final Deque<Proposal> queued = new ArrayDeque<>();
   private final Deque<Proposal> inFlight = new ArrayDeque<>();
   private final Deque<InFlightEntry> inFlightEntries = new ArrayDeque<>();
+  private final EntryPacer pacer = new EntryPacer();
   private final ReplicatedLog log;
   private final long term;
   private long lastSequence;
@@ -67,6 +68,7 @@ final class ProposalQueue {
 
   void proposeQueuedCommands(long nowNanos, long timeMillis) {
     while (!queued.isEmpty()
+        && (queuedBytes >= TARGET_ENTRY_BYTES || pacer.isEntryDue(nowNanos))
         && inFlightBytes < MAX_IN_FLIGHT_BYTES
         && inFlightEntries.size() < MAX_IN_FLIGHT_ENTRY_COUNT) {
       proposeEntry(nowNanos, timeMillis);
@@ -90,11 +92,12 @@ final class ProposalQueue {
     queuedBytes -= sizeBytes;
     inFlightBytes += sizeBytes;
     inFlightEntries.add(new InFlightEntry(lastSequence, nowNanos, sizeBytes));
+    pacer.recordProposal(nowNanos);
     log.propose(term, entry.build());
   }
 
   /** Takes note that the oldest entry in flight is committed, and returns when it was proposed. */
-  long acknowledgeEntry(long sequence) {
+  long acknowledgeEntry(long sequence, long nowNanos) {
     InFlightEntry entry = inFlightEntries.remove();
     checkState(
         entry.sequence() == sequence,
@@ -102,6 +105,7 @@ final class ProposalQueue {
         sequence,
         entry.sequence());
     inFlightBytes -= entry.sizeBytes();
+    pacer.recordCommitLatency(nowNanos - entry.proposedAtNanos());
     return entry.proposedAtNanos();
   }
 

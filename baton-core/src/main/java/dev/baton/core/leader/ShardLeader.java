@@ -104,7 +104,8 @@ public final class ShardLeader implements ApplyObserver {
   }
 
   public void applyEntry(long index, LogEntry entry) {
-    long proposedAtNanos = context.proposals().acknowledgeEntry(entry.getSequence());
+    long proposedAtNanos =
+        context.proposals().acknowledgeEntry(entry.getSequence(), context.getNanos());
     context.lease().extendFrom(proposedAtNanos);
     context.environment().metrics().recordCommitLatency(context.getNanos() - proposedAtNanos);
     stateMachine.applyEntry(index, context.term(), entry);
