@@ -125,7 +125,7 @@ final class HandoverPlanner {
   /** Unlike the other servers' leader counts, this does not lag behind handovers in progress. */
   private boolean exceedsEqualShare(int leaderCount) {
     long serverCount = 1 + trackers.keySet().stream().filter(this::isHealthy).count();
-    return leaderCount > Math.ceilDiv(placement.getShardCount(), serverCount);
+    return leaderCount > Math.ceilDiv(placement.get().getShardCount(), serverCount);
   }
 
   private boolean improvesBalance(Handover handover, int leaderCount, long nowNanos) {
