@@ -21,3 +21,18 @@ Found by reasoning before the first run: a leader that steps down reports its un
 not sent. If such a permit was never committed, the next leader grants the same attempt number, and
 the old report would have cleared an attempt that was sent. Reports therefore name the permit's term
 (`FencingTest.reportForAnUncommittedPermitDoesNotClearALaterLeadersAttempt`).
+
+**Does each safety mechanism have a test?** Each was removed in turn, and the core's unit tests and
+500 seeds were run. The seed is the first failure that the parallel run reported.
+
+| Removed | Unit tests that failed | Simulation |
+|---|---|---|
+| Epoch check at apply | `FencingTest.applyRejectsAnUpdateOfASupersededEpoch` | Passed: the leader also drops stale updates |
+| One-use permit | `FencingTest.permitCanBeConsumedOnce` | Passed: the model gateway never asks twice |
+| Send lease | `FencingTest.holdsACallAfterAPauseUntilANewEntryCommits` and two more | `FENCING`, seed 132 |
+| A new leader's wait | `TakeoverTest.keepsTheEpochUntilThePreviousSendLeaseHasExpired` | Passed at first, because the election timeout outlasted the lease. With a new fault, an election directly after an isolation: `FENCING`, seed 377 |
+| Revocation before a transfer | `FencingTest.transferRevokesAPermitThatIsStillInThePipeline` | `FENCING`, seed 375 |
+| The permit's term in reports | `FencingTest.reportForAnUncommittedPermit...` and one more | `TRUE_OUTCOME`, seed 192 |
+| Invalidation after a wrong speculation | `FencingTest.rejectsAnIntentThatFollowsFromAnOutcomeThatWasNotSaved` | `REPLAYABLE_HISTORY`, seed 375 |
+| Key retention check | `ReconciliationTest.doesNotResendAfterTheKeyRetention` | `AT_MOST_ONCE`, seed 131 |
+| Rejoin floor | Four tests of `RejoinProtocolTest` | `SINGLE_LOG`, seed 127 |

@@ -1,0 +1,42 @@
+# From a 35 s takeover to 3 s at peak load
+
+**Setting.** One 32-core virtual machine (AMD EPYC, one shared disk), 8 cores a region. 400,000 live
+tasks, 30,000 calls/s and 8,000 reads/s, with requests and replies shrunk to 150 bytes each to fit the
+disk. Region a crashes. Each row is a single run with a profiler attached, so small differences mean nothing.
+
+| Run | Change from the row above | Takeover s | Call delay p50/p99 ms | CPU µs a call |
+|---|---|---|---|---|
+| 1 | The first run | 34.8 | 141/645 | 649 |
+| 2 | Vector memtable for live state, huge pages | 18.9 | 140/1114 | 601 |
+| 3 | Data in memory instead of on disk, `MaxTenuringThreshold=1` | 14.7 | 78/452 | 665 |
+| 4 | On disk again, with the four changes below and a harness on ZGC | 3.4 | 66/525 | 581 |
+| 5 | 12 shards instead of 24 | 2.6 | 61/296 | 527 |
+| 6 | ZGC for servers and workers | Timed out in the warm-up, with 81,000 starts refused | | |
+
+Run 1 also failed the checker: 19 tasks had been idle for over 10 s at their final read. Sleeps that
+the 20 s delays had started late would explain that, but the records were not kept. Runs 2 to 5 had none.
+
+**The election was never the problem.** Overdue tasks kept growing for ten seconds after it. The first
+guess was disk reads, but a wall-clock profile showed the read threads 70% idle.
+
+**The four changes of run 4.** They were measured only together, because a run takes 140 s of a large machine.
+
+1. *Loads bounded by bytes.* A worker kept 256 history loads outstanding. Each waited in a busy shard
+   thread's queue, so by the profile about 1,000 tasks a second were loaded while 3,000 woke. The window
+   is now 64 MiB, which is up to 4,096 loads.
+2. *Both survivors take over.* The nearer survivor has the longer logs and won all eight shards. Ten
+   seconds later the balancer moved four, whose tasks were loaded a second time. They now move at once.
+3. *Fewer wake-ups.* Shard threads used 36% of a core but were busy 82% of the time, much of it in the
+   system calls that wake other threads. Under load, shard threads and event loops now run at most once a millisecond.
+4. *One record of live state for each task and entry*, instead of four for each call.
+
+**Shard count.** Twelve shards saved 9% of the CPU. The default stays 24, because only leaders send calls
+and the count is fixed for the life of a cluster.
+
+**Entry pacing** came afterward, for small machines, where a server used over half a core at 150
+calls/s: nearly every command had its own entry. `EntryPacer` spaces entries by half of the commit
+latency in excess of its minimum, so it does nothing on a healthy cluster.
+
+**What is left** in run 5, as shares of a server's profile: apply and the RocksDB write 32%, HTTP API,
+gateway and peer I/O 30%, flush and compaction 14%, status reads 6%, garbage collection 5%, the log 4%.
+No single function exceeds 9% (the history memtable's skip list).
