@@ -3,10 +3,12 @@ package dev.baton.journal;
 import static dev.baton.journal.TestCluster.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.journal.transport.Lane;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -80,6 +82,33 @@ class DiskFaultTest extends ClusterTestBase {
     assertThat(cluster.proposeValues(leader, 5)).succeedsWithin(TIMEOUT);
     assertThat(cluster.getAcknowledgedCount()).isEqualTo(acknowledgedCount);
     follower.disk.setSyncFailing(false);
+    cluster.commitValues(5);
+    cluster.assertNoLossOnAnyNode();
+  }
+
+  @Test
+  void acknowledgesNoResentEntryAfterStalledSyncFails() {
+    TestNode leader = cluster.awaitLeader();
+    TestNode follower = cluster.getNode(cluster.getFollowerName());
+    int acknowledgedCount = cluster.getAcknowledgedCount();
+    var requestCount = new AtomicInteger();
+
+    FaultySegmentStore disk = follower.disk;
+    synchronized (disk) {
+      cluster.network.setFilter(
+          (_, receiverName, lane, _) ->
+              lane != Lane.REPLICATION
+                  || (receiverName.equals(follower.name) && requestCount.incrementAndGet() > 0));
+      var _ = cluster.proposeValues(leader, 1);
+      // The entry, a probe after its timeout, and the entry again.
+      awaitCondition().until(() -> requestCount.get() >= 3);
+      disk.setSyncFailing(true);
+    }
+    awaitCondition().until(() -> follower.loadCount.get() > 1);
+
+    assertThat(cluster.getAcknowledgedCount()).isEqualTo(acknowledgedCount);
+    disk.setSyncFailing(false);
+    cluster.network.clearFilter();
     cluster.commitValues(5);
     cluster.assertNoLossOnAnyNode();
   }

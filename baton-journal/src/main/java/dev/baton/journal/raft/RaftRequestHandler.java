@@ -114,6 +114,7 @@ final class RaftRequestHandler {
         "The AppendEntries queue of shard=%s is full",
         log.getShard());
     long previousIndex = request.getPrevLogIndex();
+    LogPosition lastPosition = getLastEntryPosition(request);
     return collectResponse(
             AppendEntriesResponse.class,
             appendExecutor,
@@ -121,7 +122,30 @@ final class RaftRequestHandler {
               appendQueuePermits.release();
               return node.handleAppendEntriesRequest(removeCompactedEntries(request), done);
             })
+        .thenApply(response -> requireSyncedEntries(lastPosition, response))
         .thenApply(response -> skipConflictingEntries(previousIndex, response));
+  }
+
+  /**
+   * The library acknowledges entries that it already holds in memory even if their write has
+   * failed, as happens when the leader resends them during a stalled sync.
+   */
+  private AppendEntriesResponse requireSyncedEntries(
+      LogPosition lastPosition, AppendEntriesResponse response) {
+    checkState(
+        !response.getSuccess() || log.coversPosition(lastPosition),
+        "The entry at %s of shard=%s is not synced",
+        lastPosition,
+        log.getShard());
+    return response;
+  }
+
+  private static LogPosition getLastEntryPosition(AppendEntriesRequest request) {
+    int entryCount = request.getEntriesCount();
+    return entryCount == 0
+        ? LogPosition.EMPTY
+        : new LogPosition(
+            request.getEntries(entryCount - 1).getTerm(), request.getPrevLogIndex() + entryCount);
   }
 
   /**
