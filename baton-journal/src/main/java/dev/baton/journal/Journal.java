@@ -1,6 +1,7 @@
 package dev.baton.journal;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Closer;
 import dev.baton.journal.file.FileOperations;
@@ -143,6 +144,14 @@ public final class Journal implements AutoCloseable {
     replicas.put(shard, replica);
     replica.start();
     return replica;
+  }
+
+  /**
+   * Tells a running replica of {@code shard} where to find its group, in case all the voters with
+   * which it was started have been replaced.
+   */
+  public void suggestVoters(int shard, List<String> voterNames) {
+    requireNonNull(replicas.get(shard)).suggestVoters(voterNames);
   }
 
   /**

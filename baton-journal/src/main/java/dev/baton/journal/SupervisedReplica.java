@@ -69,6 +69,10 @@ final class SupervisedReplica implements Replica {
     supervisorThread.start();
   }
 
+  void suggestVoters(List<String> voterNames) {
+    recovery.suggestVoters(voterNames);
+  }
+
   void requestClose() {
     closeSignal.countDown();
     stopReason.complete(new CancellationException("The replica is closed"));

@@ -96,7 +96,7 @@ final class InProcessCluster implements AutoCloseable {
   private void startServer(String nodeName, ClusterConfig serverConfig) throws IOException {
     var options =
         new ServerOptions(
-            nodeName, directory.resolve(nodeName), directory.resolve("markers"), false);
+            nodeName, getDataDirectory(nodeName), directory.resolve("markers"), false);
     servers.put(nodeName, BatonServer.start(serverConfig, options));
   }
 
@@ -125,6 +125,10 @@ final class InProcessCluster implements AutoCloseable {
   HttpResponse<String> fetchPath(String nodeName, String path)
       throws IOException, InterruptedException {
     return sendRequest(nodeName, "GET", path, "");
+  }
+
+  Path getDataDirectory(String nodeName) {
+    return directory.resolve(nodeName);
   }
 
   NodeConfig getNode(String nodeName) {

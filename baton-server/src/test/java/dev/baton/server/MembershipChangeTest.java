@@ -8,10 +8,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.baton.sdk.BatonClient;
 import dev.baton.server.config.NodeConfig;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class MembershipChangeTest extends ServerTestBase {
   private static final List<String> OLD_NAMES = List.of("a1", "b1", "c1");
@@ -89,6 +92,34 @@ class MembershipChangeTest extends ServerTestBase {
     waitForMembers("b1", OLD_NAMES);
     cluster.stopServer("c1");
     assertTasksComplete(client, "task");
+  }
+
+  @Test
+  void rejoinsWithDiskFromBeforeBothPeersWereReplaced(@TempDir Path backup) throws Exception {
+    replyPermits.release(2 * TASK_COUNT);
+    assertTasksComplete(createClient(cluster, "c1", TIMEOUT), "task");
+    cluster.stopServer("b1");
+    Files.move(cluster.getDataDirectory("b1"), backup.resolve("b1"));
+    cluster.startServer("b1");
+    cluster.waitUntilReady("b1");
+    for (String region : List.of("a", "c")) {
+      cluster.startServer(region + "2");
+      addNode(region + "2");
+      removeNode("b1", region + "1");
+    }
+    waitForMembers("b1", List.of("a2", "b1", "c2"));
+    BatonClient client = createClient(cluster, "b1", TIMEOUT);
+    startTasksAndAwaitCalls(client, "later");
+    assertTasksComplete(client, "later");
+
+    cluster.stopServer("b1");
+    Files.move(cluster.getDataDirectory("b1"), backup.resolve("lost"));
+    Files.move(backup.resolve("b1"), cluster.getDataDirectory("b1"));
+    cluster.startServer("b1");
+    cluster.waitUntilReady("b1");
+    cluster.stopServer("a2");
+
+    assertTasksComplete(client, "later");
   }
 
   private void addNode(String name) {

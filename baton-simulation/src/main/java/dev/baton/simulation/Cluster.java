@@ -16,6 +16,8 @@ final class Cluster {
 
   final Scheduler scheduler;
   final Network network;
+  final Simulation.Mode mode;
+  final ReplicaMover mover = new ReplicaMover(this);
   final CommittedLog committedLog = new CommittedLog();
   final Map<String, SimulatedProvider> providers = new LinkedHashMap<>();
   final List<Machine> machines = new ArrayList<>();
@@ -24,7 +26,8 @@ final class Cluster {
   /** With wrong clocks, keys never expire, because at-most-once assumes that retention is kept. */
   final boolean hasClockFaults;
 
-  Cluster(long seed) {
+  Cluster(long seed, Simulation.Mode mode) {
+    this.mode = mode;
     scheduler = new Scheduler(seed);
     network = new Network(scheduler);
     hasClockFaults = scheduler.drawBoolean(0.5);
@@ -35,19 +38,25 @@ final class Cluster {
 
   void startProcesses() {
     int maxDriftNanos = hasClockFaults ? MAX_CLOCK_DRIFT_NANOS_PER_MILLISECOND : 0;
-    for (int region = 0; region < Network.REGION_COUNT; region++) {
+    for (int id = 0;
+        id < Network.REGION_COUNT * (mode == Simulation.Mode.MOVING_REPLICAS ? 2 : 1);
+        id++) {
       machines.add(
           new Machine(
-              this,
-              region,
-              NANOS_PER_MILLISECOND + scheduler.drawInt(-maxDriftNanos, maxDriftNanos)));
-      workers.add(new ModelWorker(this, region));
+              this, id, NANOS_PER_MILLISECOND + scheduler.drawInt(-maxDriftNanos, maxDriftNanos)));
+      if (id < Network.REGION_COUNT) {
+        workers.add(new ModelWorker(this, id));
+      }
     }
     machines.forEach(Machine::startServer);
   }
 
   SimulatedProvider getProvider(String name) {
     return requireNonNull(providers.get(name));
+  }
+
+  List<Machine> listAssignedMachines() {
+    return mover.getAssignment().listIds().stream().map(machines::get).toList();
   }
 
   ServerProcess drawServer() {

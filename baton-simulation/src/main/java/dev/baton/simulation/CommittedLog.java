@@ -51,6 +51,10 @@ final class CommittedLog {
     return state;
   }
 
+  Voters getVoters() {
+    return entries.isEmpty() ? Voters.INITIAL : entries.getLast().voters();
+  }
+
   int getElectionCount() {
     return termsWithLeader.size();
   }

@@ -55,7 +55,7 @@ final class FinalStateChecker {
 
   static void checkReplicas(Cluster cluster) {
     long expectedDigest = computeDigest(cluster.committedLog.getStore());
-    for (Machine machine : cluster.machines) {
+    for (Machine machine : cluster.listAssignedMachines()) {
       Invariant.DETERMINISTIC_APPLY.check(
           computeDigest(machine.getServer().getStore()) == expectedDigest,
           "the store of region=%d differs",

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class Machine {
   private static final long INITIAL_WALL_MILLIS = 1_800_000_000_000L;
 
+  final int id;
   final int region;
 
   private final Cluster cluster;
@@ -22,9 +23,10 @@ final class Machine {
   private boolean hasLostData;
   private @Nullable ServerProcess server;
 
-  Machine(Cluster cluster, int region, long nanosPerMillisecond) {
+  Machine(Cluster cluster, int id, long nanosPerMillisecond) {
     this.cluster = cluster;
-    this.region = region;
+    this.id = id;
+    region = id % Network.REGION_COUNT;
     this.nanosPerMillisecond = nanosPerMillisecond;
   }
 
@@ -56,6 +58,12 @@ final class Machine {
     disk.syncLog();
     ServerProcess process = new ServerProcess(cluster, this, disk);
     server = process;
+    if (cluster.mode == Simulation.Mode.MOVING_REPLICAS) {
+      process.thread.repeat(cluster.scheduler.drawInt(100, 2_000), this::reconcileReplica);
+    }
+    if (!process.hasReplica) {
+      return;
+    }
     Runnable onJoined =
         () -> {
           isMarkerValid = true;
@@ -64,6 +72,21 @@ final class Machine {
         };
     process.thread.execute(
         new Rejoiner(cluster.scheduler, process, isMarkerValid, onJoined)::runNextAction);
+  }
+
+  /** Adopts the current membership. A restart stands for starting or stopping the replica. */
+  private void reconcileReplica() {
+    disk.assignment = cluster.mover.getAssignment();
+    boolean isAssigned = disk.assignment.listIds().contains(id);
+    hasLostData &= isAssigned;
+    if (isAssigned != getServer().hasReplica) {
+      killServer();
+      if (!isAssigned) {
+        disk.deleteReplica();
+        isMarkerValid = false;
+      }
+      startServer();
+    }
   }
 
   void killServer() {

@@ -5,7 +5,10 @@ import dev.baton.core.rejoin.LogPosition;
 import dev.baton.protocol.LogEntry;
 import dev.baton.simulation.Disk.RaftEntry;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,13 +27,14 @@ final class ModelRaft implements ReplicatedLog {
     LEADER
   }
 
-  private final int[] nextIndexes = new int[Network.REGION_COUNT];
-  private final int[] matchIndexes = new int[Network.REGION_COUNT];
+  private final int[] nextIndexes = new int[2 * Network.REGION_COUNT];
+  private final int[] matchIndexes = new int[2 * Network.REGION_COUNT];
+  private final Set<Integer> grantedVotes = new HashSet<>();
   private final ServerProcess process;
   private final Scheduler scheduler;
   private final CommittedLog committedLog;
   private final Disk disk;
-  private final int region;
+  private final int id;
   private Role role = Role.FOLLOWER;
   private int appliedIndex;
   private long electionDeadlineMillis;
@@ -41,7 +45,7 @@ final class ModelRaft implements ReplicatedLog {
     this.scheduler = cluster.scheduler;
     this.committedLog = cluster.committedLog;
     this.disk = disk;
-    region = process.region;
+    id = process.id;
     appliedIndex = (int) disk.flushedState.getAppliedIndex();
     lastForeignEntryNanos = process.getNanos();
     resetElectionTimeout();
@@ -51,18 +55,42 @@ final class ModelRaft implements ReplicatedLog {
   @Override
   public void propose(long term, LogEntry entry) {
     if (role == Role.LEADER && term == disk.term) {
-      appendAsLeader(entry);
+      appendAsLeader(entry, disk.getVoters());
     }
   }
 
   void startElection() {
+    if (!disk.getVoters().listIds().contains(id)) {
+      return;
+    }
     adoptTerm(disk.term + 1);
     role = Role.CANDIDATE;
-    disk.vote = region;
+    disk.vote = id;
+    grantedVotes.clear();
+    grantedVotes.add(id);
     resetElectionTimeout();
     LogPosition position = disk.getLastPosition();
-    for (int peer : Network.getPeers(region)) {
-      sendMessage(peer, voter -> voter.handleVoteRequest(region, position));
+    for (int peer : listPeers()) {
+      sendMessage(peer, voter -> voter.handleVoteRequest(id, position));
+    }
+  }
+
+  int getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  /** Does nothing unless this replica leads, and its old voters are committed and current. */
+  void startVoterChange(Voters change) {
+    Voters expected = new Voters(change.oldIds(), change.oldIds());
+    if (role == Role.LEADER
+        && disk.getVoters().equals(expected)
+        && disk.getVotersAt(appliedIndex).equals(expected)) {
+      for (int voter : change.newIds()) {
+        if (!change.oldIds().contains(voter)) {
+          matchIndexes[voter] = 0;
+        }
+      }
+      appendAsLeader(null, change);
     }
   }
 
@@ -76,9 +104,16 @@ final class ModelRaft implements ReplicatedLog {
     process.shard.stopLeading();
   }
 
+  private List<Integer> listPeers() {
+    return disk.getVoters().listIds().stream()
+        .filter(peer -> peer != id)
+        .sorted(Comparator.comparing(peer -> peer < id))
+        .toList();
+  }
+
   private void handleTimer() {
     if (role == Role.LEADER) {
-      Network.getPeers(region).forEach(this::sendEntries);
+      listPeers().forEach(this::sendEntries);
     } else if (scheduler.getMillis() >= electionDeadlineMillis) {
       startElection();
     }
@@ -92,7 +127,7 @@ final class ModelRaft implements ReplicatedLog {
         receiver -> {
           ModelRaft raft = receiver.getRaft();
           if (raft != null && term < raft.disk.term) {
-            raft.sendMessage(region, sender -> {});
+            raft.sendMessage(id, sender -> {});
           } else if (raft != null) {
             raft.adoptTerm(term);
             handler.accept(raft);
@@ -112,25 +147,26 @@ final class ModelRaft implements ReplicatedLog {
     if (disk.vote == Disk.NO_VOTE && !position.isBefore(disk.getLastPosition())) {
       disk.vote = candidate;
       resetElectionTimeout();
-      sendMessage(candidate, ModelRaft::handleVote);
+      sendMessage(candidate, raft -> raft.handleVote(id));
     }
   }
 
-  private void handleVote() {
-    if (role == Role.CANDIDATE) {
+  private void handleVote(int voter) {
+    grantedVotes.add(voter);
+    if (role == Role.CANDIDATE && disk.getVoters().hasQuorum(grantedVotes::contains)) {
       role = Role.LEADER;
       committedLog.recordElection(disk.term);
       Arrays.fill(matchIndexes, 0);
       Arrays.fill(nextIndexes, disk.log.size() + 1);
-      appendAsLeader(null);
+      appendAsLeader(null, disk.getVoters());
     }
   }
 
-  private void appendAsLeader(@Nullable LogEntry payload) {
-    disk.log.add(new RaftEntry(disk.term, payload));
+  private void appendAsLeader(@Nullable LogEntry payload, Voters voters) {
+    disk.log.add(new RaftEntry(disk.term, payload, voters));
     int index = disk.log.size();
-    syncLog(() -> handleAcknowledgement(region, index));
-    Network.getPeers(region).forEach(this::sendEntries);
+    syncLog(() -> handleAcknowledgement(id, index));
+    listPeers().forEach(this::sendEntries);
   }
 
   private void sendEntries(int peer) {
@@ -143,8 +179,7 @@ final class ModelRaft implements ReplicatedLog {
                 previousIndex, Math.min(disk.log.size(), previousIndex + MAX_ENTRIES_PER_MESSAGE)));
     sendMessage(
         peer,
-        follower ->
-            follower.handleEntries(region, previousIndex, previousTerm, entries, commitIndex));
+        follower -> follower.handleEntries(id, previousIndex, previousTerm, entries, commitIndex));
   }
 
   private void handleEntries(
@@ -153,8 +188,7 @@ final class ModelRaft implements ReplicatedLog {
     resetElectionTimeout();
     if (previousIndex > disk.log.size() || disk.getTermAt(previousIndex) != previousTerm) {
       int nextIndex = appliedIndex + 1;
-      sendMessage(
-          leader, raft -> raft.nextIndexes[region] = Math.min(nextIndex, raft.nextIndexes[region]));
+      sendMessage(leader, raft -> raft.nextIndexes[id] = Math.min(nextIndex, raft.nextIndexes[id]));
       return;
     }
     if (!entries.isEmpty()) {
@@ -164,7 +198,7 @@ final class ModelRaft implements ReplicatedLog {
     int matchIndex = previousIndex + entries.size();
     syncLog(
         () -> {
-          sendMessage(leader, raft -> raft.handleAcknowledgement(region, matchIndex));
+          sendMessage(leader, raft -> raft.handleAcknowledgement(id, matchIndex));
           applyEntries(Math.min(commitIndex, matchIndex));
         });
   }
@@ -187,11 +221,20 @@ final class ModelRaft implements ReplicatedLog {
     }
     matchIndexes[voter] = Math.max(matchIndexes[voter], matchIndex);
     nextIndexes[voter] = Math.max(nextIndexes[voter], matchIndex + 1);
-    int[] sortedIndexes = matchIndexes.clone();
-    Arrays.sort(sortedIndexes);
-    int quorumIndex = sortedIndexes[Network.REGION_COUNT / 2];
+    Voters voters = disk.getVoters();
+    int quorumIndex =
+        Arrays.stream(matchIndexes)
+            .filter(index -> voters.hasQuorum(peer -> matchIndexes[peer] >= index))
+            .max()
+            .orElse(0);
     if (disk.getTermAt(quorumIndex) == disk.term) {
       applyEntries(quorumIndex);
+      if (voters.isJoint() && voters.equals(disk.getVotersAt(appliedIndex))) {
+        appendAsLeader(null, voters.finishReplacement());
+      } else if (!disk.getVotersAt(appliedIndex).listIds().contains(id)
+          && !voters.listIds().contains(id)) {
+        stepDown();
+      }
     }
   }
 
@@ -201,7 +244,9 @@ final class ModelRaft implements ReplicatedLog {
       committedLog.recordCommit(appliedIndex, entry);
       if (entry.payload() != null) {
         process.shard.applyEntry(appliedIndex, entry.term(), entry.payload());
-      } else if (role == Role.LEADER && entry.term() == disk.term) {
+      } else if (role == Role.LEADER
+          && entry.term() == disk.term
+          && disk.getTermAt(appliedIndex - 1) != disk.term) {
         process.shard.startLeading(this, disk.term, lastForeignEntryNanos);
       }
     }

@@ -13,7 +13,7 @@ final class ModelWorker {
   final int region;
   final SimulatedThread thread;
 
-  private final Map<Integer, ModelSession> sessionsByRegion = new TreeMap<>();
+  private final Map<Integer, ModelSession> sessionsByMachine = new TreeMap<>();
   private final Cluster cluster;
 
   ModelWorker(Cluster cluster, int region) {
@@ -24,17 +24,17 @@ final class ModelWorker {
   }
 
   void expireLeases() {
-    sessionsByRegion.values().forEach(ModelSession::expireLease);
+    sessionsByMachine.values().forEach(ModelSession::expireLease);
   }
 
   private void connectSessions() {
     for (Machine machine : cluster.machines) {
-      ModelSession session = sessionsByRegion.get(machine.region);
+      ModelSession session = sessionsByMachine.get(machine.id);
       if ((session == null || session.isClosed())
           && !cluster.network.isCut(region, machine.region)) {
         ServerProcess server = machine.getServer();
         ModelSession newSession = new ModelSession(cluster, this, server);
-        sessionsByRegion.put(machine.region, newSession);
+        sessionsByMachine.put(machine.id, newSession);
         server.thread.execute(() -> server.addSession(newSession));
       }
     }

@@ -1,15 +1,14 @@
 package dev.baton.simulation;
 
-import com.google.common.collect.ImmutableList;
 import dev.baton.core.rejoin.PeerAnswer;
 import dev.baton.core.rejoin.RejoinAction;
 import dev.baton.core.rejoin.RejoinProtocol;
-import java.util.function.Consumer;
+import java.util.List;
+import java.util.function.BiConsumer;
 
 /** Carries out the actions of the real {@link RejoinProtocol} over the simulated network. */
 final class Rejoiner {
   private static final int RETRY_INTERVAL_MILLIS = 50;
-  private static final ImmutableList<String> VOTER_NAMES = ImmutableList.of("0", "1", "2");
 
   private final RejoinProtocol protocol;
   private final ServerProcess process;
@@ -23,16 +22,25 @@ final class Rejoiner {
     this.onJoined = onJoined;
     protocol =
         new RejoinProtocol(
-            String.valueOf(process.region), VOTER_NAMES, isDiskCurrent, scheduler::drawLong);
+            String.valueOf(process.id),
+            formatNames(disk.assignment.oldIds()),
+            isDiskCurrent,
+            scheduler::drawLong);
+    protocol.recordLocalVoters(List.copyOf(disk.getLastIndexByVoter().keySet()));
+  }
+
+  private static List<String> formatNames(List<Integer> ids) {
+    return ids.stream().map(String::valueOf).toList();
   }
 
   void runNextAction() {
+    protocol.recordLocalVoters(formatNames(disk.assignment.oldIds()));
     switch (getNextAction()) {
       case RejoinAction.QueryPeers query ->
           query.peerNames().forEach(peerName -> queryPeer(peerName, query.nonce()));
       case RejoinAction.AdoptTerm adoption -> {
         disk.term = adoption.term();
-        disk.vote = process.region;
+        disk.vote = process.id;
       }
       case RejoinAction.CopyLog copy -> copyLog(copy);
       case RejoinAction.Join _ -> hasJoined = true;
@@ -51,18 +59,22 @@ final class Rejoiner {
   private void queryPeer(String peerName, long nonce) {
     requestDisk(
         peerName,
-        peerDisk ->
+        (peerDisk, hasPeerJoined) ->
             protocol.recordAnswer(
                 peerName,
                 nonce,
                 new PeerAnswer(
-                    peerDisk.term, peerDisk.getLastPosition(), VOTER_NAMES, /* joined= */ false)));
+                    peerDisk.term,
+                    peerDisk.getLastPosition(),
+                    peerDisk.snapshotIndex,
+                    peerDisk.getLastIndexByVoter(),
+                    hasPeerJoined)));
   }
 
   private void copyLog(RejoinAction.CopyLog copy) {
     requestDisk(
         copy.peerName(),
-        peerDisk -> {
+        (peerDisk, _) -> {
           if (!copy.equals(getNextAction())) {
             return;
           }
@@ -77,16 +89,20 @@ final class Rejoiner {
         });
   }
 
-  private void requestDisk(String peerName, Consumer<Disk> handler) {
+  private void requestDisk(String peerName, BiConsumer<Disk, Boolean> handler) {
     process.sendMessage(
         Integer.parseInt(peerName),
         peer -> {
+          if (!peer.hasReplica) {
+            return;
+          }
+          boolean hasPeerJoined = peer.getRaft() != null;
           Disk peerDisk = peer.disk.createCopy();
           peer.sendReply(
               process,
               () -> {
                 if (!hasJoined) {
-                  handler.accept(peerDisk);
+                  handler.accept(peerDisk, hasPeerJoined);
                 }
               });
         });

@@ -15,6 +15,7 @@ import dev.baton.protocol.CommandResult;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -27,7 +28,9 @@ final class ServerProcess {
   private static final int COMMAND_TIMEOUT_MILLIS = 2_000;
   private static final Duration RETENTION = Duration.ofDays(1);
 
+  final int id;
   final int region;
+  final boolean hasReplica;
   final Disk disk;
   final SimulatedThread thread;
   final SimulatedThread gatewayThread;
@@ -43,7 +46,9 @@ final class ServerProcess {
     this.cluster = cluster;
     this.machine = machine;
     this.disk = disk;
+    id = machine.id;
     region = machine.region;
+    hasReplica = disk.assignment.listIds().contains(id);
     thread = new SimulatedThread(cluster.scheduler);
     gatewayThread = new SimulatedThread(cluster.scheduler);
     store = disk.flushedState.createCopy();
@@ -121,7 +126,7 @@ final class ServerProcess {
             callback.accept(result);
           }
         };
-    for (int destination = 0; destination < Network.REGION_COUNT; destination++) {
+    for (int destination = 0; destination < cluster.machines.size(); destination++) {
       sendMessage(
           destination,
           peer ->
@@ -139,5 +144,9 @@ final class ServerProcess {
   private void flushState() {
     disk.syncLog();
     disk.flushedState = store.createCopy();
+    if (raft != null && raft.getAppliedIndex() > disk.snapshotIndex) {
+      disk.snapshotIndex = raft.getAppliedIndex();
+      disk.successors = Map.of();
+    }
   }
 }

@@ -18,8 +18,15 @@ public final class Simulation {
   private static final int STEP_MILLIS = 100;
   private static final int RECOVERY_TIMEOUT_MILLIS = 120_000;
 
+  /** Negative seeds move replicas between two machines in each region. */
+  enum Mode {
+    FIXED_REPLICAS,
+    MOVING_REPLICAS
+  }
+
   /** What a run did. Equal seeds give equal summaries. */
-  public record Summary(long eventCount, int electionCount, int effectCount, long stateDigest) {}
+  public record Summary(
+      long eventCount, int electionCount, int moveCount, int effectCount, long stateDigest) {}
 
   private final Cluster cluster;
   private final Scheduler scheduler;
@@ -27,7 +34,7 @@ public final class Simulation {
   private final Operator operator;
 
   private Simulation(long seed) {
-    cluster = new Cluster(seed);
+    cluster = new Cluster(seed, seed < 0 ? Mode.MOVING_REPLICAS : Mode.FIXED_REPLICAS);
     scheduler = cluster.scheduler;
     clients = new Clients(cluster);
     operator = new Operator(cluster);
@@ -55,10 +62,11 @@ public final class Simulation {
             .mapToObj(Simulation::runSeed)
             .toList();
     System.out.printf(
-        "%d seeds passed: %d events, %d elections, %d effects%n",
+        "%d seeds passed: %d events, %d elections, %d replica moves, %d effects%n",
         summaries.size(),
         summaries.stream().mapToLong(Summary::eventCount).sum(),
         summaries.stream().mapToLong(Summary::electionCount).sum(),
+        summaries.stream().mapToLong(Summary::moveCount).sum(),
         summaries.stream().mapToLong(Summary::effectCount).sum());
   }
 
@@ -79,6 +87,7 @@ public final class Simulation {
     return new Summary(
         scheduler.getEventCount(),
         cluster.committedLog.getElectionCount(),
+        cluster.mover.getMoveCount(),
         cluster.providers.values().stream().mapToInt(SimulatedProvider::getApplicationCount).sum(),
         FinalStateChecker.computeDigest(cluster.committedLog.getStore()));
   }
@@ -93,6 +102,9 @@ public final class Simulation {
       scheduleWithinStep(0.1, clients::startTask);
       scheduleWithinStep(0.3, operator::sendWebhook);
       scheduleWithinStep(1, clients::readStatus);
+      if (cluster.mode == Mode.MOVING_REPLICAS) {
+        scheduleWithinStep(0.1, cluster.mover::startMove);
+      }
       scheduler.runFor(STEP_MILLIS);
     }
     cluster.network.setFaultProbability(0);
@@ -121,8 +133,10 @@ public final class Simulation {
 
   private boolean areReplicasCurrent() {
     long committedIndex = cluster.committedLog.getStore().getAppliedIndex();
-    return cluster.machines.stream()
-        .allMatch(machine -> machine.getServer().getStore().getAppliedIndex() == committedIndex);
+    return !cluster.mover.getAssignment().isJoint()
+        && cluster.listAssignedMachines().stream()
+            .allMatch(
+                machine -> machine.getServer().getStore().getAppliedIndex() == committedIndex);
   }
 
   private static boolean hasUnresolvedEffect(Task task) {

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 
 class SimulationTest {
   private static final int SEED_COUNT = 500;
+  private static final int MOVING_SEED_COUNT = 200;
 
   @Test
   void keepsEveryInvariantThroughLeaderChanges() {
@@ -21,8 +22,20 @@ class SimulationTest {
   }
 
   @Test
+  void keepsEveryInvariantThroughReplicaMoves() {
+    int moveCount =
+        LongStream.range(-MOVING_SEED_COUNT, 0)
+            .parallel()
+            .mapToObj(Simulation::runSeed)
+            .mapToInt(Simulation.Summary::moveCount)
+            .sum();
+
+    assertThat(moveCount).isGreaterThan(2 * MOVING_SEED_COUNT);
+  }
+
+  @Test
   void replaysASeedExactly() {
-    for (long seed = 0; seed < 20; seed++) {
+    for (long seed = -5; seed < 20; seed++) {
       assertThat(Simulation.runSeed(seed)).isEqualTo(Simulation.runSeed(seed));
     }
   }

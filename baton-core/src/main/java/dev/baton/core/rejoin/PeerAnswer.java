@@ -1,14 +1,25 @@
 package dev.baton.core.rejoin;
 
-import java.util.List;
+import com.google.common.collect.Maps;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * A peer's answer to a position query.
  *
  * @param position its last log position, unsynced entries included
- * @param voterNames the voters of its last configuration that is known to be committed, and of all
- *     later ones. Empty if it has never had a log.
+ * @param snapshotIndex an index that it knows to be committed
+ * @param lastIndexByVoter the voters of its configurations from {@code snapshotIndex} on, each with
+ *     the last index at which it was a voter. Empty if the peer has never had a log.
  * @param joined whether its own disk is known to be current
  */
 public record PeerAnswer(
-    long term, LogPosition position, List<String> voterNames, boolean joined) {}
+    long term,
+    LogPosition position,
+    long snapshotIndex,
+    Map<String, Long> lastIndexByVoter,
+    boolean joined) {
+  Set<String> listVotersFrom(long index) {
+    return Maps.filterValues(lastIndexByVoter, lastIndex -> lastIndex >= index).keySet();
+  }
+}

@@ -84,7 +84,7 @@ public final class RejoinProtocol {
       return;
     }
     answersByName.put(peerName, answer);
-    knownNames.addAll(answer.voterNames());
+    knownNames.addAll(answer.lastIndexByVoter().keySet());
     floorTerm = Math.max(floorTerm, answer.term());
     if (hasRequiredAnswers() && ++completedRoundCount < QUERY_ROUND_COUNT) {
       startRound();
@@ -101,7 +101,12 @@ public final class RejoinProtocol {
 
   private boolean hasRequiredAnswers() {
     Map.Entry<String, PeerAnswer> holder = findFloorHolder();
-    Collection<String> voterNames = holder == null ? knownNames : holder.getValue().voterNames();
+    // A voter that was removed before a committed index may never answer again, although a peer
+    // with an older snapshot still names it.
+    long committedIndex =
+        answersByName.values().stream().mapToLong(PeerAnswer::snapshotIndex).max().orElse(0);
+    Collection<String> voterNames =
+        holder == null ? knownNames : holder.getValue().listVotersFrom(committedIndex);
     List<PeerAnswer> voterAnswers =
         voterNames.stream().map(answersByName::get).filter(Objects::nonNull).toList();
     if (voterNames.contains(nodeName)) {
@@ -109,7 +114,7 @@ public final class RejoinProtocol {
       // A removed voter has deleted its log, and may be the only one that knows its successor.
       voterAnswers.stream()
           .filter(answer -> !answer.joined())
-          .forEach(answer -> requiredNames.addAll(answer.voterNames()));
+          .forEach(answer -> requiredNames.addAll(answer.listVotersFrom(committedIndex)));
       return answersByName.keySet().containsAll(excludeSelf(requiredNames));
     }
     // A committed change that added this node would be known to one member of any majority that has

@@ -3,11 +3,13 @@ package dev.baton.core.rejoin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Maps;
 import dev.baton.core.rejoin.RejoinAction.AdoptTerm;
 import dev.baton.core.rejoin.RejoinAction.CopyLog;
 import dev.baton.core.rejoin.RejoinAction.Join;
 import dev.baton.core.rejoin.RejoinAction.QueryPeers;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
@@ -29,10 +31,10 @@ class RejoinProtocolTest {
 
   @Test
   void waitsForFreshAnswerOfEveryPeer() {
-    protocol.recordAnswer("b", 1, new PeerAnswer(2, LONG_OLD_LOG, VOTERS, false));
-    protocol.recordAnswer("b", 1, new PeerAnswer(2, LONG_OLD_LOG, VOTERS, false));
-    protocol.recordAnswer("c", 0, new PeerAnswer(2, LONG_OLD_LOG, VOTERS, false));
-    protocol.recordAnswer("d", 1, new PeerAnswer(2, LONG_OLD_LOG, VOTERS, false));
+    protocol.recordAnswer("b", 1, createAnswer(2, LONG_OLD_LOG, VOTERS, false));
+    protocol.recordAnswer("b", 1, createAnswer(2, LONG_OLD_LOG, VOTERS, false));
+    protocol.recordAnswer("c", 0, createAnswer(2, LONG_OLD_LOG, VOTERS, false));
+    protocol.recordAnswer("d", 1, createAnswer(2, LONG_OLD_LOG, VOTERS, false));
 
     assertThat(protocol.getNextAction(2, true, LONG_OLD_LOG))
         .isEqualTo(new QueryPeers(1, List.of("b", "c")));
@@ -76,8 +78,8 @@ class RejoinProtocolTest {
 
   @Test
   void waitsForAddedVoterButNotForRemovedOne() {
-    var answer = new PeerAnswer(5, SHORT_NEW_LOG, List.of("a", "b", "d"), true);
-    protocol.recordAnswer("c", 1, new PeerAnswer(2, LONG_OLD_LOG, VOTERS, true));
+    var answer = createAnswer(5, SHORT_NEW_LOG, List.of("a", "b", "d"), true);
+    protocol.recordAnswer("c", 1, createAnswer(2, LONG_OLD_LOG, VOTERS, true));
     protocol.recordAnswer("b", 1, answer);
     assertThat(protocol.getNextAction(5, true, SHORT_NEW_LOG))
         .isEqualTo(new QueryPeers(1, List.of("b", "c", "d")));
@@ -92,11 +94,11 @@ class RejoinProtocolTest {
   @Test
   void needsMajorityOfJoinedVotersToConfirmThatItIsNoVoter() {
     List<String> voterNames = List.of("b", "c", "d");
-    protocol.recordAnswer("b", 1, new PeerAnswer(5, SHORT_NEW_LOG, voterNames, true));
-    protocol.recordAnswer("c", 1, new PeerAnswer(5, SHORT_NEW_LOG, voterNames, false));
+    protocol.recordAnswer("b", 1, createAnswer(5, SHORT_NEW_LOG, voterNames, true));
+    protocol.recordAnswer("c", 1, createAnswer(5, SHORT_NEW_LOG, voterNames, false));
     assertThat(protocol.isAwaitingAnswers(1)).isTrue();
 
-    protocol.recordAnswer("c", 1, new PeerAnswer(5, SHORT_NEW_LOG, voterNames, true));
+    protocol.recordAnswer("c", 1, createAnswer(5, SHORT_NEW_LOG, voterNames, true));
 
     assertThat(protocol.isAwaitingAnswers(1)).isFalse();
   }
@@ -104,7 +106,7 @@ class RejoinProtocolTest {
   @Test
   void doesNotBootstrapWhileLocalDiskNamesAnotherVoter() {
     protocol.recordLocalVoters(List.of("a", "b", "c", "d"));
-    var emptyAnswer = new PeerAnswer(0, LogPosition.EMPTY, List.of(), false);
+    var emptyAnswer = createAnswer(0, LogPosition.EMPTY, List.of(), false);
 
     protocol.recordAnswer("b", 1, emptyAnswer);
     protocol.recordAnswer("c", 1, emptyAnswer);
@@ -115,16 +117,41 @@ class RejoinProtocolTest {
 
   @Test
   void waitsForSuccessorThatOnlyRemovedVoterKnows() {
-    protocol.recordAnswer("b", 1, new PeerAnswer(2, LONG_OLD_LOG, VOTERS, true));
+    protocol.recordAnswer("b", 1, createAnswer(2, LONG_OLD_LOG, VOTERS, true));
     protocol.recordAnswer(
-        "c", 1, new PeerAnswer(2, LogPosition.EMPTY, List.of("a", "b", "c", "d"), false));
+        "c", 1, createAnswer(2, LogPosition.EMPTY, List.of("a", "b", "c", "d"), false));
 
     assertThat(protocol.isAwaitingAnswers(1)).isTrue();
   }
 
+  @Test
+  void ignoresVoterThatWasRemovedBeforeAnotherPeersSnapshot() {
+    var position = new LogPosition(5, 20);
+    protocol.recordAnswer(
+        "b",
+        1,
+        new PeerAnswer(5, position, 0, Map.of("a", 20L, "b", 20L, "c", 20L, "d", 9L), false));
+    protocol.recordAnswer(
+        "c",
+        1,
+        new PeerAnswer(5, position, 9, Map.of("a", 20L, "b", 20L, "c", 20L, "d", 9L), false));
+    assertThat(protocol.isAwaitingAnswers(1)).isTrue();
+
+    protocol.recordAnswer(
+        "c", 1, new PeerAnswer(5, position, 10, Maps.toMap(VOTERS, name -> 20L), false));
+
+    assertThat(protocol.isAwaitingAnswers(1)).isFalse();
+  }
+
+  private static PeerAnswer createAnswer(
+      long term, LogPosition position, List<String> voterNames, boolean joined) {
+    return new PeerAnswer(
+        term, position, 0, Maps.toMap(voterNames, name -> position.index()), joined);
+  }
+
   private void answerRound(LogPosition positionOfB, LogPosition positionOfC) {
     long nonce = lastNonce.get();
-    protocol.recordAnswer("b", nonce, new PeerAnswer(5, positionOfB, VOTERS, false));
-    protocol.recordAnswer("c", nonce, new PeerAnswer(3, positionOfC, VOTERS, false));
+    protocol.recordAnswer("b", nonce, createAnswer(5, positionOfB, VOTERS, false));
+    protocol.recordAnswer("c", nonce, createAnswer(3, positionOfC, VOTERS, false));
   }
 }

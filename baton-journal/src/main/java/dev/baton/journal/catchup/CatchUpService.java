@@ -86,7 +86,8 @@ public final class CatchUpService {
           .setTerm(log.getTerm())
           .setLastLogTerm(position.term())
           .setLastLogIndex(position.index())
-          .addAllVoterNames(log.getVoterHistory().getVoterNames())
+          .setSnapshotIndex(log.getSnapshot().getIndex())
+          .putAllLastIndexByVoter(log.getVoterHistory().getLastIndexByVoter(position.index()))
           .setJoined(joined)
           .setHistoryComplete(historyComplete)
           .build();

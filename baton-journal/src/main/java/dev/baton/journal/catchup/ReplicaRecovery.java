@@ -38,6 +38,7 @@ public final class ReplicaRecovery {
   private final CatchUpClient client;
   private final CheckpointDownloader downloader;
   private final LogCopier logCopier;
+  private volatile List<String> suggestedVoterNames = List.of();
   private long lastWarningNanos = System.nanoTime();
 
   /**
@@ -59,6 +60,11 @@ public final class ReplicaRecovery {
     this.logCopier = new LogCopier(log, client, downloader);
   }
 
+  /** Adds peers that {@link #joinGroup} queries. Safe for use by any thread. */
+  public void suggestVoters(List<String> voterNames) {
+    suggestedVoterNames = voterNames;
+  }
+
   /** Carries out the {@link RejoinProtocol}. */
   public void joinGroup() throws IOException {
     var protocol =
@@ -69,6 +75,7 @@ public final class ReplicaRecovery {
             new SecureRandom()::nextLong);
     protocol.recordLocalVoters(log.getVoterHistory().getVoterNames());
     while (true) {
+      protocol.recordLocalVoters(suggestedVoterNames);
       switch (protocol.getNextAction(
           log.getTerm(), !log.getVotedFor().isEmpty(), log.getLastPosition())) {
         case RejoinAction.QueryPeers query -> queryPeers(protocol, query);
@@ -124,7 +131,11 @@ public final class ReplicaRecovery {
                 peerName,
                 answer.getNonce(),
                 new PeerAnswer(
-                    answer.getTerm(), position, answer.getVoterNamesList(), answer.getJoined()));
+                    answer.getTerm(),
+                    position,
+                    answer.getSnapshotIndex(),
+                    answer.getLastIndexByVoterMap(),
+                    answer.getJoined()));
           } catch (CatchUpException e) {
             failures.add("node=%s: %s".formatted(peerName, e.getMessage()));
           }

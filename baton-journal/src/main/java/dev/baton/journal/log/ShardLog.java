@@ -175,6 +175,7 @@ public final class ShardLog {
     if (getFirstIndex() <= getLastIndex()) {
       SnapshotDescriptor tombstone =
           getSnapshot().toBuilder()
+              .setSuccessorIndex(Math.max(getLastIndex(), getSnapshot().getSuccessorIndex()))
               .clearSuccessorNames()
               .addAllSuccessorNames(getVoterHistory().getVoterNames())
               .build();

@@ -1,11 +1,13 @@
 package dev.baton.journal.log;
 
+import com.google.common.collect.Iterables;
 import dev.baton.journal.format.SnapshotDescriptor;
 import dev.baton.journal.format.VoterConfiguration;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
-import java.util.stream.Stream;
+import java.util.TreeMap;
 
 /**
  * The configurations of a shard from its snapshot on. Only the snapshot's is known to be committed.
@@ -14,14 +16,28 @@ public record VoterHistory(
     SnapshotDescriptor snapshot, NavigableMap<Long, VoterConfiguration> entriesByIndex) {
   /** Returns every node that one of the configurations names. */
   public List<String> getVoterNames() {
-    var names = new LinkedHashSet<>(snapshot.getSuccessorNamesList());
-    Stream.concat(Stream.of(snapshot.getConfiguration()), entriesByIndex.values().stream())
-        .forEach(
-            configuration -> {
-              names.addAll(configuration.getOldVoterNamesList());
-              names.addAll(configuration.getVoterNamesList());
-            });
-    return List.copyOf(names);
+    return List.copyOf(getLastIndexByVoter(Long.MAX_VALUE).keySet());
+  }
+
+  /**
+   * Returns the last index at which each node was a voter, in a log that ends at {@code
+   * lastLogIndex}.
+   */
+  public Map<String, Long> getLastIndexByVoter(long lastLogIndex) {
+    var lastIndexes = new LinkedHashMap<String, Long>();
+    snapshot
+        .getSuccessorNamesList()
+        .forEach(name -> lastIndexes.put(name, snapshot.getSuccessorIndex()));
+    var configurations = new TreeMap<>(entriesByIndex);
+    configurations.putIfAbsent(snapshot.getIndex(), snapshot.getConfiguration());
+    configurations.forEach(
+        (index, configuration) -> {
+          Long nextIndex = configurations.higherKey(index);
+          long lastIndex = nextIndex == null ? lastLogIndex : nextIndex - 1;
+          Iterables.concat(configuration.getOldVoterNamesList(), configuration.getVoterNamesList())
+              .forEach(name -> lastIndexes.merge(name, lastIndex, Math::max));
+        });
+    return lastIndexes;
   }
 
   /**

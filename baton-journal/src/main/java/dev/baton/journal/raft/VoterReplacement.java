@@ -12,6 +12,7 @@ import dev.baton.journal.transport.Lane;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * One attempt of a leader to replace a voter. The new replica has copied the state by itself, so it
@@ -26,21 +27,21 @@ record VoterReplacement(ReplicaContext context, Node node, String oldName, Strin
         context.getCurrentVoterNames().contains(newName)
             ? CompletableFuture.completedFuture(null)
             : checkPreconditions();
-    return preconditions.thenComposeAsync(_ -> changeVoters(), context.blockingExecutor());
+    return preconditions
+        .thenComposeAsync(_ -> changeVoters(), context.blockingExecutor())
+        .thenCompose(_ -> checkOldVoterForgotten());
   }
 
-  private CompletableFuture<Void> checkPreconditions() {
+  /** After a power loss, a voter whose disk still names the old voter needs that node's answer. */
+  private CompletableFuture<Void> checkOldVoterForgotten() {
+    return checkRemainingVoters(
+        answer -> !answer.containsLastIndexByVoter(oldName), "has no snapshot after the change");
+  }
+
+  /** Fails unless every reachable voter other than the old one satisfies {@code condition}. */
+  private CompletableFuture<Void> checkRemainingVoters(
+      Predicate<PositionResponse> condition, String problem) {
     var checks = new ArrayList<CompletableFuture<?>>();
-    checks.add(
-        queryPosition(newName)
-            .thenAccept(
-                answer ->
-                    checkState(
-                        answer.getJoined(),
-                        "node=%s is still copying shard=%s",
-                        newName,
-                        context.getShard())));
-    // The old voter may hold the only copy of a history that the others have yet to copy.
     for (String name : context.getCurrentVoterNames()) {
       if (!name.equals(oldName)
           && context.channel().getSilenceDuration(name).compareTo(POSITION_TIMEOUT) < 0) {
@@ -49,13 +50,28 @@ record VoterReplacement(ReplicaContext context, Node node, String oldName, Strin
                 .thenAccept(
                     answer ->
                         checkState(
-                            answer.getHistoryComplete(),
-                            "node=%s is still copying the history of shard=%s",
+                            condition.test(answer),
+                            "node=%s %s of shard=%s",
                             name,
+                            problem,
                             context.getShard())));
       }
     }
     return CompletableFuture.allOf(checks.toArray(CompletableFuture[]::new));
+  }
+
+  private CompletableFuture<Void> checkPreconditions() {
+    return CompletableFuture.allOf(
+        queryPosition(newName)
+            .thenAccept(
+                answer ->
+                    checkState(
+                        answer.getJoined(),
+                        "node=%s is still copying shard=%s",
+                        newName,
+                        context.getShard())),
+        // The old voter may hold the only copy of a history that the others have yet to copy.
+        checkRemainingVoters(PositionResponse::getHistoryComplete, "is still copying the history"));
   }
 
   private CompletableFuture<PositionResponse> queryPosition(String nodeName) {

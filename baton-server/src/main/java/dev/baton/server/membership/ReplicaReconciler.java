@@ -46,6 +46,10 @@ public final class ReplicaReconciler {
         .forEach(
             shard -> shards.startReplica(shard, placement.getReplicaNames(shard), dependencies));
 
+    for (int shard : assignedShards) {
+      dependencies.journal().suggestVoters(shard, placement.getReplicaNames(shard));
+    }
+
     // A version from a lagging peer can be older than this disk, so deletion needs a quorum read.
     if (storedShards.size() > assignedShards.size()
         && RetriedSteps.awaitSuccess(client.readPlacement())) {
