@@ -3,6 +3,7 @@ package dev.baton.sdk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.vertx.core.http.HttpServerRequest;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -53,6 +55,19 @@ class BatonClientTest extends ServerFixture {
         "Bearer secret PUT /v1/tasks/trip%2F%C3%A9%201 {\"type\":\"book\",\"input\":[19.90],\"labels\":{}}";
     assertThat(requests)
         .containsExactly(start, start, "Bearer secret PUT /v1/tasks/trip/signals/go/1%3F true");
+  }
+
+  @Test
+  void acceptsALateReplyAfterFailingOver() throws Exception {
+    var slowRequests = new LinkedBlockingQueue<HttpServerRequest>();
+    String slowUrl = startServer(slowRequests::add);
+    String silentUrl =
+        startServer(request -> slowRequests.element().response().end("{\"state\":\"running\"}"));
+
+    try (var client = new BatonClient(ClusterEndpoint.of(slowUrl, silentUrl))) {
+      assertThat(client.getStatus("trip").state()).isEqualTo("running");
+    }
+    assertThat(slowRequests).hasSize(1);
   }
 
   @Test

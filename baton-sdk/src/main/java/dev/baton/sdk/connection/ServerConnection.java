@@ -19,7 +19,10 @@ import org.slf4j.LoggerFactory;
 /** Keeps a session with one server, on its own thread, until it is drained. */
 final class ServerConnection {
   private static final Logger LOGGER = LoggerFactory.getLogger(ServerConnection.class);
-  private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(5);
+
+  /** The connect timeout detects a lost server, so this one can wait for an overloaded server. */
+  private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(15);
+
   private static final long MIN_BACKOFF_MILLIS = 50;
   private static final long MAX_BACKOFF_MILLIS = 1_000;
 

@@ -1,0 +1,98 @@
+package dev.baton.sdk;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Longs;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The attempts of one request, at most one open at each server. A slow attempt stays open while the
+ * next server is tried: cancelling it would discard the work of a server that is overloaded.
+ */
+final class RequestAttempts implements AutoCloseable {
+  private static final Set<Integer> RETRYABLE_STATUS_CODES = Set.of(429, 502, 503, 504);
+
+  private final HttpClient httpClient;
+  private final Map<URI, CompletableFuture<HttpResponse<byte[]>>> openAttemptsByServer =
+      new HashMap<>();
+  private final BlockingQueue<URI> finishedServers = new LinkedBlockingQueue<>();
+  private final Map<URI, String> failuresByServer = new LinkedHashMap<>();
+  private Duration retryAfter = Duration.ZERO;
+
+  /** A reply that repeating the request would not change. */
+  record DefiniteReply(URI serverUrl, HttpResponse<byte[]> response) {}
+
+  RequestAttempts(HttpClient httpClient) {
+    this.httpClient = httpClient;
+  }
+
+  void startAttemptUnlessOpen(URI serverUrl, HttpRequest request) {
+    if (!openAttemptsByServer.containsKey(serverUrl)) {
+      var response = httpClient.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
+      openAttemptsByServer.put(serverUrl, response);
+      failuresByServer.putIfAbsent(serverUrl, "no reply");
+      var unused = response.whenComplete((reply, failure) -> finishedServers.add(serverUrl));
+    }
+  }
+
+  /**
+   * Returns null after {@code timeout}, or once the attempt at {@code awaitedServer} has failed.
+   */
+  @Nullable DefiniteReply awaitReply(Duration timeout, @Nullable URI awaitedServer)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    for (URI serverUrl;
+        (serverUrl = finishedServers.poll(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS))
+            != null; ) {
+      try {
+        HttpResponse<byte[]> response =
+            requireNonNull(openAttemptsByServer.remove(serverUrl)).get();
+        if (!RETRYABLE_STATUS_CODES.contains(response.statusCode())) {
+          return new DefiniteReply(serverUrl, response);
+        }
+        failuresByServer.put(serverUrl, BatonException.parseProblem(response).getCode());
+        retryAfter =
+            response
+                .headers()
+                .firstValue("Retry-After")
+                .map(Longs::tryParse)
+                .map(Duration::ofSeconds)
+                .orElse(retryAfter);
+      } catch (ExecutionException e) {
+        failuresByServer.put(serverUrl, String.valueOf(e.getCause()));
+      }
+      if (serverUrl.equals(awaitedServer)) {
+        break;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the delay that a server has last requested, or zero. */
+  Duration getRetryAfter() {
+    return retryAfter;
+  }
+
+  String describeFailures() {
+    return failuresByServer.toString();
+  }
+
+  @Override
+  public void close() {
+    openAttemptsByServer.values().forEach(response -> response.cancel(true));
+  }
+}
