@@ -97,7 +97,6 @@ final class SupervisedReplica implements Replica {
     }
     RaftNode node = runningNode;
     if (node != null
-        && node.hasJoined()
         && policy.isSnapshotDue(context.log(), node.getLastAppliedIndex(), hasLaggingPeer())) {
       var _ = node.saveSnapshot();
     }

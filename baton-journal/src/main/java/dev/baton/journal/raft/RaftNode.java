@@ -8,16 +8,20 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.baton.journal.Replica;
 import dev.baton.journal.store.RocksStateStore;
 import dev.baton.protocol.LogEntry;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +32,7 @@ import org.slf4j.LoggerFactory;
 public final class RaftNode implements Replica {
   private static final Logger logger = LoggerFactory.getLogger(RaftNode.class);
 
+  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(30);
   private static final AtomicLong createdNodeCount = new AtomicLong();
 
   static {
@@ -111,15 +116,22 @@ public final class RaftNode implements Replica {
     stateMachine.stopDelivery();
     node.shutdown();
     try {
-      node.join();
-      storageGuard.close();
-      // After a failed append the library never answers a vote's query for the last log ID. The
-      // guard is closed first, because an interrupted read would close a segment for every shard.
-      electionExecutor.shutdownNow();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new IllegalStateException("Interrupted while stopping shard=" + context.getShard(), e);
+      Uninterruptibles.getUninterruptibly(
+          electionExecutor.submit(
+              () -> {
+                node.join();
+                return null;
+              }),
+          SHUTDOWN_TIMEOUT);
+    } catch (ExecutionException | TimeoutException e) {
+      // The remaining threads are harmless: they can reach neither the listener nor the storage.
+      logger.error(
+          "Abandoning the Raft node of shard={}, which has not shut down", context.getShard(), e);
     }
+    storageGuard.close();
+    // After a failed append the library never answers a vote's query for the last log ID. The guard
+    // is closed first, because an interrupted read would close a segment for every shard.
+    electionExecutor.shutdownNow();
   }
 
   /**
@@ -139,8 +151,13 @@ public final class RaftNode implements Replica {
     return node.getLastLogIndex();
   }
 
+  /** Returns the index of the last applied entry, or 0 once the node has failed or stopped. */
   public long getLastAppliedIndex() {
-    return node.getLastAppliedLogIndex();
+    try {
+      return node.getLastAppliedLogIndex();
+    } catch (IllegalStateException _) {
+      return 0;
+    }
   }
 
   /** Saves a snapshot in the background, then releases the entries up to the previous snapshot. */
