@@ -120,10 +120,9 @@ public final class Journal implements AutoCloseable {
    * Starts this node's replica of {@code shard} in the background. After a failure the replica
    * repairs its storage and starts again, with another {@link ReplicaListener#onStateLoaded}.
    *
-   * @param voterNames the shard's voters, in the same order on each of them; the first campaigns
-   *     first. They bootstrap the shard if all their logs are empty, and are otherwise asked for
-   *     the actual voters. A node that is about to be added passes the current ones, without
-   *     itself.
+   * @param voterNames the shard's voters; the first campaigns first. They bootstrap the shard if
+   *     all their logs are empty, and are otherwise asked for the actual voters. A node that is
+   *     about to be added passes the current ones, without itself.
    * @param shardExecutor runs tasks one at a time and in order until {@link #close} has returned
    */
   public Replica startReplica(

@@ -25,9 +25,9 @@ final class ElectionPolicy {
   private static final long MIN_RETRY_MILLIS = 200;
 
   private final String nodeName;
-  private final List<String> voterNames;
   private final Function<String, Duration> serverSilence;
-  private final Set<String> solicitedPeerNames = new HashSet<>();
+  private final Set<String> refusingPeerNames = new HashSet<>();
+  private boolean campaigning;
   private @Nullable String lastLeaderName;
   private long leaderSilenceMillis;
   private long backoffMillis;
@@ -35,7 +35,6 @@ final class ElectionPolicy {
   ElectionPolicy(
       String nodeName, List<String> voterNames, Function<String, Duration> serverSilence) {
     this.nodeName = nodeName;
-    this.voterNames = voterNames;
     this.serverSilence = serverSilence;
     this.leaderSilenceMillis = voterNames.getFirst().equals(nodeName) ? SHARD_TIMEOUT_MILLIS : 0;
   }
@@ -48,7 +47,8 @@ final class ElectionPolicy {
       return false;
     }
     backoffMillis = ThreadLocalRandom.current().nextLong(MIN_RETRY_MILLIS, 2 * MIN_RETRY_MILLIS);
-    solicitedPeerNames.addAll(voterNames);
+    campaigning = true;
+    refusingPeerNames.clear();
     return true;
   }
 
@@ -62,7 +62,7 @@ final class ElectionPolicy {
   synchronized void recordLeaderMessage(String leaderName) {
     lastLeaderName = leaderName;
     leaderSilenceMillis = 0;
-    solicitedPeerNames.clear();
+    campaigning = false;
   }
 
   /** Postpones the next pre-vote, because this node supports a candidate or is not a follower. */
@@ -71,7 +71,7 @@ final class ElectionPolicy {
   }
 
   synchronized void recordPreVoteRefusal(String peerName) {
-    solicitedPeerNames.remove(peerName);
+    refusingPeerNames.add(peerName);
   }
 
   /**
@@ -79,7 +79,8 @@ final class ElectionPolicy {
    * granted the other's, each would vote for itself and neither would win.
    */
   synchronized boolean hasPrecedenceOver(String candidateName) {
-    return solicitedPeerNames.contains(candidateName)
-        && voterNames.indexOf(nodeName) < voterNames.indexOf(candidateName);
+    return campaigning
+        && !refusingPeerNames.contains(candidateName)
+        && nodeName.compareTo(candidateName) < 0;
   }
 }

@@ -25,7 +25,9 @@ import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 
+@Isolated("The concurrent cluster tests would share its heap and cores")
 class NettyPeerTransportTest {
   private static final int ECHO_SERVICE_ID = 1;
   private static final int CUSTOM_SERVICE_ID = 2;

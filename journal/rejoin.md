@@ -1,0 +1,50 @@
+# Old and empty disks, and changing voters
+
+## Problem
+
+Raft assumes that a voter never forgets. In a prototype, a restored disk together with one isolated node lost 116 committed entries.
+
+## The floor
+
+A replica without a marker asks every other voter for its term and last log position, and copies up to the highest before its Raft node starts.
+
+- **Rejected: start the node with its votes blocked, and let the leader catch it up.** After a power loss on all three nodes only the most advanced one meets its floor,
+  so no leader is elected and nobody catches up.
+- **Rejected: vote as if the log were at the floor.** It needs no copy, but the replica would vote before it has caught up.
+- **Two query rounds, not one.** Follower F answers. The leader then commits an entry with F's acknowledgement and a forgotten one, crashes before it syncs the entry itself, restarts with its
+  marker, and answers without it. This was found by reasoning, not by a test. The second round costs one round trip.
+
+## The marker
+
+The first design stored a term, vote and log position for each shard. With a shared log, one byte position covers them all, so the marker is one 16-byte write for each fsync.
+The position alone is not enough: a log that diverged from a common backup can be longer. So each segment has a random nonce, which the marker repeats.
+A flag for each shard keeps a process that never joined from vouching for its disk.
+
+## Changing voters
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| How is a voter replaced? | Joint consensus | Add, then remove: with four voters, two in one region, the loss of that region leaves no majority |
+| How does the new replica catch up? | It runs the rejoin copy, then the library sends the last entries | A learner: in the library's source, a promoted learner keeps its replicator, whose acknowledgements are not counted |
+| Who are "all other voters" of an old disk? | Those named by the peer with the highest position, from its snapshot on | The configuration file alone, which may predate a move |
+| What remains of a removed replica? | Its term, snapshot descriptor and the names of its successors | Nothing: three removed replicas with an old configuration would bootstrap the shard again |
+
+Two library behaviours needed guards. During joint consensus it confirms a read with a majority of the new voters alone, so only voters of both configurations may confirm one.
+It also refuses pre-votes from nodes that it does not know, which leaves no electable node if the leader fails while the third voter has missed the change.
+
+Known limit: a removed voter is not asked. If it was elected during the joint phase and then paused before it stepped down, it could still count a forgotten acknowledgement.
+`replaceVoter` refuses to remove the leader, so this needs an election, a pause and a disk rollback within one change.
+
+## Which test catches the removal of which mechanism
+
+Each mechanism was removed by a one-line edit, and the tests were run.
+
+| Removed | Failing tests |
+|---|---|
+| ReadIndex (reads wait only for the local executor) | All 8 of `ReplicationTest`, among them `refusesReadsOnLaggingFollower`, which got a stale list |
+| The fsync before an acknowledgement (`SegmentAppender`) | `RejoinTest.retainsAcknowledgedWritesAfterPowerLossOnAllNodes` (0 of 25 values left), and 6 cases of `SharedLogTest` |
+| The floor (every disk counts as current) | `RejoinTest.waitsWithOldDiskForOnlyOtherHolderOfWrite`, `requiresOperatorAfterRebootWhileAnotherNodeIsDown` and `copiesStateToEmptyDiskWithoutLeader` |
+| The read guard during joint consensus | `MembershipTest.refusesReadThatOnlyNewVoterConfirmsDuringJointConsensus` |
+| Pre-votes for unknown candidates | `MembershipTest.electsAddedVoterWithVoteOfNodeThatMissedChange` |
+
+These tests model the page cache above `FileSegmentStore`, so they would not notice a missing `force` inside that class. That needs a power-loss scenario on the real cluster.
