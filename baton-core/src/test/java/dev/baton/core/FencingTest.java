@@ -13,6 +13,7 @@ import dev.baton.core.port.SendPermit.Decision;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.GrantPermit;
+import dev.baton.protocol.ResultCode;
 import dev.baton.protocol.SendPolicy;
 import dev.baton.protocol.TaskSnapshot;
 import dev.baton.protocol.TaskUpdate;
@@ -122,6 +123,19 @@ class FencingTest extends ShardFixture {
     shard.submitCommand(buildResolution(OUTCOME_NOT_APPLIED).build(), result -> {});
 
     assertThat(permit.tryConsume()).isEqualTo(Decision.DROP);
+  }
+
+  @Test
+  void operatorOutcomeWaitsForTheFormerLeadersSendLease() {
+    SendPermit permit = startEffect(PLAIN).permit();
+    electLeader();
+    Command.Builder resolution = buildResolution(OUTCOME_NOT_APPLIED);
+
+    assertThat(executeCommand(resolution)).isEqualTo(ResultCode.RESULT_CODE_NOT_LEADER);
+    runFor(Duration.ofSeconds(1));
+
+    assertThat(executeCommand(resolution)).isEqualTo(ResultCode.RESULT_CODE_OK);
+    assertThat(permit.tryConsume()).isEqualTo(Decision.HOLD);
   }
 
   @Test

@@ -136,7 +136,10 @@ public final class ShardLeader implements ApplyObserver {
 
   public void submitCommand(Command command, Consumer<CommandResult> callback) {
     ProposalQueue proposals = context.proposals();
-    if (context.lease().isReleased()) {
+    boolean changesVersion = command.getRetryTask().getTypeVersion() != 0;
+    // Only the expiry of its send lease revokes the permits of a former leader.
+    boolean revokesPermits = changesVersion || command.hasResolveEffect();
+    if (context.lease().isReleased() || (revokesPermits && !mayChangeEpochs())) {
       callback.accept(NOT_LEADER);
     } else if (proposals.getQueuedBytes()
         > (command.hasStartTask() ? MAX_QUEUED_BYTES_FOR_STARTS : MAX_QUEUED_BYTES)) {
@@ -150,13 +153,11 @@ public final class ShardLeader implements ApplyObserver {
       proposals.addCommand(assigner.selectVersion(command), callback);
     } else if (command.hasResolveEffect()) {
       dispatcher.proposeResolution(command, callback);
-    } else if (command.getRetryTask().getTypeVersion() == 0) {
-      inheritedPermits.confirmTerms(command.getGatewayReport().getOpenTermsList());
-      proposals.addCommand(command, callback);
-    } else if (mayChangeEpochs()) {
+    } else if (changesVersion) {
       assigner.proposeVersionChange(command, callback);
     } else {
-      callback.accept(NOT_LEADER);
+      inheritedPermits.confirmTerms(command.getGatewayReport().getOpenTermsList());
+      proposals.addCommand(command, callback);
     }
   }
 
