@@ -1,7 +1,5 @@
 package dev.baton.server.http.exchange;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.google.common.hash.Hashing;
@@ -9,6 +7,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.protocol.Limits;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -38,7 +37,10 @@ public record JsonPayload(ByteString source, ByteString digest) {
           "%s has %d bytes, and the limit of a payload is %d bytes"
               .formatted(name, byteCount, Limits.MAX_PAYLOAD_BYTES));
     }
-    byte[] digest = Hashing.sha256().hashString(canonicalForm, UTF_8).asBytes();
+    // A charset's encoder would give every unpaired surrogate the same replacement.
+    ByteBuffer codeUnits = ByteBuffer.allocate(canonicalForm.length() * Character.BYTES);
+    codeUnits.asCharBuffer().put(canonicalForm.toString().toCharArray());
+    byte[] digest = Hashing.sha256().hashBytes(codeUnits).asBytes();
     return new JsonPayload(
         document.substring(startOffset, startOffset + byteCount),
         UnsafeByteOperations.unsafeWrap(digest));
