@@ -33,6 +33,12 @@ Before this change, a task with missing events was reported as not found. Now th
 - Only four shards download at once, so each download is short.
 - A sender with an open checkpoint, and a leader with a lagging follower, keep four times as much log.
 
+## Measurement
+
+One run at 1/24 of the peak's data, write rate and snapshot interval: three journals in one process on 2 shared cores, 24 shards, delays of 40 to 80 ms added above loopback TCP.
+Each shard's checkpoint had about 11 MB, and writes continued at 2.3 MB/s. The empty node had joined every shard after 13.0 s and served reads on all after 15.7 s, with one download
+for each shard and no election. A linear extrapolation gives 6 minutes at full size, but on those same 2 cores for all three servers. This run does not show the target met.
+
 ## Remaining limit
 
 Apply reads the index of finished tasks, so the index is copied before the replica joins. At an estimated 400 bytes for each task, that is about 70 GB for each day

@@ -29,7 +29,15 @@ The time runs from the silent isolation of a server until all its shards have co
 
 The limit for these links is 620 to 740 ms. In the last two rows every shard needed exactly one term. The noise is too high to isolate the gain of the predicted probe.
 
+With that jitter, and 1% of messages held for a retransmission timeout, there was no election in one run of 40 s.
+
 ## A wrong assumption
 
 A failed proposal must end the leadership, which is done by raising the term. The check that the node still leads was made without its lock. But the library fails pending proposals
 during a step-down, before it changes the state. So an isolated leader raised its term by two, and deposed its successor when it returned. The check now takes the lock.
+
+## Starved cores
+
+With one region down and a load average of up to 42 on 2 cores, one server started about 150 leaderships in each of two runs. The log shows the same server stepping down and being
+elected again, which points to check-quorum. Its timeout is now 3 s while a follower's server still answers. The effect under that load has not been measured.
+A timeout of 5 s failed `DiskFaultTest`: a follower that restarted every 4 s on a failing disk kept alive a leader that could commit nothing.

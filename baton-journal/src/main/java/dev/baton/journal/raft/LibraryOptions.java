@@ -17,16 +17,21 @@ final class LibraryOptions extends NodeOptions {
   private static final int MAX_VOTE_JITTER_MILLIS = 300;
   private static final int HEARTBEAT_INTERVAL_MILLIS = 100;
   private static final int CHECK_QUORUM_TIMEOUT_MILLIS = 1000;
+  // Below the restart interval of a replica whose disk fails, which answers heartbeats at each
+  // start.
+  private static final int SLOW_FOLLOWER_TIMEOUT_MILLIS = 3000;
 
   private final Node node;
+  private final ReplicaContext context;
 
   LibraryOptions(
       Node node,
-      List<String> voterNames,
+      ReplicaContext context,
       ListenerStateMachine stateMachine,
       StorageFactory storage) {
     this.node = node;
-    setInitialConf(new Configuration(PeerIds.toPeerIds(voterNames)));
+    this.context = context;
+    setInitialConf(new Configuration(PeerIds.toPeerIds(context.voterNames())));
     setFsm(stateMachine);
     setServiceFactory(storage);
     setSnapshotIntervalSecs(0);
@@ -76,7 +81,15 @@ final class LibraryOptions extends NodeOptions {
   /** Only check-quorum uses this value, because there are no lease reads. */
   @Override
   public int getLeaderLeaseTimeoutMs() {
-    return CHECK_QUORUM_TIMEOUT_MILLIS;
+    // While a follower's server answers, the leader is not isolated but overloaded, and an election
+    // would only add load.
+    boolean isolated =
+        context.getPeerNames().stream()
+            .allMatch(
+                name ->
+                    context.channel().getSilenceDuration(name).toMillis()
+                        >= CHECK_QUORUM_TIMEOUT_MILLIS);
+    return isolated ? CHECK_QUORUM_TIMEOUT_MILLIS : SLOW_FOLLOWER_TIMEOUT_MILLIS;
   }
 
   /** Any value that is not blank enables snapshots. */

@@ -96,7 +96,7 @@ public final class RaftNode implements Replica {
             new LogStorageAdapter(context.log(), storageGuard),
             new MetaStorageAdapter(context.log(), storageGuard),
             new SnapshotStorageAdapter(context.log(), store, storageGuard));
-    var options = new LibraryOptions(node, context.voterNames(), stateMachine, storage);
+    var options = new LibraryOptions(node, context, stateMachine, storage);
     NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
     boolean initialized =
         ScopedValue.where(TransportRpcFactory.STARTING_NODE_CLIENT, rpcClient)
