@@ -95,6 +95,27 @@ class RejoinTest extends ClusterTestBase {
   }
 
   @Test
+  void ignoresOperatorStatementAfterEarlierStartFoundLogIncomplete() throws IOException {
+    cluster.network.isolateNode("c");
+    cluster.commitValues(20);
+    cluster.crashNode("a");
+    cluster.cutPower(List.of("b"));
+    FileOperations.deleteDirectory(cluster.getDataDirectory("b"));
+    cluster.startNode("b");
+    cluster.crashNode("b");
+
+    cluster.startNodeWithConfirmedDisk("b");
+    cluster.network.reconnectNode("c");
+
+    awaitCondition()
+        .failFast(cluster.getNode("b").replica::hasJoined)
+        .during(ELECTION_WINDOW)
+        .until(() -> !cluster.hasLeader());
+    cluster.startNode("a");
+    cluster.assertNoLossOnAnyNode();
+  }
+
+  @Test
   void retainsAcknowledgedWritesAfterPowerLossOnAllNodes() throws IOException {
     cluster.commitValues(20);
     CompletableFuture<Void> proposals = cluster.proposeValues(cluster.awaitLeader(), 30);

@@ -8,6 +8,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,20 @@ public final class Marker implements Closeable {
 
   /** The end of the synced log, with a nonce that tells apart logs that diverged from one copy. */
   record SyncPoint(long segmentNonce, long position) {}
+
+  /** Whether a shard's log holds every vote and acknowledged entry. */
+  enum ShardStatus {
+    UNKNOWN(0),
+    JOINED(1),
+    /** The log was found empty or damaged, which a later recovery can no longer detect. */
+    INCOMPLETE(2);
+
+    private final byte flag;
+
+    ShardStatus(int flag) {
+      this.flag = (byte) flag;
+    }
+  }
 
   private final FileChannel channel;
 
@@ -50,20 +65,18 @@ public final class Marker implements Closeable {
     FileOperations.writeFully(channel, 0, buffer.flip());
   }
 
-  boolean hasJoined(int shard) throws IOException {
+  ShardStatus readStatus(int shard) throws IOException {
     ByteBuffer flag = ByteBuffer.allocate(1);
-    return channel.read(flag, (long) FLAGS_OFFSET + shard) == 1 && flag.get(0) == 1;
+    channel.read(flag, (long) FLAGS_OFFSET + shard);
+    return Stream.of(ShardStatus.values())
+        .filter(status -> status.flag == flag.get(0))
+        .findFirst()
+        .orElseThrow();
   }
 
-  void setJoined(int shard, boolean joined) throws IOException {
+  void writeStatus(int shard, ShardStatus status) throws IOException {
     FileOperations.writeFully(
-        channel,
-        (long) FLAGS_OFFSET + shard,
-        ByteBuffer.wrap(new byte[] {(byte) (joined ? 1 : 0)}));
-  }
-
-  void clearJoinedFlags() throws IOException {
-    channel.truncate(FLAGS_OFFSET);
+        channel, (long) FLAGS_OFFSET + shard, ByteBuffer.wrap(new byte[] {status.flag}));
   }
 
   @Override

@@ -48,11 +48,11 @@ public final class ShardLog {
 
   /** Returns whether the marker shows that this log holds every vote and acknowledged entry. */
   public boolean hasJoined() throws IOException {
-    return marker.hasJoined(shard);
+    return marker.readStatus(shard) == Marker.ShardStatus.JOINED;
   }
 
   public void markJoined() throws IOException {
-    marker.setJoined(shard, true);
+    marker.writeStatus(shard, Marker.ShardStatus.JOINED);
   }
 
   /** Returns whether the disk has left a write unfinished for several seconds. */
@@ -171,7 +171,7 @@ public final class ShardLog {
    * bootstraps the shard again, and refers a peer with an old disk to its successors.
    */
   public void writeTombstone() throws IOException {
-    marker.setJoined(shard, false);
+    marker.writeStatus(shard, Marker.ShardStatus.INCOMPLETE);
     if (getFirstIndex() <= getLastIndex()) {
       SnapshotDescriptor tombstone =
           getSnapshot().toBuilder()
@@ -215,7 +215,7 @@ public final class ShardLog {
     if (index <= getSnapshot().getIndex()) {
       truncatePrefix(index + 1);
     } else {
-      marker.setJoined(shard, false);
+      marker.writeStatus(shard, Marker.ShardStatus.INCOMPLETE);
       truncateSuffix(index - 1);
     }
     corruptIndex.compareAndSet(index, 0);

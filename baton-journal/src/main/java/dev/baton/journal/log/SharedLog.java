@@ -136,14 +136,18 @@ public final class SharedLog implements Closeable {
   private void validateMarker(Marker marker, LogScan scan, boolean diskConfirmedCurrent)
       throws IOException {
     Marker.SyncPoint syncPoint = marker.readSyncPoint();
-    if (scan.corrupt() || (syncPoint != null && !scan.containsSyncPoint(syncPoint))) {
+    boolean hasLostRecords =
+        scan.corrupt() || (syncPoint != null && !scan.containsSyncPoint(syncPoint));
+    if (hasLostRecords) {
       logger.warn(
           "The log has lost its records after position={}. Every shard catches up from its peers before it votes.",
           scan.endPosition());
-      marker.clearJoinedFlags();
-    } else if (diskConfirmedCurrent && !segments.isEmpty()) {
-      for (ShardLog shardLog : shardLogs) {
-        shardLog.markJoined();
+    }
+    for (int shard = 0; shard < shardLogs.size(); shard++) {
+      if (hasLostRecords || segments.isEmpty()) {
+        marker.writeStatus(shard, Marker.ShardStatus.INCOMPLETE);
+      } else if (diskConfirmedCurrent && marker.readStatus(shard) == Marker.ShardStatus.UNKNOWN) {
+        marker.writeStatus(shard, Marker.ShardStatus.JOINED);
       }
     }
   }

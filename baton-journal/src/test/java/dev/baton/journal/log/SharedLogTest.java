@@ -180,6 +180,17 @@ class SharedLogTest {
   }
 
   @Test
+  void ignoresOperatorStatementAfterEarlierRecoveryCutCorruptLog() throws IOException {
+    runWorkloadUntilCrash(Long.MAX_VALUE, OPERATION_COUNT, UnsyncedData.RETAINED);
+    disk.segments.get(disk.listSegments().getLast())[0] ^= 1;
+    openLog(disk).close();
+
+    try (var log = new SharedLog(disk, marker, SHARD_COUNT, SEGMENT_BYTES, true)) {
+      assertThat(log.getShardLog(0).hasJoined()).isFalse();
+    }
+  }
+
+  @Test
   void recoversLargeEntryFromFiles() throws IOException {
     List<String> entries = List.of("first", "x".repeat(9 << 20), "last");
     try (var files = new FileSegmentStore(directory.resolve("log"));
