@@ -46,6 +46,7 @@ public final class BookingScenario {
   private static final String CURRENT_MAIN_CLASS = "com.example.booking.BookingWorker";
   private static final long SEED = 1;
   private static final int BOOKINGS_PER_PHASE = 80;
+  private static final int MAX_BOOKINGS_BEFORE_CRASH = 6 * BOOKINGS_PER_PHASE;
   private static final Duration START_INTERVAL = Duration.ofMillis(125);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(30);
 
@@ -55,6 +56,7 @@ public final class BookingScenario {
   private final Path mainClassFile;
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final Map<Customer, Future<TaskStatus>> bookings = new LinkedHashMap<>();
+  private final List<String> promptlyConfirmedIds = new ArrayList<>();
   private final CountDownLatch deploymentFinished = new CountDownLatch(1);
 
   private BookingScenario(RunDirectory directory, ResourceScope scope) throws Exception {
@@ -116,7 +118,12 @@ public final class BookingScenario {
     List<Host> hosts = cluster.getHosts();
     startBookings("All regions run the previous release");
     deployRelease(hosts.getFirst());
-    startBookings("Region a runs the new release");
+    do {
+      assertThat(bookings.size())
+          .as("bookings before the new release ran one")
+          .isLessThan(MAX_BOOKINGS_BEFORE_CRASH);
+      startBookings("Region a runs the new release");
+    } while (!isConfirmationDueUnderNewRelease());
     var cut = cluster.getNetwork().disconnectHosts(List.of(hosts.getFirst().getId()));
     ManagedProcess.killAll(hosts.getFirst().getProcesses());
     startBookings("Region a has crashed");
@@ -126,6 +133,15 @@ public final class BookingScenario {
       startBookings("Region " + host.getId().region() + " runs the new release");
     }
     deploymentFinished.countDown();
+  }
+
+  /** After the crash, such a booking is woken on a worker of the previous release. */
+  private boolean isConfirmationDueUnderNewRelease() {
+    return promptlyConfirmedIds.stream()
+        .map(providers::listEffects)
+        .anyMatch(
+            effects ->
+                effects.contains("POST /messages/reminder") && !effects.contains("POST /captures"));
   }
 
   private void deployRelease(Host host) throws IOException, InterruptedException {
@@ -141,8 +157,12 @@ public final class BookingScenario {
     System.out.println(phase);
     for (int index = 0; index < BOOKINGS_PER_PHASE; index++) {
       var customer = new Customer(client, providers, "trip-" + bookings.size(), index % 3 == 0);
+      boolean spansDeployment = index % 10 == 0;
+      if (!spansDeployment) {
+        promptlyConfirmedIds.add(customer.bookingId());
+      }
       CountDownLatch confirmationGate =
-          index % 10 == 0 ? deploymentFinished : new CountDownLatch(0);
+          spansDeployment ? deploymentFinished : new CountDownLatch(0);
       bookings.put(customer, executor.submit(() -> customer.runBooking(confirmationGate)));
       Thread.sleep(START_INTERVAL);
     }
@@ -160,9 +180,6 @@ public final class BookingScenario {
     }
     bookings.forEach((customer, status) -> customer.checkBooking(status.resultNow()));
     cluster.checkProcesses();
-    assertThat(statuses.subList(0, 2 * BOOKINGS_PER_PHASE))
-        .as("bookings that started before the crash")
-        .anyMatch(BookingScenario::hasReminder);
     long previousReleaseCount = statuses.stream().filter(status -> !hasReminder(status)).count();
     assertThat(previousReleaseCount)
         .as("bookings of the previous release")
