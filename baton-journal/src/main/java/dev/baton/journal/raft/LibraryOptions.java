@@ -15,7 +15,7 @@ final class LibraryOptions extends NodeOptions {
   // timeout of ElectionPolicy, because two followers do not hear their leader at the same time.
   private static final int PRE_VOTE_REFUSAL_MILLIS = 400;
   private static final int MAX_VOTE_JITTER_MILLIS = 300;
-  private static final int HEARTBEAT_INTERVAL_MILLIS = 100;
+  static final int HEARTBEAT_INTERVAL_MILLIS = 100;
   private static final int CHECK_QUORUM_TIMEOUT_MILLIS = 1000;
   // Below the restart interval of a replica whose disk fails, which answers heartbeats at each
   // start.
