@@ -189,7 +189,9 @@ public final class BatonServer implements Closeable {
   }
 
   private void startPeriodicTasks(FileStore fileStore) {
-    var balancer = new LeaderBalancer(node.name(), membership::getPlacement, shards, exchange);
+    var balancer =
+        new LeaderBalancer(
+            node.name(), membership::getPlacement, shards, exchange, transport::isRelayed);
     PeriodicTasks controlTasks = resources.register(new PeriodicTasks("server-control"));
     controlTasks.scheduleTask(ClusterRouter.TICK_INTERVAL, router::tick);
     controlTasks.scheduleTask(NodeMonitor.TICK_INTERVAL, monitor::tick);

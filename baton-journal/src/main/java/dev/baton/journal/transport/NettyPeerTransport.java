@@ -140,6 +140,12 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
         : route.getSilenceDuration();
   }
 
+  /** Returns whether requests to {@code nodeName} currently pass through another server. */
+  public boolean isRelayed(String nodeName) {
+    Route route = routes.get(nodeName);
+    return route != null && route.isRelayed();
+  }
+
   /** Closes every connection, which fails the pending requests. */
   @Override
   public void close() {

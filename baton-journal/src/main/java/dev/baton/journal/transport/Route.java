@@ -56,6 +56,10 @@ final class Route {
         .setTimeoutMillis(timeout.toMillis());
   }
 
+  boolean isRelayed() {
+    return relay != null;
+  }
+
   Duration getSilenceDuration() {
     long probeReplyNanos = lastProbeReplyNanos;
     return Duration.ofNanos(

@@ -46,6 +46,10 @@ final class HandoverPlanner {
   private final Function<String, NodeStatus> statuses;
   private final BiPredicate<Integer, String> isFollowerCurrent;
   private final Map<String, StabilityTracker> trackers = new HashMap<>();
+
+  /** Includes recent handovers, which the successors' statuses do not show yet. */
+  private final Map<String, Integer> expectedLeaderCounts = new HashMap<>();
+
   private long lastHandoverNanos;
   private long providersReachedAtNanos;
 
@@ -66,6 +70,9 @@ final class HandoverPlanner {
   /** Called periodically with the shards that this server leads and is not yet handing over. */
   Optional<Handover> planHandover(List<Integer> leaderShards, long nowNanos) {
     updateTrackers(nowNanos);
+    if (nowNanos - lastHandoverNanos >= BALANCING_INTERVAL_NANOS) {
+      expectedLeaderCounts.clear();
+    }
     if (trackers.keySet().stream().noneMatch(this::reachesMoreProviders)) {
       providersReachedAtNanos = nowNanos;
     }
@@ -81,7 +88,9 @@ final class HandoverPlanner {
               exceedsEqualShare(leaderShards.size())
                   && improvesBalance(handover, leaderShards.size(), nowNanos);
     } else if (nowNanos - lastHandoverNanos >= BALANCING_INTERVAL_NANOS) {
-      filter = handover -> improvesBalance(handover, leaderShards.size(), nowNanos);
+      filter =
+          handover ->
+              improvesBalance(handover, leaderShards.size(), nowNanos) && !wouldMoveAgain(handover);
     } else {
       return Optional.empty();
     }
@@ -95,6 +104,8 @@ final class HandoverPlanner {
                     .thenComparingInt(handover -> getLeaderCount(handover.successorName())));
     if (selected.isPresent()) {
       lastHandoverNanos = nowNanos;
+      String successorName = selected.get().successorName();
+      expectedLeaderCounts.put(successorName, getLeaderCount(successorName) + 1);
     }
     return selected;
   }
@@ -138,12 +149,22 @@ final class HandoverPlanner {
         && hasWorkers(successorName);
   }
 
+  /** Returns whether the shard's preferred leader is elsewhere and only has to become stable. */
+  private boolean wouldMoveAgain(Handover handover) {
+    String preferredName = placement.get().getPreferredLeader(handover.shard());
+    return !isToPreferredLeader(handover)
+        && isHealthy(preferredName)
+        && hasWorkers(preferredName)
+        && isFollowerCurrent.test(handover.shard(), preferredName);
+  }
+
   private boolean isToPreferredLeader(Handover handover) {
     return placement.get().getPreferredLeader(handover.shard()).equals(handover.successorName());
   }
 
   private int getLeaderCount(String name) {
-    return statuses.apply(name).getLeaderTermsCount();
+    return Math.max(
+        statuses.apply(name).getLeaderTermsCount(), expectedLeaderCounts.getOrDefault(name, 0));
   }
 
   /** Returns whether {@code name} is ready and reaches every provider that this server reaches. */

@@ -7,6 +7,7 @@ import dev.baton.server.shard.LocalShards;
 import dev.baton.server.shard.ShardHost;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Hands over this server's shards as its {@link HandoverPlanner} decides. */
@@ -21,14 +22,18 @@ public final class LeaderBalancer {
       String nodeName,
       Supplier<Placement> placement,
       LocalShards localShards,
-      NodeStatusExchange exchange) {
+      NodeStatusExchange exchange,
+      Predicate<String> isRelayed) {
     this.localShards = localShards;
     planner =
         new HandoverPlanner(
             nodeName,
             placement,
             exchange::getStatus,
-            (shard, followerName) -> getHost(shard).getReplica().isFollowerCurrent(followerName),
+            // A handover through a relay takes long enough to make calls overdue.
+            (shard, followerName) ->
+                !isRelayed.test(followerName)
+                    && getHost(shard).getReplica().isFollowerCurrent(followerName),
             System.nanoTime());
   }
 

@@ -126,6 +126,39 @@ class HandoverPlannerTest {
   }
 
   @Test
+  void movesEachShardOnceWhenServersBecomeStableAtDifferentTimes() {
+    startCluster(1, "a");
+    liveNodes.get("c1").setReady(false);
+    runForSeconds(4);
+    liveNodes.get("c1").setReady(true);
+    runForSeconds(1);
+    liveNodes.get("c1").setReady(false);
+    runForSeconds(1);
+    liveNodes.get("c1").setReady(true);
+    runForSeconds(1);
+    Collections.fill(leaderNames, "a1");
+    handoverCount = 0;
+
+    runForSeconds(60);
+
+    assertThat(listLeaderCounts()).containsOnly(8);
+    assertThat(handoverCount).isEqualTo(16);
+  }
+
+  @Test
+  void spreadsEvacuatedShardsBeforeStatusesShowThem() {
+    startCluster(1, "a");
+    liveNodes.get("a1").setDraining(true).setReady(false);
+    liveNodes.forEach((name, status) -> publishedStatuses.put(name, status.build()));
+
+    for (int i = 0; i < SHARD_COUNT; i++) {
+      applyHandover(planners.get("a1").planHandover(listShards("a1"), nowNanos).orElseThrow());
+    }
+
+    assertThat(listLeaderCounts()).containsExactly(0, 12, 12);
+  }
+
+  @Test
   void skipsLaggingFollower() {
     startCluster(1, "a");
     laggingNodeNames.add("b1");
