@@ -34,7 +34,7 @@ final class Http2Connection extends HttpConnection {
   private static final int MIN_SEND_WINDOW_BYTES = 16 << 10;
   private static final long PING_AFTER_SILENCE_NANOS = MILLISECONDS.toNanos(400);
   private static final long MAX_SILENCE_FOR_SEND_NANOS = SECONDS.toNanos(1);
-  private static final long PING_TIMEOUT_NANOS = SECONDS.toNanos(10);
+  private static final long PING_TIMEOUT_NANOS = SECONDS.toNanos(6);
 
   // By stream ID, in the order of the writes and so of the request timeouts.
   private final SequencedMap<Integer, Exchange> exchanges = new LinkedHashMap<>();
