@@ -1,8 +1,12 @@
-# The Zimlo workload, scaled down for two cores: 300 calls/s, short tasks, fast providers.
+# The Zimlo workload, scaled down for two cores: 300 calls/s, short tasks, fast providers and a
+# quarter of the default shard count.
 # There is one provider of each kind, with and without deduplication and status queries.
+cluster:
+  server_config: {shard_count: 6}
 workload:
   starts_per_second: 20
   task_duration: {mean: 10s, max: 20s}
+  preloaded_task_count: 0
 providers:
   - {name: airline, call_share: 0.50, mean_latency: 300ms, max_latency: 3s, status_queries_per_second: 10}
   - {name: hotel, call_share: 0.25, mean_latency: 300ms, max_latency: 3s, status_queries_per_second: 0}

@@ -7,7 +7,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Streams;
 import dev.baton.harness.system.Directories;
 import dev.baton.harness.system.HelperProcess;
-import dev.baton.harness.system.JavaCommand;
 import dev.baton.harness.system.Libc;
 import java.io.File;
 import java.io.IOException;
@@ -55,7 +54,7 @@ public final class Disk implements AutoCloseable {
           volatileDisk =
               new HelperProcess(
                   VolatileDiskMain.class,
-                  JavaCommand.LOW_OVERHEAD_OPTIONS,
+                  List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xms1g", "-Xmn16m"),
                   List.of(mountDirectory.toString()));
     }
   }

@@ -96,6 +96,7 @@ public final class LoadGenerator implements AutoCloseable {
                 listingPoller.getListedCount()));
   }
 
+  /** A multiplier below 1 also reduces the status reads. */
   public void setStartRateMultiplier(double multiplier) {
     startRateMultiplier = multiplier;
   }
@@ -144,7 +145,9 @@ public final class LoadGenerator implements AutoCloseable {
       preloaded.complete(null);
     }
     double fraction = preloader.getLoadedFraction();
-    int omittedCount = traffic.sendDueRequests(nowNanos, fraction * startRateMultiplier, fraction);
+    int omittedCount =
+        traffic.sendDueRequests(
+            nowNanos, fraction * startRateMultiplier, fraction * Math.min(1, startRateMultiplier));
     if (omittedCount > 0) {
       recorder.accept(new RequestsOmitted(nowNanos, omittedCount));
     }

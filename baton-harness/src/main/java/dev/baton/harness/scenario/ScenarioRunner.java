@@ -23,6 +23,7 @@ import dev.baton.harness.network.Topology;
 import dev.baton.harness.system.ResourceScope;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +35,8 @@ import java.util.concurrent.TimeoutException;
 /** Takes a running cluster through a scenario's phases: preload, warm-up, faults and drain. */
 final class ScenarioRunner {
   private static final int STEADY_STATE_SECONDS = 4;
-  private static final int MAX_EXTRA_WARM_UP_SECONDS = 120;
+  private static final int RAMP_STEP_COUNT = 8;
+  private static final Duration MAX_EXTRA_WARM_UP = Duration.ofSeconds(60);
 
   private final Scenario scenario;
   private final TestCluster cluster;
@@ -66,10 +68,7 @@ final class ScenarioRunner {
   }
 
   RunDescription runScenario(RunRequest request) throws InterruptedException, ExecutionException {
-    progress.printEvent("Warming up");
-    monitorUntilDone(load.start());
-    monitorUntil(System.nanoTime() + scenario.warmUp().toNanos());
-    awaitSteadyState();
+    warmUp();
 
     progress.printEvent("Measuring");
     long startNanos = System.nanoTime();
@@ -103,15 +102,50 @@ final class ScenarioRunner {
         scenario.expect());
   }
 
-  /** Cold JVMs on few cores build up a backlog, which must not count toward the first fault. */
-  private void awaitSteadyState() throws InterruptedException, ExecutionException {
-    int steadySeconds = 0;
-    for (int i = 0; i < MAX_EXTRA_WARM_UP_SECONDS && steadySeconds < STEADY_STATE_SECONDS; i++) {
+  /**
+   * Cold JVMs on few cores are many times slower than warm ones. A backlog from that time must
+   * neither overwhelm them nor count toward the first fault.
+   */
+  private void warmUp() throws InterruptedException, ExecutionException {
+    progress.printEvent("Warming up");
+    boolean needsRamp = scenario.workload().preloadedTaskCount() == 0;
+    load.setStartRateMultiplier(needsRamp ? 0 : 1);
+    long fixedEndNanos = System.nanoTime() + scenario.warmUp().toNanos();
+    monitorUntilDone(load.start());
+    if (scenario.workload().waitingTasksDueAfter() != null) {
+      // The timers count from the start of the preload, so the faults must too.
+      load.setStartRateMultiplier(1);
+      monitorUntil(fixedEndNanos);
+      return;
+    }
+    long deadlineNanos = System.nanoTime() + scenario.warmUp().plus(MAX_EXTRA_WARM_UP).toNanos();
+    for (int step = 1; needsRamp && step <= RAMP_STEP_COUNT; step++) {
+      awaitSteadyState(1, deadlineNanos);
+      load.setStartRateMultiplier((double) step / RAMP_STEP_COUNT);
+    }
+    monitorUntil(System.nanoTime() + scenario.warmUp().toNanos());
+    if (!awaitSteadyState(STEADY_STATE_SECONDS, deadlineNanos)) {
+      progress.printEvent(
+          "WARNING: calls are overdue without a fault. The machine may be too slow or too busy for this load.");
+    }
+  }
+
+  /** Returns whether calls arrived, with next to none overdue, for that many seconds in a row. */
+  private boolean awaitSteadyState(int requiredSeconds, long deadlineNanos)
+      throws InterruptedException, ExecutionException {
+    for (int steadySeconds = 0; steadySeconds < requiredSeconds; ) {
       monitorUntil(System.nanoTime() + SECONDS.toNanos(1));
       LoadProgress current = load.getProgress();
-      steadySeconds =
-          1000L * current.overdueTaskCount() > current.liveTaskCount() ? 0 : steadySeconds + 1;
+      if (current.callCount() > 0
+          && 1000L * current.overdueTaskCount() <= current.liveTaskCount()) {
+        steadySeconds++;
+      } else if (System.nanoTime() < deadlineNanos) {
+        steadySeconds = 0;
+      } else {
+        return false;
+      }
     }
+    return true;
   }
 
   private List<FaultEvent> runFaults(int regionOffset, long startNanos, long endNanos)

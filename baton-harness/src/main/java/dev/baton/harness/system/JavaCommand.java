@@ -8,10 +8,22 @@ import java.util.List;
 public final class JavaCommand {
   /**
    * For many JVMs on few cores, where the optimizing compiler and concurrent garbage collectors
-   * would cost more CPU time than they save within a run.
+   * would cost more CPU time than they save within a run. Only Linux JVMs know the huge page
+   * option.
    */
   public static final ImmutableList<String> LOW_OVERHEAD_OPTIONS =
-      ImmutableList.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xms256m", "-Xmn96m");
+      ImmutableList.of(
+          "-XX:TieredStopAtLevel=1",
+          "-XX:+UseSerialGC",
+          // A full collection on a starved core takes long enough to cause an election.
+          "-Xms768m",
+          "-XX:MetaspaceSize=256m",
+          "-Xmn96m",
+          "-XX:+IgnoreUnrecognizedVMOptions",
+          "-XX:+UseTransparentHugePages",
+          "-XX:+UnlockDiagnosticVMOptions",
+          "-XX:-BytecodeVerificationRemote",
+          "-Dio.netty.leakDetection.level=disabled");
 
   private JavaCommand() {}
 
