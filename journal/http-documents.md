@@ -19,6 +19,7 @@ Provider bodies are scanned at each read, because nothing validates them before 
 
 These are the last six of nine rounds of 4,000 sequential requests, over plaintext HTTP/1.1 on a busy 2-core machine. Shards and
 the gateway's request check were fakes, and every request had the same body, so the figures cover the HTTP layer with warm caches.
+The start was measured with a digest of UTF-8, which gave all unpaired surrogates one value. It now hashes UTF-16, twice the bytes.
 
 Not built, and so not measured:
 

@@ -171,7 +171,7 @@ public final class RequestPipeline {
     return Future.succeededFuture(sink)
         .compose(stream.producer())
         .andThen(_ -> streamPermits.release())
-        .compose(_ -> request.response().end());
+        .onSuccess(_ -> request.response().end());
   }
 
   private void sendFailure(HttpServerRequest request, Throwable failure) {

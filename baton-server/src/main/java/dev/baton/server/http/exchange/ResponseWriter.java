@@ -10,6 +10,7 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.http.HttpVersion;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.function.Function;
 
@@ -91,7 +92,7 @@ final class ResponseWriter {
   private Future<Void> writeMetered(
       HttpServerRequest request, Buffer data, Function<Buffer, Future<Void>> write) {
     if (request.response().closed()) {
-      return Future.failedFuture(ApiException.rejectRequest("The client has disconnected"));
+      return reportDisconnect();
     }
     int byteCount = data.length();
     boolean isMetered = byteCount > UNMETERED_BYTES;
@@ -111,7 +112,16 @@ final class ResponseWriter {
             budget.releaseBytes(byteCount);
           });
     }
-    return written.andThen(_ -> connections.recordWriteFinished(request.connection()));
+    return written
+        .andThen(_ -> connections.recordWriteFinished(request.connection()))
+        .recover(
+            failure ->
+                failure instanceof IOException ? reportDisconnect() : Future.failedFuture(failure));
+  }
+
+  /** A write can fail before Vert.x marks the response as closed. Neither is a server error. */
+  private static Future<Void> reportDisconnect() {
+    return Future.failedFuture(ApiException.rejectRequest("The client has disconnected"));
   }
 
   private void abortRequest(HttpServerRequest request) {
