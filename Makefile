@@ -30,6 +30,7 @@ dist:
 clean:
 	rm -rf target baton-*/target examples/*/target
 
+# Negative seeds also move replicas between machines.
 FIRST_SEED ?= 0
 SEED_COUNT ?= 10000
 

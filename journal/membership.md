@@ -30,6 +30,9 @@ In `MovePlannerTest`, 24 shards grow from 3 to 6 servers in the minimum of 36 mo
 ## Failures
 
 - The membership threads block on routed requests, whose timeouts another thread drives. That thread was stopped first, so a shutdown could hang. They now stop before it.
+- With two moves at a time for each target, and one step at a time on each leader, rebuilding a dead region moved 21 of 24 small shards in 41 s (six servers on four cores).
+  `replace-region` then lost a second region, and three shards stopped. A dead server's replicas are now rebuilt eight at a time, and a leader's moves advance concurrently.
+- Balancing by leader count during moves handed one shard over three times in five seconds. It now waits until no move is pending.
 - The simulation's negative seeds move replicas between two machines in each region, under all its other faults. They found no safety violation, and two ways in which a shard never recovered:
 
 | Version | Seeds that never recovered | Cause and change |

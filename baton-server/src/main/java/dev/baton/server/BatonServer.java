@@ -166,7 +166,7 @@ public final class BatonServer implements Closeable {
     resources.close();
   }
 
-  // Each has its own thread, because it blocks. They must stop before the router's timeouts do.
+  // Each has its own thread, because most block. They must stop before the router's timeouts do.
   private void startMembershipTasks(
       MembershipClient client, LocalShards.ReplicaDependencies dependencies) {
     Map<String, Runnable> tasks =

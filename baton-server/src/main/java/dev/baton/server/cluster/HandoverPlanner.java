@@ -143,7 +143,9 @@ final class HandoverPlanner {
     String successorName = handover.successorName();
     boolean reducesSkew =
         !placement.get().getPreferredLeader(handover.shard()).equals(nodeName)
-            && leaderCount > getLeaderCount(successorName) + 1;
+            && leaderCount > getLeaderCount(successorName) + 1
+            // The skew that a move causes ends with the move.
+            && placement.get().listMovingShards().isEmpty();
     return (isToPreferredLeader(handover) || reducesSkew)
         && requireNonNull(trackers.get(successorName)).isStable(nowNanos)
         && hasWorkers(successorName);

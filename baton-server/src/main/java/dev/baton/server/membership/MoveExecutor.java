@@ -1,11 +1,16 @@
 package dev.baton.server.membership;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.baton.journal.Replica;
 import dev.baton.protocol.Membership;
 import dev.baton.protocol.ReplicaMove;
 import dev.baton.protocol.ShardAssignment;
 import dev.baton.server.shard.LocalShards;
 import dev.baton.server.shard.ShardHost;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +27,7 @@ public final class MoveExecutor {
   private final LocalMembership local;
   private final MembershipClient client;
   private final LocalShards shards;
+  private final Map<Integer, CompletableFuture<?>> runningSteps = new HashMap<>();
 
   public MoveExecutor(
       String nodeName, LocalMembership local, MembershipClient client, LocalShards shards) {
@@ -31,59 +37,69 @@ public final class MoveExecutor {
     this.shards = shards;
   }
 
-  /** Blocks. */
+  /** Starts the next step of each move whose previous step has ended. Does not block. */
   public void tick() {
+    runningSteps.values().removeIf(CompletableFuture::isDone);
     for (int shard : local.getPlacement().listMovingShards()) {
       ShardHost host = shards.findHost(shard);
-      if (host != null) {
+      if (host != null && host.isActiveLeader() && !runningSteps.containsKey(shard)) {
         long term = host.getLeaderTerm();
-        if (term != 0 && RetriedSteps.awaitSuccess(client.readPlacement())) {
-          advanceMove(host, term, local.getPlacement());
-        }
+        var step =
+            client.readPlacement().thenCompose(placement -> advanceMove(host, term, placement));
+        runningSteps.put(shard, RetriedSteps.logFailure(step));
       }
     }
   }
 
-  private void advanceMove(ShardHost host, long term, Placement placement) {
+  private CompletableFuture<Void> advanceMove(ShardHost host, long term, Placement placement) {
     int shard = host.getIndex();
     ShardAssignment assignment = placement.membership().getShards(shard);
-    if (!assignment.hasMove()) {
-      return;
+    if (!assignment.hasMove() || term == 0) {
+      return CompletableFuture.completedFuture(null);
     }
     ReplicaMove move = assignment.getMove();
     Replica replica = host.getReplica();
     if (!placement.isActive(move.getTargetName())
         && !replica.getVoterNames().contains(move.getTargetName())) {
-      // Confirms that no later leader, which could have started the move, exists yet.
-      if (RetriedSteps.awaitSuccess(replica.awaitReadIndex()) && host.getLeaderTerm() == term) {
-        finishMove(placement, shard, false);
-      }
-    } else if (move.getSourceName().equals(nodeName)) {
+      return cancelMove(host, term, placement.membership());
+    }
+    if (move.getSourceName().equals(nodeName)) {
       placement.listLeaderCandidates(shard).stream()
           .filter(replica::isFollowerCurrent)
           .findFirst()
           .ifPresent(host::startHandover);
-    } else if (RetriedSteps.awaitSuccess(host.replaceVoter(term, move))) {
-      finishMove(placement, shard, true);
+      return CompletableFuture.completedFuture(null);
     }
+    return host.replaceVoter(term, move)
+        .thenCompose(
+            _ ->
+                client.updateMembership(
+                    current ->
+                        current.getShards(shard).equals(assignment)
+                            ? MovePlanner.finishMove(current, shard, true)
+                            : current))
+        .thenRun(
+            () ->
+                logger.info(
+                    "Completed the move of shard={} from node={} to node={}",
+                    shard,
+                    move.getSourceName(),
+                    move.getTargetName()));
   }
 
-  /**
-   * Saves nothing if the membership has changed since {@code placement}, on which the outcome
-   * rests.
-   */
-  private void finishMove(Placement placement, int shard, boolean isCommitted) {
-    Membership expected = placement.membership();
-    var update =
-        client.compareAndSet(expected, MovePlanner.finishMove(expected, shard, isCommitted));
-    if (RetriedSteps.awaitSuccess(update) && update.join().isPresent()) {
-      ReplicaMove move = expected.getShards(shard).getMove();
-      logger.info(
-          "{} the move of shard={} from node={} to node={}",
-          isCommitted ? "Completed" : "Cancelled",
-          shard,
-          move.getSourceName(),
-          move.getTargetName());
-    }
+  /** Saves nothing after any change of {@code expected}, which may have reactivated the target. */
+  private CompletableFuture<Void> cancelMove(ShardHost host, long term, Membership expected) {
+    int shard = host.getIndex();
+    // The read confirms that no later leader, which could have started the move, exists yet.
+    return host.getReplica()
+        .awaitReadIndex()
+        .thenCompose(
+            _ -> {
+              checkState(
+                  host.getLeaderTerm() == term, "term=%s of shard=%s has ended", term, shard);
+              return client.compareAndSet(expected, MovePlanner.finishMove(expected, shard, false));
+            })
+        .thenAccept(
+            saved -> saved.ifPresent(_ -> logger.info("Cancelled the move of shard={}", shard)));
   }
 }

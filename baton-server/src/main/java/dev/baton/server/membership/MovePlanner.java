@@ -27,6 +27,11 @@ public final class MovePlanner {
   /** Limits the copying, and the handovers, that compete with running tasks. */
   private static final int MAX_MOVES_PER_TARGET = 2;
 
+  /**
+   * A shard with a dead replica tolerates no further failure, and its rebuild needs no handover.
+   */
+  private static final int MAX_REBUILDS_PER_TARGET = 8;
+
   private final Placement placement;
   private final Predicate<String> isReachable;
   private final Membership.Builder plan;
@@ -99,15 +104,18 @@ public final class MovePlanner {
 
   private boolean tryPlanMove(String sourceName) {
     boolean isEvacuation = !placement.isActive(sourceName);
+    int maxMoveCount =
+        isReachable.test(sourceName) ? MAX_MOVES_PER_TARGET : MAX_REBUILDS_PER_TARGET;
     for (int shard : listMovableShards(sourceName)) {
       String targetName = selectTarget(shard, sourceName);
       if (targetName != null
-          && moveTargets.count(targetName) < MAX_MOVES_PER_TARGET
+          && moveTargets.count(targetName) < maxMoveCount
           && (isEvacuation || improvesBalance(shard, sourceName, targetName))) {
         plan.getShardsBuilder(shard)
             .getMoveBuilder()
             .setSourceName(sourceName)
-            .setTargetName(targetName);
+            .setTargetName(targetName)
+            .setPlannedVersion(plan.getVersion());
         countMove(shard);
         return true;
       }

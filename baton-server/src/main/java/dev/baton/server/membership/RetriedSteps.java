@@ -1,8 +1,6 @@
 package dev.baton.server.membership;
 
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,12 +12,18 @@ final class RetriedSteps {
 
   /** Blocks, and returns whether {@code step} has succeeded. */
   static boolean awaitSuccess(CompletableFuture<?> step) {
-    try {
-      step.join();
-      return true;
-    } catch (CompletionException | CancellationException e) {
-      logger.debug("A membership step failed, and will be repeated: {}", e.getMessage());
-      return false;
-    }
+    return logFailure(step).join();
+  }
+
+  /** Yields whether {@code step} has succeeded. */
+  static CompletableFuture<Boolean> logFailure(CompletableFuture<?> step) {
+    return step.handle(
+        (_, failure) -> {
+          if (failure != null) {
+            logger.debug(
+                "A membership step failed, and will be repeated: {}", failure.getMessage());
+          }
+          return failure == null;
+        });
   }
 }
