@@ -40,3 +40,8 @@ A relay is used only after the target has answered a probe through it, so a dead
 - The first rule began to relay when the control connection alone had been silent for 400 ms. One retransmission timeout can do that, and a change of
   route reorders the replication pipeline, so the link now stays in use while any of its connections answers. A peer that is starved of CPU can
   still cause a relay for under a second; that was seen on two cores at a load average of 10 to 18.
+
+## Cost
+
+Two transports in one process on loopback, without TLS, carried 3,000 requests/s of 20 KB (60 MB/s) at 105, 65 and 56 µs of CPU a request for both ends, in three
+consecutive 4 s runs from a cold start. Requests of 100 bytes then cost 36 µs. The machine had two shared cores, so these are orders of magnitude.
