@@ -1,6 +1,5 @@
 package dev.baton.journal.store;
 
-
 import dev.baton.journal.file.FileOperations;
 import java.io.IOException;
 import java.nio.file.Path;

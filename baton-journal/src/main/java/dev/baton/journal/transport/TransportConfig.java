@@ -1,6 +1,5 @@
 package dev.baton.journal.transport;
 
-
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.util.function.Supplier;
