@@ -48,9 +48,12 @@ public final class ServiceMain extends AbstractVerticle {
   @Override
   public void start(Promise<Void> started) {
     var workflow = new PlanWorkflow(new ProviderClient(context, regionIndex, providers));
-    RestateHttpServer.fromEndpoint(vertx, Endpoint.bind(workflow.createDefinition()))
-        .listen(port, "127.0.0.1")
-        .<Void>mapEmpty()
-        .onComplete(started);
+    // Creating an endpoint uses the SDK's JSON schema generator, which is not thread-safe.
+    synchronized (ServiceMain.class) {
+      RestateHttpServer.fromEndpoint(vertx, Endpoint.bind(workflow.createDefinition()))
+          .listen(port, "127.0.0.1")
+          .<Void>mapEmpty()
+          .onComplete(started);
+    }
   }
 }
