@@ -1,0 +1,46 @@
+# Comparing with Restate fairly
+
+## Problem
+
+Figures from different load generators and machines cannot be compared, and a badly configured peer proves nothing. Restate had to run
+under Baton's own harness, and every bad figure had to be suspected of being our mistake. docs/comparison.md has the results.
+
+## Design
+
+An adapter on the harness's class path replaces the system under test through `ServiceLoader`, so scenarios, options and the checker
+are shared. The service is a separate Maven project, because Restate's SDK needs Vert.x 4.
+
+| Choice | Rejected, without measuring | Reason |
+|---|---|---|
+| A status read is the workflow's output | A shared handler that returns the steps | It adds a state write to each step and an invocation to each read. The price is three rules that cannot be judged. |
+| Retry inside the run block | Throwing | Restate would replay the task for each 503. |
+| At-least-once run blocks | A journaled marker, or a status query, before each unsafe call | Either would remove duplicates, but adds a round trip or queues calls behind the query cap after a failover. |
+| Waiting tasks stay in the service | Suspension after a minute | Each resumption replays the journal. |
+
+## Our mistakes
+
+| Symptom | Cause | Result of the fix |
+|---|---|---|
+| Call delay p99 3,582 ms (6 partitions) and 3,506 ms (24) at 3,000 calls/s on 4 cores a region | `runAsync` starts a block only when it is awaited, so parallel calls ran in sequence | With `DurableFuture.all`: 1,137 and 656 ms at 4,500 calls/s |
+| Single calls 3 s late, 7 to 14 s after a fault | A sleep that was not yet journaled started again after the failover | It now counts from the journaled time of the reply. Only run at 30 calls/s. |
+| Single calls 1.1 to 1.2 s late, in tasks preloaded in the first second | Their first sleep began late, probably in a cold JVM | The scenarios ramp up instead of preloading. Only run at 30 calls/s. |
+| The service failed to start, on the large machine only | Several event loops created endpoints at once | Creation is serialized |
+
+## Tuning
+
+| Partitions | CPU µs a call at 300, 3,000 and 4,500 calls/s | Leaders on each node | First stall after a fault, s |
+|---|---|---|---|
+| 6 | 5,738 to 7,843; 2,397; 1,937 | 1, 2, 3 | 4.2 to 5.6 |
+| 24 | 8,064 to 11,090; 2,589; 1,914 | 7, 7, 10 | 3.6 and 4.0; over 20 for region a, which provisioned the cluster |
+
+Neither is better at both, so the default is 6 and throughput runs use 24. With 24 partitions and region a crashed, the two survivors
+declared each other dead and lost the metadata quorum repeatedly. When a region returned, its cluster controller and the survivors'
+moved leaders back and forth, and each move repeated the calls in flight.
+
+## Open questions
+
+- An earlier experiment with the same timeouts took over in 1.6 to 3.6 s at 50 calls/s. The load may explain the difference, or our
+  larger log read-ahead (4,000 records and 1 MiB batches, against 20 and 32 KiB) may congest the links after a failover. The raised
+  limits in `restate.toml` were not measured one by one.
+- The short failure timeouts may make a region's return worse than Restate's defaults would.
+- The target was half of Restate's CPU time for a call. Before its own optimizations Baton needed 81%.
