@@ -40,4 +40,4 @@ In `MovePlannerTest`, 24 shards grow from 3 to 6 servers in the minimum of 36 mo
 | First | 3 of 13 | After a power loss, the rejoin rule waited for a removed voter that some peer's log still named. |
 | A move ends only when the reachable voters have a snapshot after it | 4 of 53 | Not enough: an unreachable voter, an old disk or a replica that copied the log from its start still names the node. |
 | Also ignore a voter that was removed before any peer's snapshot | 1 of 576 | A disk from before two moves knew only replaced peers, and the replica was never told the current ones. |
-| Also pass each new membership to running replicas | 0 of the next 347, that seed included | |
+| Also pass each new membership to running replicas | 0 of 1,484, that seed included | |
