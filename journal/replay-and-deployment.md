@@ -24,3 +24,15 @@ justify, and an ordinary deployment must not need an operator.
   has that sequence.
 - Skipping updates without steps saves a journal command for each partial result of parallel steps. The first update after
   a load had to be exempt, because [crash detection](crashing-tasks.md) needs an answer to each load.
+
+## Runs of the booking fault test
+
+All on 2 shared cores, at 8 starts/s.
+
+| Load average | Result | Change after it |
+|---|---|---|
+| 9 to 16 | Passed, 400 bookings | A check that the new release ran a booking before the crash |
+| 13 to 21 | Failed: status reads timed out for 30 s while the survivors kept losing leaders | [Client failover](client-failover.md) |
+| 21 to 42 | Failed: `NO_QUORUM` for 30 s | None |
+| 11 at the start | All 400 bookings were correct, but the new worker had not connected before the crash, so the added check failed | The crash waits for such a booking. Leaders wait longer for a peer whose server still answers |
+| 28 to 30 | Passed, 720 bookings, 243 cancelled during an unknown capture | |
