@@ -7,10 +7,10 @@ import static dev.baton.protocol.StepState.STEP_STATE_UNRESOLVED;
 import dev.baton.core.apply.CommandResults;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.StateStore;
+import dev.baton.core.state.HistoryReader;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.StateKeys;
-import dev.baton.core.state.StoredValues;
 import dev.baton.core.state.Task;
 import dev.baton.protocol.EffectKeys;
 import dev.baton.protocol.GetTask;
@@ -30,14 +30,14 @@ final class TaskReader {
     StateStore store = state.getStore();
     Task liveTask = state.getTasks().findLiveTask(query.getTaskId());
     if (liveTask != null) {
-      return captureTask(store, liveTask, query.getFirstSequence());
+      return captureTask(state.getHistories(), liveTask, query.getFirstSequence());
     }
     return () -> {
       byte[] value = store.get(Keyspace.INDEX, StateKeys.encodeArchiveKey(query.getTaskId()));
       Task task = value == null ? null : Task.parseArchivedTask(value);
       return task == null || task.isExpired()
           ? rejectUnknownTask(query.getTaskId())
-          : captureTask(store, task, query.getFirstSequence()).get();
+          : captureTask(state.getHistories(), task, query.getFirstSequence()).get();
     };
   }
 
@@ -51,14 +51,15 @@ final class TaskReader {
     byte[] toKey = StateKeys.computePrefixEnd(fromKey);
     List<Supplier<QueryResult>> candidates = new ArrayList<>();
     for (Task task : state.getTasks().getLiveTasks().subMap(fromKey, toKey).values()) {
-      candidates.add(captureTask(store, task, 0));
+      candidates.add(captureTask(state.getHistories(), task, 0));
     }
     return () -> {
       store.scan(
           Keyspace.INDEX,
           fromKey,
           toKey,
-          (key, value) -> candidates.add(captureTask(store, Task.parseArchivedTask(value), 0)));
+          (key, value) ->
+              candidates.add(captureTask(state.getHistories(), Task.parseArchivedTask(value), 0)));
       return findEffect(candidates, effectKey);
     };
   }
@@ -83,7 +84,8 @@ final class TaskReader {
   }
 
   /** Events never change, so the captured event count defines a consistent snapshot. */
-  private static Supplier<QueryResult> captureTask(StateStore store, Task task, int firstSequence) {
+  private static Supplier<QueryResult> captureTask(
+      HistoryReader histories, Task task, int firstSequence) {
     TaskSnapshot.Builder snapshot = TaskSnapshot.newBuilder().setSummary(task.buildSummary());
     for (OpenStep step : task.getOpenSteps()) {
       if (step.getRecord().getState() == STEP_STATE_UNRESOLVED) {
@@ -91,24 +93,9 @@ final class TaskReader {
       }
     }
     int endSequence = task.getProgress().getEventCount();
-    int expectedCount = (int) Math.max(0, endSequence - Integer.toUnsignedLong(firstSequence));
     return () -> {
-      if (expectedCount > 0) {
-        store.scan(
-            Keyspace.HISTORY,
-            StateKeys.encodeEventKey(task.getInstance(), firstSequence),
-            StateKeys.encodeEventKey(task.getInstance(), endSequence),
-            (key, value) ->
-                snapshot
-                        .addEvents(StoredValues.parseValue(HistoryEvent.parser(), value))
-                        .getEventsCount()
-                    < expectedCount);
-      }
-      // The task has expired since it was captured, or the replica is still copying its history. A
-      // retry or another replica gives the right answer.
-      if (snapshot.getEventsCount() != expectedCount) {
-        throw new IllegalStateException(
-            "This replica lacks events of instance=" + task.getInstance());
+      if (Integer.toUnsignedLong(firstSequence) < endSequence) {
+        snapshot.addAllEvents(histories.readEvents(task.getInstance(), firstSequence, endSequence));
       }
       return QueryPlanner.startResult().setTask(snapshot).build();
     };

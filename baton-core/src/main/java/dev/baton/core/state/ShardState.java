@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** The replicated state of one shard. Only the appliers of committed entries change it. */
 public final class ShardState {
   private final StateStore store;
+  private final HistoryReader histories;
   private final StateTransaction transaction;
   private final TimerQueue timers = new TimerQueue();
   private final OwnershipTable ownership;
@@ -29,6 +30,7 @@ public final class ShardState {
   /** Loads the metadata of the live tasks in {@code store}. */
   public ShardState(StateStore store) {
     this.store = store;
+    histories = new HistoryReader(store);
     transaction = new StateTransaction(store);
     ownership = new OwnershipTable(transaction);
     tasks = new TaskTable(transaction, ownership, timers);
@@ -42,6 +44,10 @@ public final class ShardState {
 
   public StateStore getStore() {
     return store;
+  }
+
+  public HistoryReader getHistories() {
+    return histories;
   }
 
   public StateTransaction getTransaction() {
