@@ -90,7 +90,9 @@ public final class StoreResources implements Closeable {
         .setWriteBufferManager(
             register(new WriteBufferManager(TOTAL_WRITE_BUFFER_BYTES, writeBufferCache)))
         .setAllowConcurrentMemtableWrite(false)
-        .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8))
+        // Equally loaded shards flush and compact at the same time, and must not take every core.
+        .setMaxBackgroundJobs(
+            Math.clamp(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 3), 2, 8))
         .setMaxOpenFiles(MAX_OPEN_FILES_PER_SHARD)
         .setMaxFileOpeningThreads(1)
         .setTableCacheNumshardbits(2)
