@@ -5,6 +5,7 @@ import com.google.common.collect.ImmutableList;
 import dev.baton.harness.network.Topology;
 import dev.baton.harness.system.JavaCommand;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Divides a machine between the regions and the harness. If it is too small to give each region its
@@ -15,6 +16,9 @@ import java.util.List;
 public record CoreAllocation(List<Integer> cores, ClusterSpec spec) {
   private static final int MIN_HARNESS_CORE_COUNT = 2;
 
+  /** Set by bin/baton to the path of the default JVM options of servers and workers. */
+  private static final String OPTIONS_FILE_PROPERTY = "baton.jvm.options";
+
   public boolean isPinned() {
     return cores.size() >= getFirstHarnessIndex() + MIN_HARNESS_CORE_COUNT;
   }
@@ -24,7 +28,10 @@ public record CoreAllocation(List<Integer> cores, ClusterSpec spec) {
   }
 
   public List<String> getLoadGeneratorJavaOptions() {
-    return getJavaOptions(20, getHarnessCollectorOptions());
+    var options = ImmutableList.<String>builder().addAll(getHarnessCollectorOptions());
+    // The load generator's process starts the cluster.
+    findOptionsFile().ifPresent(path -> options.add("-D" + OPTIONS_FILE_PROPERTY + "=" + path));
+    return getJavaOptions(20, options.build());
   }
 
   List<String> getRegionCommandPrefix(String region) {
@@ -33,11 +40,11 @@ public record CoreAllocation(List<Integer> cores, ClusterSpec spec) {
   }
 
   List<String> getServerJavaOptions() {
-    return getJavaOptions(10.0 / spec.serversPerRegion(), spec.serverJavaOptions());
+    return getProductJavaOptions(10.0 / spec.serversPerRegion(), spec.serverJavaOptions());
   }
 
   List<String> getWorkerJavaOptions() {
-    return getJavaOptions(6.0 / spec.serversPerRegion(), spec.workerJavaOptions());
+    return getProductJavaOptions(6.0 / spec.serversPerRegion(), spec.workerJavaOptions());
   }
 
   List<String> getProviderJavaOptions() {
@@ -61,6 +68,18 @@ public record CoreAllocation(List<Integer> cores, ClusterSpec spec) {
         "taskset",
         "-c",
         Joiner.on(',').join(isPinned() ? cores.subList(fromIndex, toIndex) : cores));
+  }
+
+  private Optional<String> findOptionsFile() {
+    return isPinned()
+        ? Optional.ofNullable(System.getProperty(OPTIONS_FILE_PROPERTY))
+        : Optional.empty();
+  }
+
+  private List<String> getProductJavaOptions(double maxHeapPercent, List<String> userOptions) {
+    var options = ImmutableList.<String>builder();
+    findOptionsFile().ifPresent(path -> options.add("@" + path));
+    return getJavaOptions(maxHeapPercent, options.addAll(userOptions).build());
   }
 
   private List<String> getJavaOptions(double maxHeapPercent, List<String> userOptions) {
