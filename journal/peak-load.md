@@ -40,3 +40,18 @@ latency in excess of its minimum, so it does nothing on a healthy cluster.
 **What is left** in run 5, as shares of a server's profile: apply and the RocksDB write 32%, HTTP API,
 gateway and peer I/O 30%, flush and compaction 14%, status reads 6%, garbage collection 5%, the log 4%.
 No single function exceeds 9% (the history memtable's skip list).
+
+## The worst cases
+
+Commit 3fe8d63, same machine type and payloads, 24 shards, huge pages, one run each. All three miss
+their targets, because two regions have almost no CPU to spare at 30,000 calls/s. None had a duplicate,
+a loss or a stale call.
+
+| Scenario | Result |
+|---|---|
+| `peak-storm` | 130,115 signalled tasks had reached a provider or were listed after 43 s. The load generator lagged 55% of the time, and few signals took effect in the first 20 s, so this is an upper bound |
+| `peak-backlog`, `query` | 31,463 unknown outcomes resolved in 95 s at 395 queries/s (79% of the cap), with no 429. No outcome was resolved for one period of 8 s or more, whose cause was not found. Takeover time 96 s |
+| `peak-empty-disk` | The returning server had the live state of all shards after 27 s and their history after 40 s, and the cluster then survived the isolation of another region. Calls were overdue throughout: 11 s after the crash, 114 s after the return, 24 s after the isolation. The run failed, because two tasks were 11 s late at their final read; both went on afterward |
+
+The backlog's takeover time probably has a second cause. A call that the failed region was about to
+send cannot be told from one that it sent, so with `query` it waits in the query queue, and counts as overdue.

@@ -16,6 +16,7 @@ kinds, so that one kind cannot always mask another.
 | 0, 253 | A task stalled after a local step | The model worker, which dropped a result or a history |
 | 250 | A cancelled task without steps | The checker did not know that such a task ends at once |
 | 892 | An effect saved as `not_applied` had been declined | **The core.** A late decline of attempt 2 arrived while attempt 3 was open, so it was not final, and was dropped. Attempt 3 was never sent. The decline is now kept, and becomes final when no attempt is uncertain |
+| 17260 | A task stalled with all its steps completed | The model worker evicted an execution during a load, and with it two results that the older history lacked. The SDK evicts only loaded executions |
 
 Found by reasoning before the first run: a leader that steps down reports its uncommitted permits as
 not sent. If such a permit was never committed, the next leader grants the same attempt number, and

@@ -1,5 +1,7 @@
 package dev.baton.simulation;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.baton.core.port.WorkerSession;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.Hello;
@@ -22,6 +24,7 @@ import java.util.Map;
  */
 final class ModelSession implements WorkerSession {
   private final Map<ExecutionId, Execution> executions = new HashMap<>();
+  private final Multiset<ExecutionId> outstandingLoads = HashMultiset.create();
   private final Cluster cluster;
   private final ServerProcess server;
   private final Hello hello;
@@ -89,10 +92,12 @@ final class ModelSession implements WorkerSession {
   }
 
   private void requestHistory(ExecutionId id) {
+    outstandingLoads.add(id);
     toServer.send(() -> server.shard.loadHistory(this, id));
   }
 
   private void handleHistory(TaskHistory history) {
+    outstandingLoads.remove(history.getExecution());
     if (history.getEventsCount() == 0) {
       return;
     }
@@ -149,7 +154,8 @@ final class ModelSession implements WorkerSession {
         sendUpdate(TaskUpdate.newBuilder().setBlockedAtCompletedCount(results.size()));
       }
       boolean isEvicted = cluster.scheduler.drawBoolean(0.03);
-      if (isEvicted) {
+      // The protocol requires a worker to keep the notifications that it receives during a load.
+      if (isEvicted && !outstandingLoads.contains(id)) {
         executions.remove(id);
       }
     }
