@@ -1,9 +1,20 @@
-.PHONY: test test-examples install-sdk format dist clean
+.PHONY: test test-faults test-faults-short test-examples install-sdk format dist clean
 
 # Starts from a clean tree, because the linter only sees the files that are compiled.
 test: clean
 	bin/maven --activate-profiles lint spotless:check verify
 	$(MAKE) test-examples
+
+# Exit code 3 means that nothing failed, but that the machine has no namespaces for some scenarios.
+test-faults-short:
+	bin/baton fault-test --rate 100 --set warm_up=5s --set expect.min_calls_per_second=0 \
+		$(patsubst %,scenarios/%.yaml,region-crash region-partition total-power-loss) || test $$? -eq 3
+
+JOBS ?= 1
+
+test-faults:
+	bin/baton fault-test --jobs $(JOBS) \
+		$(filter-out scenarios/zimlo% scenarios/peak-%,$(wildcard scenarios/*.yaml))
 
 # The examples are separate projects, which resolve the SDK from the local Maven repository.
 test-examples: install-sdk

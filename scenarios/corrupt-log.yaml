@@ -1,6 +1,7 @@
 # A region returns with a flipped byte in its log, and must repair it from its peers before another
 # region is lost.
-extends: base/small.yaml
+# Short segments put the damage before the last one, where it cannot pass for a torn write.
+extends: base/frequent-snapshots.yaml
 duration: 55s
 faults:
   - at: 5s

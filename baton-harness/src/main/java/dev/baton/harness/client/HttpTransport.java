@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -130,7 +131,12 @@ public final class HttpTransport implements AutoCloseable {
 
   @Override
   public void close() {
-    vertx.close().await();
+    try {
+      vertx.close().await(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    } catch (TimeoutException e) {
+      // A connection with unsent data for a crashed server never finishes closing.
+      logger.warn("Abandoned connections that did not close within {} ms", TIMEOUT_MILLIS);
+    }
   }
 
   private Future<Response> sendWithTimeout(
