@@ -90,6 +90,15 @@ public final class Shard {
             replica, requireNonNull(loaded).state(), workers, log, term, lastForeignEntryNanos);
   }
 
+  /**
+   * Tells a leader, before its first tick, that the former leader's server is alive, as after an
+   * election that a short pause caused. That server's open calls then stay pending for as long as
+   * it confirms them, instead of being listed as unresolved.
+   */
+  public void awaitFormerGateways() {
+    requireNonNull(leader).awaitFormerGateways();
+  }
+
   public void stopLeading() {
     ShardLeader stopped = leader;
     leader = null;

@@ -3,7 +3,9 @@ package dev.baton.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.port.SendPermit;
+import dev.baton.protocol.Command;
 import dev.baton.protocol.EffectSummary;
+import dev.baton.protocol.GatewayReport;
 import dev.baton.protocol.LogEntry;
 import java.time.Duration;
 import java.util.List;
@@ -69,6 +71,23 @@ class TakeoverTest extends ShardFixture {
     assertThat(listEffects(false))
         .extracting(EffectSummary::getReason)
         .containsExactly("gateway_unreachable");
+  }
+
+  @Test
+  void keepsTheCallsOfALiveFormerLeaderPendingWhileItConfirmsThem() {
+    startEffect(RecordingGateway.PLAIN);
+    GatewayReport confirmation = GatewayReport.newBuilder().addOpenTerms(term).build();
+    electLeader();
+
+    shard.awaitFormerGateways();
+    for (int second = 0; second < 5; second++) {
+      runFor(Duration.ofSeconds(1));
+      executeCommand(Command.newBuilder().setGatewayReport(confirmation));
+    }
+
+    assertThat(listEffects(false)).isEmpty();
+    runFor(Duration.ofSeconds(3));
+    assertThat(listEffects(false)).hasSize(1);
   }
 
   @Test

@@ -135,6 +135,12 @@ final class SupervisedReplica implements Replica {
   }
 
   @Override
+  public boolean areAllVotersAlive() {
+    RaftNode node = runningNode;
+    return node != null && node.areAllVotersAlive();
+  }
+
+  @Override
   public void transferLeadership(String nodeName) {
     RaftNode node = runningNode;
     if (node != null) {

@@ -23,14 +23,21 @@ final class InheritedPermits {
 
   InheritedPermits(LeaderContext context) {
     this.context = context;
-    ShardRecordOrBuilder record = context.state().getRecord();
-    boolean isPlannedHandover = record.getReleasedTerm() == record.getLastTerm();
-    long deadlineNanos = context.getNanos() + (isPlannedHandover ? CONFIRMATION_TIMEOUT_NANOS : 0);
+
     for (OpenStep step : context.state().getSteps().getCalls()) {
       if (step.hasOpenPermit()) {
-        deadlineNanosByTerm.put(step.getRecord().getOpenPermitTerm(), deadlineNanos);
+        deadlineNanosByTerm.put(step.getRecord().getOpenPermitTerm(), context.getNanos());
       }
     }
+    ShardRecordOrBuilder record = context.state().getRecord();
+    boolean isPlannedHandover = record.getReleasedTerm() == record.getLastTerm();
+    if (isPlannedHandover) {
+      awaitConfirmations();
+    }
+  }
+
+  void awaitConfirmations() {
+    confirmTerms(List.copyOf(deadlineNanosByTerm.keySet()));
   }
 
   void confirmTerms(List<Long> terms) {

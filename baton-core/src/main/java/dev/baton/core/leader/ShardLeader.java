@@ -197,6 +197,10 @@ public final class ShardLeader implements ApplyObserver {
     return true;
   }
 
+  public void awaitFormerGateways() {
+    inheritedPermits.awaitConfirmations();
+  }
+
   public void stopLeading() {
     context.lease().release();
     context.state().getOwnership().getGroups().forEach(owners::revokeGroup);

@@ -201,6 +201,16 @@ public final class RaftNode implements Replica {
   }
 
   @Override
+  public boolean areAllVotersAlive() {
+    return getVoterNames().stream()
+        .filter(name -> !name.equals(context.nodeName()))
+        .allMatch(
+            name ->
+                context.channel().getSilenceDuration(name).toMillis()
+                    < ElectionPolicy.SERVER_TIMEOUT_MILLIS);
+  }
+
+  @Override
   public void transferLeadership(String nodeName) {
     long term = context.log().getTerm();
     electionExecutor.execute(

@@ -220,6 +220,9 @@ public final class ShardHost {
       // The constructor may not have assigned `replica` yet, but it has before the first tick.
       ReplicatedLog log = (entryTerm, entry) -> replica.propose(entryTerm, entry);
       shard.startLeading(log, term, lastForeignEntryNanos);
+      if (replica != null && replica.areAllVotersAlive()) {
+        shard.awaitFormerGateways();
+      }
       handingOver = false;
       leaderTerm = term;
       leadershipListener.onLeadershipChanged(index, true);
