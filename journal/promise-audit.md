@@ -1,0 +1,74 @@
+# Promise audit
+
+**Problem.** The tests and the history checker share their authors' assumptions. The audit compared the product with P1 to P7 and the
+documented API, using a client, providers and a checker that share no code with the repository and are not kept in it. It covers the
+commits `eab64b8` to `c71ec5f`.
+
+## Findings
+
+Reading the code, and the Raft library's, found all four. The recorded runs found none of them. Each test failed before its fix.
+
+| Promise | Defect | Fix | Test |
+|---|---|---|---|
+| P1 | A follower's fsync stalls, the leader resends the entry, and the fsync then fails. SOFAJRaft 1.4.1 answers the duplicate with success, so a write was acknowledged while it was on one disk. | A success requires the entry to be in the synced log. | `DiskFaultTest.acknowledgesNoResentEntryAfterStalledSyncFails` |
+| P1, P7 | `--confirm-disk-current` was ignored only in the start that found the log empty or corrupt. An operator passes it in the next start, by which time the log looks intact. With an empty disk, 20 of 25 acknowledged writes were lost. | The marker records the loss until the replica has rejoined. | `ignoresOperatorStatementAfterEarlier...` in `RejoinTest` and `SharedLogTest` |
+| An outcome revokes unsent permits | A new leader saved an operator's `not_applied` while its predecessor's send lease still allowed the call. | Outcomes wait for the lease, as transfers do. | `FencingTest.operatorOutcomeWaitsForTheFormerLeadersSendLease` |
+| 409 for another value | Unpaired surrogates had the digest of `?`, so a different start or signal passed as a repeat. | The digest covers UTF-16 code units. | `JsonBodyTest.digestDistinguishesSimilarValues` |
+
+Suspicions that the source refuted: a candidate that requests votes before its term is synced, a vote granted after a failed write, a
+resend to a new endpoint after a reload, and a header value that makes the gateway's dispatch loop throw.
+
+**Open.**
+
+- Only a late success is a conflict. A late decline after an operator's `succeeded` is not listed.
+- Twice, after a pause and after a restart, one server answered no HTTP request for about 20 s while the others served. Both times the
+  machine was overloaded, which is the likely but unconfirmed cause.
+
+## Recorded runs
+
+Three servers with three shards and two workers ran in network namespaces, without added delay, at three starts a second. Four HTTP/1.1
+providers covered each combination of deduplication and status queries. For 40% of attempts they answered 429, failed before or after
+applying the call, applied it after the timeout, truncated the reply, or raced it with two contradicting webhooks. The faults were
+SIGKILL, SIGTERM, pauses, isolation, one-way and single-link cuts, series of cuts of 0.4 to 2.2 s, empty and old disks, an old disk
+while the only other holder was isolated, and a restart of all servers without markers.
+
+| Subject | Checked |
+|---|---|
+| P1, P2 | Acknowledged starts, signals, cancellations and outcomes are kept. Every call has a saved intent and applies once, and its saved outcome and body are the provider's. |
+| P3, P4 | No call arrives after a read showed a later epoch, or after its outcome was acknowledged. No read goes back. The three replicas end equal. |
+| P5, P7 | A server without a majority answers only 503. A write refused with `NO_QUORUM` is never saved: each attempt carries a unique label, reason or signal ID. |
+| P6 | Every saved task finishes once the faults stop and the listed effects are resolved. |
+| Repeats | 201, 200 and 409 agree with the value that was saved. Signals are consumed in order. |
+| Cancellation | No later step is sent. Exactly the successful effects are compensated, latest first. |
+| Conflicts | A delivered success that contradicts an operator is listed. One was not, and its server had a fault during the call. |
+| Streams, listings | A stream resumed on any server has no gap or repeat. Neither has a listing paged across servers. |
+| Payloads | `19.90`, `-0.0`, `1E+400` and 30-digit integers reach the provider as written. |
+
+| Seed | Commit | Faults | Tasks | Requests | Provider calls | Violations |
+|---|---|---|---|---|---|---|
+| 1 | `eab64b8` | 6 | 281 | 6,708 | 1,528 | 0 |
+| 2 | `caecf00` | 10 | 338 | 8,252 | 1,876 | 0 |
+| 3 | `cc23b7b` | 42 | 407 | 9,816 | 2,307 | 0 |
+| 4 | `0659c2b` | 3 | 313 | 7,566 | 1,704 | 0 |
+| 5 | `96ff46b` | 26 | 402 | 9,925 | 2,223 | 0 |
+| 6 | `8fd0329` | 16 | 364 | 9,199 | 2,086 | 0 |
+| 7 | `c71ec5f` | 10 | 156 | 3,495 | 889 | 0 |
+
+The runs include 2,182 writes refused with `NO_QUORUM`, 362 with `COMMIT_UNKNOWN`, 1,313 compensations, 1,151 effects resolved by an
+operator or webhook, 280 conflicts, 1,697 resumed streams and 1,189 listings. The checker caught 11 of 12 edits of a record at once. The
+twelfth changed the provider's result for an effect that an operator had decided, and was caught when repeated on another effect.
+
+Not run: power loss, clock errors, HTTP/2 providers, TLS, membership changes, retention, tasks written in Java, and peak load.
+
+## Changes to fault tests
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `19619c9` | The small scenarios use 6 shards, after `region-crash` failed 4 of 8 runs with the default of 24 on two cores | **Loosened.** A pass with 6 does not show the takeover limit with 24. |
+| `19619c9` | `random-faults` no longer draws `cut_providers` | **Less coverage.** `provider-cut` tests it alone. |
+| `19619c9` | The pause scenarios allow 80 concurrent calls instead of 32, and slow a provider before each pause | As strict for safety, **looser for timing**: that provider's calls from the slow period are never overdue. In both versions, calls over the limit wait without a permit, so they do not test the send lease. |
+| `8fd0329` | `corrupt-log` damages an earlier segment | The expected log message was wrong for the last segment. That case is now only in unit tests. |
+| `19619c9`, `30a8269` | The load ramps up, `timer-burst` has a fixed warm-up, and `peak-takeover` preloads more slowly | The measured load, faults and limits are unchanged. |
+| `56bbbcc` | The simulation's worker does not evict during a load | The model was wrong: the SDK evicts only a started execution whose results are committed. |
+| `b5605d0`, `5f9e2e8`, `8a343a6` | More expectations, and fewer calls exempt from the takeover time | Stricter. |
+| `2381c54`, `c340637` | Reports for other systems, and lag for each component | Baton's rules are unchanged. |
