@@ -35,8 +35,9 @@ import java.util.concurrent.TimeoutException;
 /** Takes a running cluster through a scenario's phases: preload, warm-up, faults and drain. */
 final class ScenarioRunner {
   private static final int STEADY_STATE_SECONDS = 4;
-  private static final int RAMP_STEP_COUNT = 8;
-  private static final Duration MAX_EXTRA_WARM_UP = Duration.ofSeconds(60);
+  private static final int RAMP_STEP_CALLS_PER_SECOND = 20;
+  private static final int MAX_RAMP_STEP_COUNT = 40;
+  private static final Duration MAX_EXTRA_WARM_UP = Duration.ofSeconds(90);
 
   private final Scenario scenario;
   private final TestCluster cluster;
@@ -119,9 +120,14 @@ final class ScenarioRunner {
       return;
     }
     long deadlineNanos = System.nanoTime() + scenario.warmUp().plus(MAX_EXTRA_WARM_UP).toNanos();
-    for (int step = 1; needsRamp && step <= RAMP_STEP_COUNT; step++) {
+    int stepCount =
+        Math.clamp(
+            (long) scenario.workload().computeCallsPerSecond() / RAMP_STEP_CALLS_PER_SECOND,
+            1,
+            MAX_RAMP_STEP_COUNT);
+    for (int step = 1; needsRamp && step <= stepCount; step++) {
       awaitSteadyState(1, deadlineNanos);
-      load.setStartRateMultiplier((double) step / RAMP_STEP_COUNT);
+      load.setStartRateMultiplier((double) step / stepCount);
     }
     monitorUntil(System.nanoTime() + scenario.warmUp().toNanos());
     if (!awaitSteadyState(STEADY_STATE_SECONDS, deadlineNanos)) {
