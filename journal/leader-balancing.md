@@ -20,9 +20,6 @@ Only the last was built. The others were rejected by reasoning, not by measureme
 In `HandoverPlannerTest`, with statuses one tick old, 24 shards on one server reach 8, 8 and 8 in the minimum of 16 handovers. After a failure,
 16 and 8 become 12 and 12.
 
-One inefficiency remains. When servers become stable at different times, a shard can move by count and then again to its preferred leader.
-Three shards did so in one start-up.
-
 ## Providers
 
 A server that has sent no call reports no unreachable provider, so "another server reaches it" may only mean that it has not tried. Shards move
