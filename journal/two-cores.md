@@ -49,3 +49,18 @@ Most other scenario failures were stalls of one to three seconds, long after the
 | Shards moved by count, and then again to their preferred leader. | They wait for a preferred leader that is healthy. |
 | A handover through a relay took 570 ms instead of about 300. | There is none. |
 | A new worker loaded about 1,000 classes, over 3 s, on its first task. | It loads the JSON classes before it connects. |
+
+## The suite on four cores
+
+With 24 shards, four cores for each scenario and eight scenarios at once, 29 of 38 passed in one run. None violated P1 to P5. That build also
+refused starts while commits were 250 ms slower than their minimum. This did not help `overload`, and was not kept.
+
+| Scenario | Failure |
+|---|---|
+| `overload` | Stopped without a verdict. In an earlier run the load generator lagged 92% of the time under its own retries, and tasks changed owners. |
+| `provider-cut` | Takeover 10.7 s. A call written into the cut was listed after 7 s and resent 3.7 s later. |
+| `rolling-restart` | One stall, with a delay of 1.35 s, at a handover to a server that had just started. Before the handover changes there were 22. |
+| `old-disk-without-witness` | Delays of 1.1 s, 17 s after the heal, when shards returned to the restarted server. |
+| `provider-faults` | A healthy provider's p99 was just over 250 ms. |
+| `server-loss`, `crash-during-move`, `grow-and-shrink` | Effects were listed without a fault, and the last two had late stalls. They run six servers on the four cores. |
+| `replace-region` | Takeover 18.1 s after the removal. |
