@@ -55,3 +55,22 @@ a loss or a stale call.
 
 The backlog's takeover time probably has a second cause. A call that the failed region was about to
 send cannot be told from one that it sent, so with `query` it waits in the query queue, and counts as overdue.
+
+## Most of the CPU does not depend on the load
+
+A server uses 4.7 cores at 10,000 calls/s with full payloads, and 5 to 7 at 30,000. The sampling profiles above had hidden this: they
+accounted for only 55 to 80% of the process's CPU time. The scheduler's own accounting, at 10,000 calls/s:
+
+| Threads | Cores | Wake-ups a second |
+|---|---|---|
+| Shard threads | 1.08 | 3,300 |
+| The Raft library and replication | 0.90 | 16,000 |
+| HTTP API | 0.54 | 2,100 |
+| Peer I/O | 0.48 | 4,000 |
+| Gateway | 0.42 | 3,100 |
+| Log writer | 0.39 | 2,300 |
+| Status reads | 0.24 | 800 |
+| RocksDB flushes | 0.23 | 40 |
+
+Replication, peer I/O and the log take 1.8 cores for at most 3,000 entries a second, and the machine spends 27% of its time in the
+kernel against 36% outside. So the number of entries, and the thread handoffs for each, are the next thing to cut.

@@ -44,3 +44,9 @@ moved leaders back and forth, and each move repeated the calls in flight.
   limits in `restate.toml` were not measured one by one.
 - The short failure timeouts may make a region's return worse than Restate's defaults would.
 - The target was half of Restate's CPU time for a call. Before its own optimizations Baton needed 81%.
+
+## Second measurement
+
+With the service's sleeps and the preload corrected, Restate's takeover fell from 4.6 to 14.6 s to 1.8 to 4.4 s. Baton's CPU per call at
+10,000 calls/s did not improve with its optimizations: 1,568 µs at `5bdd2f6`, then 1,692 and 1,716 µs at `c71ec5f`, on another virtual
+machine, where Restate's rose from 1,927 to 2,077 µs. The ratio stayed at 81%.

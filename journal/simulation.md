@@ -37,3 +37,9 @@ the old report would have cleared an attempt that was sent. Reports therefore na
 | Invalidation after a wrong speculation | `FencingTest.rejectsAnIntentThatFollowsFromAnOutcomeThatWasNotSaved` | `REPLAYABLE_HISTORY`, seed 375 |
 | Key retention check | `ReconciliationTest.doesNotResendAfterTheKeyRetention` | `AT_MOST_ONCE`, seed 131 |
 | Rejoin floor | Four tests of `RejoinProtocolTest` | `SINGLE_LOG`, seed 127 |
+
+**Long runs**, at `c71ec5f`. Seeds 0 to 99,999 passed: 1.9 billion events, 592,608 elections and 8,157,030 effects.
+
+Negative seeds also move replicas, and **seed -9667 fails**. After a move, every remaining replica has lost its marker before any
+snapshot has passed the change. They all wait for an answer of the removed voter, which no longer answers. No invariant but `RECOVERY`
+is violated, and the shard stays unavailable. This is not fixed.

@@ -64,3 +64,10 @@ refused starts while commits were 250 ms slower than their minimum. This did not
 | `provider-faults` | A healthy provider's p99 was just over 250 ms. |
 | `server-loss`, `crash-during-move`, `grow-and-shrink` | Effects were listed without a fault, and the last two had late stalls. They run six servers on the four cores. |
 | `replace-region` | Takeover 18.1 s after the removal. |
+
+## Later attempts on two idle cores
+
+| Change | `region-partition` |
+|---|---|
+| Gentler ramp, and a live former leader's calls stay pending (`228a41e`) | Failed: 642 calls/s and no violation, but takeover 18.9 s. The first stall ended after 4.7 s, and four more followed |
+| Event loops and shard threads every 4 ms, entries every 32 ms | Stopped by a timeout before its report. Tasks were overdue for 13 s after the fault, so it was not kept |
