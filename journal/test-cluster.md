@@ -40,4 +40,4 @@ offset in shared memory. It also counts them, which shows that the fault took ef
 |---|---|---|
 | `server-pause`, `host-pause` | A limit of 32 concurrent calls made calls overdue without any fault. | The limit is 80, and a slow provider exhausts it before each pause. Calls over the limit wait without a permit, so neither version tests the send lease. |
 | `corrupt-log` | No corruption was logged. After a reboot, damage in the last segment looks like a torn write. | Short segments put it earlier. |
-| `random-faults` | A provider cut has no effect on a region that leads no shard, which ends the run. | It is no longer drawn, so only `provider-cut` covers it. |
+| `random-faults` | A provider cut has no effect on a region that leads no shard, which ends the run. | It was removed from the mix, which weakened the scenario, and was then restored. |

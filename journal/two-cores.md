@@ -30,7 +30,7 @@ noted. The machine's speed differed between rounds.
 | 3 shards | 40 | 3.9 |
 | 6 shards and those three | 38 | 4.2 |
 
-The JVM options and 6 shards were kept. Six shards make the small scenarios lighter than the product's default of 24.
+The JVM options were kept. Six shards were kept at first and then reverted, because they made the scenarios lighter than the default of 24.
 
 ## Wrong guesses
 

@@ -1,5 +1,4 @@
 # A random mix of faults, one at a time. Each --seed draws another.
-# A provider cut is not in the mix: it has no effect on a region that leads no shard.
 extends: base/frequent-snapshots.yaml
 duration: 5m
 cluster: {disk: volatile, shiftable_clocks: true, retention: 1m}
@@ -18,5 +17,6 @@ random_faults:
     - {duration: 10s, inject: {kind: isolate}}
     - {duration: 10s, inject: {kind: cut_link, direction: inbound}}
     - {duration: 10s, inject: {kind: cut_link, direction: outbound}}
+    - {duration: 10s, inject: {kind: cut_providers}}
     - {duration: 10s, inject: {kind: shift_clock, offset_seconds: -600}}
     - {duration: 5s, inject: {kind: degrade_provider, provider: card, condition: down}}

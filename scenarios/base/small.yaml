@@ -1,8 +1,5 @@
-# The Zimlo workload, scaled down for two cores: 300 calls/s, short tasks, fast providers and a
-# quarter of the default shard count.
+# The Zimlo workload, scaled down for two cores: 300 calls/s, short tasks and fast providers.
 # There is one provider of each kind, with and without deduplication and status queries.
-cluster:
-  server_config: {shard_count: 6}
 workload:
   starts_per_second: 20
   task_duration: {mean: 10s, max: 20s}
