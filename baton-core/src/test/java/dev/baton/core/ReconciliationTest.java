@@ -51,6 +51,7 @@ class ReconciliationTest extends ShardFixture {
     int stepCount = 20;
     for (int stepIndex = 0; stepIndex < stepCount; stepIndex++) {
       gateway.statusQueryBudget++;
+      advanceClock(Duration.ofMillis(50));
       scheduleStep(
           TASK_ID,
           stepIndex,
@@ -136,6 +137,35 @@ class ReconciliationTest extends ShardFixture {
     loseReply(DEDUPLICATING_AND_QUERYABLE);
 
     assertThat(gateway.calls).hasSize(2);
+  }
+
+  @Test
+  void onlyAutoStrategyResendsAfterAnInconclusiveQuery() {
+    loseReply(DEDUPLICATING_AND_QUERYABLE);
+    gateway.strategy = ReconciliationStrategy.AUTO;
+    answerStatusQuery(new StatusQueryResult.Inconclusive());
+    assertThat(gateway.calls).hasSize(1);
+
+    answerStatusQuery(new StatusQueryResult.Inconclusive());
+
+    assertThat(gateway.calls).hasSize(2);
+  }
+
+  @Test
+  void queriesTheFormerLeadersLastCallFirst() {
+    for (String taskId : new String[] {"first", "second", "third", TASK_ID}) {
+      advanceClock(Duration.ofMillis(10));
+      startTask(taskId);
+      scheduleStep(taskId, 0, buildEffect(DEDUPLICATING_AND_QUERYABLE));
+    }
+    gateway.statusQueryBudget = 0;
+    takeOver();
+
+    gateway.statusQueryBudget = 1;
+    runFor(ONE_SECOND);
+    answerStatusQuery(FOUND);
+
+    assertThat(getOutcomes()).containsExactly(OUTCOME_SUCCEEDED);
   }
 
   @Test

@@ -123,10 +123,7 @@ public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
     return providers.values().stream().map(ProviderAdmission::getStatus).toList();
   }
 
-  /**
-   * Returns the providers to which a connection attempt has failed and no probe has connected
-   * since.
-   */
+  /** Returns the providers that have not answered since a failed connection attempt or PING. */
   public Set<String> getUnreachableProviders() {
     return Set.copyOf(
         Maps.filterValues(providers, admission -> !admission.getClient().isReachable()).keySet());

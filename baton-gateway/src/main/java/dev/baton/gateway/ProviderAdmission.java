@@ -2,16 +2,19 @@ package dev.baton.gateway;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Maps;
 import dev.baton.core.port.EffectGateway;
 import dev.baton.core.port.ProviderCall;
+import dev.baton.core.port.ReconciliationStrategy;
 import dev.baton.core.port.SendPermit;
 import dev.baton.core.port.StatusQueryResult;
 import dev.baton.gateway.config.StatusQueryConfig;
 import dev.baton.gateway.limit.CircuitBreaker;
 import dev.baton.gateway.limit.ClusterRateLimits;
 import dev.baton.gateway.limit.RateShare;
+import dev.baton.gateway.spi.ProviderReply;
 import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.AttemptStatus;
 import java.time.Duration;
@@ -26,6 +29,7 @@ final class ProviderAdmission {
   private static final int MAX_OPEN_REQUEST_BYTES = 256 << 20;
   private static final int TOO_MANY_REQUESTS = 429;
   private static final Duration POLICY_CHANGE_DELAY = Duration.ofMillis(500);
+  private static final long OPTIONAL_QUERY_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
 
   private final String name;
   private final RateShare callShare;
@@ -94,23 +98,41 @@ final class ProviderAdmission {
       return false;
     }
     long startedAtNanos = queryBreaker.recordStart();
+    // No share is granted for seconds after a takeover, which must not delay a possible resend.
+    boolean isOptional =
+        current.getConfig().deduplication() != null
+            && current.getPolicy().strategy() == ReconciliationStrategy.AUTO;
     current.queryStatus(
         effectKey,
-        () -> ticket.tryConsume(() -> SendPermit.Decision.SEND),
+        () -> {
+          SendPermit.Decision decision = ticket.tryConsume(() -> SendPermit.Decision.SEND);
+          boolean isExpired =
+              isOptional && System.nanoTime() - startedAtNanos > OPTIONAL_QUERY_TIMEOUT_NANOS;
+          return decision == SendPermit.Decision.HOLD && isExpired
+              ? SendPermit.Decision.DROP
+              : decision;
+        },
         (result, reply) -> {
           ticket.finishRequest();
-          statusQueryCount.increment();
-          if (result instanceof StatusQueryResult.Inconclusive) {
-            queryBreaker.recordFailure(startedAtNanos);
-          } else {
-            queryBreaker.recordSuccess(startedAtNanos);
-          }
-          if (reply != null && reply.statusCode() == TOO_MANY_REQUESTS) {
-            queryBreaker.suspendRequests(AttemptResults.getRetryAfter(reply));
+          if (ticket.wasSent()) {
+            recordQueryResult(result, reply, startedAtNanos);
           }
           callback.accept(result);
         });
     return true;
+  }
+
+  private void recordQueryResult(
+      StatusQueryResult result, @Nullable ProviderReply reply, long startedAtNanos) {
+    statusQueryCount.increment();
+    if (result instanceof StatusQueryResult.Inconclusive) {
+      queryBreaker.recordFailure(startedAtNanos);
+    } else {
+      queryBreaker.recordSuccess(startedAtNanos);
+    }
+    if (reply != null && reply.statusCode() == TOO_MANY_REQUESTS) {
+      queryBreaker.suspendRequests(AttemptResults.getRetryAfter(reply));
+    }
   }
 
   private synchronized boolean tryAcquireCapacity(long maxOpenCallCount, int requestBytes) {

@@ -18,8 +18,11 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntPredicate;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -152,7 +155,9 @@ class ConnectionFailureTest {
   @Test
   void detectsSilentHttp2ConnectionBeforeRequestTimeout() throws IOException {
     var droppedPort = new AtomicInteger();
-    try (var proxy = new ScriptedSocketServer(client -> forwardBytes(client, droppedPort))) {
+    try (var proxy =
+        new ScriptedSocketServer(
+            client -> forwardBytes(client, port -> port == droppedPort.get()))) {
       fixture.configureProvider(proxy.getUrl(), HTTP_2, "request_timeout: 10m");
       provider.setHandler(
           arrival -> {
@@ -174,15 +179,71 @@ class ConnectionFailureTest {
     }
   }
 
-  /** Discards what the provider sends to {@code droppedPort}. */
-  private void forwardBytes(Socket client, AtomicInteger droppedPort) throws IOException {
+  @Test
+  void reportsSilentProviderButNotSlowProviderAsUnreachable() throws IOException {
+    var isSilent = new AtomicBoolean();
+    try (var proxy =
+        new ScriptedSocketServer(client -> forwardBytes(client, _ -> isSilent.get()))) {
+      fixture.configureProvider(
+          proxy.getUrl(), HTTP_2, "request_timeout: 10m", "connect_timeout: 10m");
+      provider.setHandler(_ -> {});
+      var slow = fixture.startCall("/slow", VALID_PERMIT);
+      Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(3));
+      assertThat(fixture.gateway.getUnreachableProviders()).isEmpty();
+      waitUntil(() -> provider.arrivals.size() == 1);
+
+      isSilent.set(true);
+
+      waitUntil(() -> !fixture.gateway.getUnreachableProviders().isEmpty());
+      assertThat(fixture.canReserve()).isFalse();
+      assertThat(slow).isNotDone();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'deduplication: {retention: 1h}', ATTEMPT_STATUS_UNKNOWN",
+    "'', ATTEMPT_STATUS_SUCCEEDED"
+  })
+  void abandonsOpenCallsAfterConnectTimeoutOnlyWithDeduplication(
+      String setting, AttemptStatus expectedStatus) throws IOException {
+    var forwardingGate = new Semaphore(1);
+    IntPredicate awaitGate =
+        _ -> {
+          forwardingGate.acquireUninterruptibly();
+          forwardingGate.release();
+          return false;
+        };
+    try (var proxy = new ScriptedSocketServer(client -> forwardBytes(client, awaitGate))) {
+      // Loads the HTTP/2 classes, which can take longer than the short timeout.
+      fixture.configureProvider(proxy.getUrl(), HTTP_2);
+      fixture.sendCall("/warm-up");
+      fixture.configureProvider(proxy.getUrl(), HTTP_2, "connect_timeout: 1.5s", setting);
+      provider.setHandler(
+          arrival -> {
+            forwardingGate.acquireUninterruptibly();
+            arrival.sendReply(200, "{}");
+          });
+
+      var call = fixture.startCall("/holds", VALID_PERMIT);
+      waitUntil(() -> !fixture.gateway.getUnreachableProviders().isEmpty());
+      Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(2));
+      forwardingGate.release();
+
+      assertThat(call.join().getStatus()).isEqualTo(expectedStatus);
+      waitUntil(fixture::canReserve);
+    }
+  }
+
+  /** Discards what the provider sends to a port for which {@code isDropped} holds. */
+  private void forwardBytes(Socket client, IntPredicate isDropped) throws IOException {
     try (var upstream = new Socket(InetAddress.ofLiteral("127.0.0.1"), provider.getPort())) {
       ScriptedSocketServer.runScript(
           upstream, _ -> client.getInputStream().transferTo(upstream.getOutputStream()));
       InputStream input = upstream.getInputStream();
       byte[] buffer = new byte[4_096];
       for (int length = input.read(buffer); length >= 0; length = input.read(buffer)) {
-        if (upstream.getLocalPort() != droppedPort.get()) {
+        if (!isDropped.test(upstream.getLocalPort())) {
           client.getOutputStream().write(buffer, 0, length);
         }
       }

@@ -8,6 +8,7 @@ import dev.baton.core.leader.WaitingCalls.Action;
 import dev.baton.core.leader.WaitingCalls.Ticket;
 import dev.baton.core.port.EffectGateway;
 import dev.baton.core.port.ProviderPolicy;
+import dev.baton.core.port.ReconciliationStrategy;
 import dev.baton.core.port.StatusQueryResult;
 import dev.baton.core.state.OpenStep;
 import dev.baton.protocol.Command;
@@ -35,18 +36,23 @@ final class ReconciliationScheduler {
   private static final long TRANSFER_RECHECK_MILLIS = 20;
   private static final long CONFIGURATION_RECHECK_MILLIS = 10_000;
   private static final int MAX_ACTIONS_PER_QUEUE_AND_TICK = 64;
+  private static final long MAX_QUERY_ROUND_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
   private final WaitingCalls waitingCalls = new WaitingCalls();
   private final LeaderContext context;
   private final OwnerNotifier owners;
   private final CallDispatcher dispatcher;
   private final SplittableRandom jitter;
+  private final long lastInheritedEntryMillis;
+  private long nextQueryRoundNanos;
 
   ReconciliationScheduler(LeaderContext context, OwnerNotifier owners, CallDispatcher dispatcher) {
     this.context = context;
     this.owners = owners;
     this.dispatcher = dispatcher;
     jitter = new SplittableRandom(context.settings().shard());
+    lastInheritedEntryMillis = context.state().getTimeMillis();
+    nextQueryRoundNanos = context.getNanos();
     for (OpenStep step : context.state().getSteps().getCalls()) {
       if (!step.hasOpenPermit()) {
         scheduleCall(step);
@@ -75,11 +81,18 @@ final class ReconciliationScheduler {
     for (Ticket ticket; (ticket = waitingCalls.findDueTicket(nowNanos)) != null; ) {
       enqueueAction(ticket);
     }
+    // Shards tick in a fixed order, so the first would otherwise take its server's whole budget.
+    boolean isQueryRoundDue = nowNanos - nextQueryRoundNanos >= 0;
+    if (isQueryRoundDue) {
+      nextQueryRoundNanos = nowNanos + jitter.nextLong(MAX_QUERY_ROUND_INTERVAL_NANOS);
+    }
     for (String provider : waitingCalls.getProviders()) {
       ProviderPolicy policy = context.getGateway().getPolicy(provider);
       if (policy != null && !context.state().isProviderPaused(provider)) {
         for (Action action : Action.values()) {
-          drainQueue(provider, policy, action);
+          if (action != Action.QUERY || isQueryRoundDue) {
+            drainQueue(provider, policy, action);
+          }
         }
       }
     }
@@ -91,6 +104,12 @@ final class ReconciliationScheduler {
     if (action == null) {
       // Only a late report, a webhook, an operator or a new configuration can settle the effect.
       delayTicket(ticket, CONFIGURATION_RECHECK_MILLIS);
+    } else if (action != Action.SEND
+        && ticket.queryCount == 0
+        && ticket.step.getRecord().getScheduledAtMillis() <= lastInheritedEntryMillis) {
+      // The former leader's last calls are the ones that it never sent. The provider is already
+      // working on the others.
+      waitingCalls.enqueueNewestFirst(ticket, action);
     } else {
       waitingCalls.enqueueTicket(ticket, action);
     }
@@ -221,7 +240,7 @@ final class ReconciliationScheduler {
           .proposals()
           .addCommand(
               Command.newBuilder().setReportStatusQuery(report).build(), unused -> backOff(ticket));
-    } else if (result instanceof StatusQueryResult.NotFound
+    } else if (needsResend(result, policy)
         && waitingCalls.isCurrent(ticket)
         && allowsAttempt(ticket.step, policy)) {
       // Deduplication permits this resend. "Not found" alone does not, as the attempt may yet
@@ -230,6 +249,12 @@ final class ReconciliationScheduler {
     } else {
       backOff(ticket);
     }
+  }
+
+  private static boolean needsResend(StatusQueryResult result, ProviderPolicy policy) {
+    return result instanceof StatusQueryResult.NotFound
+        || (result instanceof StatusQueryResult.Inconclusive
+            && policy.strategy() == ReconciliationStrategy.AUTO);
   }
 
   private void backOff(Ticket ticket) {

@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -31,7 +30,8 @@ final class WaitingCalls {
   static final class Ticket {
     final OpenStep step;
     int queryCount;
-    private long dueAtNanos;
+    // The due time in nanoseconds while the ticket is delayed, and otherwise its rank in a queue.
+    private long sortKey;
     private @Nullable Set<Ticket> queue;
 
     private Ticket(OpenStep step) {
@@ -39,13 +39,15 @@ final class WaitingCalls {
     }
   }
 
+  private static final Comparator<Ticket> TICKET_ORDER =
+      Comparator.<Ticket>comparingLong(ticket -> ticket.sortKey)
+          .thenComparingLong(ticket -> ticket.step.getTask().getInstance())
+          .thenComparingInt(ticket -> ticket.step.getIndex());
+
   private final Map<OpenStep, Ticket> tickets = new HashMap<>();
-  private final NavigableSet<Ticket> delayedTickets =
-      new TreeSet<>(
-          Comparator.<Ticket>comparingLong(ticket -> ticket.dueAtNanos)
-              .thenComparingLong(ticket -> ticket.step.getTask().getInstance())
-              .thenComparingInt(ticket -> ticket.step.getIndex()));
+  private final NavigableSet<Ticket> delayedTickets = new TreeSet<>(TICKET_ORDER);
   private final Map<String, Map<Action, Set<Ticket>>> queuesByProvider = new LinkedHashMap<>();
+  private long lastRank;
 
   /** Replaces the step's ticket with one that has no position yet. */
   Ticket createTicket(OpenStep step) {
@@ -72,18 +74,30 @@ final class WaitingCalls {
 
   void delayTicket(Ticket ticket, long dueAtNanos) {
     dequeueTicket(ticket);
-    ticket.dueAtNanos = dueAtNanos;
+    ticket.sortKey = dueAtNanos;
     ticket.queue = delayedTickets;
     delayedTickets.add(ticket);
   }
 
   void enqueueTicket(Ticket ticket, Action action) {
+    insertTicket(ticket, action, ++lastRank);
+  }
+
+  /**
+   * Queues ahead of the tickets of {@link #enqueueTicket} and of steps that were scheduled earlier.
+   */
+  void enqueueNewestFirst(Ticket ticket, Action action) {
+    insertTicket(ticket, action, -ticket.step.getRecord().getScheduledAtMillis());
+  }
+
+  private void insertTicket(Ticket ticket, Action action, long rank) {
     dequeueTicket(ticket);
+    ticket.sortKey = rank;
     ticket.queue =
         queuesByProvider
             .computeIfAbsent(
                 ticket.step.getRecord().getProvider(), unused -> new EnumMap<>(Action.class))
-            .computeIfAbsent(action, unused -> new LinkedHashSet<>());
+            .computeIfAbsent(action, unused -> new TreeSet<>(TICKET_ORDER));
     ticket.queue.add(ticket);
   }
 
@@ -95,7 +109,7 @@ final class WaitingCalls {
   }
 
   @Nullable Ticket findDueTicket(long nowNanos) {
-    return delayedTickets.isEmpty() || delayedTickets.first().dueAtNanos > nowNanos
+    return delayedTickets.isEmpty() || delayedTickets.first().sortKey > nowNanos
         ? null
         : delayedTickets.first();
   }

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -47,7 +48,8 @@ final class ConnectAttempt {
         eventLoop.schedule(
             () ->
                 attempt.result.tryFailure(
-                    new IOException("connect_timeout=" + timeoutMillis + "ms has passed")),
+                    new ConnectTimeoutException(
+                        "connect_timeout=" + timeoutMillis + "ms has passed")),
             timeoutMillis,
             MILLISECONDS);
     // The system resolver blocks.

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.primitives.Ints;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import java.util.HashSet;
@@ -22,6 +23,7 @@ final class ConnectionPool {
   private static final int MAX_PARALLEL_CONNECT_COUNT = 256;
   private static final long RECONNECT_DELAY_NANOS = MILLISECONDS.toNanos(200);
   private static final long RECENT_READ_NANOS = SECONDS.toNanos(2);
+  private static final long PROBE_AFTER_SILENCE_NANOS = SECONDS.toNanos(1);
 
   private final EventLoop eventLoop;
   private final Endpoint endpoint;
@@ -107,13 +109,48 @@ final class ConnectionPool {
         offerConnection(connection);
       }
     }
+    // A new connection has been tried for a second by then, and its timeout adds no evidence.
+    if (isPingUnansweredFor(RECENT_READ_NANOS, nowNanos)) {
+      markUnreachable("no connection has answered a PING");
+    } else if (hasReadWithin(RECENT_READ_NANOS, nowNanos)) {
+      markReachable();
+    }
   }
 
-  private void addConnection(HttpConnection connection) {
+  /** Returns whether only a new connection can show that the endpoint is reachable. */
+  boolean needsProbe(long nowNanos) {
+    return !reachable || isPingUnansweredFor(PROBE_AFTER_SILENCE_NANOS, nowNanos);
+  }
+
+  /** A slow provider still answers PINGs, and a read on any connection counts as an answer. */
+  private boolean isPingUnansweredFor(long durationNanos, long nowNanos) {
+    return !hasReadWithin(durationNanos, nowNanos)
+        && connections.stream()
+            .anyMatch(connection -> connection.getPingWaitNanos(nowNanos) >= durationNanos);
+  }
+
+  private boolean hasReadWithin(long durationNanos, long nowNanos) {
+    return connections.stream()
+        .anyMatch(connection -> nowNanos - connection.lastReadAtNanos < durationNanos);
+  }
+
+  private void markReachable() {
     if (!reachable) {
       LOG.info("{} is reachable again", endpoint.url());
       reachable = true;
     }
+  }
+
+  private void markUnreachable(String cause) {
+    if (reachable) {
+      LOG.warn("{} is unreachable: {}", endpoint.url(), cause);
+      reachable = false;
+      changeListener.run();
+    }
+  }
+
+  private void addConnection(HttpConnection connection) {
+    markReachable();
     exchangesPerConnection = connection.getMaxExchangeCount();
     connections.add(connection);
     connection.setCapacityListener(() -> offerConnection(connection));
@@ -147,13 +184,14 @@ final class ConnectionPool {
   private void handleConnectFailure(Throwable cause) {
     long nowNanos = System.nanoTime();
     nextConnectAtNanos = nowNanos + RECONNECT_DELAY_NANOS;
-    if (reachable
-        && !eventLoop.isShuttingDown()
-        && connections.stream()
-            .noneMatch(connection -> nowNanos - connection.lastReadAtNanos < RECENT_READ_NANOS)) {
-      LOG.warn("{} is unreachable: {}", endpoint.url(), cause.toString());
-      reachable = false;
-      changeListener.run();
+    if (eventLoop.isShuttingDown() || hasReadWithin(RECENT_READ_NANOS, nowNanos)) {
+      return;
+    }
+    markUnreachable(cause.toString());
+    // A server that refuses connections may be draining, and then still answers the open requests.
+    if (endpoint.deduplicates() && cause instanceof ConnectTimeoutException) {
+      List.copyOf(connections)
+          .forEach(connection -> connection.abortConnection(HttpConnection.CONNECTION_LOST));
     }
   }
 }

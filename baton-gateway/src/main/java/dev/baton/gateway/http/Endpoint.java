@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * A server and the settings for connections to it.
  *
  * @param httpVersion "1.1" or "2"; null selects ALPN with TLS and HTTP/1.1 without
+ * @param deduplicates an unanswered request can be resent, so abandoning it early loses nothing
  */
 public record Endpoint(
     URI url,
@@ -26,7 +27,8 @@ public record Endpoint(
     Duration connectTimeout,
     Duration requestTimeout,
     Duration idleTimeout,
-    int maxConnectionCount) {
+    int maxConnectionCount,
+    boolean deduplicates) {
 
   /**
    * Reads the TLS files of {@code config}, and throws IllegalArgumentException if they are invalid.
@@ -42,7 +44,8 @@ public record Endpoint(
         config.connectTimeout(),
         config.requestTimeout(),
         config.idleTimeout(),
-        config.maxConnectionsPerServer());
+        config.maxConnectionsPerServer(),
+        config.deduplication() != null);
   }
 
   boolean mayUseHttp2() {

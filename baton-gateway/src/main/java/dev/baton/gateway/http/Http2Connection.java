@@ -130,14 +130,19 @@ final class Http2Connection extends HttpConnection {
       removeExchange(streamId, exchange -> exchange.abortReply(REQUEST_TIMEOUT));
       cancelStream(streamId);
     }
-    boolean isPingUnanswered = pingSentAtNanos - lastReadAtNanos > 0;
-    if (isPingUnanswered && nowNanos - pingSentAtNanos > PING_TIMEOUT_NANOS) {
+    long pingWaitNanos = getPingWaitNanos(nowNanos);
+    if (pingWaitNanos > PING_TIMEOUT_NANOS) {
       abortConnection(CONNECTION_LOST);
-    } else if (!isPingUnanswered && nowNanos - lastReadAtNanos > PING_AFTER_SILENCE_NANOS) {
+    } else if (pingWaitNanos == 0 && nowNanos - lastReadAtNanos > PING_AFTER_SILENCE_NANOS) {
       pingSentAtNanos = nowNanos;
       var _ = codec.encoder().writePing(codecContext, false, nowNanos, channel.newPromise());
       channel.flush();
     }
+  }
+
+  @Override
+  long getPingWaitNanos(long nowNanos) {
+    return pingSentAtNanos - lastReadAtNanos > 0 ? nowNanos - pingSentAtNanos : 0;
   }
 
   @Override

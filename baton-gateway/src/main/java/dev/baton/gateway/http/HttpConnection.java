@@ -41,6 +41,11 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
 
   abstract void abortExchanges(String reason);
 
+  /** Returns for how long a PING has been unanswered, or 0. */
+  long getPingWaitNanos(long nowNanos) {
+    return 0;
+  }
+
   /** Sets the listener that runs whenever {@link #canSend} may have become true. */
   final void setCapacityListener(Runnable listener) {
     capacityListener = listener;

@@ -52,7 +52,7 @@ public final class HttpSender {
     scheduleTick();
   }
 
-  /** Returns false from a failed connection attempt until one of the periodic probes connects. */
+  /** Returns false from a failed connection attempt or PING until the endpoint answers again. */
   public boolean isReachable() {
     return pool.isReachable();
   }
@@ -144,12 +144,12 @@ public final class HttpSender {
   }
 
   private void runTick(long scheduledAtNanos) {
-    boolean isProbing = probingEnabled && !pool.isReachable();
+    long nowNanos = System.nanoTime();
+    boolean isProbing = probingEnabled && pool.needsProbe(nowNanos);
     tickScheduled = false;
     if (isProbing || !queue.isEmpty() || !pool.isEmpty()) {
       scheduleTick();
     }
-    long nowNanos = System.nanoTime();
     // After a process pause, timers run before the sockets are read. A timeout would then discard
     // a reply that has already arrived.
     if (nowNanos - scheduledAtNanos < PAUSE_THRESHOLD_NANOS) {

@@ -85,6 +85,12 @@ public final class RateShare {
       }
     }
 
+    public boolean wasSent() {
+      synchronized (RateShare.this) {
+        return windowEntry != null;
+      }
+    }
+
     /** Must be called once, when the request has ended or will not be sent. */
     public void finishRequest() {
       synchronized (RateShare.this) {
