@@ -4,6 +4,8 @@ import static dev.baton.gateway.GatewayFixture.VALID_PERMIT;
 import static dev.baton.gateway.GatewayFixture.createPost;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Maps;
 import dev.baton.core.port.ProviderCall;
 import dev.baton.protocol.ProviderRequest;
 import io.vertx.core.Vertx;
@@ -11,12 +13,15 @@ import java.lang.management.ManagementFactory;
 import java.util.Random;
 
 /**
- * Prints the CPU time of the gateway's threads for each call, with 1 KB bodies and log-normal
- * latency of mean 1 s. The arguments are http_version and the calls per second.
+ * Prints the CPU time of the gateway's threads for each call, with four providers, 1 KB bodies and
+ * log-normal latency of mean 1 s. The arguments are http_version and the calls per second.
  */
 final class GatewayBenchmark {
   private static final int ROUND_SECONDS = 5;
   private static final int ROUND_COUNT = 6;
+  private static final int LOG_ENTRY_INTERVAL_MILLIS = 8;
+  private static final ImmutableList<String> PROVIDERS =
+      ImmutableList.of("airline", "hotel", "card", "email");
 
   private GatewayBenchmark() {}
 
@@ -38,16 +43,23 @@ final class GatewayBenchmark {
             .await()
             .actualPort();
     try (var fixture = new GatewayFixture()) {
-      fixture.configureProvider("http://127.0.0.1:" + port, "http_version: '" + arguments[0] + "'");
-      ProviderRequest request = createPost("/holds", body).build();
+      var config =
+          GatewayFixture.parseConfig(
+              "{base_url: 'http://127.0.0.1:%d', http_version: '%s'}"
+                  .formatted(port, arguments[0]));
+      fixture.gateway.reloadProviders(Maps.toMap(PROVIDERS, _ -> config));
       for (int round = 0; round < ROUND_COUNT; round++) {
         long startedAtNanos = System.nanoTime();
         long initialCpuNanos = getGatewayCpuNanos();
         int callCount = callsPerSecond * ROUND_SECONDS;
         for (int index = 0; index < callCount; index++) {
           while (System.nanoTime() - startedAtNanos < SECONDS.toNanos(index) / callsPerSecond) {
-            Thread.sleep(1);
+            Thread.sleep(LOG_ENTRY_INTERVAL_MILLIS);
           }
+          ProviderRequest request =
+              createPost("/holds", body)
+                  .setProvider(PROVIDERS.get(index % PROVIDERS.size()))
+                  .build();
           var _ =
               fixture.startCall(
                   new ProviderCall(request, Long.toUnsignedString(random.nextLong()), 1, ""),

@@ -24,7 +24,10 @@ public final class RateShare {
   private static final long MIN_REQUEST_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
   private static final long REQUEST_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
   private static final long BACKLOG_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
-  private static final double BURST_SECONDS = 0.05;
+
+  /** The budget of a stall up to this long is used afterward, and that of a longer one is lost. */
+  private static final double BURST_SECONDS = 0.25;
+
   private static final double QUEUE_SECONDS = 0.25;
   private static final int MIN_QUEUE_LENGTH = 2;
 

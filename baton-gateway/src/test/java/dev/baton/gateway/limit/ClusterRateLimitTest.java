@@ -64,6 +64,30 @@ class ClusterRateLimitTest {
     assertThat(sentCount).isGreaterThanOrEqualTo(LIMIT * 60 * 9 / 10);
   }
 
+  @ParameterizedTest
+  @CsvSource({"100, 300", "150, 500", "250, 900", "400, 1700"})
+  void catchesUpAfterServerStalls(int stallMillis, int meanGapMillis) {
+    var cluster = new SimulatedRateCluster(LIMIT, 1);
+    var random = new Random(1);
+    long[] stalledUntilMillis = new long[SimulatedRateCluster.SERVER_COUNT];
+    int sentCount = 0;
+
+    for (int millis = 0; millis < 60_000; millis++) {
+      for (int index = 1; index <= 2; index++) {
+        var server = cluster.getServer(index);
+        if (!server.paused && random.nextInt(meanGapMillis) == 0) {
+          stalledUntilMillis[index] = cluster.nowMillis + stallMillis;
+        }
+        server.paused = cluster.nowMillis < stalledUntilMillis[index];
+        server.backlogCount = BACKLOG_COUNT;
+      }
+      sentCount += cluster.advanceTime(1);
+    }
+
+    assertThat(sentCount).isGreaterThanOrEqualTo(LIMIT * 60 * 85 / 100);
+    assertThat(cluster.getMaxCountInOneSecond()).isLessThanOrEqualTo(LIMIT);
+  }
+
   @Test
   void startsLoneRequestAfterOneRoundTrip() {
     var cluster = new SimulatedRateCluster(LIMIT, 1);

@@ -35,6 +35,7 @@ final class SimulatedRateCluster {
     boolean paused;
     private final RateShare share;
     private final Deque<RateShare.Ticket> tickets = new ArrayDeque<>();
+    private final List<RateShare.Ticket> answeredTickets = new ArrayList<>();
 
     private Server(int index) {
       long offsetNanos = random.nextLong();
@@ -60,6 +61,8 @@ final class SimulatedRateCluster {
     }
 
     private void runStep() {
+      answeredTickets.forEach(RateShare.Ticket::finishRequest);
+      answeredTickets.clear();
       if (nowMillis % ClusterRateLimits.RENEWAL_INTERVAL_MILLIS == 0) {
         coordinator.detectPause();
         share.renewLease();
@@ -78,7 +81,8 @@ final class SimulatedRateCluster {
           && tickets.getFirst().tryConsume(() -> SendPermit.Decision.SEND)
               == SendPermit.Decision.SEND) {
         sentAtMillis.add(nowMillis);
-        deliverToProvider(tickets.removeFirst());
+        RateShare.Ticket ticket = tickets.removeFirst();
+        deliverToProvider(() -> answeredTickets.add(ticket));
       }
     }
   }
@@ -147,14 +151,14 @@ final class SimulatedRateCluster {
     return maxCount;
   }
 
-  private void deliverToProvider(RateShare.Ticket ticket) {
+  private void deliverToProvider(Runnable replyListener) {
     long arrivalMillis = Math.max(nowMillis, providerPausedUntilMillis);
     arrivedAtMillis.add(arrivalMillis);
     long latencyMillis =
         medianLatencyMillis == 0
             ? 0
             : Math.round(medianLatencyMillis * Math.exp(random.nextGaussian(0, 0.8)));
-    events.add(new Event(arrivalMillis + latencyMillis + 1, ticket::finishRequest));
+    events.add(new Event(arrivalMillis + latencyMillis + 1, replyListener));
   }
 
   private void sendMessage(int sourceIndex, int targetIndex, Runnable delivery) {
