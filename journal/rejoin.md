@@ -32,8 +32,25 @@ A flag for each shard keeps a process that never joined from vouching for its di
 Two library behaviours needed guards. During joint consensus it confirms a read with a majority of the new voters alone, so only voters of both configurations may confirm one.
 It also refuses pre-votes from nodes that it does not know, which leaves no electable node if the leader fails while the third voter has missed the change.
 
-Known limit: a removed voter is not asked. If it was elected during the joint phase and then paused before it stepped down, it could still count a forgotten acknowledgement.
-`replaceVoter` refuses to remove the leader, so this needs an election, a pause and a disk rollback within one change.
+## A removed voter is not asked
+
+It may be gone for good, so a rejoining replica stops asking it once the removal is known to be committed. That caused two bugs.
+
+**Safety.** The outgoing voter can win an election in the joint phase. It then commits its own removal, and leads until the library's apply thread makes it step down.
+In that time it could count an acknowledgement that a follower has forgotten, and so acknowledge a write that the next leader overwrites.
+
+- **Rejected: it never campaigns once it holds the joint entry.** If the leader fails when the outgoing voter has the longest log, every candidate needs its vote and none gets it.
+  The loss of one region would stop the shard.
+- **Chosen: it may win, but proposes nothing.** The shard is not told of that leadership. The term has two entries, the joint and the final configuration. Until the second is committed,
+  every rejoining replica asks this voter. Afterward it has nothing left to commit. The cost is a second election.
+
+**Liveness** (seed -9667). A move ended when the *reachable* voters had a snapshot after it, which could be the leader alone. That disk was then lost, the other two rebooted,
+and no disk recorded the removal as committed. All three waited for the removed voter.
+
+- **Rejected: infer the commit when both peers hold the final entry.** A majority that holds an entry of an earlier term does not make it committed, and a lagging peer does not hold it.
+- **Rejected: take it from the cluster's membership record.** That is stored in shard 0, which can be the waiting shard.
+- **Chosen: keep that fact on two disks, like a write.** A move ends only when a majority has the snapshot. A rejoining replica counts the committed index of its own disk,
+  which is true however old the disk is, and saves the highest one of its peers before it joins.
 
 ## Which test catches the removal of which mechanism
 
@@ -45,6 +62,8 @@ Each mechanism was removed by a one-line edit, and the tests were run.
 | The fsync before an acknowledgement (`SegmentAppender`) | `RejoinTest.retainsAcknowledgedWritesAfterPowerLossOnAllNodes` (0 of 25 values left), and 6 cases of `SharedLogTest` |
 | The floor (every disk counts as current) | `RejoinTest.waitsWithOldDiskForOnlyOtherHolderOfWrite`, `requiresOperatorAfterRebootWhileAnotherNodeIsDown` and `copiesStateToEmptyDiskWithoutLeader` |
 | The read guard during joint consensus | `MembershipTest.refusesReadThatOnlyNewVoterConfirmsDuringJointConsensus` |
+| No proposals on an outgoing voter | `MembershipTest.acceptsNoProposalsOnOutgoingVoterThatWinsElection` |
+| Saving the peers' committed index | `MembershipTest.recoversWithoutRemovedVoterFromDiskRollbackAndPowerLoss` |
 | Pre-votes for unknown candidates | `MembershipTest.electsAddedVoterWithVoteOfNodeThatMissedChange` |
 
 These tests model the page cache above `FileSegmentStore`, so they would not notice a missing `force` inside that class. That needs a power-loss scenario on the real cluster.

@@ -40,6 +40,5 @@ the old report would have cleared an attempt that was sent. Reports therefore na
 
 **Long runs**, at `c71ec5f`. Seeds 0 to 99,999 passed: 1.9 billion events, 592,608 elections and 8,157,030 effects.
 
-Negative seeds also move replicas, and **seed -9667 fails**. After a move, every remaining replica has lost its marker before any
-snapshot has passed the change. They all wait for an answer of the removed voter, which no longer answers. No invariant but `RECOVERY`
-is violated, and the shard stays unavailable. This is not fixed.
+Negative seeds also move replicas. At that commit seed -9667 violated `RECOVERY`: every replica waited for a removed voter.
+[The rejoin entry](rejoin.md#a-removed-voter-is-not-asked) has the cause and the fix.

@@ -10,6 +10,7 @@ import dev.baton.journal.transport.Lane;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** Every node starts with the original voters, as if its configuration were out of date. */
@@ -107,6 +108,78 @@ class MembershipTest extends ClusterTestBase {
     assertThat(leader.readValues())
         .failsWithin(TIMEOUT)
         .withThrowableOfType(ExecutionException.class);
+  }
+
+  @Test
+  void acceptsNoProposalsOnOutgoingVoterThatWinsElection() throws IOException {
+    cluster.commitValues(5);
+    TestNode leader = cluster.awaitLeader();
+    TestNode outgoingVoter = cluster.getNode(cluster.getFollowerName());
+    cluster.startNode("d");
+    awaitCondition().until(cluster.getNode("d").replica::hasJoined);
+    var outgoingVoterElected = new AtomicBoolean();
+    // The outgoing voter's log ends with the joint entry. The third voter lacks it, and so cannot
+    // be elected. The new voter may not campaign.
+    cluster.network.setFilter(
+        (senderName, receiverName, lane, _) -> {
+          if (senderName.equals(outgoingVoter.name) && lane == Lane.REPLICATION) {
+            outgoingVoterElected.set(true);
+          }
+          if (senderName.equals(leader.name) && lane == Lane.REPLICATION) {
+            return List.of("d", outgoingVoter.name).contains(receiverName)
+                && !cluster.getNode(receiverName).replica.getVoterNames().contains("d");
+          }
+          return !senderName.equals("d") || outgoingVoterElected.get();
+        });
+    awaitCondition()
+        .until(
+            () -> {
+              var _ = leader.replica.replaceVoter(outgoingVoter.name, "d");
+              return outgoingVoter.replica.getVoterNames().contains("d");
+            });
+    List<Long> expectedTerms = List.copyOf(outgoingVoter.leaderTerms);
+
+    cluster.crashNode(leader.name);
+    cluster.commitValues(5);
+
+    assertThat(outgoingVoterElected).isTrue();
+    assertThat(outgoingVoter.leaderTerms).isEqualTo(expectedTerms);
+    cluster.crashNode(outgoingVoter.name);
+    cluster.assertNoLossOnAnyNode();
+  }
+
+  @Test
+  void recoversWithoutRemovedVoterFromDiskRollbackAndPowerLoss() throws IOException {
+    cluster.commitValues(5);
+    cluster.assertNoLossOnAnyNode();
+    cluster.crashNode("b");
+    cluster.backUpDisk("b");
+    cluster.startNode("b");
+    cluster.startNode("d");
+    awaitCondition().until(cluster.getNode("d").replica::hasJoined);
+    cluster.network.isolateNode("a");
+    replaceVoter("c", "d");
+    cluster.crashNode("c");
+
+    // Only b and d have a snapshot after the change, and each loses it in turn.
+    List<String> voterNames = List.of("a", "b", "d");
+    for (String restoredName : List.of("b", "d")) {
+      cluster.cutPower(voterNames);
+      cluster.restoreDisk(restoredName);
+      // Without a commit, no voter saves a new snapshot.
+      cluster.network.setFilter((_, _, lane, _) -> lane != Lane.REPLICATION);
+      for (String name : voterNames) {
+        cluster.startNode(name);
+        cluster.getNode(name).journal.suggestVoters(0, voterNames);
+      }
+      awaitCondition()
+          .until(
+              () ->
+                  voterNames.stream().allMatch(name -> cluster.getNode(name).replica.hasJoined()));
+    }
+
+    cluster.network.clearFilter();
+    cluster.assertNoLossOnAnyNode();
   }
 
   @Test

@@ -25,6 +25,7 @@ final class Disk {
   int vote = NO_VOTE;
   int syncedCount;
   int snapshotIndex;
+  long committedIndex;
 
   /** The server's copy of the membership. */
   Voters assignment = Voters.INITIAL;
@@ -98,6 +99,7 @@ final class Disk {
     copy.log.addAll(log);
     copy.term = term;
     copy.snapshotIndex = snapshotIndex;
+    copy.committedIndex = committedIndex;
     copy.assignment = assignment;
     copy.successors = successors;
     copy.vote = vote;

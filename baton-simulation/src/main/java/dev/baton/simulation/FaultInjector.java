@@ -19,6 +19,7 @@ final class FaultInjector {
     CUT_POWER,
     CUT_POWER_EVERYWHERE,
     ROLL_BACK_DISK,
+    ROLL_BACK_ACKNOWLEDGEMENT,
     PAUSE_SERVER,
     PAUSE_SHARD_THREAD,
     PAUSE_GATEWAY_THREAD,
@@ -62,12 +63,11 @@ final class FaultInjector {
       case CUT_POWER_EVERYWHERE ->
           cluster.machines.forEach(each -> restartAfter(each, Machine::cutPower, durationMillis));
       case ROLL_BACK_DISK -> {
-        // Durability covers the loss of one region's disks at a time.
-        if (cluster.machines.stream()
-            .allMatch(other -> other.region == machine.region || !other.hasLostData())) {
+        if (canLoseData(machine)) {
           restartAfter(machine, Machine::rollBackDisk, durationMillis / 10);
         }
       }
+      case ROLL_BACK_ACKNOWLEDGEMENT -> rollBackAcknowledgement(machine, peer);
       case PAUSE_SERVER -> {
         server.thread.pause(durationMillis);
         server.gatewayThread.pause(durationMillis);
@@ -99,6 +99,51 @@ final class FaultInjector {
       case SHIFT_WALL_CLOCK ->
           machine.shiftWallClock(cluster.hasClockFaults ? scheduler.drawInt(-600_000, 600_000) : 0);
     }
+  }
+
+  /** Random faults almost never coincide with a leader that rejoining peers no longer ask. */
+  void injectFaultAtRemovedLeader() {
+    for (Machine machine : cluster.machines) {
+      machine
+          .getServer()
+          .runOnRaft(
+              raft -> {
+                if (raft.isRemovedLeader()) {
+                  rollBackAcknowledgement(
+                      machine, scheduler.drawElement(Network.getPeers(machine.region)));
+                }
+              });
+    }
+  }
+
+  /** Durability covers the loss of one region's disks at a time. */
+  private boolean canLoseData(Machine machine) {
+    return cluster.machines.stream()
+        .allMatch(other -> other.region == machine.region || !other.hasLostData());
+  }
+
+  /**
+   * One follower alone acknowledges entries, and forgets them. When it has had time to rejoin, the
+   * second follower acknowledges them too, and the first one campaigns.
+   */
+  private void rollBackAcknowledgement(Machine leader, int followerRegion) {
+    Machine follower =
+        cluster.machines.get(leader.getServer().disk.getVoters().newIds().get(followerRegion));
+    for (int region = 0; region < Network.REGION_COUNT; region++) {
+      if (region != followerRegion) {
+        cluster.network.cutLink(leader.region, region, region == leader.region ? 1_500 : 450);
+      }
+    }
+    Disk backup = follower.backUpDisk();
+    scheduler.schedule(
+        100,
+        () -> {
+          if (canLoseData(follower)) {
+            cluster.network.cutLink(leader.region, followerRegion, 1_400);
+            restartAfter(follower, machine -> machine.restoreDisk(backup), 0);
+          }
+        });
+    scheduler.schedule(650, () -> follower.getServer().runOnRaft(ModelRaft::startElection));
   }
 
   private void isolateRegion(int region, int durationMillis) {

@@ -100,14 +100,19 @@ final class Machine {
     isMarkerValid = false;
   }
 
-  void backUpDisk() {
+  Disk backUpDisk() {
     diskBackups.add(disk.createCopy());
+    return diskBackups.getLast();
   }
 
   /** Replaces the disk with an empty or an earlier one. */
   void rollBackDisk() {
+    restoreDisk(cluster.scheduler.drawElement(diskBackups));
+  }
+
+  void restoreDisk(Disk backup) {
     cutPower();
-    disk = cluster.scheduler.drawElement(diskBackups).createCopy();
+    disk = backup.createCopy();
     hasLostData = true;
   }
 }

@@ -37,6 +37,7 @@ final class ModelRaft implements ReplicatedLog {
   private final int id;
   private Role role = Role.FOLLOWER;
   private int appliedIndex;
+  private long lastRemovalTerm;
   private long electionDeadlineMillis;
   private long lastForeignEntryNanos;
 
@@ -73,6 +74,11 @@ final class ModelRaft implements ReplicatedLog {
     for (int peer : listPeers()) {
       sendMessage(peer, voter -> voter.handleVoteRequest(id, position));
     }
+  }
+
+  /** Returns whether this replica still leads although it has applied its own removal. */
+  boolean isRemovedLeader() {
+    return role == Role.LEADER && lastRemovalTerm == disk.term;
   }
 
   int getAppliedIndex() {
@@ -233,8 +239,17 @@ final class ModelRaft implements ReplicatedLog {
         appendAsLeader(null, voters.finishReplacement());
       } else if (!disk.getVotersAt(appliedIndex).listIds().contains(id)
           && !voters.listIds().contains(id)) {
-        stepDown();
+        scheduleStepDown();
       }
+    }
+  }
+
+  /** In the library, a removed leader steps down on its apply thread, which can lag. */
+  private void scheduleStepDown() {
+    if (lastRemovalTerm < disk.term) {
+      lastRemovalTerm = disk.term;
+      process.thread.schedule(
+          scheduler.drawInt(0, scheduler.drawBoolean(0.5) ? 6_000 : 10), this::stepDown);
     }
   }
 
@@ -245,6 +260,7 @@ final class ModelRaft implements ReplicatedLog {
       if (entry.payload() != null) {
         process.shard.applyEntry(appliedIndex, entry.term(), entry.payload());
       } else if (role == Role.LEADER
+          && entry.voters().newIds().contains(id)
           && entry.term() == disk.term
           && disk.getTermAt(appliedIndex - 1) != disk.term) {
         process.shard.startLeading(this, disk.term, lastForeignEntryNanos);

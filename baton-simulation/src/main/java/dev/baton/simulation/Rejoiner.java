@@ -35,6 +35,7 @@ final class Rejoiner {
 
   void runNextAction() {
     protocol.recordLocalVoters(formatNames(disk.assignment.oldIds()));
+    protocol.recordLocalCommittedIndex(disk.committedIndex);
     switch (getNextAction()) {
       case RejoinAction.QueryPeers query ->
           query.peerNames().forEach(peerName -> queryPeer(peerName, query.nonce()));
@@ -43,6 +44,7 @@ final class Rejoiner {
         disk.vote = process.id;
       }
       case RejoinAction.CopyLog copy -> copyLog(copy);
+      case RejoinAction.SaveCommittedIndex(long index) -> disk.committedIndex = index;
       case RejoinAction.Join _ -> hasJoined = true;
     }
     if (hasJoined) {
@@ -66,7 +68,7 @@ final class Rejoiner {
                 new PeerAnswer(
                     peerDisk.term,
                     peerDisk.getLastPosition(),
-                    peerDisk.snapshotIndex,
+                    peerDisk.committedIndex,
                     peerDisk.getLastIndexByVoter(),
                     hasPeerJoined)));
   }

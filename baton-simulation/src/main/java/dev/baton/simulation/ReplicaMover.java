@@ -1,8 +1,14 @@
 package dev.baton.simulation;
 
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
 /** A model of the membership record and of the servers' execution of its moves. */
 final class ReplicaMover {
   private static final int STEP_INTERVAL_MILLIS = 200;
+  // Random faults alone almost never elect the outgoing voter within the joint phase.
+  private static final double SOURCE_ELECTION_PROBABILITY = 0.3;
 
   private final Cluster cluster;
   private Voters assignment = Voters.INITIAL;
@@ -29,16 +35,23 @@ final class ReplicaMover {
     }
   }
 
-  /** A voter whose disk still names the source would wait for it after a power loss. */
-  private boolean isSourceRemembered(ServerProcess leader, Voters move, int region) {
-    return move.newIds().stream()
-        .map(id -> cluster.machines.get(id).getServer())
-        .filter(
-            voter ->
-                !voter.thread.isStopped() && !cluster.network.isCut(voter.region, leader.region))
-        .anyMatch(
-            voter ->
-                voter.disk.getLastIndexByVoter().containsKey(move.oldIds().get(region).toString()));
+  /**
+   * Returns whether the reachable voters are a majority, and each has a snapshot after the move.
+   */
+  private boolean isSourceForgotten(ServerProcess leader, Voters move) {
+    List<ServerProcess> reachableVoters =
+        move.newIds().stream()
+            .map(id -> cluster.machines.get(id).getServer())
+            .filter(
+                voter ->
+                    !voter.thread.isStopped()
+                        && !cluster.network.isCut(voter.region, leader.region))
+            .toList();
+    Set<String> expectedNames =
+        move.newIds().stream().map(String::valueOf).collect(Collectors.toSet());
+    return 2 * reachableVoters.size() > expectedNames.size()
+        && reachableVoters.stream()
+            .allMatch(voter -> voter.disk.getLastIndexByVoter().keySet().equals(expectedNames));
   }
 
   private void advanceMove(int moveIndex, Voters move, int region) {
@@ -55,7 +68,7 @@ final class ReplicaMover {
             return;
           }
           if (cluster.committedLog.getVoters().equals(move.finishReplacement())) {
-            if (!isSourceRemembered(server, move, region)) {
+            if (isSourceForgotten(server, move)) {
               assignment = move.finishReplacement();
               moveCount++;
             }
@@ -63,7 +76,17 @@ final class ReplicaMover {
             raft.transferLeadership(move.oldIds().get((region + 1) % Network.REGION_COUNT));
           } else if (hasTargetJoined) {
             raft.startVoterChange(move);
+            if (cluster.scheduler.drawBoolean(SOURCE_ELECTION_PROBABILITY)) {
+              electSource(server, cluster.machines.get(move.oldIds().get(region)).getServer());
+            }
           }
         });
+  }
+
+  /** Interrupts {@code leader} after it has sent the joint entry. */
+  private void electSource(ServerProcess leader, ServerProcess source) {
+    Network.getPeers(leader.region)
+        .forEach(peer -> cluster.network.cutLink(leader.region, peer, 200));
+    cluster.scheduler.schedule(50, () -> source.runOnRaft(ModelRaft::startElection));
   }
 }

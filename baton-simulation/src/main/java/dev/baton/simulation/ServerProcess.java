@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class ServerProcess {
   private static final int TICK_INTERVAL_MILLIS = 15;
   private static final int FLUSH_INTERVAL_MILLIS = 2_500;
+  private static final int MAINTENANCE_INTERVAL_MILLIS = 250;
   private static final int COMMAND_TIMEOUT_MILLIS = 2_000;
   private static final Duration RETENTION = Duration.ofDays(1);
 
@@ -66,6 +67,7 @@ final class ServerProcess {
     shard.loadState(store);
     thread.repeat(TICK_INTERVAL_MILLIS, shard::tick);
     thread.repeat(FLUSH_INTERVAL_MILLIS, this::flushState);
+    thread.repeat(MAINTENANCE_INTERVAL_MILLIS, this::flushStateAfterRemoval);
   }
 
   long getNanos() {
@@ -141,11 +143,21 @@ final class ServerProcess {
                     RESULT_CODE_COMMIT_UNKNOWN, "No leader of shard=%d answered.", shardIndex)));
   }
 
+  private void flushStateAfterRemoval() {
+    if (raft != null) {
+      Voters appliedVoters = disk.getVotersAt(raft.getAppliedIndex());
+      if (!appliedVoters.isJoint() && !appliedVoters.equals(disk.getVotersAt(disk.snapshotIndex))) {
+        flushState();
+      }
+    }
+  }
+
   private void flushState() {
     disk.syncLog();
     disk.flushedState = store.createCopy();
     if (raft != null && raft.getAppliedIndex() > disk.snapshotIndex) {
       disk.snapshotIndex = raft.getAppliedIndex();
+      disk.committedIndex = Math.max(disk.committedIndex, disk.snapshotIndex);
       disk.successors = Map.of();
     }
   }

@@ -104,6 +104,7 @@ public final class Simulation {
       scheduleWithinStep(1, clients::readStatus);
       if (cluster.mode == Mode.MOVING_REPLICAS) {
         scheduleWithinStep(0.1, cluster.mover::startMove);
+        scheduleWithinStep(0.1, faults::injectFaultAtRemovedLeader);
       }
       scheduler.runFor(STEP_MILLIS);
     }

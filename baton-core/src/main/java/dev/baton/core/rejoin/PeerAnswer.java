@@ -8,15 +8,15 @@ import java.util.Set;
  * A peer's answer to a position query.
  *
  * @param position its last log position, unsynced entries included
- * @param snapshotIndex an index that it knows to be committed
- * @param lastIndexByVoter the voters of its configurations from {@code snapshotIndex} on, each with
- *     the last index at which it was a voter. Empty if the peer has never had a log.
+ * @param committedIndex the highest index that its disk records as committed
+ * @param lastIndexByVoter the voters of its configurations from its snapshot on, each with the last
+ *     index at which it was a voter. Empty if the peer has never had a log.
  * @param joined whether its own disk is known to be current
  */
 public record PeerAnswer(
     long term,
     LogPosition position,
-    long snapshotIndex,
+    long committedIndex,
     Map<String, Long> lastIndexByVoter,
     boolean joined) {
   Set<String> listVotersFrom(long index) {

@@ -13,6 +13,9 @@ public sealed interface RejoinAction {
   /** Copy the log of {@code peerName} up to {@code floor}, and sync it. */
   record CopyLog(String peerName, LogPosition floor) implements RejoinAction {}
 
+  /** Durably record that the entries up to {@code index} are committed. */
+  record SaveCommittedIndex(long index) implements RejoinAction {}
+
   /** Write the marker. From then on the replica votes, acknowledges entries and serves reads. */
   record Join() implements RejoinAction {}
 }

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Every vote and acknowledgement that the replica may have forgotten is reflected in the term or
  * log of the peer that received it. The highest term and log position of all other voters, the
  * floor, therefore cover them. The peer with the highest position defines who the voters are.
+ *
+ * <p>A voter whose removal is known to be committed is not asked. It cannot count a forgotten
+ * acknowledgement, because it proposes nothing after the entry that removes it.
  */
 public final class RejoinProtocol {
   // One round is not enough. After follower F has answered, the leader can commit an entry with the
@@ -32,6 +35,7 @@ public final class RejoinProtocol {
   private int completedRoundCount;
   private long nonce;
   private long floorTerm;
+  private long localCommittedIndex;
 
   /**
    * Starts the first query round.
@@ -55,6 +59,14 @@ public final class RejoinProtocol {
     knownNames.addAll(voterNames);
   }
 
+  /**
+   * Sets the highest index that the local disk records as committed, which holds for an old disk
+   * too.
+   */
+  public void recordLocalCommittedIndex(long committedIndex) {
+    localCommittedIndex = committedIndex;
+  }
+
   /** Returns the next step, given the replica's durable term, vote and last log position. */
   public RejoinAction getNextAction(long term, boolean hasVoted, LogPosition syncedPosition) {
     if (diskCurrent) {
@@ -69,6 +81,11 @@ public final class RejoinProtocol {
     Map.Entry<String, PeerAnswer> holder = findFloorHolder();
     if (holder != null && syncedPosition.isBefore(holder.getValue().position())) {
       return new RejoinAction.CopyLog(holder.getKey(), holder.getValue().position());
+    }
+    // Invariant: a majority of the voters records a completed removal as committed. This disk may
+    // have been one of them before it was rolled back.
+    if (localCommittedIndex < getCommittedIndex()) {
+      return new RejoinAction.SaveCommittedIndex(getCommittedIndex());
     }
     return new RejoinAction.Join();
   }
@@ -103,8 +120,7 @@ public final class RejoinProtocol {
     Map.Entry<String, PeerAnswer> holder = findFloorHolder();
     // A voter that was removed before a committed index may never answer again, although a peer
     // with an older snapshot still names it.
-    long committedIndex =
-        answersByName.values().stream().mapToLong(PeerAnswer::snapshotIndex).max().orElse(0);
+    long committedIndex = getCommittedIndex();
     Collection<String> voterNames =
         holder == null ? knownNames : holder.getValue().listVotersFrom(committedIndex);
     List<PeerAnswer> voterAnswers =
@@ -120,6 +136,12 @@ public final class RejoinProtocol {
     // A committed change that added this node would be known to one member of any majority that has
     // forgotten nothing. A node that is no voter has nothing to forget.
     return 2 * voterAnswers.stream().filter(PeerAnswer::joined).count() > voterNames.size();
+  }
+
+  private long getCommittedIndex() {
+    return answersByName.values().stream()
+        .mapToLong(PeerAnswer::committedIndex)
+        .reduce(localCommittedIndex, Math::max);
   }
 
   /** Returns the answer with the highest position, or null if every log is empty. */

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 class RejoinProtocolTest {
   private static final LogPosition LONG_OLD_LOG = new LogPosition(2, 90);
   private static final LogPosition SHORT_NEW_LOG = new LogPosition(3, 50);
+  private static final LogPosition POSITION_AFTER_REMOVAL = new LogPosition(5, 20);
   private static final ImmutableList<String> VOTERS = ImmutableList.of("a", "b", "c");
 
   private final AtomicLong lastNonce = new AtomicLong();
@@ -126,21 +127,51 @@ class RejoinProtocolTest {
 
   @Test
   void ignoresVoterThatWasRemovedBeforeAnotherPeersSnapshot() {
-    var position = new LogPosition(5, 20);
-    protocol.recordAnswer(
-        "b",
-        1,
-        new PeerAnswer(5, position, 0, Map.of("a", 20L, "b", 20L, "c", 20L, "d", 9L), false));
-    protocol.recordAnswer(
-        "c",
-        1,
-        new PeerAnswer(5, position, 9, Map.of("a", 20L, "b", 20L, "c", 20L, "d", 9L), false));
+
+    protocol.recordAnswer("b", 1, createAnswerAfterRemoval(0));
+    protocol.recordAnswer("c", 1, createAnswerAfterRemoval(9));
     assertThat(protocol.isAwaitingAnswers(1)).isTrue();
 
     protocol.recordAnswer(
-        "c", 1, new PeerAnswer(5, position, 10, Maps.toMap(VOTERS, name -> 20L), false));
+        "c",
+        1,
+        new PeerAnswer(5, POSITION_AFTER_REMOVAL, 10, Maps.toMap(VOTERS, name -> 20L), false));
 
     assertThat(protocol.isAwaitingAnswers(1)).isFalse();
+  }
+
+  @Test
+  void ignoresVoterWhoseRemovalOnlyLocalDiskRecordsAsCommitted() {
+    protocol.recordLocalCommittedIndex(10);
+
+    protocol.recordAnswer("b", 1, createAnswerAfterRemoval(9));
+    protocol.recordAnswer("c", 1, createAnswerAfterRemoval(0));
+
+    assertThat(protocol.isAwaitingAnswers(1)).isFalse();
+  }
+
+  @Test
+  void savesCommittedIndexOfPeerBeforeJoining() {
+    for (long nonce = 1; nonce <= 2; nonce++) {
+      protocol.recordAnswer("b", nonce, createAnswerAfterRemoval(10));
+      protocol.recordAnswer("c", nonce, createAnswerAfterRemoval(0));
+    }
+    assertThat(protocol.getNextAction(5, true, POSITION_AFTER_REMOVAL))
+        .isEqualTo(new RejoinAction.SaveCommittedIndex(10));
+
+    protocol.recordLocalCommittedIndex(10);
+
+    assertThat(protocol.getNextAction(5, true, POSITION_AFTER_REMOVAL)).isEqualTo(new Join());
+  }
+
+  /** Returns the answer of a peer whose entry at index 10 removes the voter d. */
+  private static PeerAnswer createAnswerAfterRemoval(long committedIndex) {
+    return new PeerAnswer(
+        5,
+        POSITION_AFTER_REMOVAL,
+        committedIndex,
+        Map.of("a", 20L, "b", 20L, "c", 20L, "d", 9L),
+        false);
   }
 
   private static PeerAnswer createAnswer(

@@ -86,7 +86,7 @@ public final class CatchUpService {
           .setTerm(log.getTerm())
           .setLastLogTerm(position.term())
           .setLastLogIndex(position.index())
-          .setSnapshotIndex(log.getSnapshot().getIndex())
+          .setCommittedIndex(log.getCommittedIndex())
           .putAllLastIndexByVoter(log.getVoterHistory().getLastIndexByVoter(position.index()))
           .setJoined(joined)
           .setHistoryComplete(historyComplete)

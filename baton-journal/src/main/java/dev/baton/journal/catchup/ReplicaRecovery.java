@@ -76,11 +76,14 @@ public final class ReplicaRecovery {
     protocol.recordLocalVoters(log.getVoterHistory().getVoterNames());
     while (true) {
       protocol.recordLocalVoters(suggestedVoterNames);
+      protocol.recordLocalCommittedIndex(log.getCommittedIndex());
       switch (protocol.getNextAction(
           log.getTerm(), !log.getVotedFor().isEmpty(), log.getLastPosition())) {
         case RejoinAction.QueryPeers query -> queryPeers(protocol, query);
         case RejoinAction.AdoptTerm(long term) -> log.saveVote(term, context.nodeName());
         case RejoinAction.CopyLog copy -> copyFloor(protocol, copy);
+        case RejoinAction.SaveCommittedIndex(long index) ->
+            log.saveSnapshot(log.getSnapshot().toBuilder().setCommittedIndex(index).build());
         case RejoinAction.Join() -> {
           log.markJoined();
           return;
@@ -133,7 +136,7 @@ public final class ReplicaRecovery {
                 new PeerAnswer(
                     answer.getTerm(),
                     position,
-                    answer.getSnapshotIndex(),
+                    answer.getCommittedIndex(),
                     answer.getLastIndexByVoterMap(),
                     answer.getJoined()));
           } catch (CatchUpException e) {

@@ -73,6 +73,11 @@ public final class ShardLog {
     return snapshot;
   }
 
+  /** Returns the highest index that is durably recorded as committed. */
+  public synchronized long getCommittedIndex() {
+    return Math.max(snapshot.getIndex(), snapshot.getCommittedIndex());
+  }
+
   /** Returns the entry at {@code index}, from memory, if it is a configuration. */
   public synchronized @Nullable VoterConfiguration findConfiguration(long index) {
     return configurationsByIndex.get(index);

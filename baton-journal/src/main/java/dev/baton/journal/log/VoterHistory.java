@@ -50,6 +50,15 @@ public record VoterHistory(
         && (last.getOldVoterNamesCount() == 0 || last.getOldVoterNamesList().contains(nodeName));
   }
 
+  /**
+   * Returns whether the last configuration is joint, and removes {@code nodeName}, or already lacks
+   * it.
+   */
+  public boolean isOutgoingVoter(String nodeName) {
+    List<String> voterNames = getLastConfiguration().getVoterNamesList();
+    return !voterNames.isEmpty() && !voterNames.contains(nodeName);
+  }
+
   /** Returns whether a change that ended by {@code committedIndex} removed one of the voters. */
   public boolean hasRemovedVoter(long committedIndex) {
     VoterConfiguration last = getLastConfiguration();

@@ -109,6 +109,11 @@ final class ListenerStateMachine extends StateMachineAdapter {
       return;
     }
     lastLeaderTerm = term;
+    // Invariant: an outgoing voter proposes nothing, because a rejoining peer may not ask it. The
+    // library completes the change and steps down. See journal/rejoin.md.
+    if (context.log().getVoterHistory().isOutgoingVoter(context.nodeName())) {
+      return;
+    }
     deliverEvent(
         () -> {
           leading = true;

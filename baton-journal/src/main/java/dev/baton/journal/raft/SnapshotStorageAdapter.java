@@ -81,6 +81,7 @@ final class SnapshotStorageAdapter implements SnapshotStorage {
     log.awaitEntry(metadata.getLastIncludedIndex(), SYNC_TIMEOUT);
     log.saveSnapshot(
         SnapshotDescriptor.newBuilder()
+            .setCommittedIndex(log.getCommittedIndex())
             .setIndex(metadata.getLastIncludedIndex())
             .setTerm(metadata.getLastIncludedTerm())
             .setStoreAppliedIndex(storeAppliedIndex)

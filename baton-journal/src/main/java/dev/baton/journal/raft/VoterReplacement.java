@@ -11,6 +11,7 @@ import dev.baton.journal.rpc.RpcMethod;
 import dev.baton.journal.transport.Lane;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -32,30 +33,49 @@ record VoterReplacement(ReplicaContext context, Node node, String oldName, Strin
         .thenCompose(_ -> checkOldVoterForgotten());
   }
 
-  /** After a power loss, a voter whose disk still names the old voter needs that node's answer. */
+  /**
+   * After a power loss, the voters wait for the old one unless one of their disks records its
+   * removal as committed. A majority keeps that record through the loss of a disk.
+   */
   private CompletableFuture<Void> checkOldVoterForgotten() {
-    return checkRemainingVoters(
-        answer -> !answer.containsLastIndexByVoter(oldName), "has no snapshot after the change");
+    List<String> reachableNames = listReachableVoters();
+    checkState(
+        2 * reachableNames.size() > listRemainingVoters().size(),
+        "The reachable voters %s are no majority of shard=%s",
+        reachableNames,
+        context.getShard());
+    return checkVoters(
+        reachableNames,
+        answer ->
+            answer.containsLastIndexByVoter(newName) && !answer.containsLastIndexByVoter(oldName),
+        "has no snapshot after the change");
   }
 
-  /** Fails unless every reachable voter other than the old one satisfies {@code condition}. */
-  private CompletableFuture<Void> checkRemainingVoters(
-      Predicate<PositionResponse> condition, String problem) {
+  private List<String> listRemainingVoters() {
+    return context.getCurrentVoterNames().stream().filter(name -> !name.equals(oldName)).toList();
+  }
+
+  private List<String> listReachableVoters() {
+    return listRemainingVoters().stream()
+        .filter(name -> context.channel().getSilenceDuration(name).compareTo(POSITION_TIMEOUT) < 0)
+        .toList();
+  }
+
+  /** Fails unless the answer of each of {@code voterNames} satisfies {@code condition}. */
+  private CompletableFuture<Void> checkVoters(
+      List<String> voterNames, Predicate<PositionResponse> condition, String problem) {
     var checks = new ArrayList<CompletableFuture<?>>();
-    for (String name : context.getCurrentVoterNames()) {
-      if (!name.equals(oldName)
-          && context.channel().getSilenceDuration(name).compareTo(POSITION_TIMEOUT) < 0) {
-        checks.add(
-            queryPosition(name)
-                .thenAccept(
-                    answer ->
-                        checkState(
-                            condition.test(answer),
-                            "node=%s %s of shard=%s",
-                            name,
-                            problem,
-                            context.getShard())));
-      }
+    for (String name : voterNames) {
+      checks.add(
+          queryPosition(name)
+              .thenAccept(
+                  answer ->
+                      checkState(
+                          condition.test(answer),
+                          "node=%s %s of shard=%s",
+                          name,
+                          problem,
+                          context.getShard())));
     }
     return CompletableFuture.allOf(checks.toArray(CompletableFuture[]::new));
   }
@@ -71,7 +91,10 @@ record VoterReplacement(ReplicaContext context, Node node, String oldName, Strin
                         newName,
                         context.getShard())),
         // The old voter may hold the only copy of a history that the others have yet to copy.
-        checkRemainingVoters(PositionResponse::getHistoryComplete, "is still copying the history"));
+        checkVoters(
+            listReachableVoters(),
+            PositionResponse::getHistoryComplete,
+            "is still copying the history"));
   }
 
   private CompletableFuture<PositionResponse> queryPosition(String nodeName) {
