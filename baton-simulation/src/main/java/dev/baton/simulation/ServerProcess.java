@@ -119,6 +119,19 @@ final class ServerProcess {
     cluster.network.sendMessage(region, receiver.region, () -> receiver.thread.execute(handler));
   }
 
+  @Override
+  public String toString() {
+    return "id=%d assignment=%s joined=%b term=%d position=%s committedIndex=%d voters=%s"
+        .formatted(
+            id,
+            disk.assignment,
+            raft != null,
+            disk.term,
+            disk.getLastPosition(),
+            disk.committedIndex,
+            disk.getLastIndexByVoter());
+  }
+
   /** Offers the command to every server, which covers whatever a real router might try. */
   private void routeCommand(int shardIndex, Command command, Consumer<CommandResult> callback) {
     AtomicBoolean isAnswered = new AtomicBoolean();

@@ -126,7 +126,8 @@ public final class Simulation {
     }
     Invariant.RECOVERY.check(
         condition.getAsBoolean(),
-        "the cluster is not idle; its live tasks are %s",
+        "the cluster is not idle; its replicas are %s, and its live tasks are %s",
+        Iterables.transform(cluster.machines, Machine::getServer),
         Iterables.transform(
             cluster.committedLog.getState().getTasks().getLiveTasks().values(),
             task -> cluster.committedLog.readTask(task.getId())));
