@@ -9,6 +9,7 @@ import java.util.function.BiConsumer;
 /** Carries out the actions of the real {@link RejoinProtocol} over the simulated network. */
 final class Rejoiner {
   private static final int RETRY_INTERVAL_MILLIS = 50;
+  private static final int COPY_TIMEOUT_MILLIS = 2_000;
 
   private final RejoinProtocol protocol;
   private final ServerProcess process;
@@ -74,6 +75,13 @@ final class Rejoiner {
   }
 
   private void copyLog(RejoinAction.CopyLog copy) {
+    process.thread.schedule(
+        COPY_TIMEOUT_MILLIS,
+        () -> {
+          if (!hasJoined && copy.equals(getNextAction())) {
+            protocol.recordCopyFailure();
+          }
+        });
     requestDisk(
         copy.peerName(),
         (peerDisk, _) -> {
