@@ -67,7 +67,7 @@ final class FaultInjector {
           restartAfter(machine, Machine::rollBackDisk, durationMillis / 10);
         }
       }
-      case ROLL_BACK_ACKNOWLEDGEMENT -> rollBackAcknowledgement(machine, peer);
+      case ROLL_BACK_ACKNOWLEDGEMENT -> rollBackAcknowledgement(server, peer);
       case PAUSE_SERVER -> {
         server.thread.pause(durationMillis);
         server.gatewayThread.pause(durationMillis);
@@ -110,7 +110,7 @@ final class FaultInjector {
               raft -> {
                 if (raft.isRemovedLeader()) {
                   rollBackAcknowledgement(
-                      machine, scheduler.drawElement(Network.getPeers(machine.region)));
+                      machine.getServer(), scheduler.drawElement(Network.getPeers(machine.region)));
                 }
               });
     }
@@ -126,12 +126,12 @@ final class FaultInjector {
    * One follower alone acknowledges entries, and forgets them. When it has had time to rejoin, the
    * second follower acknowledges them too, and the first one campaigns.
    */
-  private void rollBackAcknowledgement(Machine leader, int followerRegion) {
-    Machine follower =
-        cluster.machines.get(leader.getServer().disk.getVoters().newIds().get(followerRegion));
-    for (int region = 0; region < Network.REGION_COUNT; region++) {
-      if (region != followerRegion) {
-        cluster.network.cutLink(leader.region, region, region == leader.region ? 1_500 : 450);
+  private void rollBackAcknowledgement(ServerProcess leader, int followerRegion) {
+    Voters voters = leader.disk.getVoters();
+    Machine follower = cluster.machines.get(voters.newIds().get(followerRegion));
+    for (int id : voters.listIds()) {
+      if (id != follower.id) {
+        leader.dropMessagesTo(id, cluster.machines.get(id).region == leader.region ? 1_500 : 450);
       }
     }
     Disk backup = follower.backUpDisk();
@@ -139,7 +139,7 @@ final class FaultInjector {
         100,
         () -> {
           if (canLoseData(follower)) {
-            cluster.network.cutLink(leader.region, followerRegion, 1_400);
+            leader.dropMessagesTo(follower.id, 1_400);
             restartAfter(follower, machine -> machine.restoreDisk(backup), 0);
           }
         });

@@ -40,6 +40,7 @@ final class ServerProcess {
   private final Cluster cluster;
   private final Machine machine;
   private final List<WorkerSession> sessions = new ArrayList<>();
+  private final long[] dropUntilMillis = new long[2 * Network.REGION_COUNT];
   private InMemoryStateStore store;
   private @Nullable ModelRaft raft;
 
@@ -116,7 +117,14 @@ final class ServerProcess {
   }
 
   void sendReply(ServerProcess receiver, Runnable handler) {
-    cluster.network.sendMessage(region, receiver.region, () -> receiver.thread.execute(handler));
+    if (cluster.scheduler.getMillis() >= dropUntilMillis[receiver.id]) {
+      cluster.network.sendMessage(region, receiver.region, () -> receiver.thread.execute(handler));
+    }
+  }
+
+  /** Unlike a cut link, this affects no other machine of the two regions. */
+  void dropMessagesTo(int destination, long durationMillis) {
+    dropUntilMillis[destination] = cluster.scheduler.getMillis() + durationMillis;
   }
 
   @Override
