@@ -42,3 +42,8 @@ the old report would have cleared an attempt that was sent. Reports therefore na
 
 Negative seeds also move replicas. At that commit seed -9667 violated `RECOVERY`: every replica waited for a removed voter.
 [The rejoin entry](rejoin.md#a-removed-voter-is-not-asked) has the cause and the fix.
+
+**Directed faults.** Random faults never reached the safety bug in that entry, because the model's removed leader stepped down at once, and the bug needs five events in order.
+That leader now lags by up to 6 s, the outgoing voter campaigns in 30% of the changes, and one fault makes a follower acknowledge, forget and campaign.
+Without the fix, 4 of the seeds -600 to -1 then fail: -68, -197 and -565 with `SINGLE_LOG`, and -2 with an exception. With it, none does.
+A first version of that fault found nothing in 700 seeds: it cut the leader's whole region, so the new voter could not answer the rejoining follower either.
