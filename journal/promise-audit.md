@@ -20,7 +20,7 @@ resend to a new endpoint after a reload, and a header value that makes the gatew
 
 **Open.**
 
-- Only a late success is a conflict. A late decline after an operator's `succeeded` is not listed.
+- Only a late success was a conflict. A final decline after an operator's `succeeded` has since been made one too.
 - Twice, after a pause and after a restart, one server answered no HTTP request for about 20 s while the others served. Both times the
   machine was overloaded, which is the likely but unconfirmed cause.
 

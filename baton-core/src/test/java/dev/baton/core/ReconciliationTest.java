@@ -279,6 +279,30 @@ class ReconciliationTest extends ShardFixture {
   }
 
   @Test
+  void lateDeclineConflictsWithAnOperatorsSuccess() {
+    RecordingGateway.Call call = startEffect(PLAIN);
+    executeCommand(buildResolution(OUTCOME_SUCCEEDED));
+
+    call.completeWith(ATTEMPT_STATUS_DECLINED);
+    settle();
+
+    assertThat(getOutcomes()).containsExactly(OUTCOME_SUCCEEDED);
+    assertThat(listEffects(true))
+        .extracting(EffectSummary::getReason)
+        .containsExactly("late_decline");
+  }
+
+  @Test
+  void lateDeclineOfAResendIsNoConflictWhileAnEarlierAttemptIsUnknown() {
+    loseReply(DEDUPLICATING);
+    executeCommand(buildResolution(OUTCOME_SUCCEEDED));
+
+    completeLastCall(ATTEMPT_STATUS_DECLINED);
+
+    assertThat(listEffects(true)).isEmpty();
+  }
+
+  @Test
   void firstFinalOutcomeStands() {
     loseReply(PLAIN);
 

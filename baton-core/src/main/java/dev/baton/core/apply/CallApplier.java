@@ -4,7 +4,6 @@ import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_ACCEPTED;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_DECLINED;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_APPLIED;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_SENT;
-import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
 import static dev.baton.protocol.Outcome.OUTCOME_DECLINED;
 import static dev.baton.protocol.StepKind.STEP_KIND_QUERY;
 import static dev.baton.protocol.StepState.STEP_STATE_ACCEPTED;
@@ -16,7 +15,6 @@ import dev.baton.core.state.StateKeys;
 import dev.baton.protocol.AttemptId;
 import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.CommandResult;
-import dev.baton.protocol.EffectConflicted;
 import dev.baton.protocol.ExpirePermits;
 import dev.baton.protocol.GatewayReport;
 import dev.baton.protocol.GrantPermit;
@@ -90,10 +88,8 @@ final class CallApplier {
       } else {
         isSavedAsReported = steps.completeStep(step, result).equals(result);
       }
-    } else if (report.getResult().getStatus() == ATTEMPT_STATUS_SUCCEEDED) {
-      outcomes.recordLateSuccess(
-          report.getStep(),
-          EffectConflicted.newBuilder().setResponse(report.getResult().getResponse()));
+    } else {
+      outcomes.applyLateReport(report);
     }
     if (report.getSpeculative() && !isSavedAsReported) {
       steps.invalidateExecution(report.getStep());

@@ -1,5 +1,8 @@
 package dev.baton.core.apply;
 
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
+import static dev.baton.protocol.Outcome.OUTCOME_DECLINED;
+import static dev.baton.protocol.Outcome.OUTCOME_NOT_APPLIED;
 import static dev.baton.protocol.Outcome.OUTCOME_SUCCEEDED;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_EFFECT_NOT_FOUND;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_OUTCOME_CONFLICT;
@@ -17,6 +20,7 @@ import dev.baton.protocol.EffectConflicted;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.Outcome;
+import dev.baton.protocol.ReportAttempt;
 import dev.baton.protocol.ReportStatusQuery;
 import dev.baton.protocol.ResolveEffect;
 import dev.baton.protocol.StepCompleted;
@@ -27,7 +31,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies outcomes that do not come from an open attempt. The first final outcome stands. */
 final class OutcomeApplier {
-  private static final String CONFLICT_REASON = "late_success";
 
   private final ShardState state;
   private final StepTransitions steps;
@@ -39,9 +42,10 @@ final class OutcomeApplier {
 
   CommandResult applyStatusReport(ReportStatusQuery report) {
     OpenStep step = state.getTasks().findOpenStep(report.getStep());
-    if (step == null && report.getResult().getOutcome() == OUTCOME_SUCCEEDED) {
-      recordLateSuccess(
+    if (step == null) {
+      recordConflict(
           report.getStep(),
+          report.getResult().getOutcome(),
           EffectConflicted.newBuilder().setResponse(report.getResult().getResponse()));
     }
     if (step == null || step.getRecord().getAttemptCount() != report.getAttempt()) {
@@ -78,15 +82,31 @@ final class OutcomeApplier {
     return CommandResults.OK;
   }
 
-  /** Lists a completed effect as conflicted, unless it succeeded or has been listed before. */
-  void recordLateSuccess(StepId stepId, EffectConflicted.Builder event) {
-    EffectSummary saved = findUnsuccessfulEffect(stepId);
-    if (saved == null || saved.getReason().equals(CONFLICT_REASON)) {
+  /** Applies a gateway's report for a step that has completed. */
+  void applyLateReport(ReportAttempt report) {
+    EffectSummary saved = findSavedOutcome(report.getStep());
+    var event = EffectConflicted.newBuilder().setResponse(report.getResult().getResponse());
+    if (report.getResult().getStatus() == ATTEMPT_STATUS_SUCCEEDED) {
+      recordConflict(report.getStep(), OUTCOME_SUCCEEDED, event);
+    } else if (saved != null && OpenStep.isFinalDecline(report, saved.getUncertainAttemptsList())) {
+      recordConflict(report.getStep(), OUTCOME_DECLINED, event);
+    }
+  }
+
+  /**
+   * Lists a completed effect as conflicted, once, if exactly one of the two outcomes is a success.
+   */
+  private void recordConflict(StepId stepId, Outcome lateOutcome, EffectConflicted.Builder event) {
+    EffectSummary saved = findSavedOutcome(stepId);
+    boolean isLateSuccess = lateOutcome == OUTCOME_SUCCEEDED;
+    if (saved == null
+        || isLateSuccess == (saved.getSavedOutcome() == OUTCOME_SUCCEEDED)
+        || !saved.getReason().isEmpty()) {
       return;
     }
     byte[] conflict =
         saved.toBuilder()
-            .setReason(CONFLICT_REASON)
+            .setReason(isLateSuccess ? "late_success" : "late_decline")
             .setListedAtMillis(state.getTimeMillis())
             .setLastStatusCode(event.getResponse().getStatusCode())
             .build()
@@ -94,7 +114,7 @@ final class OutcomeApplier {
     StateTransaction transaction = state.getTransaction();
     transaction.putValue(
         Keyspace.INDEX,
-        StateKeys.encodeUnsuccessfulEffectKey(stepId.getInstance(), stepId.getStepIndex()),
+        StateKeys.encodeSavedOutcomeKey(stepId.getInstance(), stepId.getStepIndex()),
         conflict);
     transaction.putValue(
         Keyspace.INDEX,
@@ -106,16 +126,17 @@ final class OutcomeApplier {
   }
 
   private CommandResult compareWithSavedOutcome(ResolveEffect command) {
-    EffectSummary unsuccessful = findUnsuccessfulEffect(command.getStep());
-    Outcome savedOutcome =
-        unsuccessful == null ? OUTCOME_SUCCEEDED : unsuccessful.getSavedOutcome();
+    EffectSummary saved = findSavedOutcome(command.getStep());
+    Outcome savedOutcome = saved == null ? OUTCOME_SUCCEEDED : saved.getSavedOutcome();
     StepResult result = command.getResult();
     if (result.getOutcome() == savedOutcome) {
       return CommandResults.DUPLICATE;
     }
-    if (result.getOutcome() == OUTCOME_SUCCEEDED) {
-      recordLateSuccess(
+    // "Not applied" only says that no record was found, which a success supersedes.
+    if (result.getOutcome() != OUTCOME_NOT_APPLIED) {
+      recordConflict(
           command.getStep(),
+          result.getOutcome(),
           EffectConflicted.newBuilder()
               .setResponse(result.getResponse())
               .setAttribution(command.getAttribution()));
@@ -148,12 +169,12 @@ final class OutcomeApplier {
     state.appendEvent(task, HistoryEvent.newBuilder().setEffectConflicted(event));
   }
 
-  private @Nullable EffectSummary findUnsuccessfulEffect(StepId stepId) {
+  private @Nullable EffectSummary findSavedOutcome(StepId stepId) {
     byte[] value =
         state
             .getTransaction()
             .getIndexValue(
-                StateKeys.encodeUnsuccessfulEffectKey(stepId.getInstance(), stepId.getStepIndex()));
+                StateKeys.encodeSavedOutcomeKey(stepId.getInstance(), stepId.getStepIndex()));
     return value == null ? null : StoredValues.parseValue(EffectSummary.parser(), value);
   }
 }

@@ -129,16 +129,19 @@ public final class StepTransitions {
       completion.getResultBuilder().getResponseBuilder().clearBody().setBodyOmitted(true);
     }
     Outcome outcome = completion.getResult().getOutcome();
-    if (record.getKind() == STEP_KIND_EFFECT && outcome != OUTCOME_SUCCEEDED) {
-      // Apply never reads the history, so this record is what a late success is compared with.
+    if (record.getKind() == STEP_KIND_EFFECT
+        && (outcome != OUTCOME_SUCCEEDED || completion.hasAttribution())) {
+      // Apply never reads the history, so this record is what a late report is compared with.
+      // Nothing can contradict the provider's own success.
       state
           .getTransaction()
           .putValue(
               Keyspace.INDEX,
-              StateKeys.encodeUnsuccessfulEffectKey(task.getInstance(), step.getIndex()),
+              StateKeys.encodeSavedOutcomeKey(task.getInstance(), step.getIndex()),
               step.buildSummary().toBuilder()
                   .clearReason()
                   .setSavedOutcome(outcome)
+                  .addAllUncertainAttempts(step.listUncertainAttempts())
                   .build()
                   .toByteArray());
     }

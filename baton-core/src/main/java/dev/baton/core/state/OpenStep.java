@@ -11,7 +11,9 @@ import static dev.baton.protocol.StepKind.STEP_KIND_QUERY;
 import static dev.baton.protocol.StepState.STEP_STATE_ACCEPTED;
 import static dev.baton.protocol.StepState.STEP_STATE_PENDING;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import dev.baton.protocol.AttemptId;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.OpenStepRecord;
 import dev.baton.protocol.Outcome;
@@ -20,6 +22,7 @@ import dev.baton.protocol.SendPolicy;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepResult;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A step that has not completed. It changes through {@link StepTable}. */
@@ -100,10 +103,7 @@ public final class OpenStep {
           case ATTEMPT_STATUS_SUCCEEDED -> OUTCOME_SUCCEEDED;
           case ATTEMPT_STATUS_ACCEPTED ->
               record.getKind() == STEP_KIND_QUERY ? OUTCOME_SUCCEEDED : null;
-          case ATTEMPT_STATUS_DECLINED_STORED -> OUTCOME_DECLINED;
-          case ATTEMPT_STATUS_DECLINED ->
-              isOtherAttemptUncertain(report.getAttempt()) ? null : OUTCOME_DECLINED;
-          default -> null;
+          default -> isFinalDecline(report, listUncertainAttempts()) ? OUTCOME_DECLINED : null;
         };
     return outcome == null
         ? null
@@ -141,7 +141,17 @@ public final class OpenStep {
     return awaitsListing ? Math.min(dueAtMillis, getListingDeadlineMillis()) : dueAtMillis;
   }
 
-  private boolean isOtherAttemptUncertain(int attempt) {
-    return record.getUncertainAttemptsList().stream().anyMatch(id -> id.getAttempt() != attempt);
+  public List<Integer> listUncertainAttempts() {
+    return Lists.transform(record.getUncertainAttemptsList(), AttemptId::getAttempt);
+  }
+
+  /** Returns whether {@code report} is a decline that no other attempt can have overridden. */
+  public static boolean isFinalDecline(ReportAttempt report, List<Integer> uncertainAttempts) {
+    return switch (report.getResult().getStatus()) {
+      case ATTEMPT_STATUS_DECLINED_STORED -> true;
+      case ATTEMPT_STATUS_DECLINED ->
+          uncertainAttempts.stream().allMatch(attempt -> attempt == report.getAttempt());
+      default -> false;
+    };
   }
 }

@@ -33,7 +33,7 @@ public final class StateKeys {
   private static final byte MEMBERSHIP = 'M';
   private static final byte SIGNAL_DIGEST_PART = 0;
   private static final byte SIGNAL_VALUE_PART = 1;
-  private static final byte UNSUCCESSFUL_EFFECT_PART = 2;
+  private static final byte SAVED_OUTCOME_PART = 2;
   private static final byte PROVISIONAL_DECLINE_PART = 3;
 
   private StateKeys() {}
@@ -108,8 +108,8 @@ public final class StateKeys {
     return encodeNumberedKey(ATTACHMENT, instance, SIGNAL_VALUE_PART, sequence);
   }
 
-  public static byte[] encodeUnsuccessfulEffectKey(long instance, int stepIndex) {
-    return encodeNumberedKey(ATTACHMENT, instance, UNSUCCESSFUL_EFFECT_PART, stepIndex);
+  public static byte[] encodeSavedOutcomeKey(long instance, int stepIndex) {
+    return encodeNumberedKey(ATTACHMENT, instance, SAVED_OUTCOME_PART, stepIndex);
   }
 
   public static byte[] encodeProvisionalDeclineKey(OpenStep step) {

@@ -19,7 +19,7 @@ const DESCRIPTIONS = {
   cancel_requested: (event) => event.timed_out && "The task's timeout expired.",
   state_changed: renderStepState,
   effect_conflicted: (event) =>
-    event.acknowledged ? "Acknowledged." : "A success was reported after the saved outcome.",
+    event.acknowledged ? "Acknowledged." : "A late report contradicts the saved outcome.",
 };
 
 export function formatRequest(step) {
