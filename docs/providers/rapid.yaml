@@ -2,7 +2,7 @@
 # status_query, for cancellations.
 base_url: https://api.ean.com
 request_timeout: 90s
-headers: {Accept: application/json}
+headers: {Accept: application/json, Accept-Encoding: gzip}
 plugin:
   jar_file: "${RAPID_PLUGIN_JAR}"
   class_name: RapidSignature

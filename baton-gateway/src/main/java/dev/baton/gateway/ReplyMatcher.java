@@ -1,7 +1,9 @@
 package dev.baton.gateway;
 
+import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
+import com.google.protobuf.ByteString;
 import dev.baton.gateway.config.ResponseCondition;
 import dev.baton.gateway.spi.ProviderReply;
 import java.util.Map;
@@ -56,6 +58,14 @@ final class ReplyMatcher {
     JsonNode node = tree.at(pointer);
     if (node.isMissingNode() || node.isNull()) {
       return null;
+    }
+    // The tree holds a double, whose text for 0.00 would be 0.0.
+    ByteString literal =
+        node.isFloatingPointNumber()
+            ? JsonBodies.findValue(reply.body(), JsonPointer.compile(pointer))
+            : null;
+    if (literal != null) {
+      return literal.toStringUtf8();
     }
     return node.isValueNode() ? node.asText() : node.toString();
   }

@@ -5,9 +5,11 @@ import static dev.baton.gateway.GatewayFixture.PROVIDER;
 import static dev.baton.gateway.GatewayFixture.VALID_PERMIT;
 import static dev.baton.gateway.GatewayFixture.createPost;
 import static dev.baton.gateway.GatewayFixture.waitUntil;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_DECLINED;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_SENT;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_UNKNOWN;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -16,11 +18,15 @@ import dev.baton.core.port.SendPermit;
 import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.Header;
 import dev.baton.protocol.Limits;
+import io.vertx.core.buffer.Buffer;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -162,6 +168,35 @@ class CallDeliveryTest {
     waitUntil(() -> fixture.gateway.getUnreachableProviders().isEmpty());
     assertThat(provider.arrivals).isEmpty();
     assertThat(fixture.canReserve()).isTrue();
+  }
+
+  @Test
+  void appliesRulesToGzipReplyWithinPayloadLimit() throws IOException {
+    fixture.configureProvider(
+        provider.getUrl(),
+        "response_rules: [{when: {status_codes: [200], body_contains: Refused}, outcome: declined}]");
+
+    stubGzipReply("Refused");
+    AttemptResult result = fixture.sendCall("/captures");
+    assertThat(result.getStatus()).isEqualTo(ATTEMPT_STATUS_DECLINED);
+    assertThat(result.getResponse().getBody().toStringUtf8()).isEqualTo("Refused");
+
+    stubGzipReply(" ".repeat(Limits.MAX_PAYLOAD_BYTES) + "Refused");
+    assertThat(fixture.sendCall("/captures").getStatus()).isEqualTo(ATTEMPT_STATUS_UNKNOWN);
+  }
+
+  private void stubGzipReply(String body) throws IOException {
+    var compressed = new ByteArrayOutputStream();
+    try (var output = new GZIPOutputStream(compressed)) {
+      output.write(body.getBytes(UTF_8));
+    }
+    provider.setHandler(
+        arrival ->
+            arrival
+                .request()
+                .response()
+                .putHeader("Content-Encoding", "gzip")
+                .end(Buffer.buffer(compressed.toByteArray())));
   }
 
   @Test

@@ -130,6 +130,22 @@ class ProviderLimitsTest {
     assertThat(provider.arrivals.getLast().request().path()).isEqualTo("/effects/" + KEY);
   }
 
+  @Test
+  void abandonsOptionalStatusQueryWithoutRateCoordinator() {
+    fixture.gateway.stopRateCoordination();
+    fixture.configureProvider(
+        provider.getUrl(),
+        "deduplication: {retention: 1h}",
+        "status_query: {path: '/effects/{key}'}");
+    long startedAtNanos = System.nanoTime();
+
+    assertThat(fixture.queryStatus(KEY)).isEqualTo(new StatusQueryResult.Inconclusive());
+
+    // Any other request would wait for the queue timeout of 10 s.
+    assertThat(System.nanoTime() - startedAtNanos).isLessThan(SECONDS.toNanos(9));
+    assertThat(provider.arrivals).isEmpty();
+  }
+
   private long countAvailableReservations(int requestBytes) {
     return Stream.generate(() -> fixture.gateway.tryReserve(PROVIDER, requestBytes))
         .takeWhile(Objects::nonNull)

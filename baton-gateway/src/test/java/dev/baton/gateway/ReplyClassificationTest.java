@@ -26,6 +26,16 @@ class ReplyClassificationTest {
         - {when: {status_codes: [202]}, outcome: accepted}
       """;
 
+  @Test
+  void matchesDecimalAsWritten() {
+    var classifier =
+        createClassifier(
+            "response_rules: [{when: {status_codes: [200], json: {/captured: '0.00'}}, outcome: declined}]");
+
+    assertThat(classifier.classifyReply("POST", "/", createReply(200, "{\"captured\": 0.00 }")))
+        .isEqualTo(Classification.DECLINED);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "200, SUCCEEDED",

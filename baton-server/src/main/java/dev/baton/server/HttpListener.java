@@ -7,6 +7,7 @@ import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
+import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpServerOptions;
 import java.io.Closeable;
 import java.io.IOException;
@@ -21,7 +22,13 @@ final class HttpListener implements Closeable {
       Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREAD_COUNT);
   private final Vertx vertx =
       Vertx.builder()
-          .with(new VertxOptions().setEventLoopPoolSize(threadCount))
+          .with(
+              new VertxOptions()
+                  .setEventLoopPoolSize(threadCount)
+                  // Class path resolving needs a writable temporary directory, and leaves one
+                  // behind at a crash.
+                  .setFileSystemOptions(
+                      new FileSystemOptions().setClassPathResolvingEnabled(false)))
           .withTransport(new BatchingTransport())
           .build();
 

@@ -22,6 +22,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import jdk.net.ExtendedSocketOptions;
 
@@ -29,6 +31,11 @@ import jdk.net.ExtendedSocketOptions;
 final class ConnectAttempt {
   private static final int KEEP_ALIVE_INTERVAL_SECONDS = 2;
   private static final int KEEP_ALIVE_PROBE_COUNT = 5;
+
+  /** The system resolver blocks in native code, which would pin a virtual thread's carrier. */
+  private static final Executor RESOLVER_THREADS =
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().daemon().name("baton-resolver-", 0).factory());
 
   private final EventLoop eventLoop;
   private final Endpoint endpoint;
@@ -52,8 +59,7 @@ final class ConnectAttempt {
                         "connect_timeout=" + timeoutMillis + "ms has passed")),
             timeoutMillis,
             MILLISECONDS);
-    // The system resolver blocks.
-    Thread.startVirtualThread(attempt::resolveHost);
+    RESOLVER_THREADS.execute(attempt::resolveHost);
     return attempt.result.addListener(_ -> timeout.cancel(false));
   }
 
@@ -118,6 +124,7 @@ final class ConnectAttempt {
     } else {
       SslHandler tls =
           sslContext.newHandler(channel.alloc(), endpoint.url().getHost(), endpoint.getPort());
+      tls.setHandshakeTimeoutMillis(0); // Netty's 10 s would override a longer connect_timeout.
       channel.pipeline().addLast(tls);
       var _ =
           tls.handshakeFuture()

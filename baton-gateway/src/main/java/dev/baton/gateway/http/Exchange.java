@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.core.port.SendPermit;
@@ -12,10 +13,12 @@ import dev.baton.gateway.spi.ProviderReply;
 import dev.baton.protocol.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +26,8 @@ import org.slf4j.LoggerFactory;
 /** One request and the assembly of its reply. */
 final class Exchange {
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
+  private static final ImmutableSet<String> COMPRESSED_ENCODINGS =
+      ImmutableSet.of("gzip", "x-gzip", "deflate", "br", "zstd");
 
   private final SendPermit permit;
   private final Consumer<ExchangeResult> callback;
@@ -90,8 +95,31 @@ final class Exchange {
   }
 
   void finishReply() {
-    finishWith(
-        new ExchangeResult.Replied(new ProviderReply(statusCode, headers, body, false), false));
+    ByteString content = decodeBody();
+    if (content == null) {
+      finishWithoutBody(false);
+    } else {
+      finishWith(
+          new ExchangeResult.Replied(
+              new ProviderReply(statusCode, headers, content, false), false));
+    }
+  }
+
+  /**
+   * Returns null if the body cannot be decoded within the payload limit. No rule would match an
+   * encoded body, so a decline could pass as a success.
+   */
+  private @Nullable ByteString decodeBody() {
+    String encoding = Ascii.toLowerCase(headers.getOrDefault("content-encoding", ""));
+    if (body.isEmpty() || !COMPRESSED_ENCODINGS.contains(encoding)) {
+      return body;
+    }
+    try (var input = new GZIPInputStream(body.newInput())) {
+      byte[] content = input.readNBytes(Limits.MAX_PAYLOAD_BYTES);
+      return input.read() < 0 ? UnsafeByteOperations.unsafeWrap(content) : null;
+    } catch (IOException _) {
+      return null;
+    }
   }
 
   /** Finishes a written request of whose reply nothing more will arrive. */
