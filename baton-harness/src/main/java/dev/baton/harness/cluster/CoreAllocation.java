@@ -51,9 +51,20 @@ public record CoreAllocation(List<Integer> cores, ClusterSpec spec) {
     return getJavaOptions(8, getHarnessCollectorOptions());
   }
 
-  /** A pause of the harness would be measured as latency of the system under test. */
+  /**
+   * A pause of the harness would be measured as latency of the system under test. A small young
+   * generation keeps collections short and reuses its pages, whose first access is slow in a
+   * virtual machine.
+   */
   private List<String> getHarnessCollectorOptions() {
-    return isPinned() ? List.of("-XX:+UseZGC") : List.of();
+    return isPinned()
+        ? List.of(
+            "-XX:+UseG1GC",
+            "-Xms1g",
+            "-Xmn256m",
+            "-XX:MaxTenuringThreshold=1",
+            "-XX:+UseTransparentHugePages")
+        : List.of();
   }
 
   private int getFirstHarnessIndex() {

@@ -1,19 +1,33 @@
 package dev.baton.harness.load;
 
-import io.netty.util.concurrent.DefaultEventExecutor;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.SingleThreadEventExecutor;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
-/** The one thread that owns the generator's state. Its first exception stops the generator. */
+/**
+ * The one thread that owns the generator's state. Its first exception stops the generator. It runs
+ * its actions once in each tick, so that submitting one costs no thread wake-up.
+ */
 final class GeneratorThread implements Executor, AutoCloseable {
+  static final Duration TICK_INTERVAL = Duration.ofMillis(5);
+
   private final EventExecutor executor =
-      new DefaultEventExecutor(new DefaultThreadFactory("load-generator", true));
+      new SingleThreadEventExecutor(null, new DefaultThreadFactory("load-generator", true), true) {
+        @Override
+        protected void run() {
+          while (!confirmShutdown()) {
+            LockSupport.parkNanos(TICK_INTERVAL.toNanos());
+            runAllTasks();
+          }
+        }
+      };
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
 
   @Override

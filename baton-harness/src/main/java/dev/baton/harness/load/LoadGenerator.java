@@ -25,7 +25,6 @@ import java.util.function.Supplier;
 
 /** Runs a workload and records what its clients see. Any thread may call its methods. */
 public final class LoadGenerator implements AutoCloseable {
-  private static final Duration SEND_INTERVAL = Duration.ofMillis(5);
   private static final Duration PROVIDER_EVENT_POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(200);
   private static final Duration DRAIN_PROGRESS_TIMEOUT = Duration.ofSeconds(20);
@@ -73,7 +72,8 @@ public final class LoadGenerator implements AutoCloseable {
         new PlanGenerator(settings, providers, new SplittableRandom(settings.seed()));
     var preloader = new Preloader(settings, preloadPlans, starter, sender);
     var traffic = new TrafficSource(settings, providers, starter, statusReader, sender, liveTasks);
-    thread.scheduleRepeatedly(SEND_INTERVAL, () -> sendDueRequests(preloader, traffic));
+    thread.scheduleRepeatedly(
+        GeneratorThread.TICK_INTERVAL, () -> sendDueRequests(preloader, traffic));
     thread.scheduleRepeatedly(
         PROVIDER_EVENT_POLL_INTERVAL,
         () -> providerEvents.readNewEvents(driver::handleProviderEvent));

@@ -3,6 +3,8 @@ package dev.baton.harness.network;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import dev.baton.harness.system.HelperProcess;
 import dev.baton.harness.system.Libc;
 import java.io.IOException;
@@ -21,6 +23,14 @@ import java.util.SplittableRandom;
  */
 public final class ForwarderMain {
   static final String RESET_PREFIX = "reset ";
+
+  private static final int MAX_QUEUE_BYTES = 16 << 20;
+  private static final int MAX_TOTAL_QUEUE_BYTES = 512 << 20;
+
+  // On few cores the forwarder competes with the servers, so it trades precision for CPU time.
+  private static final boolean HAS_SPARE_CORES = Runtime.getRuntime().availableProcessors() > 4;
+  private static final int LOOP_COUNT = HAS_SPARE_CORES ? 4 : 1;
+  private static final long LOOP_INTERVAL_NANOS = HAS_SPARE_CORES ? 200_000 : 500_000;
 
   private final ObjectMapper mapper = new ObjectMapper();
   private final List<String> addresses;
@@ -51,6 +61,8 @@ public final class ForwarderMain {
   }
 
   private void startLinks(SplittableRandom random) {
+    int linkCount = links.length * (links.length - 1);
+    ListMultimap<Integer, LinkForwarder> linksByLoop = ArrayListMultimap.create();
     for (int source = 0; source < links.length; source++) {
       for (int destination = 0; destination < links.length; destination++) {
         if (source != destination) {
@@ -58,14 +70,18 @@ public final class ForwarderMain {
               new LinkForwarder(
                   namespaces.get(source).getTunnelDescriptor(destination),
                   namespaces.get(destination).getTunnelDescriptor(source),
+                  Math.min(MAX_QUEUE_BYTES, MAX_TOTAL_QUEUE_BYTES / linkCount),
                   new LinkState(source, destination, 0, 0, 0, false),
                   random.split());
-          Thread.ofPlatform()
-              .daemon()
-              .name("link-%d-%d".formatted(source, destination))
-              .start(links[source][destination]);
+          linksByLoop.put(linksByLoop.size() % LOOP_COUNT, links[source][destination]);
         }
       }
+    }
+    for (int index : linksByLoop.keySet()) {
+      Thread.ofPlatform()
+          .daemon()
+          .name("forwarder-" + index)
+          .start(new ForwardingLoop(linksByLoop.get(index), LOOP_INTERVAL_NANOS));
     }
   }
 

@@ -35,7 +35,7 @@ public final class Libc {
   private static final MethodHandle WRITE =
       link("write", JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_LONG);
   private static final MethodHandle PPOLL =
-      link("ppoll", JAVA_INT, ADDRESS, JAVA_LONG, ADDRESS, ADDRESS);
+      link("ppoll", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG);
   private static final MethodHandle MOUNT =
       link("mount", JAVA_INT, ADDRESS, ADDRESS, ADDRESS, JAVA_LONG, ADDRESS);
   private static final MethodHandle UMOUNT2 = link("umount2", JAVA_INT, ADDRESS, JAVA_INT);
@@ -88,13 +88,14 @@ public final class Libc {
         state -> (long) WRITE.invokeExact(state, descriptor, buffer.address(), buffer.byteSize()));
   }
 
-  /** Returns whether one {@code struct pollfd} became ready. */
-  public static boolean ppoll(MemorySegment pollDescriptor, MemorySegment timeout) {
-    return 0
-        < invoke(
-            "ppoll",
-            state ->
-                (int) PPOLL.invokeExact(state, pollDescriptor, 1L, timeout, MemorySegment.NULL));
+  /** Waits for an array of {@code struct pollfd}. The segments' arenas must stay open. */
+  public static void ppoll(MemorySegment descriptors, long descriptorCount, MemorySegment timeout) {
+    invoke(
+        "ppoll",
+        state ->
+            (int)
+                PPOLL.invokeExact(
+                    state, descriptors.address(), descriptorCount, timeout.address(), 0L));
   }
 
   public static void mount(String type, Path directory, String options) {

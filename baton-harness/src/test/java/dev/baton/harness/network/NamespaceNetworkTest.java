@@ -62,8 +62,7 @@ class NamespaceNetworkTest {
       assertReachable(arguments[0], 1);
       long startNanos = System.nanoTime();
       assertReachable(arguments[0], 1);
-      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
-          .isGreaterThan(ROUND_TRIP.minusMillis(1));
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(ROUND_TRIP);
     }
   }
 
