@@ -2,6 +2,7 @@ package dev.baton.harness.client;
 
 import static com.google.common.net.UrlEscapers.urlFormParameterEscaper;
 
+import com.google.common.base.Suppliers;
 import dev.baton.harness.client.HttpTransport.Response;
 import dev.baton.harness.provider.ProviderControl.InquiryResult;
 import dev.baton.harness.record.ReplyCode;
@@ -76,7 +77,7 @@ public final class BatonHttpClient implements TaskClient {
     return transport.createRequest(
         HttpMethod.PUT,
         target,
-        body,
+        Suppliers.memoize(body::get),
         response -> response.createReply(classifyResponse(response), null));
   }
 

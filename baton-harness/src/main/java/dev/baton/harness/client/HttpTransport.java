@@ -112,13 +112,12 @@ public final class HttpTransport implements AutoCloseable {
               .setPort(server.getPort())
               .setURI(target)
               .setConnectTimeout(TIMEOUT_MILLIS);
-      long deadlineNanos = System.nanoTime() + TaskClient.REQUEST_TIMEOUT.toNanos();
       eventLoop
           .context()
           .runOnContext(
               _ -> {
                 long sentNanos = System.nanoTime();
-                sendWithTimeout(eventLoop.client(), options, body, sentNanos, deadlineNanos)
+                sendWithTimeout(eventLoop.client(), options, body, sentNanos)
                     .onComplete(
                         response -> handler.accept(decodeResponse(target, response, decoder)),
                         _ ->
@@ -139,19 +138,15 @@ public final class HttpTransport implements AutoCloseable {
     }
   }
 
+  /**
+   * The timeout excludes the wait for the event loop. Otherwise a lagging loop would time out its
+   * own requests, and their retries would keep it saturated.
+   */
   private Future<Response> sendWithTimeout(
-      HttpClient client,
-      RequestOptions options,
-      @Nullable Supplier<Buffer> body,
-      long sentNanos,
-      long deadlineNanos) {
-    long remainingMillis = TimeUnit.NANOSECONDS.toMillis(deadlineNanos - sentNanos);
-    if (remainingMillis <= 0) {
-      return Future.failedFuture(ReadTimeoutException.INSTANCE);
-    }
+      HttpClient client, RequestOptions options, @Nullable Supplier<Buffer> body, long sentNanos) {
     Promise<Response> response = Promise.promise();
     long timerId =
-        vertx.setTimer(remainingMillis, _ -> response.tryFail(ReadTimeoutException.INSTANCE));
+        vertx.setTimer(TIMEOUT_MILLIS, _ -> response.tryFail(ReadTimeoutException.INSTANCE));
     client
         .request(options)
         .compose(
