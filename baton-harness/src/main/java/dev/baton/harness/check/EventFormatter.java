@@ -2,6 +2,8 @@ package dev.baton.harness.check;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
 import dev.baton.harness.record.Event;
 import dev.baton.harness.record.Event.CallArrived;
 import dev.baton.harness.record.Event.CallEnded;
@@ -13,8 +15,8 @@ import dev.baton.harness.record.Event.TaskPlanned;
 import dev.baton.harness.record.Event.WriteAttempted;
 import dev.baton.harness.record.Event.WriteKind;
 import dev.baton.harness.record.StatusSummary;
+import dev.baton.harness.record.StepStatus;
 import dev.baton.harness.workload.TaskPlan;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
@@ -30,9 +32,17 @@ record EventFormatter(RunDescription run, TaskPlan plan) {
         : "never";
   }
 
-  /** Omits each read that repeats the one before it, because a popular task has thousands. */
+  /**
+   * Adds the faults and heals that precede the last event. Omits each read that repeats the one
+   * before it, because a popular task has thousands.
+   */
   List<String> formatEvents(List<Event> events) {
-    List<String> lines = new ArrayList<>();
+    ListMultimap<Long, String> linesByNanos = MultimapBuilder.treeKeys().arrayListValues().build();
+    for (FaultEvent fault : run.faults()) {
+      linesByNanos.put(fault.startNanos(), "FAULT: " + fault.description());
+      linesByNanos.put(fault.healNanos(), "HEAL: " + fault.description());
+    }
+    linesByNanos.keySet().removeIf(timeNanos -> timeNanos > events.getLast().timeNanos());
     StatusSummary previousSummary = null;
     for (Event event : events) {
       if (event instanceof StatusRead read) {
@@ -41,41 +51,44 @@ record EventFormatter(RunDescription run, TaskPlan plan) {
         }
         previousSummary = read.summary();
       }
-      lines.add(formatTime(event.timeNanos()) + " " + formatEvent(event));
+      linesByNanos.put(event.timeNanos(), formatEvent(event));
     }
-    return lines;
+    return linesByNanos.entries().stream()
+        .map(line -> formatTime(line.getKey()) + " " + line.getValue())
+        .toList();
   }
 
   private String formatEvent(Event event) {
     return switch (event) {
       case TaskPlanned task -> task.origin() + " planned: " + formatPlan();
       case CallArrived call ->
-          "%s arrived: region=%s epoch=%s key=%x %s %s"
+          "%s arrived: region=%s epoch=%s key=%x %s %s receipt=%x"
               .formatted(
                   plan.getStepName(call.stepIndex()),
-                  formatRegion(call.regionIndex()),
+                  run.getRegionName(call.regionIndex()),
                   call.ownerEpoch(),
                   call.keyHash(),
                   call.disposition(),
-                  call.statusCode());
+                  call.statusCode(),
+                  call.receipt());
       case CallEnded call ->
           "%s ended: region=%s %s"
               .formatted(
                   plan.getStepName(call.stepIndex()),
-                  formatRegion(call.regionIndex()),
+                  run.getRegionName(call.regionIndex()),
                   call.ending());
       case StatusQueried query ->
           "%s queried: region=%s %s"
               .formatted(
                   plan.getStepName(query.stepIndex()),
-                  formatRegion(query.regionIndex()),
+                  run.getRegionName(query.regionIndex()),
                   query.answer());
       case WriteAttempted write ->
           "%s%s: region=%s sent=%s %s"
               .formatted(
                   write.kind(),
                   write.kind() == WriteKind.START ? "" : " " + plan.getStepName(write.stepIndex()),
-                  formatRegion(write.regionIndex()),
+                  run.getRegionName(write.regionIndex()),
                   formatTime(write.sentNanos()),
                   write.code());
       case StatusRead read -> formatRead(read);
@@ -83,9 +96,10 @@ record EventFormatter(RunDescription run, TaskPlan plan) {
           "final "
               + formatRead(status.read())
               + " steps="
-              + status.steps().stream().map(step -> step.stepIndex() + ":" + step.state()).toList();
+              + status.steps().stream().map(EventFormatter::formatStepStatus).toList();
       case ListingChanged change ->
-          plan.getStepName(change.stepIndex()) + (change.listed() ? " listed" : " delisted");
+          plan.getStepName(change.stepIndex())
+              + (change.listed() ? " listed: reason=" + change.reason() : " delisted");
       default -> event.toString();
     };
   }
@@ -94,12 +108,21 @@ record EventFormatter(RunDescription run, TaskPlan plan) {
     StatusSummary summary = read.summary();
     return "read: region=%s sent=%s %s epoch=%s completed=%s unresolved=%s"
         .formatted(
-            formatRegion(read.regionIndex()),
+            run.getRegionName(read.regionIndex()),
             formatTime(read.sentNanos()),
             summary.state(),
             summary.ownerEpoch(),
             BitSet.valueOf(new long[] {summary.completedMask()}),
             BitSet.valueOf(new long[] {summary.unresolvedMask()}));
+  }
+
+  private static String formatStepStatus(StepStatus step) {
+    return step.stepIndex()
+        + ":"
+        + step.state()
+        + (step.keyHash() == 0
+            ? ""
+            : " key=%x %s receipt=%x".formatted(step.keyHash(), step.statusCode(), step.receipt()));
   }
 
   private String formatPlan() {
@@ -112,9 +135,5 @@ record EventFormatter(RunDescription run, TaskPlan plan) {
             ? run.providers().get(plan.getProviderIndex(stepIndex)).name()
             : plan.getWaitMillis(stepIndex) + " ms";
     return plan.getStepName(stepIndex) + "(" + argument + ")";
-  }
-
-  private String formatRegion(int regionIndex) {
-    return regionIndex == Event.UNKNOWN_REGION ? "unknown" : run.regions().get(regionIndex);
   }
 }

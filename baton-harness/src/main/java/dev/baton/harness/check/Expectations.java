@@ -1,5 +1,6 @@
 package dev.baton.harness.check;
 
+import dev.baton.harness.workload.Settings;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -7,8 +8,11 @@ import org.jspecify.annotations.Nullable;
  * What a scenario requires in addition to the promises. An absent key requires nothing.
  *
  * @param maxTakeover the limit for the takeover time of each fault
+ * @param maxMedianTakeover the limit for the median of those times
  * @param maxHealTakeover the limit for the takeover time of each heal
- * @param maxCallDelayP99 the limit for each provider that had no fault of its own
+ * @param maxCallDelayP50 the limit for each provider that had no fault of its own
+ * @param maxCallDelayP99 the same for the 99th percentile
+ * @param maxDelayedStaleCalls how many calls a fault may hold up until their epoch is superseded
  * @param staleWorkRefused a stale or isolated process must have been refused something
  * @param overloadRefused a start must have been refused with 429
  * @param ownersUnchanged no task may change its owner, as it does in a false takeover
@@ -16,26 +20,41 @@ import org.jspecify.annotations.Nullable;
  */
 public record Expectations(
     @Nullable Duration maxTakeover,
+    @Nullable Duration maxMedianTakeover,
     @Nullable Duration maxHealTakeover,
     @Nullable Duration maxResolution,
+    @Nullable Duration maxCallDelayP50,
     @Nullable Duration maxCallDelayP99,
     @Nullable Duration maxSignalBurst,
+    @Nullable Integer maxDelayedStaleCalls,
+    @Nullable ResourceLimits resources,
     double minCallsPerSecond,
     boolean staleWorkRefused,
     boolean overloadRefused,
     boolean ownersUnchanged,
     boolean queryCapRespected) {
-  public static final Expectations NONE =
-      new Expectations(null, null, null, null, null, 0, false, false, false, false);
+  public static final Expectations NONE = Settings.createDefaults(Expectations.class);
+
+  /** Limits for each server, except that the CPU per call covers all servers and workers. */
+  public record ResourceLimits(
+      @Nullable Double maxCpuMicrosPerCall,
+      @Nullable Double maxCores,
+      @Nullable Double maxResidentMib,
+      @Nullable Double maxResidentGrowthPercent,
+      @Nullable Double maxDiskGrowthPercent) {}
 
   /** Returns these expectations for a run whose rates are multiplied by {@code factor}. */
   public Expectations withScale(double factor) {
     return new Expectations(
         maxTakeover,
+        maxMedianTakeover,
         maxHealTakeover,
         maxResolution,
+        maxCallDelayP50,
         maxCallDelayP99,
         maxSignalBurst,
+        maxDelayedStaleCalls,
+        resources,
         minCallsPerSecond * factor,
         staleWorkRefused,
         overloadRefused,

@@ -16,6 +16,8 @@ public enum FaultImpact {
   QUORUM_LOSS,
   /** One provider is slow, down or throttled. */
   PROVIDER_FAULT,
+  /** Servers have left the cluster, so their failures no longer count against a majority. */
+  SERVER_REMOVAL,
   /** No outcome may become unknown: a worker fault, a clock error or a graceful restart. */
   NO_EXPOSURE
 }

@@ -27,7 +27,7 @@ final class FaultTimeline {
     for (FaultEvent loss : run.faults()) {
       for (FaultEvent other : run.faults()) {
         long startNanos = Math.max(loss.startNanos(), other.startNanos());
-        long healNanos = Math.min(loss.healNanos(), other.healNanos());
+        long healNanos = Math.min(findHealOrRemoval(loss), findHealOrRemoval(other));
         if (startNanos < healNanos && preventQuorum(loss, other)) {
           faults.add(
               new FaultEvent(
@@ -83,6 +83,17 @@ final class FaultTimeline {
       }
     }
     return healNanos;
+  }
+
+  private long findHealOrRemoval(FaultEvent fault) {
+    return faults.stream()
+        .filter(
+            removal ->
+                removal.impact() == FaultImpact.SERVER_REMOVAL
+                    && removal.startNanos() > fault.startNanos()
+                    && removal.regions().containsAll(fault.regions()))
+        .mapToLong(FaultEvent::injectedNanos)
+        .reduce(fault.healNanos(), Math::min);
   }
 
   private boolean preventQuorum(FaultEvent loss, FaultEvent other) {

@@ -1,5 +1,6 @@
 package dev.baton.harness.check;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -22,6 +23,7 @@ public final class Measurements {
 
   public final TimeSeries liveTasks;
   public final TimeSeries overdueTasks;
+  public final List<OverdueCall> overdueCalls = new ArrayList<>();
   public final LatencySamples startLatencies = new LatencySamples();
   public final LatencySamples readLatencies = new LatencySamples();
   public final List<ProviderMeasurements> providers;
@@ -73,6 +75,7 @@ public final class Measurements {
   void addAll(Measurements other) {
     liveTasks.addAll(other.liveTasks);
     overdueTasks.addAll(other.overdueTasks);
+    overdueCalls.addAll(other.overdueCalls);
     startLatencies.addAll(other.startLatencies);
     readLatencies.addAll(other.readLatencies);
     burstRecoveryNanos.combine(other.burstRecoveryNanos);

@@ -1,5 +1,6 @@
 package dev.baton.harness.check;
 
+import dev.baton.harness.record.Event;
 import dev.baton.harness.workload.ProviderSettings;
 import java.time.Duration;
 import java.util.List;
@@ -25,4 +26,8 @@ public record RunDescription(
     List<FaultEvent> faults,
     List<ResourceSample> resourceSamples,
     long staleRefusalCount,
-    Expectations expectations) {}
+    Expectations expectations) {
+  public String getRegionName(int regionIndex) {
+    return regionIndex == Event.UNKNOWN_REGION ? "unknown" : regions.get(regionIndex);
+  }
+}

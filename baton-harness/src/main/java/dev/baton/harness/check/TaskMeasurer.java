@@ -62,19 +62,31 @@ record TaskMeasurer(RunDescription run, FaultTimeline timeline, ExposureRules ex
         measurements.overdueTasks.addInterval(
             Math.max(overdueUntilNanos, call.readyNanos + OVERDUE_AFTER_NANOS), sentNanos);
         overdueUntilNanos = Math.max(overdueUntilNanos, sentNanos);
-        if (task.isMeasured(call.readyNanos)) {
-          measurements.addDelayedTask(
-              sentNanos,
-              delayNanos,
-              () ->
-                  task.createExample(
-                      "%s was delayed by %s ms, until %s"
-                          .formatted(
-                              task.getStepName(call),
-                              delayNanos / Times.MILLISECOND,
-                              task.formatTime(sentNanos))));
-        }
+        recordOverdueCall(task, call, sentNanos, measurements);
       }
+    }
+  }
+
+  private static void recordOverdueCall(
+      TaskHistory task, CallHistory call, long sentNanos, Measurements measurements) {
+    measurements.overdueCalls.add(
+        new OverdueCall(
+            call.readyNanos + OVERDUE_AFTER_NANOS,
+            sentNanos,
+            call.arrivals.isEmpty() ? Event.UNKNOWN_REGION : call.arrivals.getFirst().regionIndex(),
+            OverdueCall.Trigger.findTrigger(task.plan, call.stepIndex)));
+    if (task.isMeasured(call.readyNanos)) {
+      long delayNanos = sentNanos - call.readyNanos;
+      measurements.addDelayedTask(
+          sentNanos,
+          delayNanos,
+          () ->
+              task.createExample(
+                  "%s was delayed by %s ms, until %s"
+                      .formatted(
+                          task.getStepName(call),
+                          delayNanos / Times.MILLISECOND,
+                          task.formatTime(sentNanos))));
     }
   }
 

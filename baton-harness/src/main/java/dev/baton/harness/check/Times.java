@@ -1,6 +1,6 @@
 package dev.baton.harness.check;
 
-/** Constants for {@link System#nanoTime} readings. */
+/** Constants and arithmetic for {@link System#nanoTime} readings. */
 public final class Times {
   /** The time of something that did not happen. Adding a duration to it does not overflow. */
   public static final long NEVER = Long.MAX_VALUE / 2;
@@ -15,5 +15,11 @@ public final class Times {
 
   public static boolean hasHappened(long timeNanos) {
     return timeNanos < NEVER;
+  }
+
+  public static double computeSeconds(long fromNanos, long toNanos) {
+    return Times.hasHappened(toNanos)
+        ? (double) (toNanos - fromNanos) / SECOND
+        : Double.POSITIVE_INFINITY;
   }
 }

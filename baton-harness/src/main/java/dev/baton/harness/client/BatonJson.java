@@ -48,7 +48,8 @@ public final class BatonJson {
   record ListingDocument(
       List<EffectDocument> effects, @Nullable String nextPageToken, boolean incomplete) {}
 
-  record EffectDocument(String taskId, String stepName, String provider, String effectKey) {}
+  record EffectDocument(
+      String taskId, String stepName, String provider, String effectKey, @Nullable String reason) {}
 
   private BatonJson() {}
 
@@ -122,7 +123,8 @@ public final class BatonJson {
   private static UnresolvedEffect convertEffect(EffectDocument effect) {
     var call =
         new CallId(TaskPlan.parseIndex(effect.taskId()), TaskPlan.parseIndex(effect.stepName()));
-    return new UnresolvedEffect(call, effect.provider(), effect.effectKey());
+    return new UnresolvedEffect(
+        call, effect.provider(), effect.effectKey(), Strings.nullToEmpty(effect.reason()));
   }
 
   private static StepStatus convertStep(StepDocument step) {

@@ -22,7 +22,7 @@ public interface TaskClient extends AutoCloseable {
   interface Request<T> {
     /**
      * Makes one attempt without blocking. {@code handler} is called once, on any thread, at the
-     * latest after {@link #REQUEST_TIMEOUT}.
+     * latest {@link #REQUEST_TIMEOUT} after the attempt was sent.
      */
     void send(int regionIndex, Consumer<Reply<T>> handler);
   }
@@ -38,7 +38,7 @@ public interface TaskClient extends AutoCloseable {
   record TaskStatus(StatusSummary summary, List<StepStatus> steps) {}
 
   /** An entry of the listing of unresolved effects. */
-  record UnresolvedEffect(CallId call, String provider, String effectKey) {}
+  record UnresolvedEffect(CallId call, String provider, String effectKey, String reason) {}
 
   /**
    * A page of unresolved effects. The last has no token; an incomplete one omits shards that did

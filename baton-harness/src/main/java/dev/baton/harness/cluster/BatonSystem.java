@@ -26,7 +26,6 @@ import java.util.Optional;
 /** Runs Baton through its public commands, configuration file and HTTP API. */
 public final class BatonSystem implements SystemUnderTest {
   private static final String MAIN_CLASS = "dev.baton.cli.BatonCommand";
-  private static final String STALE_REFUSAL_METRIC = "baton_stale_refusals_total";
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration PROVIDER_TIMEOUT_MARGIN = Duration.ofSeconds(10);
   private static final YAMLMapper MAPPER = new YAMLMapper();
@@ -81,12 +80,8 @@ public final class BatonSystem implements SystemUnderTest {
   }
 
   @Override
-  public long countStaleRefusals(HostId host) throws InterruptedException {
-    return fetchPage(host, "/metrics").stream()
-        .flatMap(String::lines)
-        .filter(line -> line.startsWith(STALE_REFUSAL_METRIC))
-        .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' '))))
-        .sum();
+  public String fetchMetrics(HostId host) throws InterruptedException {
+    return fetchPage(host, "/metrics").orElse("");
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.baton.harness.cluster;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static dev.baton.harness.workload.Settings.resolveValue;
 import static java.util.Objects.requireNonNullElse;
 
@@ -17,6 +18,7 @@ import java.util.Map;
  * @param spareHosts hosts that run but are not members at first, each with the region as which it
  *     will be added
  * @param coresPerRegion the cores to which each region is pinned, if the machine has enough
+ * @param pinHosts whether each host gets an equal share of its region's cores
  * @param shiftableClocks whether processes run with the agent that clock faults need
  * @param serverConfig further top-level keys of the servers' configuration file
  * @param providerConfig further keys for every provider in that file
@@ -26,6 +28,7 @@ public record ClusterSpec(
     Map<String, String> spareHosts,
     Integer workersPerServer,
     Integer coresPerRegion,
+    boolean pinHosts,
     Disk.Kind disk,
     boolean shiftableClocks,
     Duration retention,
@@ -44,6 +47,11 @@ public record ClusterSpec(
     workersPerServer =
         resolveValue("workers_per_server", workersPerServer, 1, Range.closed(1, 100));
     coresPerRegion = resolveValue("cores_per_region", coresPerRegion, 4, Range.closed(1, 1024));
+    checkArgument(
+        !pinHosts || coresPerRegion % serversPerRegion == 0,
+        "pin_hosts needs cores_per_region=%s to be a multiple of servers_per_region=%s",
+        coresPerRegion,
+        serversPerRegion);
     spareHosts = requireNonNullElse(spareHosts, Map.of());
     disk = requireNonNullElse(disk, Disk.Kind.PLAIN);
     retention =

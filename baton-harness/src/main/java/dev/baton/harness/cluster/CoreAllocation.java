@@ -2,6 +2,7 @@ package dev.baton.harness.cluster;
 
 import com.google.common.base.Joiner;
 import com.google.common.collect.ImmutableList;
+import dev.baton.harness.network.HostId;
 import dev.baton.harness.network.Topology;
 import dev.baton.harness.system.JavaCommand;
 import java.util.List;
@@ -34,9 +35,14 @@ public record CoreAllocation(List<Integer> cores, ClusterSpec spec) {
     return getJavaOptions(20, options.build());
   }
 
-  List<String> getRegionCommandPrefix(String region) {
-    int firstIndex = Topology.REGIONS.indexOf(region) * spec.coresPerRegion();
-    return getCommandPrefix(firstIndex, firstIndex + spec.coresPerRegion());
+  List<String> getHostCommandPrefix(HostId host) {
+    int firstIndex = Topology.REGIONS.indexOf(host.region()) * spec.coresPerRegion();
+    int coreCount = spec.coresPerRegion();
+    if (spec.pinHosts()) {
+      coreCount /= spec.serversPerRegion();
+      firstIndex += (host.number() - 1) * coreCount;
+    }
+    return getCommandPrefix(firstIndex, firstIndex + coreCount);
   }
 
   List<String> getServerJavaOptions() {

@@ -71,6 +71,7 @@ public final class DevCluster {
         /* declineFraction= */ 0.0,
         /* unavailableFraction= */ 0.0,
         /* lostReplyFraction= */ 0.0,
-        /* replyBytes= */ 0);
+        /* replyBytes= */ 0,
+        1000);
   }
 }

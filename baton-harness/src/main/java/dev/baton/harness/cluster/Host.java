@@ -41,8 +41,7 @@ public final class Host implements AutoCloseable {
             ? List.of(ClockAgent.createJavaOption(clockFile))
             : List.of();
     List<String> prefix =
-        Commands.joinWords(
-            cores.getRegionCommandPrefix(id.region()), layout.network().getCommandPrefix(id));
+        Commands.joinWords(cores.getHostCommandPrefix(id), layout.network().getCommandPrefix(id));
     List<String> serverCommand =
         system.buildServerCommand(
             id,

@@ -31,8 +31,12 @@ public interface SystemUnderTest {
   /** Returns whether the host's server has caught up and reaches a majority. */
   boolean isServerReady(HostId host) throws InterruptedException;
 
-  /** Returns how many stale commands and calls the host's server has refused since it started. */
-  long countStaleRefusals(HostId host) throws InterruptedException;
+  /**
+   * Returns the server's metrics in the Prometheus text format; empty if it has none or is down.
+   */
+  default String fetchMetrics(HostId host) throws InterruptedException {
+    return "";
+  }
 
   TaskClient createClient();
 

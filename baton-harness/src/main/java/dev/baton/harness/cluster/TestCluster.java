@@ -106,6 +106,24 @@ public final class TestCluster {
     }
   }
 
+  /** Returns the sum of the series that start with {@code seriesPrefix} on the running servers. */
+  public double sumMetric(List<Host> selectedHosts, String seriesPrefix)
+      throws InterruptedException {
+    double sum = 0;
+    for (Host host : selectedHosts) {
+      if (host.getServer().isRunning()) {
+        sum +=
+            system
+                .fetchMetrics(host.getId())
+                .lines()
+                .filter(line -> line.startsWith(seriesPrefix))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                .sum();
+      }
+    }
+    return sum;
+  }
+
   /** Throws if a process has exited although no fault stopped it. */
   public void checkProcesses() {
     Stream.concat(

@@ -31,12 +31,16 @@ public record FaultExecution(
     Consumer<String> listener)
     implements Callable<List<FaultEvent>> {
   private static final Duration LOG_POLL_INTERVAL = Duration.ofMillis(10);
+  private static final Duration METRIC_POLL_INTERVAL = Duration.ofMillis(50);
 
   @Override
   public List<FaultEvent> call() throws IOException, InterruptedException {
     sleepUntil(startNanos + fault.at().toNanos());
     if (fault.afterLog() != null) {
       awaitLogMatch(fault.afterLog());
+    }
+    if (fault.afterMetric() != null) {
+      awaitMetric(fault.afterMetric());
     }
     var logWatcher = new LogWatcher(context.listTargetHosts());
     listener.accept("FAULT: " + describeFault());
@@ -97,6 +101,19 @@ public record FaultExecution(
           describeFault(),
           pattern);
       Thread.sleep(LOG_POLL_INTERVAL);
+    }
+  }
+
+  private void awaitMetric(ScheduledFault.MetricThreshold threshold) throws InterruptedException {
+    while (context.cluster().sumMetric(context.listTargetHosts(), threshold.series())
+        < threshold.atLeast()) {
+      checkState(
+          System.nanoTime() < endNanos,
+          "The %s was not injected: %s stayed below %s",
+          describeFault(),
+          threshold.series(),
+          threshold.atLeast());
+      Thread.sleep(METRIC_POLL_INTERVAL);
     }
   }
 

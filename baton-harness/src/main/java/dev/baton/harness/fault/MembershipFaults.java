@@ -40,7 +40,7 @@ final class MembershipFaults {
 
     @Override
     public FaultImpact getImpact() {
-      return FaultImpact.NO_EXPOSURE;
+      return FaultImpact.SERVER_REMOVAL;
     }
   }
 }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param at the time from the end of the warm-up
  * @param duration the time from the injection to the heal; null if the fault is never healed
  * @param afterLog delays the injection until, after {@code at}, a target server logs a match
+ * @param afterMetric delays the injection until, after {@code at}, a metric has reached a value
  * @param expectLog what a target server must log between the injection and the end of the load
  * @param stopsQuorum whether the cluster may be unable to commit while this fault lasts
  */
@@ -24,8 +25,17 @@ public record ScheduledFault(
     HostSelector target,
     Fault inject,
     @Nullable Pattern afterLog,
+    @Nullable MetricThreshold afterMetric,
     @Nullable Pattern expectLog,
     boolean stopsQuorum) {
+
+  /** A minimum for the sum, over the target servers, of the series that start with a prefix. */
+  public record MetricThreshold(String series, double atLeast) {
+    public MetricThreshold {
+      checkArgument(
+          series != null && atLeast > 0, "after_metric needs series and a positive at_least");
+    }
+  }
 
   public ScheduledFault {
     at = requireNonNullElse(at, Duration.ZERO);
@@ -58,13 +68,14 @@ public record ScheduledFault(
         target,
         inject,
         afterLog,
+        afterMetric,
         expectLog,
         stopsQuorum);
   }
 
   ScheduledFault withTimeAndTarget(Duration newTime, HostSelector newTarget) {
     return new ScheduledFault(
-        newTime, duration, newTarget, inject, afterLog, expectLog, stopsQuorum);
+        newTime, duration, newTarget, inject, afterLog, afterMetric, expectLog, stopsQuorum);
   }
 
   Duration getEndTime() {

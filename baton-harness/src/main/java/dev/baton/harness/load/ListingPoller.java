@@ -87,7 +87,8 @@ final class ListingPoller {
     callsOfCurrentPoll.add(call);
     Long listedNanos = listedNanosByCall.putIfAbsent(call, nowNanos);
     if (listedNanos == null) {
-      recorder.accept(new ListingChanged(call.taskIndex(), call.stepIndex(), nowNanos, true));
+      recorder.accept(
+          new ListingChanged(call.taskIndex(), call.stepIndex(), nowNanos, true, effect.reason()));
     } else if (nowNanos - listedNanos >= operatorDelay.toNanos()
         && !reviewedCalls.contains(call)
         && operator.tryReviewEffect(effect)) {
@@ -100,7 +101,8 @@ final class ListingPoller {
       if (!callsOfCurrentPoll.contains(call)) {
         listedNanosByCall.remove(call);
         reviewedCalls.remove(call);
-        recorder.accept(new ListingChanged(call.taskIndex(), call.stepIndex(), nowNanos, false));
+        recorder.accept(
+            new ListingChanged(call.taskIndex(), call.stepIndex(), nowNanos, false, ""));
       }
     }
     recorder.accept(new ListingRead(nowNanos, callsOfCurrentPoll.size()));

@@ -69,9 +69,7 @@ final class TaskStarter {
         });
   }
 
-  /**
-   * Payloads are a function of the seed, so every attempt sends the same bytes and none is kept.
-   */
+  /** Payloads are a function of the seed, so every attempt sends the same bytes. */
   private CallRequest createCall(LiveTask task, int stepIndex) {
     long reference = murmurHash3(murmurHash3(seed) + (long) task.taskIndex * Long.SIZE + stepIndex);
     return new CallRequest(

@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 public final class ProviderProcess implements AutoCloseable {
   private static final int EVENT_LOOP_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 6);
-  private static final int MAX_STREAMS_PER_CONNECTION = 1000;
   private static final int CONNECTION_WINDOW_BYTES = 4 << 20;
 
   private final ProviderProcessConfig config;
@@ -98,12 +97,6 @@ public final class ProviderProcess implements AutoCloseable {
       var lagMonitor = new LagMonitor(Component.PROVIDERS, writer);
       vertx.setPeriodic(LagMonitor.INTERVAL.toMillis(), _ -> lagMonitor.run());
     }
-    var options =
-        new HttpServerOptions()
-            .setInitialSettings(
-                new Http2Settings().setMaxConcurrentStreams(MAX_STREAMS_PER_CONNECTION))
-            .setHttp2ConnectionWindowSize(CONNECTION_WINDOW_BYTES)
-            .setHttp2RstFloodMaxRstFramePerWindow(Integer.MAX_VALUE);
     List<Future<HttpServer>> servers = new ArrayList<>();
     for (SimulatedProvider provider : providers) {
       int index = servers.size();
@@ -112,7 +105,7 @@ public final class ProviderProcess implements AutoCloseable {
       var endpoint = new ProviderEndpoint(vertx, provider, index, recorder, random);
       servers.add(
           vertx
-              .createHttpServer(options)
+              .createHttpServer(createServerOptions(provider))
               // Faults break connections, and the affected calls are recorded.
               .connectionHandler(connection -> connection.exceptionHandler(_ -> {}))
               .requestHandler(endpoint)
@@ -120,6 +113,14 @@ public final class ProviderProcess implements AutoCloseable {
               .onSuccess(server -> providerPorts[index] = server.actualPort()));
     }
     return Future.all(servers);
+  }
+
+  private static HttpServerOptions createServerOptions(SimulatedProvider provider) {
+    int maxStreamCount = provider.getSettings().maxStreamsPerConnection();
+    return new HttpServerOptions()
+        .setInitialSettings(new Http2Settings().setMaxConcurrentStreams(maxStreamCount))
+        .setHttp2ConnectionWindowSize(CONNECTION_WINDOW_BYTES)
+        .setHttp2RstFloodMaxRstFramePerWindow(Integer.MAX_VALUE);
   }
 
   private void handleControlRequest(HttpServerRequest request) {

@@ -139,7 +139,7 @@ public sealed interface Event {
   }
 
   /** An effect appeared in the listing of unresolved effects, or disappeared from it. */
-  record ListingChanged(int taskIndex, int stepIndex, long timeNanos, boolean listed)
+  record ListingChanged(int taskIndex, int stepIndex, long timeNanos, boolean listed, String reason)
       implements Event {}
 
   /** A client read the whole listing of unresolved effects. */

@@ -1,5 +1,7 @@
 package dev.baton.harness.record;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.baton.harness.record.Event.CallArrived;
 import dev.baton.harness.record.Event.CallEnded;
 import dev.baton.harness.record.Event.Disposition;
@@ -82,6 +84,7 @@ final class EventCodec {
       case ListingChanged change -> {
         out.put(LISTING_CHANGED).put((byte) change.stepIndex()).putLong(change.timeNanos());
         out.put((byte) (change.listed() ? 1 : 0));
+        writeText(change.reason(), out);
       }
       case ListingRead listing ->
           out.put(LISTING_READ).putLong(listing.timeNanos()).putInt(listing.effectCount());
@@ -143,7 +146,8 @@ final class EventCodec {
               readEnum(ReplyCode.values(), in));
       case STATUS_READ -> readStatusRead(taskIndex, in);
       case FINAL_STATUS_READ -> new FinalStatusRead(readStatusRead(taskIndex, in), readSteps(in));
-      case LISTING_CHANGED -> new ListingChanged(taskIndex, in.get(), in.getLong(), in.get() != 0);
+      case LISTING_CHANGED ->
+          new ListingChanged(taskIndex, in.get(), in.getLong(), in.get() != 0, readText(in));
       case LISTING_READ -> new ListingRead(in.getLong(), in.getInt());
       case SIGNAL_BURST_STARTED -> new SignalBurstStarted(in.getLong());
       case HARNESS_LAGGED ->
@@ -198,6 +202,19 @@ final class EventCodec {
               in.getLong()));
     }
     return steps;
+  }
+
+  /** Truncates the text, which is only shown in reports, to keep the frame within its limit. */
+  private static void writeText(String text, ByteBuffer out) {
+    byte[] bytes = text.getBytes(UTF_8);
+    int length = Math.min(bytes.length, Byte.MAX_VALUE);
+    out.put((byte) length).put(bytes, 0, length);
+  }
+
+  private static String readText(ByteBuffer in) {
+    byte[] bytes = new byte[in.get()];
+    in.get(bytes);
+    return new String(bytes, UTF_8);
   }
 
   private static <T> T readEnum(T[] constants, ByteBuffer in) {

@@ -4,6 +4,7 @@ import dev.baton.harness.check.LatencySamples;
 import dev.baton.harness.check.ResourceSample.Role;
 import dev.baton.harness.check.TaskExample;
 import java.util.List;
+import java.util.Map;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -12,15 +13,18 @@ import org.jspecify.annotations.Nullable;
  * measurement. A figure without observations is NaN, and one that never ended is infinite.
  *
  * @param takeoverSeconds the longest takeover of any fault or heal that left a quorum
+ * @param medianTakeoverSeconds the median over the faults, without the heals
  * @param total the whole measurement; its latencies leave out the takeovers
  * @param stallCountBeforeFaults how often too many tasks were overdue before any fault
  */
 public record Figures(
     double takeoverSeconds,
+    double medianTakeoverSeconds,
     Phase total,
     Latency callDelayWithTakeovers,
     double startFractionWithin15Seconds,
     int stallCountBeforeFaults,
+    List<Stall> stalls,
     List<Transition> transitions,
     List<Phase> phases,
     List<Provider> providers,
@@ -65,6 +69,19 @@ public record Figures(
       boolean quorumLost,
       @Nullable Exposure exposure) {}
 
+  /**
+   * A period in which over 0.1% of the live tasks had an overdue call.
+   *
+   * @param callCountsByRegion the overdue calls, by the region that sent them in the end
+   * @param callCountsByTrigger the overdue calls, by what they followed
+   */
+  public record Stall(
+      double startSeconds,
+      double endSeconds,
+      int peakOverdueTaskCount,
+      Map<String, Long> callCountsByRegion,
+      Map<String, Long> callCountsByTrigger) {}
+
   /** The calls that a fault exposed, by what became of them. */
   public record Exposure(
       double resolutionSeconds, int reconciledCount, int operatorCount, int unresolvedCount) {}
@@ -94,9 +111,18 @@ public record Figures(
       int peakQueriesPerSecond,
       int queriesOverCapCount) {}
 
-  /** One process, over all its restarts. */
+  /**
+   * One process, over all its restarts. Growth compares the peaks of the middle and the last third
+   * of the longest period without a fault or heal.
+   */
   public record ProcessUsage(
-      String name, Role role, double meanCores, long peakResidentBytes, long peakDiskBytes) {}
+      String name,
+      Role role,
+      double meanCores,
+      long peakResidentBytes,
+      long peakDiskBytes,
+      double residentGrowthPercent,
+      double diskGrowthPercent) {}
 
   /** How long it took until every signalled task had reached a provider or was listed. */
   public record SignalBurst(long taskCount, double recoverySeconds) {}

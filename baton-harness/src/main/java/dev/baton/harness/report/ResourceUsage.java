@@ -11,6 +11,7 @@ import dev.baton.harness.report.Figures.ProcessUsage;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
 
 /** Computes CPU time and peak sizes from the samples of each process. */
 final class ResourceUsage {
@@ -33,7 +34,7 @@ final class ResourceUsage {
         .orElse(Double.NaN);
   }
 
-  List<ProcessUsage> describeProcesses(Range<Long> period) {
+  List<ProcessUsage> describeProcesses(Range<Long> period, Range<Long> growthPeriod) {
     return samplesByProcess.stream()
         .map(
             samples ->
@@ -43,8 +44,29 @@ final class ResourceUsage {
                     computeCpuNanos(samples, period)
                         / (period.upperEndpoint() - period.lowerEndpoint()),
                     samples.stream().mapToLong(ResourceSample::residentBytes).reduce(0, Math::max),
-                    samples.stream().mapToLong(ResourceSample::diskBytes).reduce(0, Math::max)))
+                    samples.stream().mapToLong(ResourceSample::diskBytes).reduce(0, Math::max),
+                    computeGrowthPercent(samples, growthPeriod, ResourceSample::residentBytes),
+                    computeGrowthPercent(samples, growthPeriod, ResourceSample::diskBytes)))
         .toList();
+  }
+
+  private static double computeGrowthPercent(
+      List<ResourceSample> samples, Range<Long> period, ToDoubleFunction<ResourceSample> size) {
+    long endNanos = period.upperEndpoint();
+    long thirdNanos = (endNanos - period.lowerEndpoint()) / 3;
+    double middlePeak =
+        findPeak(samples, Range.closedOpen(endNanos - 2 * thirdNanos, endNanos - thirdNanos), size);
+    double lastPeak = findPeak(samples, Range.closedOpen(endNanos - thirdNanos, endNanos), size);
+    return 100 * (lastPeak - middlePeak) / middlePeak;
+  }
+
+  private static double findPeak(
+      List<ResourceSample> samples, Range<Long> period, ToDoubleFunction<ResourceSample> size) {
+    return samples.stream()
+        .filter(sample -> period.contains(sample.timeNanos()))
+        .mapToDouble(size)
+        .max()
+        .orElse(Double.NaN);
   }
 
   /** Spreads the CPU time between two samples evenly over their interval. */

@@ -1,31 +1,60 @@
 package dev.baton.harness.report;
 
 import static dev.baton.harness.check.TimeSeries.RESOLUTION_NANOS;
+import static dev.baton.harness.check.Times.computeSeconds;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 
+import com.google.common.collect.Range;
 import dev.baton.harness.check.Measurements;
+import dev.baton.harness.check.OverdueCall;
+import dev.baton.harness.check.RunDescription;
+import dev.baton.harness.report.Figures.Stall;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.LongToIntFunction;
 
 /** Finds the stalls: the periods in which over 0.1% of the live tasks have an overdue call. */
-record TakeoverFinder(LongToIntFunction liveTaskCounts, LongToIntFunction overdueTaskCounts) {
-  TakeoverFinder(Measurements measurements) {
-    this(measurements.liveTasks.computeCounts(), measurements.overdueTasks.computeCounts());
+final class StallFinder {
+  private final RunDescription run;
+  private final List<OverdueCall> overdueCalls;
+  private final LongToIntFunction liveTaskCounts;
+  private final LongToIntFunction overdueTaskCounts;
+
+  StallFinder(RunDescription run, Measurements measurements) {
+    this.run = run;
+    overdueCalls = measurements.overdueCalls;
+    liveTaskCounts = measurements.liveTasks.computeCounts();
+    overdueTaskCounts = measurements.overdueTasks.computeCounts();
   }
 
-  /** Returns the end of each stall in a period. The last one may outlast the period. */
-  List<Long> findStallEnds(long fromNanos, long toNanos) {
-    List<Long> endNanos = new ArrayList<>();
-    boolean wasStalled = false;
-    for (long timeNanos = fromNanos;
-        timeNanos < toNanos || wasStalled;
-        timeNanos += RESOLUTION_NANOS) {
-      if (wasStalled && !isStalled(timeNanos)) {
-        endNanos.add(timeNanos);
+  /** Returns the stalls of a period. The last one may outlast the period. */
+  List<Range<Long>> findStalls(long fromNanos, long toNanos) {
+    List<Range<Long>> stalls = new ArrayList<>();
+    for (long timeNanos = fromNanos; timeNanos < toNanos; timeNanos += RESOLUTION_NANOS) {
+      long startNanos = timeNanos;
+      while (isStalled(timeNanos)) {
+        timeNanos += RESOLUTION_NANOS;
       }
-      wasStalled = isStalled(timeNanos);
+      if (timeNanos > startNanos) {
+        stalls.add(Range.closedOpen(startNanos, timeNanos));
+      }
     }
-    return endNanos;
+    return stalls;
+  }
+
+  List<Stall> describeStalls() {
+    return findStalls(run.measurementStartNanos(), run.measurementEndNanos()).stream()
+        .map(this::describeStall)
+        .toList();
+  }
+
+  int getLiveTaskCount(long timeNanos) {
+    return liveTaskCounts.applyAsInt(timeNanos);
   }
 
   int findPeakOverdueCount(long fromNanos, long toNanos) {
@@ -34,6 +63,26 @@ record TakeoverFinder(LongToIntFunction liveTaskCounts, LongToIntFunction overdu
       peakCount = Math.max(peakCount, overdueTaskCounts.applyAsInt(timeNanos));
     }
     return peakCount;
+  }
+
+  private Stall describeStall(Range<Long> period) {
+    long startNanos = period.lowerEndpoint();
+    long endNanos = period.upperEndpoint();
+    List<OverdueCall> calls =
+        overdueCalls.stream()
+            .filter(call -> call.startNanos() < endNanos && call.endNanos() > startNanos)
+            .toList();
+    return new Stall(
+        computeSeconds(run.measurementStartNanos(), startNanos),
+        computeSeconds(run.measurementStartNanos(), endNanos),
+        findPeakOverdueCount(startNanos, endNanos),
+        countCalls(calls, call -> run.getRegionName(call.regionIndex())),
+        countCalls(calls, call -> call.trigger().name().toLowerCase(Locale.ROOT)));
+  }
+
+  private static Map<String, Long> countCalls(
+      List<OverdueCall> calls, Function<OverdueCall, String> classifier) {
+    return calls.stream().collect(groupingBy(classifier, TreeMap::new, counting()));
   }
 
   private boolean isStalled(long timeNanos) {

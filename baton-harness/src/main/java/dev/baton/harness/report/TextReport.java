@@ -3,13 +3,7 @@ package dev.baton.harness.report;
 import static dev.baton.harness.report.TextTable.formatCount;
 import static dev.baton.harness.report.TextTable.formatNumber;
 
-import com.google.common.collect.Iterables;
 import dev.baton.harness.check.TaskExample;
-import dev.baton.harness.report.Figures.Exposure;
-import dev.baton.harness.report.Figures.Latency;
-import dev.baton.harness.report.Figures.Phase;
-import dev.baton.harness.report.Figures.ProcessUsage;
-import dev.baton.harness.report.Figures.Transition;
 import dev.baton.harness.report.Report.RuleResult;
 import java.util.List;
 import java.util.Locale;
@@ -26,11 +20,7 @@ final class TextReport {
     output.appendCounts(report);
     Figures figures = report.figures();
     if (figures != null) {
-      output.appendProcesses(figures);
-      output.appendProviders(figures);
-      output.appendPhases(figures);
-      output.appendTransitions(figures);
-      output.appendOtherFigures(figures);
+      new FigureFormatter(figures, output.text).appendFigures();
     }
     output.appendHarnessHealth(report.harness());
     output.appendVerdict(report);
@@ -62,122 +52,6 @@ final class TextReport {
     table.appendTo(text);
   }
 
-  private void appendProcesses(Figures figures) {
-    var table = new TextTable("Process", "cores", "peak resident MiB", "peak disk MiB");
-    for (ProcessUsage process : figures.processes()) {
-      table.addRow(
-          process.name(),
-          formatNumber(process.meanCores(), 2),
-          formatCount(process.peakResidentBytes() >> 20),
-          formatCount(process.peakDiskBytes() >> 20));
-    }
-    table.appendTo(text);
-  }
-
-  private void appendProviders(Figures figures) {
-    var table =
-        new TextTable(
-            "Provider",
-            "call delay p50/p99 ms",
-            "status queries",
-            "cap/s",
-            "busy/s",
-            "peak/s",
-            "429 replies");
-    for (Figures.Provider provider : figures.providers()) {
-      table.addRow(
-          provider.name(),
-          formatLatency(provider.callDelay()),
-          formatCount(provider.statusQueryCount()),
-          formatCount(provider.statusQueryCap()),
-          formatNumber(provider.busyQueriesPerSecond(), 0),
-          formatCount(provider.peakQueriesPerSecond()),
-          formatCount(provider.queriesOverCapCount()));
-    }
-    table.appendTo(text);
-  }
-
-  private void appendPhases(Figures figures) {
-    var table =
-        new TextTable(
-            "Phase (p50/p99 ms, without takeovers)",
-            "seconds",
-            "calls/s",
-            "call delay",
-            "start",
-            "read",
-            "CPU us/call");
-    for (Phase phase : Iterables.concat(figures.phases(), List.of(figures.total()))) {
-      table.addRow(
-          phase.description(),
-          formatNumber(phase.startSeconds(), 0) + "-" + formatNumber(phase.endSeconds(), 0),
-          formatNumber(phase.callsPerSecond(), 0),
-          formatLatency(phase.callDelay()),
-          formatLatency(phase.startLatency()),
-          formatLatency(phase.readLatency()),
-          formatNumber(phase.cpuMicrosPerCall(), 0));
-    }
-    table.appendTo(text);
-  }
-
-  private void appendTransitions(Figures figures) {
-    var table =
-        new TextTable(
-            "Fault or heal",
-            "at s",
-            "takeover s",
-            "stalls",
-            "first ends s",
-            "resolution s",
-            "reconciled",
-            "operator",
-            "unresolved");
-    for (Transition transition : figures.transitions()) {
-      String description =
-          transition.description() + (transition.quorumLost() ? " (no quorum)" : "");
-      String time = formatNumber(transition.timeSeconds(), 1);
-      String takeover = formatNumber(transition.takeoverSeconds(), 2);
-      List<Double> stallEnds = transition.stallEndSeconds();
-      String stallCount = formatCount(stallEnds.size());
-      String firstStallEnd =
-          formatNumber(stallEnds.isEmpty() ? Double.NaN : stallEnds.getFirst(), 2);
-      Exposure exposure = transition.exposure();
-      if (exposure == null) {
-        table.addRow(description, time, takeover, stallCount, firstStallEnd);
-      } else {
-        table.addRow(
-            description,
-            time,
-            takeover,
-            stallCount,
-            firstStallEnd,
-            formatNumber(exposure.resolutionSeconds(), 2),
-            formatCount(exposure.reconciledCount()),
-            formatCount(exposure.operatorCount()),
-            formatCount(exposure.unresolvedCount()));
-      }
-    }
-    table.appendTo(text);
-  }
-
-  private void appendOtherFigures(Figures figures) {
-    Latency delay = figures.callDelayWithTakeovers();
-    appendLine(
-        "Call delay with takeovers: p50/p99 %s ms, longest %s ms"
-            .formatted(formatLatency(delay), formatNumber(delay.maxMillis(), 0)));
-    appendLine(
-        "Starts acknowledged within 15 s: %s%%"
-            .formatted(formatNumber(100 * figures.startFractionWithin15Seconds(), 3)));
-    appendLine("Stalls before any fault: " + figures.stallCountBeforeFaults());
-    if (figures.signalBurst() != null) {
-      appendLine(
-          "Signal burst: %s tasks had reached a provider or were listed after %s s"
-              .formatted(
-                  formatCount(figures.signalBurst().taskCount()),
-                  formatNumber(figures.signalBurst().recoverySeconds(), 2)));
-    }
-  }
-
   private void appendHarnessHealth(HarnessHealth health) {
     appendLine(
         health.keptUp()
@@ -201,6 +75,7 @@ final class TextReport {
     for (RuleResult result : report.rules()) {
       for (TaskExample example : result.examples()) {
         appendLine("Violation of %s by %s".formatted(result.promise(), example.message()));
+        example.history().forEach(line -> appendLine("    " + line));
       }
     }
     report.failures().forEach(failure -> appendLine("Failure: " + failure));
@@ -221,11 +96,5 @@ final class TextReport {
 
   private void appendLine(String line) {
     text.append(line).append('\n');
-  }
-
-  private static String formatLatency(Latency latency) {
-    return latency.count() == 0
-        ? "n/a"
-        : formatNumber(latency.p50Millis(), 0) + "/" + formatNumber(latency.p99Millis(), 0);
   }
 }

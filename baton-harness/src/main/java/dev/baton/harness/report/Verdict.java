@@ -3,19 +3,23 @@ package dev.baton.harness.report;
 import static dev.baton.harness.report.TextTable.formatNumber;
 
 import dev.baton.harness.check.Expectations;
+import dev.baton.harness.check.Expectations.ResourceLimits;
 import dev.baton.harness.check.FaultEvent;
 import dev.baton.harness.check.FaultImpact;
 import dev.baton.harness.check.Findings;
 import dev.baton.harness.check.Findings.Counter;
 import dev.baton.harness.check.HistoryChecker;
+import dev.baton.harness.check.ResourceSample.Role;
 import dev.baton.harness.check.Rule;
 import dev.baton.harness.check.RunDescription;
 import dev.baton.harness.client.TaskClient;
+import dev.baton.harness.report.Figures.ProcessUsage;
 import dev.baton.harness.report.Figures.Transition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Lists why a run has failed: a violated rule, a test of nothing, or a missed expectation. */
@@ -42,6 +46,10 @@ final class Verdict {
     figures.transitions().forEach(verdict::checkTransition);
     verdict.checkWholeRun(figures);
     figures.providers().forEach(verdict::checkProvider);
+    ResourceLimits limits = run.expectations().resources();
+    if (limits != null) {
+      verdict.checkResources(figures, limits);
+    }
     return List.copyOf(verdict.failures);
   }
 
@@ -114,6 +122,14 @@ final class Verdict {
             .formatted(
                 formatNumber(callsPerSecond, 0),
                 formatNumber(expectations.minCallsPerSecond(), 0)));
+    requireAtMost(
+        "The median takeover", figures.medianTakeoverSeconds(), expectations.maxMedianTakeover());
+    int staleCount = findings.getCount(Counter.DELAYED_STALE_CALLS);
+    Integer maxStaleCount = expectations.maxDelayedStaleCalls();
+    requireThat(
+        maxStaleCount == null || staleCount <= maxStaleCount,
+        "%s delayed calls had a superseded epoch, expected at most %s"
+            .formatted(staleCount, maxStaleCount));
     int movedCount = findings.getCount(Counter.TASKS_WITH_NEW_OWNER);
     requireThat(
         !expectations.ownersUnchanged() || movedCount == 0,
@@ -136,16 +152,60 @@ final class Verdict {
           "The call delay p99 of " + provider.name(),
           provider.callDelay().p99Millis() / 1000,
           expectations.maxCallDelayP99());
+      requireAtMost(
+          "The call delay p50 of " + provider.name(),
+          provider.callDelay().p50Millis() / 1000,
+          expectations.maxCallDelayP50());
     }
+  }
+
+  private void checkResources(Figures figures, ResourceLimits limits) {
+    requireAtMost(
+        "The CPU per call", figures.total().cpuMicrosPerCall(), limits.maxCpuMicrosPerCall(), "us");
+    requireAtMost(
+        "A server's CPU use",
+        findServerMaximum(figures, ProcessUsage::meanCores),
+        limits.maxCores(),
+        "cores");
+    requireAtMost(
+        "A server's resident memory",
+        findServerMaximum(figures, ProcessUsage::peakResidentBytes) / (1 << 20),
+        limits.maxResidentMib(),
+        "MiB");
+    requireAtMost(
+        "A server's memory growth",
+        findServerMaximum(figures, ProcessUsage::residentGrowthPercent),
+        limits.maxResidentGrowthPercent(),
+        "%");
+    requireAtMost(
+        "A server's disk growth",
+        findServerMaximum(figures, ProcessUsage::diskGrowthPercent),
+        limits.maxDiskGrowthPercent(),
+        "%");
+  }
+
+  /** Skips servers that were down. Without any other, the result is NaN, which meets no limit. */
+  private static double findServerMaximum(Figures figures, ToDoubleFunction<ProcessUsage> figure) {
+    return figures.processes().stream()
+        .filter(process -> process.role() == Role.SERVER)
+        .mapToDouble(figure)
+        .filter(value -> !Double.isNaN(value))
+        .max()
+        .orElse(Double.NaN);
   }
 
   private void requireAtMost(String subject, double seconds, @Nullable Duration limit) {
     if (limit != null) {
-      double limitSeconds = limit.toNanos() / 1e9;
+      requireAtMost(subject, seconds, limit.toNanos() / 1e9, "s");
+    }
+  }
+
+  private void requireAtMost(String subject, double value, @Nullable Double limit, String unit) {
+    if (limit != null) {
       requireThat(
-          seconds <= limitSeconds,
-          "%s is %s s, expected at most %s s"
-              .formatted(subject, formatNumber(seconds, 2), formatNumber(limitSeconds, 2)));
+          value <= limit,
+          "%s is %s %s, expected at most %s %s"
+              .formatted(subject, formatNumber(value, 2), unit, formatNumber(limit, 2), unit));
     }
   }
 

@@ -34,7 +34,8 @@ public record ProviderSettings(
     Double declineFraction,
     Double unavailableFraction,
     Double lostReplyFraction,
-    Integer replyBytes) {
+    Integer replyBytes,
+    Integer maxStreamsPerConnection) {
 
   public ProviderSettings {
     checkArgument(!Strings.isNullOrEmpty(name), "A provider needs a name");
@@ -55,6 +56,8 @@ public record ProviderSettings(
         resolveValue("unavailable_fraction", unavailableFraction, 0.005, FRACTION);
     lostReplyFraction = resolveValue("lost_reply_fraction", lostReplyFraction, 0.001, FRACTION);
     replyBytes = resolveValue("reply_bytes", replyBytes, 1000, Range.closed(0, 1 << 20));
+    maxStreamsPerConnection =
+        resolveValue("max_streams_per_connection", maxStreamsPerConnection, 1000, Range.atLeast(1));
   }
 
   /** Returns Zimlo's four providers. The smallest one does not deduplicate. */
@@ -86,6 +89,7 @@ public record ProviderSettings(
         declineFraction,
         unavailableFraction,
         lostReplyFraction,
-        replyBytes);
+        replyBytes,
+        maxStreamsPerConnection);
   }
 }

@@ -210,7 +210,8 @@ public final class HistoryBuilder {
     }
 
     public Task listEffect(int stepIndex, double seconds) {
-      events.add(new ListingChanged(taskIndex, stepIndex, toNanos(seconds), true));
+      events.add(
+          new ListingChanged(taskIndex, stepIndex, toNanos(seconds), true, "gateway_unreachable"));
       return this;
     }
 

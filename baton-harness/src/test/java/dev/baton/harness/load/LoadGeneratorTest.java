@@ -37,7 +37,19 @@ class LoadGeneratorTest {
   private static final List<ProviderSettings> PROVIDERS =
       List.of(
           new ProviderSettings(
-              "card", 1.0, false, null, 0, Duration.ofMillis(10), null, null, 0.1, 0.0, 0.05, 200));
+              "card",
+              1.0,
+              false,
+              null,
+              0,
+              Duration.ofMillis(10),
+              null,
+              null,
+              0.1,
+              0.0,
+              0.05,
+              200,
+              null));
   private static final WorkloadSettings WORKLOAD =
       new WorkloadSettings(
           1L,

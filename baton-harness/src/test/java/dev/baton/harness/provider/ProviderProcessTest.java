@@ -47,9 +47,10 @@ class ProviderProcessTest {
     Duration latency = Duration.ofMillis(2);
     var reliable =
         new ProviderSettings(
-            "reliable", 1.0, true, null, 500, latency, null, null, 0.0, 0.0, 0.0, 200);
+            "reliable", 1.0, true, null, 500, latency, null, null, 0.0, 0.0, 0.0, 200, null);
     var lossy =
-        new ProviderSettings("lossy", 1.0, false, null, 0, latency, null, null, 0.0, 0.0, 1.0, 200);
+        new ProviderSettings(
+            "lossy", 1.0, false, null, 0, latency, null, null, 0.0, 0.0, 1.0, 200, null);
     providers =
         ProviderProcess.start(
             new ProviderProcessConfig(

@@ -34,10 +34,13 @@ import dev.baton.harness.report.Figures.Exposure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import javax.xml.parsers.DocumentBuilderFactory;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReportTest {
   private final HistoryBuilder history = new HistoryBuilder();
@@ -87,6 +90,64 @@ class ReportTest {
     assertThat(computeFigures().transitions().getFirst().stallEndSeconds())
         .containsExactly(2.5, 10.0);
     assertThat(computeFigures().mostDelayedTasks()).hasSize(2);
+  }
+
+  @Test
+  void listsEachStallWithRegionsAndTriggersOfItsCalls() throws IOException {
+    runDelayedTask(10.2, 12.5);
+    runDelayedTask(10.4, 12);
+    history
+        .startTask(14, CALL, SLEEP, CALL, PARALLEL_CALL)
+        .setOwner(REGION_B, 2)
+        .sendCall(0, 14.2, 15)
+        .sendCall(2, 21, 22)
+        .sendCall(3, 21, 22)
+        .readCompletedStatus(23);
+
+    assertThat(computeFigures().stalls())
+        .containsExactly(
+            new Figures.Stall(11.3, 12.5, 2, Map.of("b", 2L), Map.of("start", 2L)),
+            new Figures.Stall(19, 21, 1, Map.of("b", 2L), Map.of("sleep", 2L)));
+  }
+
+  @Test
+  void printsHistoryOfEffectListedWithoutFault() throws IOException {
+    history.startTask(1, CALL).sendCall(0, 1.2, 2).listEffect(0, 3).readCompletedStatus(11);
+
+    assertThat(createReport().formatText())
+        .containsSubsequence(
+            "Violation of P6",
+            "1.200 s call-0 arrived",
+            "3.000 s call-0 listed: reason=gateway_unreachable",
+            "10.000 s FAULT",
+            "final read");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"19, true", "40, false"})
+  void requiresDiskUseToStopGrowingDuringOutage(int growthEndSeconds, boolean expectedToPass)
+      throws IOException {
+    runDelayedTask(1, 1.2);
+    for (int seconds = 0; seconds < 40; seconds++) {
+      history.addResourceSample(
+          new ResourceSample(
+              toNanos(seconds), Role.SERVER, "b1", 1, 0, 0, Math.min(seconds, growthEndSeconds)));
+    }
+    Expectations expectations =
+        new ObjectMapper()
+            .convertValue(
+                Map.of("resources", Map.of("maxDiskGrowthPercent", 10)), Expectations.class);
+
+    assertThat(history.createReport(directory, expectations).passed()).isEqualTo(expectedToPass);
+  }
+
+  @Test
+  void requiresTakeoverAfterFailedServerWasRemoved() throws IOException {
+    history.addFault(FaultImpact.SERVER_CRASH, "c", 20, 22);
+    assertThat(computeFigures().transitions()).anyMatch(Figures.Transition::quorumLost);
+
+    history.addFault(FaultImpact.SERVER_REMOVAL, "a", 15, 16);
+    assertThat(computeFigures().transitions()).noneMatch(Figures.Transition::quorumLost);
   }
 
   @Test
@@ -202,11 +263,25 @@ class ReportTest {
             Event.QueryAnswer.OVER_CAP));
     var expectations =
         new Expectations(
-            Duration.ofSeconds(2), null, null, null, null, 600, true, true, true, true);
+            Duration.ofSeconds(2),
+            Duration.ofSeconds(1),
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            600,
+            true,
+            true,
+            true,
+            true);
 
     assertThat(history.createReport(directory, expectations).failures())
         .containsExactlyInAnyOrder(
             "The takeover after <fault> of a is 2.50 s, expected at most 2.00 s",
+            "The median takeover is 2.50 s, expected at most 1.00 s",
             "The providers completed 0 calls/s, expected at least 600",
             "1 tasks changed their owner",
             "1 status queries exceeded the cap of airline",

@@ -88,12 +88,6 @@ final class RestateSystem implements SystemUnderTest {
     return setup.tryCompleteSetup() && setup.isIngressReady(layout.getServerUrl(host));
   }
 
-  /** Restate has no such counter. */
-  @Override
-  public long countStaleRefusals(HostId host) {
-    return 0;
-  }
-
   @Override
   public TaskClient createClient() {
     return new RestateClient(Topology.REGIONS.stream().map(layout::listServerUrls).toList());
