@@ -13,4 +13,5 @@ providers:
   - {name: email, call_share: 0.02, deduplicates: false}
 faults:
   - {at: 5s, target: a, inject: {kind: crash}}
-expect: {query_cap_respected: true, min_calls_per_second: null}
+# The resolution limit is the takeover, 30,000 queries at 90% of the cap, and 10 s.
+expect: {max_resolution: 80s, query_cap_respected: true, min_calls_per_second: null}

@@ -8,3 +8,4 @@ workload: {preload_duration: 35s}
 faults:
   - {at: 5s, duration: 15s, target: c, inject: {kind: crash, disk: empty}}
   - {at: 110s, target: b, inject: {kind: isolate}}
+expect: {max_takeover: 3s, max_heal_takeover: 0s}

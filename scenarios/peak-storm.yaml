@@ -12,4 +12,4 @@ workload:
 faults:
   - {at: 5s, target: a, inject: {kind: crash}}
   - {at: 5s, duration: 0s, target: a, inject: {kind: signal_waiting_tasks}}
-expect: {max_signal_burst: 2m, min_calls_per_second: null}
+expect: {max_signal_burst: 30s, min_calls_per_second: null}

@@ -17,6 +17,6 @@ random_faults:
     - {duration: 10s, inject: {kind: isolate}}
     - {duration: 10s, inject: {kind: cut_link, direction: inbound}}
     - {duration: 10s, inject: {kind: cut_link, direction: outbound}}
-    - {duration: 10s, inject: {kind: cut_providers}}
+    - {duration: 10s, inject: {kind: cut_providers}, after_metric: {series: baton_shard_leaders, at_least: 1}}
     - {duration: 10s, inject: {kind: shift_clock, offset_seconds: -600}}
     - {duration: 5s, inject: {kind: degrade_provider, provider: card, condition: down}}
