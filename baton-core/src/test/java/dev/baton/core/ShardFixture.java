@@ -177,7 +177,8 @@ abstract class ShardFixture {
 
   Command.Builder buildResolution(Outcome outcome) {
     String effectKey = getSnapshot(TASK_ID).getEvents(1).getStepScheduled().getEffectKey();
-    StepId step = executeQuery(Query.newBuilder().setFindEffectKey(effectKey)).getEffectStep();
+    StepId step =
+        executeQuery(Query.newBuilder().setFindEffectKey(effectKey)).getEffect().getStep();
     return Command.newBuilder()
         .setResolveEffect(
             ResolveEffect.newBuilder()

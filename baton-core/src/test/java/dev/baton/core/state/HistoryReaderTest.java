@@ -15,7 +15,7 @@ final class HistoryReaderTest {
   private long appliedIndex;
 
   @Test
-  void returnsRequestedRangeRegardlessOfCachedPrefix() {
+  void returnsRequestedRange() {
     HistoryEvent first = writeEvent(1, 0);
     assertThat(reader.readEvents(1, 0, 1)).containsExactly(first);
 
@@ -28,7 +28,7 @@ final class HistoryReaderTest {
   }
 
   @Test
-  void rejectsIncompleteHistoryWithoutCachingIt() {
+  void rejectsIncompleteHistory() {
     HistoryEvent second = writeEvent(1, 1);
     assertThatIllegalStateException().isThrownBy(() -> reader.readEvents(1, 0, 2));
 

@@ -70,7 +70,10 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
             : result.setCode(ResultCode.RESULT_CODE_TASK_NOT_FOUND);
       }
       case FIND_EFFECT_KEY ->
-          result.setEffectStep(StepId.newBuilder().setTaskId(taskId).setStepIndex(1));
+          result.setEffect(
+              EffectSummary.newBuilder()
+                  .setProvider("card")
+                  .setStep(StepId.newBuilder().setTaskId(taskId).setStepIndex(1)));
       case LIST_TASKS ->
           shard == 0
               ? result.setTasks(TaskPage.newBuilder().addTasks(snapshot.getSummary()))

@@ -1,9 +1,11 @@
 package dev.baton.server.http.document;
 
 import dev.baton.protocol.EffectSummary;
+import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.Outcome;
 import dev.baton.protocol.TaskSnapshot;
 import java.io.IOException;
+import java.util.List;
 
 /** An effect's entry in a listing, and the evidence for deciding its outcome. */
 public final class EffectDocuments {
@@ -26,15 +28,24 @@ public final class EffectDocuments {
   /** Writes the state of step {@code stepIndex} and its events, which include the request. */
   public static void writeEvidence(JsonOutput json, TaskSnapshot task, int stepIndex)
       throws IOException {
-    json.writeStringField("task_id", task.getSummary().getTaskId());
-    json.writeObjectFieldStart("step");
-    StepView.foldSteps(task).get(stepIndex).writeFields(json, true);
-    json.writeEndObject();
-    json.writeObjects(
-        "events",
+    List<HistoryEvent> events =
         task.getEventsList().stream()
             .filter(event -> EventDocuments.getStepIndex(event) == stepIndex)
-            .toList(),
-        (output, event) -> EventDocuments.writeEvent(output, event, true));
+            .toList();
+    StepView step = StepView.createScheduled(events.getFirst());
+    for (HistoryEvent event : events) {
+      step = step.applyEvent(event);
+    }
+    for (EffectSummary effect : task.getUnresolvedEffectsList()) {
+      if (effect.getStep().getStepIndex() == stepIndex) {
+        step = step.applyListing(effect);
+      }
+    }
+    json.writeStringField("task_id", task.getSummary().getTaskId());
+    json.writeObjectFieldStart("step");
+    step.writeFields(json, true);
+    json.writeEndObject();
+    json.writeObjects(
+        "events", events, (output, event) -> EventDocuments.writeEvent(output, event, true));
   }
 }

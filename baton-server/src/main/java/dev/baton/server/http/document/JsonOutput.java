@@ -31,10 +31,10 @@ public final class JsonOutput extends JsonGeneratorDelegate {
 
   private final OutputStream output;
 
-  /** Writes the fields of an object. */
+  /** Writes a part of a document. */
   @FunctionalInterface
   public interface Content {
-    void writeFields(JsonOutput json) throws IOException;
+    void writeContent(JsonOutput json) throws IOException;
   }
 
   /** Writes the fields of the object that represents a {@code T}. */
@@ -53,20 +53,34 @@ public final class JsonOutput extends JsonGeneratorDelegate {
     return FACTORY.createParser(json.toByteArray());
   }
 
-  public static Buffer renderObject(Content content) {
-    return renderObject(DEFAULT_CAPACITY_BYTES, content);
+  public static Buffer renderObject(Content fields) {
+    return renderObject(DEFAULT_CAPACITY_BYTES, fields);
   }
 
-  public static Buffer renderObject(int capacityBytes, Content content) {
+  public static Buffer renderObject(int capacityBytes, Content fields) {
     Buffer buffer = Buffer.buffer(capacityBytes);
-    try (var json = new JsonOutput(new BufferOutputStream(buffer))) {
-      json.writeStartObject();
-      content.writeFields(json);
-      json.writeEndObject();
+    writeDocument(
+        new BufferOutputStream(buffer),
+        json -> {
+          json.writeStartObject();
+          fields.writeContent(json);
+          json.writeEndObject();
+        });
+    return buffer;
+  }
+
+  static ByteString renderValue(Content value) {
+    ByteString.Output output = ByteString.newOutput();
+    writeDocument(output, value);
+    return output.toByteString();
+  }
+
+  private static void writeDocument(OutputStream output, Content value) {
+    try (var json = new JsonOutput(output)) {
+      value.writeContent(json);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return buffer;
   }
 
   public <T> void writeObjects(String name, Collection<T> values, Format<T> format)
@@ -128,6 +142,11 @@ public final class JsonOutput extends JsonGeneratorDelegate {
   /** Embeds {@code json}, which this API has validated. */
   void writeValidatedJson(String name, ByteString json) throws IOException {
     writeFieldName(name);
+    writeValidatedJson(json);
+  }
+
+  /** Embeds one value, or several elements of the current array. */
+  void writeValidatedJson(ByteString json) throws IOException {
     writeRawValue("");
     flush();
     json.writeTo(output);

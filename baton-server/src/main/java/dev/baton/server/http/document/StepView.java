@@ -5,64 +5,59 @@ import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.StepScheduled;
 import dev.baton.protocol.StepState;
-import dev.baton.protocol.TaskSnapshot;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The current state of one step, folded from a task's history. */
-final class StepView {
-  private final StepScheduled scheduled;
-  private final long scheduledAtMillis;
-  private StepState openState = StepState.STEP_STATE_PENDING;
-  private String reason = "";
-  private int attemptCount;
-  private boolean isConflicted;
-  private @Nullable HistoryEvent completion;
+record StepView(
+    StepScheduled scheduled,
+    long scheduledAtMillis,
+    EffectProgressed progress,
+    @Nullable HistoryEvent completion,
+    boolean isConflicted) {
+  private static final EffectProgressed NO_PROGRESS =
+      EffectProgressed.newBuilder().setState(StepState.STEP_STATE_PENDING).build();
 
-  private StepView(HistoryEvent event) {
-    this.scheduled = event.getStepScheduled();
-    this.scheduledAtMillis = event.getTimeMillis();
+  /** Returns the step that {@code event} schedules. */
+  static StepView createScheduled(HistoryEvent event) {
+    return new StepView(event.getStepScheduled(), event.getTimeMillis(), NO_PROGRESS, null, false);
   }
 
-  /** Returns the steps, by index, of a snapshot that holds the whole history. */
-  static List<StepView> foldSteps(TaskSnapshot task) {
-    List<StepView> steps = new ArrayList<>();
-    for (HistoryEvent event : task.getEventsList()) {
-      switch (event.getKindCase()) {
-        case STEP_SCHEDULED -> steps.add(new StepView(event));
-        case STEP_COMPLETED ->
-            steps.get(event.getStepCompleted().getStepIndex()).completion = event;
-        case EFFECT_PROGRESSED -> {
-          EffectProgressed progress = event.getEffectProgressed();
-          steps
-              .get(progress.getStepIndex())
-              .recordProgress(progress.getState(), progress.getReason(), progress.getAttempt());
-        }
-        case EFFECT_CONFLICTED ->
-            steps.get(event.getEffectConflicted().getStepIndex()).isConflicted =
-                !event.getEffectConflicted().getAcknowledged();
-        default -> {}
-      }
-    }
-    // A takeover lists effects without writing an event for each.
-    for (EffectSummary effect : task.getUnresolvedEffectsList()) {
-      steps
-          .get(effect.getStep().getStepIndex())
-          .recordProgress(
-              StepState.STEP_STATE_UNRESOLVED, effect.getReason(), effect.getAttemptCount());
-    }
-    return steps;
+  /** Returns the state after {@code event}, which must concern this step. */
+  StepView applyEvent(HistoryEvent event) {
+    return new StepView(
+        scheduled,
+        scheduledAtMillis,
+        event.hasEffectProgressed() ? event.getEffectProgressed() : progress,
+        event.hasStepCompleted() ? event : completion,
+        event.hasEffectConflicted()
+            ? !event.getEffectConflicted().getAcknowledged()
+            : isConflicted);
+  }
+
+  /** A takeover lists effects without writing an event for each. */
+  StepView applyListing(EffectSummary unresolvedEffect) {
+    EffectProgressed listed =
+        EffectProgressed.newBuilder()
+            .setState(StepState.STEP_STATE_UNRESOLVED)
+            .setReason(unresolvedEffect.getReason())
+            .setAttempt(unresolvedEffect.getAttemptCount())
+            .build();
+    return new StepView(scheduled, scheduledAtMillis, listed, completion, isConflicted);
+  }
+
+  int getEventBytes() {
+    return scheduled.getSerializedSize()
+        + (completion == null ? 0 : completion.getSerializedSize());
   }
 
   void writeFields(JsonOutput json, boolean includePayloads) throws IOException {
     StepFields.writeDefinition(json, scheduled);
     json.writeOptionalTime("scheduled_at", scheduledAtMillis);
     if (completion == null) {
-      json.writeStringField("state", EnumNames.STEP_STATES.getName(openState));
-      json.writeOptionalText("reason", reason);
-      json.writeOptionalNumber("attempt_count", attemptCount);
+      json.writeStringField("state", EnumNames.STEP_STATES.getName(progress.getState()));
+      json.writeOptionalText("reason", progress.getReason());
+      json.writeOptionalNumber("attempt_count", progress.getAttempt());
     } else {
       json.writeStringField("state", EnumNames.STEP_STATES.getName(StepState.STEP_STATE_COMPLETED));
       json.writeOptionalTime("completed_at", completion.getTimeMillis());
@@ -71,11 +66,5 @@ final class StepView {
     if (isConflicted) {
       json.writeBooleanField("conflicted", true);
     }
-  }
-
-  private void recordProgress(StepState state, String newReason, int attempt) {
-    openState = state;
-    reason = newReason;
-    attemptCount = attempt;
   }
 }

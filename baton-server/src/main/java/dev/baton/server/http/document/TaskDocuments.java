@@ -1,13 +1,11 @@
 package dev.baton.server.http.document;
 
-import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.StateChanged;
-import dev.baton.protocol.TaskSnapshot;
 import dev.baton.protocol.TaskState;
 import dev.baton.protocol.TaskSummary;
 import java.io.IOException;
 
-/** A task's entry in a listing, and its status. */
+/** The fields that describe a task as a whole, in a listing and in its status. */
 public final class TaskDocuments {
   private TaskDocuments() {}
 
@@ -24,35 +22,7 @@ public final class TaskDocuments {
     json.writeOptionalTime("finished_at", task.getFinishedAtMillis());
   }
 
-  /** {@code task} must hold the whole history. */
-  public static void writeStatus(JsonOutput json, TaskSnapshot task, boolean includePayloads)
-      throws IOException {
-    StateChanged lastChange = StateChanged.getDefaultInstance();
-    boolean isCancelRequested = false;
-    for (HistoryEvent event : task.getEventsList()) {
-      isCancelRequested |= event.hasCancelRequested();
-      if (event.hasStateChanged()) {
-        lastChange = event.getStateChanged();
-      }
-    }
-    writeSummary(json, task.getSummary());
-    json.writeOptionalText("reason", describeReason(task.getSummary(), lastChange));
-    if (isCancelRequested) {
-      json.writeBooleanField("cancel_requested", true);
-    }
-    if (includePayloads) {
-      json.writeValidatedJson("input", task.getEvents(0).getStarted().getInput());
-      json.writePayload("result", lastChange.getResult());
-    }
-    json.writeObjects(
-        "steps",
-        StepView.foldSteps(task),
-        (output, step) -> step.writeFields(output, includePayloads));
-    json.writeObjects(
-        "unresolved_effects", task.getUnresolvedEffectsList(), EffectDocuments::writeSummary);
-  }
-
-  private static String describeReason(TaskSummary task, StateChanged lastChange) {
+  static String describeReason(TaskSummary task, StateChanged lastChange) {
     boolean needsWorker =
         task.getState() == TaskState.TASK_STATE_RUNNING
             || task.getState() == TaskState.TASK_STATE_COMPENSATING;

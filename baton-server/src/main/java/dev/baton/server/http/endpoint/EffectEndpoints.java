@@ -2,7 +2,6 @@ package dev.baton.server.http.endpoint;
 
 import dev.baton.protocol.Command;
 import dev.baton.protocol.EffectSummary;
-import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.Limits;
 import dev.baton.protocol.ListEffects;
 import dev.baton.protocol.Outcome;
@@ -21,6 +20,7 @@ import dev.baton.server.http.exchange.ApiResponse;
 import dev.baton.server.http.exchange.ErrorCode;
 import dev.baton.server.http.exchange.JsonBody;
 import dev.baton.server.http.exchange.Offloading;
+import dev.baton.server.security.Principal;
 import io.vertx.core.Future;
 import java.io.IOException;
 import java.util.Comparator;
@@ -67,20 +67,19 @@ public final class EffectEndpoints {
   public Future<ApiResponse> getEffect(ApiRequest request) {
     return shards
         .findEffect(request.getPathParameter("effect_key"))
+        .map(EffectSummary::getStep)
         .compose(
-            step -> shards.readTask(step.getTaskId()).compose(task -> renderEvidence(task, step)));
+            step ->
+                shards.readTask(step.getTaskId(), 0).compose(task -> renderEvidence(task, step)));
   }
 
   public Future<ApiResponse> resolveEffect(ApiRequest request) {
     String effectKey = request.getPathParameter("effect_key");
     JsonBody body = request.parseFields(List.of("outcome", "status_code", "body", "reason"));
     ResolveEffect resolution = parseResolution(request, body, body.getOptionalText("reason"));
-    String allowedProvider = request.getPrincipal().provider();
-    Future<StepId> lookup = shards.findEffect(effectKey);
-    if (allowedProvider != null) {
-      lookup = lookup.compose(step -> checkProvider(step, effectKey, allowedProvider));
-    }
-    return lookup
+    return shards
+        .findEffect(effectKey)
+        .map(effect -> authorizeResolution(request.getPrincipal(), effect))
         .compose(step -> submitResolution(step, resolution))
         .map(step -> renderResolved(effectKey, step));
   }
@@ -95,6 +94,7 @@ public final class EffectEndpoints {
             .build();
     return shards
         .findEffect(effectKey)
+        .map(EffectSummary::getStep)
         .compose(step -> submitResolution(step, acknowledgement))
         .map(step -> renderResolved(effectKey, step));
   }
@@ -116,7 +116,10 @@ public final class EffectEndpoints {
     for (String effectKey : effectKeys) {
       results.computeIfAbsent(
           effectKey,
-          key -> shards.findEffect(key).compose(step -> submitResolution(step, resolution)));
+          key ->
+              shards
+                  .findEffect(key)
+                  .compose(effect -> submitResolution(effect.getStep(), resolution)));
     }
     return Future.join(List.copyOf(results.values()))
         .otherwiseEmpty()
@@ -129,22 +132,13 @@ public final class EffectEndpoints {
                             "results", results.entrySet(), EffectEndpoints::writeBulkResult)));
   }
 
-  private Future<StepId> checkProvider(StepId step, String effectKey, String allowedProvider) {
-    return shards
-        .readTask(step.getTaskId())
-        .map(
-            task -> {
-              if (task.getEventsList().stream()
-                  .map(HistoryEvent::getStepScheduled)
-                  .filter(scheduled -> scheduled.getEffectKey().equals(effectKey))
-                  .map(scheduled -> scheduled.getDefinition().getRequest().getProvider())
-                  .noneMatch(allowedProvider::equals)) {
-                throw new ApiException(
-                    ErrorCode.FORBIDDEN,
-                    "The token may only resolve effects of provider=" + allowedProvider);
-              }
-              return step;
-            });
+  private static StepId authorizeResolution(Principal principal, EffectSummary effect) {
+    if (principal.provider() != null && !principal.provider().equals(effect.getProvider())) {
+      throw new ApiException(
+          ErrorCode.FORBIDDEN,
+          "The token may only resolve effects of provider=" + principal.provider());
+    }
+    return effect.getStep();
   }
 
   private Future<StepId> submitResolution(StepId step, ResolveEffect resolution) {

@@ -2,9 +2,7 @@ package dev.baton.server.http.endpoint;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.baton.protocol.GetTask;
 import dev.baton.protocol.HistoryEvent;
-import dev.baton.protocol.Query;
 import dev.baton.protocol.TaskSnapshot;
 import dev.baton.server.http.document.EventDocuments;
 import dev.baton.server.http.document.JsonOutput;
@@ -87,10 +85,7 @@ final class EventStream {
   }
 
   private Future<TaskSnapshot> readEvents() {
-    return shards.readTask(
-        Query.newBuilder()
-            .setAllowStale(!isHeartbeatDue())
-            .setGetTask(GetTask.newBuilder().setTaskId(taskId).setFirstSequence(nextSequence)));
+    return shards.readTask(taskId, nextSequence, /* allowStale= */ !isHeartbeatDue());
   }
 
   private Future<Void> writeEvents(ChunkSink sink, TaskSnapshot task) {

@@ -18,11 +18,11 @@ import static dev.baton.protocol.ResultCode.RESULT_CODE_TASK_NOT_FOUND;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.EffectKeys;
+import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.GetTask;
 import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.ResultCode;
-import dev.baton.protocol.StepId;
 import dev.baton.protocol.TaskHash;
 import dev.baton.protocol.TaskSnapshot;
 import dev.baton.server.http.exchange.ApiException;
@@ -80,16 +80,21 @@ public final class ShardClient {
             });
   }
 
-  /** Reads the whole history, linearizably. */
-  Future<TaskSnapshot> readTask(String taskId) {
-    return readTask(Query.newBuilder().setGetTask(GetTask.newBuilder().setTaskId(taskId)));
+  /** Reads a task with its events from {@code firstSequence} on, linearizably. */
+  Future<TaskSnapshot> readTask(String taskId, int firstSequence) {
+    return readTask(taskId, firstSequence, /* allowStale= */ false);
   }
 
-  Future<TaskSnapshot> readTask(Query.Builder query) {
-    return submitQuery(getShard(query.getGetTask().getTaskId()), query).map(QueryResult::getTask);
+  Future<TaskSnapshot> readTask(String taskId, int firstSequence, boolean allowStale) {
+    var query =
+        Query.newBuilder()
+            .setAllowStale(allowStale)
+            .setGetTask(GetTask.newBuilder().setTaskId(taskId).setFirstSequence(firstSequence));
+    return submitQuery(getShard(taskId), query).map(QueryResult::getTask);
   }
 
-  Future<StepId> findEffect(String effectKey) {
+  /** Yields a summary that has at least the effect's step and provider. */
+  Future<EffectSummary> findEffect(String effectKey) {
     if (!EffectKeys.isWellFormed(effectKey)) {
       return Future.failedFuture(
           new ApiException(
@@ -98,7 +103,7 @@ public final class ShardClient {
     }
     int shard = TaskHash.getShard(EffectKeys.getSlot(effectKey), shardCount);
     return submitQuery(shard, Query.newBuilder().setFindEffectKey(effectKey))
-        .map(QueryResult::getEffectStep);
+        .map(QueryResult::getEffect);
   }
 
   private int getShard(String taskId) {

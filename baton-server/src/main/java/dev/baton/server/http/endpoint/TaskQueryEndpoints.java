@@ -4,11 +4,9 @@ import static dev.baton.server.http.exchange.ApiException.rejectRequest;
 
 import dev.baton.protocol.ListTasks;
 import dev.baton.protocol.Query;
-import dev.baton.protocol.TaskSnapshot;
 import dev.baton.protocol.TaskState;
 import dev.baton.protocol.TaskSummary;
 import dev.baton.server.http.document.EnumNames;
-import dev.baton.server.http.document.JsonOutput;
 import dev.baton.server.http.document.TaskDocuments;
 import dev.baton.server.http.exchange.ApiRequest;
 import dev.baton.server.http.exchange.ApiResponse;
@@ -17,11 +15,10 @@ import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Function;
 
 /** The requests that read tasks. */
 public final class TaskQueryEndpoints {
-  private static final int STATUS_BYTES_PER_EVENT = 200;
+
   private static final ShardListing.ItemType<TaskSummary> TASKS =
       new ShardListing.ItemType<>(
           "tasks",
@@ -32,22 +29,27 @@ public final class TaskQueryEndpoints {
           TaskDocuments::writeSummary);
 
   private final ShardClient shards;
+  private final StatusReader statusReader;
 
   public TaskQueryEndpoints(ShardClient shards) {
     this.shards = shards;
+    this.statusReader = new StatusReader(shards);
   }
 
   public Future<ApiResponse> getStatus(ApiRequest request) {
-    boolean includePayloads = request.isEnabled("include_payloads");
-    return renderTask(request, task -> renderStatus(task, includePayloads));
+    return statusReader
+        .readStatus(request.getPathParameter("id"), request.isEnabled("include_payloads"))
+        .map(document -> new ApiResponse.Complete(200, "application/json", document));
   }
 
   public Future<ApiResponse> exportHistory(ApiRequest request) {
-    return renderTask(
-        request,
-        task ->
-            new ApiResponse.Complete(
-                200, "application/x-protobuf", Buffer.buffer(task.toByteArray())));
+    return shards
+        .readTask(request.getPathParameter("id"), 0)
+        .compose(
+            task ->
+                Offloading.processBytes(
+                    task.getSerializedSize(), () -> Buffer.buffer(task.toByteArray())))
+        .map(history -> new ApiResponse.Complete(200, "application/x-protobuf", history));
   }
 
   public Future<ApiResponse> streamEvents(ApiRequest request) {
@@ -63,25 +65,6 @@ public final class TaskQueryEndpoints {
         TASKS,
         (cursor, limit) ->
             Query.newBuilder().setListTasks(filter.toBuilder().setAfter(cursor).setLimit(limit)));
-  }
-
-  private Future<ApiResponse> renderTask(
-      ApiRequest request, Function<TaskSnapshot, ApiResponse> render) {
-    return shards
-        .readTask(request.getPathParameter("id"))
-        .compose(
-            task -> Offloading.processBytes(task.getSerializedSize(), () -> render.apply(task)));
-  }
-
-  private static ApiResponse renderStatus(TaskSnapshot task, boolean includePayloads) {
-    int capacityBytes =
-        task.getEventsCount() * STATUS_BYTES_PER_EVENT
-            + (includePayloads ? task.getSerializedSize() : 0);
-    return new ApiResponse.Complete(
-        200,
-        "application/json",
-        JsonOutput.renderObject(
-            capacityBytes, json -> TaskDocuments.writeStatus(json, task, includePayloads)));
   }
 
   private static ListTasks parseFilter(ApiRequest request) {
