@@ -119,7 +119,11 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
         () -> {
           try (var upperBound = new Slice(toKey);
               var options =
-                  new ReadOptions().setSnapshot(snapshot).setIterateUpperBound(upperBound);
+                  new ReadOptions()
+                      .setSnapshot(snapshot)
+                      .setIterateUpperBound(upperBound)
+                      // A view is scanned in bulk, which would evict the blocks that apply needs.
+                      .setFillCache(snapshot == null);
               RocksIterator iterator = database.newIterator(getHandle(keyspace), options)) {
             iterator.seek(fromKey);
             while (iterator.isValid() && visitor.test(iterator.key(), iterator.value())) {

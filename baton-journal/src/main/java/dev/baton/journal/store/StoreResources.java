@@ -19,6 +19,7 @@ import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
@@ -98,6 +99,7 @@ public final class StoreResources implements Closeable {
         .setTableCacheNumshardbits(2)
         // Incremental writeback, so that a flush does not delay the log's fsync.
         .setBytesPerSync(1 << 20)
+        .setStrictBytesPerSync(true)
         .setAllowFAllocate(false)
         .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
         .setMaxLogFileSize(1 << 20)
@@ -110,8 +112,14 @@ public final class StoreResources implements Closeable {
       // Never read while it is written, so its write buffer is sorted only once, at the flush.
       case LIVE ->
           createFamilyOptions(createTableConfig()).setMemTableConfig(new VectorMemTableConfig());
+      // The filters outgrow the cache. Unless they are partitioned, each miss reads a whole file's
+      // filter.
       case INDEX ->
-          createFamilyOptions(createTableConfig().setFilterPolicy(register(new BloomFilter())));
+          createFamilyOptions(
+              createTableConfig()
+                  .setFilterPolicy(register(new BloomFilter()))
+                  .setIndexType(IndexType.kTwoLevelIndexSearch)
+                  .setPartitionFilters(true));
       // Payloads go to blob files, so that compaction rewrites only their keys.
       case HISTORY ->
           createFamilyOptions(createTableConfig())
