@@ -193,7 +193,9 @@ public final class Journal implements AutoCloseable {
       // Deletion lags by one interval, so that a read of a just released entry still succeeds.
       sharedLog.deleteSegmentsBefore(deletablePosition);
       deletablePosition = sharedLog.getRetainedPosition();
-      var policy = new SnapshotPolicy(options.snapshotIntervalBytes());
+      var policy =
+          new SnapshotPolicy(
+              options.snapshotIntervalBytes(), options.shardCount(), sharedLog.getSyncedPosition());
       for (SupervisedReplica replica : replicas.values()) {
         replica.runMaintenance(policy);
       }

@@ -4,21 +4,46 @@ import dev.baton.journal.log.ShardLog;
 
 /**
  * Decides when a shard saves a snapshot. A snapshot releases the entries up to the previous one, so
- * the log holds between one and two intervals.
+ * the log holds about two intervals.
+ *
+ * @param syncedPosition the current end of the shared log, in bytes
  */
-record SnapshotPolicy(long intervalBytes) {
+record SnapshotPolicy(long intervalBytes, int shardCount, long syncedPosition) {
   // Bounds the index in memory and the replay at start when entries are small.
   private static final long INTERVAL_ENTRY_COUNT = 20_000;
   // Entries are cheaper to send than a checkpoint, but the disk use must level off.
-  private static final int LAGGING_PEER_FACTOR = 4;
+  private static final int LAGGING_PEER_INTERVAL_COUNT = 3;
 
-  boolean isSnapshotDue(ShardLog log, long appliedIndex, boolean hasLaggingPeer) {
+  /**
+   * Returns whether the shard of {@code log} saves a snapshot now.
+   *
+   * @param reservedBytes the growth of the log that the receiver of a checkpoint may still need, or
+   *     0
+   */
+  boolean isSnapshotDue(
+      ShardLog log, long appliedIndex, boolean hasLaggingPeer, long reservedBytes) {
     // Until a snapshot records a change as committed, a rejoining peer waits for the old voter too.
     if (log.getVoterHistory().hasRemovedVoter(appliedIndex)) {
       return true;
     }
-    int factor = hasLaggingPeer ? LAGGING_PEER_FACTOR : 1;
-    return log.getBytesSinceSnapshot() >= factor * intervalBytes
-        || log.getLastIndex() - log.getSnapshot().getIndex() >= factor * INTERVAL_ENTRY_COUNT;
+    int extraIntervalCount = hasLaggingPeer || reservedBytes > 0 ? LAGGING_PEER_INTERVAL_COUNT : 0;
+    long growthBytes =
+        log.getBytesSinceSnapshot() - extraIntervalCount * intervalBytes - reservedBytes;
+    long lastIndex = log.getLastIndex();
+    long entryCount =
+        lastIndex - log.getSnapshot().getIndex() - extraIntervalCount * INTERVAL_ENTRY_COUNT;
+    return hasCompletedInterval(log.getShard(), syncedPosition, growthBytes, intervalBytes)
+        || (reservedBytes == 0
+            && hasCompletedInterval(log.getShard(), lastIndex, entryCount, INTERVAL_ENTRY_COUNT));
+  }
+
+  /**
+   * Returns whether a counter at {@code position}, which has grown by {@code growth} since the last
+   * snapshot, has passed the end of another interval. Each shard's intervals have their own offset,
+   * because simultaneous flushes of all shards stall the log's fsync.
+   */
+  boolean hasCompletedInterval(int shard, long position, long growth, long interval) {
+    return growth - Math.floorMod(position - interval / shardCount * shard, interval)
+        >= interval / 2;
   }
 }

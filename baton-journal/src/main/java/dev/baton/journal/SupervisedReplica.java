@@ -97,7 +97,11 @@ final class SupervisedReplica implements Replica {
     }
     RaftNode node = runningNode;
     if (node != null
-        && policy.isSnapshotDue(context.log(), node.getLastAppliedIndex(), hasLaggingPeer())) {
+        && policy.isSnapshotDue(
+            context.log(),
+            node.getLastAppliedIndex(),
+            hasLaggingPeer(),
+            exporter.getReservedLogBytes())) {
       var _ = node.saveSnapshot();
     }
   }

@@ -27,6 +27,7 @@ public final class CheckpointExporter {
   private final StoreDirectory storeDirectory;
   private final Runnable snapshotRefresher;
   private final Map<Long, CheckpointReader> readersById = new ConcurrentHashMap<>();
+  private final LogReservation reservation = new LogReservation();
 
   /**
    * Creates an exporter without checkpoints.
@@ -43,6 +44,11 @@ public final class CheckpointExporter {
 
   public boolean hasOpenCheckpoint() {
     return !readersById.isEmpty();
+  }
+
+  /** Returns the growth of the log that receivers may still need, or 0. */
+  public long getReservedLogBytes() {
+    return reservation.getReservedBytes(System.nanoTime());
   }
 
   /** Closes the checkpoints whose receivers have stopped reading. */
@@ -89,7 +95,10 @@ public final class CheckpointExporter {
     if (reader == null) {
       throw new IOException("checkpointId=%d is not open".formatted(request.getCheckpointId()));
     }
-    return reader.readChunk(request.getChunkIndex());
+    ReadChunkResponse chunk = reader.readChunk(request.getChunkIndex());
+    reservation.recordChunk(
+        chunk.getSerializedSize(), reader.getOpenedAtNanos(), System.nanoTime());
+    return chunk;
   }
 
   Empty closeCheckpoint(CloseCheckpointRequest request) {

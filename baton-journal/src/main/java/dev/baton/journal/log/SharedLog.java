@@ -102,7 +102,7 @@ public final class SharedLog implements Closeable {
     return startNanos != null && System.nanoTime() - startNanos > STALL_TIMEOUT.toNanos();
   }
 
-  long getSyncedPosition() {
+  public long getSyncedPosition() {
     return appender.getSyncedPosition();
   }
 
