@@ -20,6 +20,8 @@ import picocli.CommandLine.Option;
       "The same command serves the first start, a restart, and an empty or old disk."
     })
 final class ServerCommand implements Callable<Integer> {
+private static final int CORES_PER_CARRIER = 12;
+
   @Option(
       names = "--config",
       required = true,
@@ -60,7 +62,8 @@ final class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    var configWatcher = new ConfigWatcher(configFile, nodeName);
+    limitCarrierThreads();
+var configWatcher = new ConfigWatcher(configFile, nodeName);
     var options =
         new ServerOptions(nodeName, dataDirectory, selectMarkerDirectory(), diskConfirmedCurrent);
     BatonServer server = BatonServer.start(configWatcher.getInitialConfig(), options);
@@ -71,7 +74,16 @@ final class ServerCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
-  /** Without memory-backed storage no marker is reused, so each start asks the peers. */
+  /**
+ * A server's virtual threads are the Raft library's. They run briefly and wake each other, which
+ * costs a system call whenever another carrier thread is idle.
+ */
+private static void limitCarrierThreads() {
+int carrierCount = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_CARRIER);
+System.getProperties().putIfAbsent("jdk.virtualThreadScheduler.parallelism", Integer.toString(carrierCount));
+}
+
+/** Without memory-backed storage no marker is reused, so each start asks the peers. */
   private Path selectMarkerDirectory() throws IOException {
     if (markerDirectory != null) {
       return markerDirectory;

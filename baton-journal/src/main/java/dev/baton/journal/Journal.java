@@ -82,7 +82,7 @@ public final class Journal implements AutoCloseable {
     storeResources = resources.register(new StoreResources());
     int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8);
     replicationExecutor =
-        Executors.newFixedThreadPool(threadCount, createThreadFactory("replication-"));
+        dev.baton.protocol.X.get("vt",1)==1 ? Executors.newVirtualThreadPerTaskExecutor() : Executors.newFixedThreadPool(threadCount, createThreadFactory("replication-"));
     resources.register(replicationExecutor::close);
     blockingExecutor = Executors.newCachedThreadPool(createThreadFactory("journal-io-"));
     resources.register(blockingExecutor::close);

@@ -152,7 +152,8 @@ public final class SharedLog implements Closeable {
     }
   }
 
-  private void writePendingRecords() {
+  static final long LINGER=dev.baton.protocol.X.get("linger",0)*1000;
+private void writePendingRecords() { if (!pendingWrites.isEmpty()) java.util.concurrent.locks.LockSupport.parkNanos(LINGER);
     var writes = new ArrayList<PendingWrite>();
     if (pendingWrites.drainTo(writes) == 0) {
       return;

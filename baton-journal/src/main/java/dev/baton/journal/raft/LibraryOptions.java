@@ -60,8 +60,8 @@ final class LibraryOptions extends NodeOptions {
     for (String pool : List.of("closure", "internal.closure", "rpc.closure")) {
       System.setProperty("jraft." + pool + ".threadpool.size.max", "4096");
     }
-    // Each thread would otherwise retain up to 256 buffers of up to 4 MiB.
-    System.setProperty("jraft.max_collector_size_per_thread", "0");
+    // Thread-local object pools are useless on virtual threads, and can retain 1 GiB each.
+System.setProperty("jraft.recyclers.maxCapacityPerThread", "0");
     // Protobuf warns that crafted input can slow the library's old generated parsers
     // (CVE-2022-3171). They parse only the local log and the messages of other servers.
     System.setProperty("com.google.protobuf.use_unsafe_pre22_gencode", "true");

@@ -2,7 +2,6 @@ package dev.baton.journal.raft;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
-
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
@@ -21,12 +20,14 @@ import dev.baton.journal.log.ShardLog;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the library's entries in the {@link ShardLog}. */
-record LogStorageAdapter(ShardLog log, StorageGuard guard) implements LogStorage {
+record LogStorageAdapter(ShardLog log, StorageGuard guard, Executor blockingExecutor) implements LogStorage {
   // The library adds the snapshot's configuration itself.
   @Override
   public boolean init(LogStorageOptions options) {
@@ -139,7 +140,8 @@ record LogStorageAdapter(ShardLog log, StorageGuard guard) implements LogStorage
 
   private ByteString readPayload(long index, EntryLocation location) {
     var payload = new AtomicReference<>(ByteString.EMPTY);
-    boolean read = guard.runOperation(() -> payload.set(log.readPayload(index, location)));
+    // A file read on the calling virtual thread would block its carrier, and so every shard.
+boolean read = CompletableFuture.supplyAsync(() -> guard.runOperation(() -> payload.set(log.readPayload(index, location))), blockingExecutor).join();
     checkState(read, "Cannot read index=%s of shard=%s", index, log.getShard());
     return requireNonNull(payload.get());
   }

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
@@ -44,6 +45,7 @@ public final class RaftNode implements Replica {
   private final StorageGuard storageGuard;
   private final NodeImpl node;
   private final ManualTimer electionTimer = new ManualTimer();
+private final ClosurePool closurePool = new ClosurePool();
   // Runs the library calls that wait for the disk. Tasks that arrive after the stop are dropped.
   private final ExecutorService electionExecutor =
       new ThreadPoolExecutor(
@@ -72,7 +74,8 @@ public final class RaftNode implements Replica {
     storageGuard = new StorageGuard(failureHandler);
     // Peers ignore the group ID. It only has to be unique in the library's process-wide registry.
     String groupId = "shard-" + context.getShard() + "-run-" + createdNodeCount.incrementAndGet();
-    node = new NodeImpl(groupId, PeerIds.toPeerId(context.nodeName()));
+    if (dev.baton.protocol.X.get("vt",1)==1) ThreadPoolsFactory.registerThreadPool(groupId, closurePool);
+node = new NodeImpl(groupId, PeerIds.toPeerId(context.nodeName()));
     electionPolicy =
         new ElectionPolicy(
             context.nodeName(), context.voterNames(), context.channel()::getSilenceDuration);
@@ -93,7 +96,7 @@ public final class RaftNode implements Replica {
     stateMachine.loadState(store);
     var storage =
         new StorageFactory(
-            new LogStorageAdapter(context.log(), storageGuard),
+            new LogStorageAdapter(context.log(), storageGuard, context.blockingExecutor()),
             new MetaStorageAdapter(context.log(), storageGuard),
             new SnapshotStorageAdapter(context.log(), store, storageGuard));
     var options = new LibraryOptions(node, context, stateMachine, storage);
@@ -103,6 +106,7 @@ public final class RaftNode implements Replica {
             .where(ElectionTimerFactory.STARTING_NODE_TIMER, electionTimer)
             .call(() -> node.init(options));
     checkState(initialized, "Cannot initialize the Raft node of shard=%s", context.getShard());
+if (dev.baton.protocol.X.get("vt",1)==1) QueueConsumers.moveToVirtualThreads(node);
   }
 
   /** Starts to vote and to acknowledge entries. */
@@ -114,7 +118,8 @@ public final class RaftNode implements Replica {
   public void stop() {
     readIndexBatcher.close();
     stateMachine.stopDelivery();
-    node.shutdown();
+    closurePool.switchToPlatformThreads();
+node.shutdown();
     try {
       Uninterruptibles.getUninterruptibly(
           electionExecutor.submit(

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class ReadIndexBatcher {
   // Overlapping rounds bound the wait for the next round, and the interval bounds their CPU cost.
   private static final long ROUND_INTERVAL_NANOS = Duration.ofMillis(40).toNanos();
-  private static final long TIMEOUT_NANOS = Duration.ofMillis(1400).toNanos();
+  private static final long SLOW_ROUND_NANOS = Duration.ofMillis(dev.baton.protocol.X.get("read",20)).toNanos();
+private static final long TIMEOUT_NANOS = Duration.ofMillis(1400).toNanos();
 
   private record Round(long deadlineNanos, List<CompletableFuture<Void>> reads) {
     void failReads(Throwable failure) {
@@ -30,6 +31,7 @@ final class ReadIndexBatcher {
   private final Deque<Round> startedRounds = new ArrayDeque<>();
   private @Nullable Round nextRound;
   private long lastStartNanos;
+private long lastRoundNanos;
   private boolean closed;
 
   ReadIndexBatcher(ReplicaContext context, Node node, ListenerStateMachine stateMachine) {
@@ -47,7 +49,7 @@ final class ReadIndexBatcher {
     }
     var read = new CompletableFuture<Void>();
     nextRound.reads().add(read);
-    startRoundIfDue();
+startRoundIfFast();
     return read;
   }
 
@@ -69,7 +71,12 @@ final class ReadIndexBatcher {
     startedRounds.clear();
   }
 
-  private void startRoundIfDue() {
+  /** Slow rounds start only at a tick, so that those of all shards share packets and wake-ups. */
+private void startRoundIfFast() {
+if (lastRoundNanos < SLOW_ROUND_NANOS) { startRoundIfDue(); }
+}
+
+private void startRoundIfDue() {
     Round round = nextRound;
     if (round == null
         || (!startedRounds.isEmpty()
@@ -77,19 +84,21 @@ final class ReadIndexBatcher {
       return;
     }
     nextRound = null;
-    lastStartNanos = System.nanoTime();
+    long startNanos = System.nanoTime();
+lastStartNanos = startNanos;
     startedRounds.add(round);
     node.readIndex(
         new byte[0],
         new ReadIndexClosure(/* timeoutMs= */ -1) {
           @Override
           public void run(Status status, long index, byte[] requestContext) {
-            finishRound(round, status);
+            finishRound(round, status, System.nanoTime() - startNanos);
           }
         });
   }
 
-  private synchronized void finishRound(Round round, Status status) {
+  private synchronized void finishRound(Round round, Status status, long durationNanos) {
+lastRoundNanos = durationNanos;
     if (!startedRounds.remove(round)) {
       return;
     }
@@ -98,8 +107,8 @@ final class ReadIndexBatcher {
       context.shardExecutor().execute(() -> completeReads(round));
     } else {
       failRound(round, status.toString());
-    }
-    startRoundIfDue();
+}
+startRoundIfFast();
   }
 
   private void completeReads(Round round) {

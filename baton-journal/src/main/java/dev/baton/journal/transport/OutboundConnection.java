@@ -158,7 +158,7 @@ final class OutboundConnection {
     if (!resolving) {
       resolving = true;
       CompletableFuture.supplyAsync(
-              () -> TransportConfig.resolveAddress(peerAddress), Thread::startVirtualThread)
+              () -> TransportConfig.resolveAddress(peerAddress), Thread.ofPlatform().name("peer-resolver").daemon()::start)
           .thenAcceptAsync(this::connect, eventLoop);
     }
   }
