@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
       "The same command serves the first start, a restart, and an empty or old disk."
     })
 final class ServerCommand implements Callable<Integer> {
-private static final int CORES_PER_CARRIER = 12;
+  private static final int CORES_PER_CARRIER = 12;
 
   @Option(
       names = "--config",
@@ -63,7 +63,7 @@ private static final int CORES_PER_CARRIER = 12;
   @Override
   public Integer call() throws IOException, InterruptedException {
     limitCarrierThreads();
-var configWatcher = new ConfigWatcher(configFile, nodeName);
+    var configWatcher = new ConfigWatcher(configFile, nodeName);
     var options =
         new ServerOptions(nodeName, dataDirectory, selectMarkerDirectory(), diskConfirmedCurrent);
     BatonServer server = BatonServer.start(configWatcher.getInitialConfig(), options);
@@ -75,15 +75,16 @@ var configWatcher = new ConfigWatcher(configFile, nodeName);
   }
 
   /**
- * A server's virtual threads are the Raft library's. They run briefly and wake each other, which
- * costs a system call whenever another carrier thread is idle.
- */
-private static void limitCarrierThreads() {
-int carrierCount = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_CARRIER);
-System.getProperties().putIfAbsent("jdk.virtualThreadScheduler.parallelism", Integer.toString(carrierCount));
-}
+   * A server's virtual threads are the Raft library's. They run briefly and wake each other, which
+   * costs a system call whenever another carrier thread is idle.
+   */
+  private static void limitCarrierThreads() {
+    int carrierCount = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_CARRIER);
+    System.getProperties()
+        .putIfAbsent("jdk.virtualThreadScheduler.parallelism", Integer.toString(carrierCount));
+  }
 
-/** Without memory-backed storage no marker is reused, so each start asks the peers. */
+  /** Without memory-backed storage no marker is reused, so each start asks the peers. */
   private Path selectMarkerDirectory() throws IOException {
     if (markerDirectory != null) {
       return markerDirectory;

@@ -10,6 +10,7 @@ import dev.baton.core.leader.ResultOutbox;
 import dev.baton.core.leader.ShardClock;
 import dev.baton.core.leader.ShardLeader;
 import dev.baton.core.leader.WorkerDirectory;
+import dev.baton.core.port.Election;
 import dev.baton.core.port.ReplicatedLog;
 import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.port.ShardSettings;
@@ -27,6 +28,7 @@ import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.ShardSummary;
 import dev.baton.protocol.TaskHistory;
 import dev.baton.protocol.TaskUpdate;
+import dev.baton.protocol.WorkerMessage;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
@@ -77,26 +79,10 @@ public final class Shard {
     requireNonNull(loaded).followerStateMachine().applyEntry(index, term, entry);
   }
 
-  /**
-   * Starts to lead, once all entries of earlier terms have been applied.
-   *
-   * @param lastForeignEntryNanos the latest of the replica's start and its last receipt of another
-   *     leader's entry or snapshot
-   */
-  public void startLeading(ReplicatedLog log, long term, long lastForeignEntryNanos) {
+  /** Starts to lead, once all entries of earlier terms have been applied. */
+  public void startLeading(ReplicatedLog log, Election election) {
     stopLeading();
-    leader =
-        new ShardLeader(
-            replica, requireNonNull(loaded).state(), workers, log, term, lastForeignEntryNanos);
-  }
-
-  /**
-   * Tells a leader, before its first tick, that the former leader's server is alive, as after an
-   * election that a short pause caused. That server's open calls then stay pending for as long as
-   * it confirms them, instead of being listed as unresolved.
-   */
-  public void awaitFormerGateways() {
-    requireNonNull(leader).awaitFormerGateways();
+    leader = new ShardLeader(replica, requireNonNull(loaded).state(), workers, log, election);
   }
 
   public void stopLeading() {
@@ -192,6 +178,18 @@ public final class Shard {
     return leader != null && leader.isOwner(session);
   }
 
+  /** Handles an update or a request for a history. */
+  public void handleWorkerMessage(WorkerSession session, WorkerMessage message) {
+    switch (message.getKindCase()) {
+      case UPDATE -> submitUpdate(session, message.getUpdate());
+      case LOAD -> answerLoad(session, message.getLoad(), /* isIsolated= */ false);
+      case ISOLATED_LOAD -> answerLoad(session, message.getIsolatedLoad(), /* isIsolated= */ true);
+      default ->
+          throw new IllegalArgumentException(
+              "A shard does not handle kind=" + message.getKindCase());
+    }
+  }
+
   /** Handles {@code WorkerMessage.update}. */
   public void submitUpdate(WorkerSession session, TaskUpdate update) {
     if (leader == null) {
@@ -199,16 +197,6 @@ public final class Shard {
     } else {
       leader.submitUpdate(session, update);
     }
-  }
-
-  /** Handles {@code WorkerMessage.load}. */
-  public void loadHistory(WorkerSession session, ExecutionId execution) {
-    answerLoad(session, execution, /* isIsolated= */ false);
-  }
-
-  /** Handles {@code WorkerMessage.isolated_load}. */
-  public void loadHistoryInIsolation(WorkerSession session, ExecutionId execution) {
-    answerLoad(session, execution, /* isIsolated= */ true);
   }
 
   private void answerLoad(WorkerSession session, ExecutionId execution, boolean isIsolated) {

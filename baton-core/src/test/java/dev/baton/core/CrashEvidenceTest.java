@@ -6,6 +6,7 @@ import static dev.baton.protocol.CrashEvidence.CRASH_EVIDENCE_SUSPECTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.protocol.CrashEvidence;
+import dev.baton.protocol.WorkerMessage;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -21,12 +22,14 @@ class CrashEvidenceTest extends ShardFixture {
   }
 
   private CrashEvidence loadTask() {
-    shard.loadHistory(worker, worker.getExecution(TASK_ID));
+    shard.handleWorkerMessage(
+        worker, WorkerMessage.newBuilder().setLoad(worker.getExecution(TASK_ID)).build());
     return worker.histories.getLast().getCrashEvidence();
   }
 
   private CrashEvidence loadTaskInIsolation() {
-    shard.loadHistoryInIsolation(worker, worker.getExecution(TASK_ID));
+    shard.handleWorkerMessage(
+        worker, WorkerMessage.newBuilder().setIsolatedLoad(worker.getExecution(TASK_ID)).build());
     return worker.histories.getLast().getCrashEvidence();
   }
 

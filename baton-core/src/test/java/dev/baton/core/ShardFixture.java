@@ -6,6 +6,7 @@ import static dev.baton.protocol.StepKind.STEP_KIND_SLEEP;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import dev.baton.core.port.Election;
 import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.port.ShardMetrics;
 import dev.baton.core.port.ShardSettings;
@@ -54,6 +55,7 @@ abstract class ShardFixture {
   Shard shard;
   InMemoryStateStore store = new InMemoryStateStore();
   long term;
+  boolean areAllVotersAlive;
   long wallClockOffsetMillis = 1_800_000_000_000L;
 
   private final Deque<LogEntry> proposedEntries = new ArrayDeque<>();
@@ -82,7 +84,9 @@ abstract class ShardFixture {
                 new ShardMetrics() {}));
     shard.loadState(store);
     replaceWorker(1);
-    shard.startLeading((unusedTerm, entry) -> proposedEntries.add(entry), ++term, nowNanos);
+    shard.startLeading(
+        (unusedTerm, entry) -> proposedEntries.add(entry),
+        new Election(++term, nowNanos, areAllVotersAlive));
   }
 
   void takeOver() {

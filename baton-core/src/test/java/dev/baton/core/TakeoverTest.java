@@ -77,9 +77,9 @@ class TakeoverTest extends ShardFixture {
   void keepsTheCallsOfALiveFormerLeaderPendingWhileItConfirmsThem() {
     startEffect(RecordingGateway.PLAIN);
     GatewayReport confirmation = GatewayReport.newBuilder().addOpenTerms(term).build();
-    electLeader();
+    areAllVotersAlive = true;
 
-    shard.awaitFormerGateways();
+    electLeader();
     for (int second = 0; second < 5; second++) {
       runFor(Duration.ofSeconds(1));
       executeCommand(Command.newBuilder().setGatewayReport(confirmation));

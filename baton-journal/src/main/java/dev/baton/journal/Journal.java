@@ -49,7 +49,7 @@ public final class Journal implements AutoCloseable {
   private final SharedLog sharedLog;
   private final StoreResources storeResources;
   private final RpcDispatcher dispatcher;
-  private final ExecutorService replicationExecutor;
+
   private final ExecutorService blockingExecutor;
   private final Semaphore downloadPermits = new Semaphore(MAX_DOWNLOAD_COUNT, true);
   private final Map<Integer, SupervisedReplica> replicas = new ConcurrentHashMap<>();
@@ -80,10 +80,7 @@ public final class Journal implements AutoCloseable {
                 segmentBytes,
                 options.diskConfirmedCurrent()));
     storeResources = resources.register(new StoreResources());
-    int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8);
-    replicationExecutor =
-        dev.baton.protocol.X.get("vt",1)==1 ? Executors.newVirtualThreadPerTaskExecutor() : Executors.newFixedThreadPool(threadCount, createThreadFactory("replication-"));
-    resources.register(replicationExecutor::close);
+
     blockingExecutor = Executors.newCachedThreadPool(createThreadFactory("journal-io-"));
     resources.register(blockingExecutor::close);
     dispatcher = new RpcDispatcher(transport);
@@ -135,7 +132,6 @@ public final class Journal implements AutoCloseable {
             dispatcher.openChannel(shard),
             listener,
             shardExecutor,
-            replicationExecutor,
             blockingExecutor);
     var replica =
         new SupervisedReplica(

@@ -23,9 +23,6 @@ public interface Replica extends ReplicatedLog {
   /** Returns whether this replica leads, and {@code nodeName} is responsive and nearly current. */
   boolean isFollowerCurrent(String nodeName);
 
-  /** Returns whether the server of every voter has answered within the failure timeout. */
-  boolean areAllVotersAlive();
-
   /** Ends this replica's leadership, and asks {@code nodeName} to campaign at once. */
   void transferLeadership(String nodeName);
 

@@ -1,5 +1,6 @@
 package dev.baton.journal;
 
+import dev.baton.core.port.Election;
 import dev.baton.core.port.StateStore;
 import dev.baton.protocol.LogEntry;
 
@@ -16,13 +17,8 @@ public interface ReplicaListener {
 
   void onEntryCommitted(long index, long term, LogEntry entry);
 
-  /**
-   * This replica leads in {@code term}, and all entries of earlier terms have been delivered.
-   *
-   * @param lastForeignEntryNanos the {@link System#nanoTime} of the latest of the replica's start
-   *     and its last receipt of another leader's entry or snapshot
-   */
-  void onLeadershipStarted(long term, long lastForeignEntryNanos);
+  /** This replica leads, and all entries of earlier terms have been delivered. */
+  void onLeadershipStarted(Election election);
 
   /** The leadership has ended. It never starts again in the same term. */
   void onLeadershipStopped();

@@ -139,12 +139,6 @@ final class SupervisedReplica implements Replica {
   }
 
   @Override
-  public boolean areAllVotersAlive() {
-    RaftNode node = runningNode;
-    return node != null && node.areAllVotersAlive();
-  }
-
-  @Override
   public void transferLeadership(String nodeName) {
     RaftNode node = runningNode;
     if (node != null) {

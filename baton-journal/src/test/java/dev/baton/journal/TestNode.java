@@ -2,6 +2,7 @@ package dev.baton.journal;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.baton.core.port.Election;
 import dev.baton.core.port.StateStore;
 import dev.baton.journal.transport.PeerTransport;
 import dev.baton.protocol.Command;
@@ -109,9 +110,9 @@ final class TestNode implements ReplicaListener, AutoCloseable {
   }
 
   @Override
-  public void onLeadershipStarted(long term, long lastForeignEntryNanos) {
-    leaderTerms.add(term);
-    leaderTerm = term;
+  public void onLeadershipStarted(Election election) {
+    leaderTerms.add(election.term());
+    leaderTerm = election.term();
   }
 
   @Override

@@ -19,7 +19,7 @@ final class HttpListener implements Closeable {
   private static final int MAX_THREAD_COUNT = 8;
 
   private final int threadCount =
-      Math.clamp(Runtime.getRuntime().availableProcessors() / dev.baton.protocol.X.get("hdiv",2), 1, MAX_THREAD_COUNT);
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREAD_COUNT);
   private final Vertx vertx =
       Vertx.builder()
           .with(

@@ -1,5 +1,6 @@
 package dev.baton.simulation;
 
+import dev.baton.core.port.Election;
 import dev.baton.core.port.ReplicatedLog;
 import dev.baton.core.rejoin.LogPosition;
 import dev.baton.protocol.LogEntry;
@@ -263,7 +264,8 @@ final class ModelRaft implements ReplicatedLog {
           && entry.voters().newIds().contains(id)
           && entry.term() == disk.term
           && disk.getTermAt(appliedIndex - 1) != disk.term) {
-        process.shard.startLeading(this, disk.term, lastForeignEntryNanos);
+        process.shard.startLeading(
+            this, new Election(disk.term, lastForeignEntryNanos, /* areAllVotersAlive= */ false));
       }
     }
   }

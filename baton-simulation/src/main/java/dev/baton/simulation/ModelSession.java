@@ -14,6 +14,7 @@ import dev.baton.protocol.StepResult;
 import dev.baton.protocol.TaskHistory;
 import dev.baton.protocol.TaskNotification;
 import dev.baton.protocol.TaskUpdate;
+import dev.baton.protocol.WorkerMessage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -93,7 +94,9 @@ final class ModelSession implements WorkerSession {
 
   private void requestHistory(ExecutionId id) {
     outstandingLoads.add(id);
-    toServer.send(() -> server.shard.loadHistory(this, id));
+    toServer.send(
+        () ->
+            server.shard.handleWorkerMessage(this, WorkerMessage.newBuilder().setLoad(id).build()));
   }
 
   private void handleHistory(TaskHistory history) {

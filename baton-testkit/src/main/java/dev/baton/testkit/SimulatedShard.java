@@ -3,6 +3,7 @@ package dev.baton.testkit;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.baton.core.Shard;
+import dev.baton.core.port.Election;
 import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.port.ShardMetrics;
 import dev.baton.core.port.ShardSettings;
@@ -62,8 +63,7 @@ final class SimulatedShard implements AutoCloseable {
     long lastForeignEntryNanos = -TimeUnit.HOURS.toNanos(1);
     shard.startLeading(
         (term, entry) -> clock.scheduleAction(0, () -> applyEntry(entry)),
-        TERM,
-        lastForeignEntryNanos);
+        new Election(TERM, lastForeignEntryNanos, /* areAllVotersAlive= */ true));
   }
 
   TaskRegistry getRegistry() {
@@ -129,12 +129,7 @@ final class SimulatedShard implements AutoCloseable {
     if (message == null) {
       return false;
     }
-    switch (message.getKindCase()) {
-      case UPDATE -> shard.submitUpdate(worker, message.getUpdate());
-      case LOAD -> shard.loadHistory(worker, message.getLoad());
-      case ISOLATED_LOAD -> shard.loadHistoryInIsolation(worker, message.getIsolatedLoad());
-      default -> throw new IllegalStateException("Unexpected worker message: " + message);
-    }
+    shard.handleWorkerMessage(worker, message);
     return true;
   }
 

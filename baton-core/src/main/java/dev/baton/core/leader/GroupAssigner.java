@@ -34,6 +34,8 @@ final class GroupAssigner {
   /** One group that has a live owner is moved in each interval, to pace the reloading of tasks. */
   private static final long REBALANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
 
+  private static final int REGION_COUNT = 3;
+
   private final LeaderContext context;
   private final OwnerNotifier owners;
   private WorkerDirectory workers;
@@ -185,7 +187,8 @@ final class GroupAssigner {
   /** Ties are broken from a different index in each shard, so that all workers get groups. */
   private @Nullable WorkerSession selectLeastLoaded(
       List<WorkerSession> candidates, Multiset<WorkerSession> loads) {
-    int firstIndex = context.settings().shard() * OwnershipTable.RANGES_PER_TYPE;
+    // The regions lead the shards in turn, so those of one region get adjacent ranges of workers.
+    int firstIndex = context.settings().shard() / REGION_COUNT * OwnershipTable.RANGES_PER_TYPE;
     WorkerSession selected = null;
     for (int offset = 0; offset < candidates.size(); offset++) {
       WorkerSession candidate = candidates.get((firstIndex + offset) % candidates.size());

@@ -2,6 +2,7 @@ package dev.baton.core.leader;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.baton.core.port.Election;
 import dev.baton.core.state.OpenStep;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.ExpirePermits;
@@ -21,7 +22,7 @@ final class InheritedPermits {
   private final Map<Long, Long> deadlineNanosByTerm = new TreeMap<>();
   private final LeaderContext context;
 
-  InheritedPermits(LeaderContext context) {
+  InheritedPermits(LeaderContext context, Election election) {
     this.context = context;
 
     for (OpenStep step : context.state().getSteps().getCalls()) {
@@ -31,13 +32,9 @@ final class InheritedPermits {
     }
     ShardRecordOrBuilder record = context.state().getRecord();
     boolean isPlannedHandover = record.getReleasedTerm() == record.getLastTerm();
-    if (isPlannedHandover) {
-      awaitConfirmations();
+    if (isPlannedHandover || election.areAllVotersAlive()) {
+      confirmTerms(List.copyOf(deadlineNanosByTerm.keySet()));
     }
-  }
-
-  void awaitConfirmations() {
-    confirmTerms(List.copyOf(deadlineNanosByTerm.keySet()));
   }
 
   void confirmTerms(List<Long> terms) {

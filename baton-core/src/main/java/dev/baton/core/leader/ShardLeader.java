@@ -6,6 +6,7 @@ import static dev.baton.protocol.ResultCode.RESULT_CODE_OVERLOADED;
 import dev.baton.core.apply.ApplyObserver;
 import dev.baton.core.apply.CommandResults;
 import dev.baton.core.apply.StateMachine;
+import dev.baton.core.port.Election;
 import dev.baton.core.port.ReplicatedLog;
 import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.port.ShardSettings;
@@ -62,8 +63,8 @@ public final class ShardLeader implements ApplyObserver {
       ShardState state,
       WorkerDirectory workers,
       ReplicatedLog log,
-      long term,
-      long lastForeignEntryNanos) {
+      Election election) {
+    long term = election.term();
     long nowNanos = replica.environment().monotonicClock().getNanos();
     replica.clock().followWallClock(state);
     context =
@@ -82,13 +83,13 @@ public final class ShardLeader implements ApplyObserver {
     updates = new UpdateProposer(context, owners, dispatcher, reconciliation, loads);
     loads.setWorkers(workers);
     timers = new TimerScheduler(context, owners);
-    inheritedPermits = new InheritedPermits(context);
+    inheritedPermits = new InheritedPermits(context, election);
     // This replica holds every entry that extended an earlier lease, and received each one after
     // its proposal. The wait can therefore count from the last receipt, and overlap the election.
     long releasedTerm = state.getRecord().getReleasedTerm();
     boolean isWaitWaived = releasedTerm != 0 && releasedTerm == term - 1;
     takeoverAtNanos =
-        isWaitWaived ? nowNanos : lastForeignEntryNanos + SendLease.TAKEOVER_WAIT_NANOS;
+        isWaitWaived ? nowNanos : election.lastForeignEntryNanos() + SendLease.TAKEOVER_WAIT_NANOS;
     stateMachine = new StateMachine(replica.settings().clusterName(), state, this);
   }
 
@@ -195,10 +196,6 @@ public final class ShardLeader implements ApplyObserver {
               }
             });
     return true;
-  }
-
-  public void awaitFormerGateways() {
-    inheritedPermits.awaitConfirmations();
   }
 
   public void stopLeading() {

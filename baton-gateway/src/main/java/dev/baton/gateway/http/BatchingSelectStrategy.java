@@ -15,7 +15,7 @@ import java.util.concurrent.locks.LockSupport;
  * after an idle period is not delayed.
  */
 public final class BatchingSelectStrategy implements SelectStrategy {
-  private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(dev.baton.protocol.X.get("loop",1));
+  private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(1);
 
   private long nextIterationNanos = System.nanoTime();
 

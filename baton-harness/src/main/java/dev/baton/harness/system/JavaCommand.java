@@ -18,6 +18,8 @@ public final class JavaCommand {
           // A full collection on a starved core takes long enough to cause an election.
           "-Xms768m",
           "-XX:MetaspaceSize=256m",
+          "-XX:ReservedCodeCacheSize=256m",
+          "-XX:SweeperThreshold=80",
           "-Xmn96m",
           "-XX:+IgnoreUnrecognizedVMOptions",
           "-XX:+UseTransparentHugePages",

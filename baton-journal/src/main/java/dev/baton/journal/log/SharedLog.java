@@ -28,6 +28,8 @@ public final class SharedLog implements Closeable {
 
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(5);
 
+  private static final Duration SLOW_WRITE_THRESHOLD = Duration.ofMillis(500);
+
   private record PendingWrite(List<LogRecord> records, CompletableFuture<Void> completion) {}
 
   private final SegmentStore store;
@@ -152,15 +154,15 @@ public final class SharedLog implements Closeable {
     }
   }
 
-  static final long LINGER=dev.baton.protocol.X.get("linger",0)*1000;
-private void writePendingRecords() { if (!pendingWrites.isEmpty()) java.util.concurrent.locks.LockSupport.parkNanos(LINGER);
+  private void writePendingRecords() {
     var writes = new ArrayList<PendingWrite>();
     if (pendingWrites.drainTo(writes) == 0) {
       return;
     }
     var records = new ArrayList<LogRecord>();
     writes.forEach(write -> records.addAll(write.records()));
-    writeStartNanos = System.nanoTime();
+    long startNanos = System.nanoTime();
+    writeStartNanos = startNanos;
     try {
       if (!appender.canAppend()) {
         startSegment();
@@ -176,6 +178,11 @@ private void writePendingRecords() { if (!pendingWrites.isEmpty()) java.util.con
       writes.forEach(write -> write.completion().completeExceptionally(e));
     } finally {
       writeStartNanos = null;
+    }
+    Duration duration = Duration.ofNanos(System.nanoTime() - startNanos);
+    if (duration.compareTo(SLOW_WRITE_THRESHOLD) > 0) {
+      logger.warn(
+          "The disk took duration_ms={} for one write and sync of the log", duration.toMillis());
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.baton.journal.raft;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;

@@ -61,7 +61,7 @@ final class LibraryOptions extends NodeOptions {
       System.setProperty("jraft." + pool + ".threadpool.size.max", "4096");
     }
     // Thread-local object pools are useless on virtual threads, and can retain 1 GiB each.
-System.setProperty("jraft.recyclers.maxCapacityPerThread", "0");
+    System.setProperty("jraft.recyclers.maxCapacityPerThread", "0");
     // Protobuf warns that crafted input can slow the library's old generated parsers
     // (CVE-2022-3171). They parse only the local log and the messages of other servers.
     System.setProperty("com.google.protobuf.use_unsafe_pre22_gencode", "true");

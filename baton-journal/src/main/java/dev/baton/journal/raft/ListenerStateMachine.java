@@ -11,6 +11,7 @@ import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.baton.core.port.Election;
 import dev.baton.journal.ReplicaListener;
 import dev.baton.journal.store.RocksStateStore;
 import dev.baton.protocol.LogEntry;
@@ -20,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.function.LongSupplier;
+import java.util.function.LongFunction;
 
 /** Passes the events of the library's apply thread to the listener, on the shard's executor. */
 final class ListenerStateMachine extends StateMachineAdapter {
@@ -30,7 +31,7 @@ final class ListenerStateMachine extends StateMachineAdapter {
 
   private final ReplicaContext context;
   private final ReplicaListener listener;
-  private final LongSupplier lastForeignEntryNanos;
+  private final LongFunction<Election> electionDescriber;
   private final LongConsumer leadershipTerminator;
   private final Consumer<Throwable> failureHandler;
   private final Semaphore queuedBytePermits = new Semaphore(MAX_QUEUED_BYTES);
@@ -41,12 +42,12 @@ final class ListenerStateMachine extends StateMachineAdapter {
 
   ListenerStateMachine(
       ReplicaContext context,
-      LongSupplier lastForeignEntryNanos,
+      LongFunction<Election> electionDescriber,
       LongConsumer leadershipTerminator,
       Consumer<Throwable> failureHandler) {
     this.context = context;
     this.listener = context.listener();
-    this.lastForeignEntryNanos = lastForeignEntryNanos;
+    this.electionDescriber = electionDescriber;
     this.leadershipTerminator = leadershipTerminator;
     this.failureHandler = failureHandler;
   }
@@ -117,7 +118,7 @@ final class ListenerStateMachine extends StateMachineAdapter {
     deliverEvent(
         () -> {
           leading = true;
-          listener.onLeadershipStarted(term, lastForeignEntryNanos.getAsLong());
+          listener.onLeadershipStarted(electionDescriber.apply(term));
         });
   }
 

@@ -2,6 +2,7 @@ package dev.baton.journal.raft;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
+
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
@@ -27,7 +28,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the library's entries in the {@link ShardLog}. */
-record LogStorageAdapter(ShardLog log, StorageGuard guard, Executor blockingExecutor) implements LogStorage {
+record LogStorageAdapter(ShardLog log, StorageGuard guard, Executor blockingExecutor)
+    implements LogStorage {
   // The library adds the snapshot's configuration itself.
   @Override
   public boolean init(LogStorageOptions options) {
@@ -141,7 +143,11 @@ record LogStorageAdapter(ShardLog log, StorageGuard guard, Executor blockingExec
   private ByteString readPayload(long index, EntryLocation location) {
     var payload = new AtomicReference<>(ByteString.EMPTY);
     // A file read on the calling virtual thread would block its carrier, and so every shard.
-boolean read = CompletableFuture.supplyAsync(() -> guard.runOperation(() -> payload.set(log.readPayload(index, location))), blockingExecutor).join();
+    boolean read =
+        CompletableFuture.supplyAsync(
+                () -> guard.runOperation(() -> payload.set(log.readPayload(index, location))),
+                blockingExecutor)
+            .join();
     checkState(read, "Cannot read index=%s of shard=%s", index, log.getShard());
     return requireNonNull(payload.get());
   }

@@ -1,6 +1,7 @@
 package dev.baton.journal.raft;
 
 import static java.util.Objects.requireNonNull;
+
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -29,7 +30,8 @@ final class QueueConsumers {
   private static void moveConsumer(Object disruptor) {
     var thread = (Thread) readOnlyElement(readField(disruptor, "executor"), "threads");
     var consumer =
-        (EventProcessor) readField(readOnlyElement(disruptor, "consumerRepository"), "eventprocessor");
+        (EventProcessor)
+            readField(readOnlyElement(disruptor, "consumerRepository"), "eventprocessor");
     // A halt that precedes the thread's entry into run() is lost.
     while (thread.isAlive()) {
       consumer.halt();

@@ -5,11 +5,12 @@ import static com.google.common.base.Preconditions.checkState;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.NodeImpl;
-import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.baton.core.port.Election;
 import dev.baton.journal.Replica;
 import dev.baton.journal.store.RocksStateStore;
 import dev.baton.protocol.LogEntry;
@@ -45,7 +46,7 @@ public final class RaftNode implements Replica {
   private final StorageGuard storageGuard;
   private final NodeImpl node;
   private final ManualTimer electionTimer = new ManualTimer();
-private final ClosurePool closurePool = new ClosurePool();
+  private final ClosurePool closurePool = new ClosurePool();
   // Runs the library calls that wait for the disk. Tasks that arrive after the stop are dropped.
   private final ExecutorService electionExecutor =
       new ThreadPoolExecutor(
@@ -74,8 +75,8 @@ private final ClosurePool closurePool = new ClosurePool();
     storageGuard = new StorageGuard(failureHandler);
     // Peers ignore the group ID. It only has to be unique in the library's process-wide registry.
     String groupId = "shard-" + context.getShard() + "-run-" + createdNodeCount.incrementAndGet();
-    if (dev.baton.protocol.X.get("vt",1)==1) ThreadPoolsFactory.registerThreadPool(groupId, closurePool);
-node = new NodeImpl(groupId, PeerIds.toPeerId(context.nodeName()));
+    ThreadPoolsFactory.registerThreadPool(groupId, closurePool);
+    node = new NodeImpl(groupId, PeerIds.toPeerId(context.nodeName()));
     electionPolicy =
         new ElectionPolicy(
             context.nodeName(), context.voterNames(), context.channel()::getSilenceDuration);
@@ -85,7 +86,8 @@ node = new NodeImpl(groupId, PeerIds.toPeerId(context.nodeName()));
     stateMachine =
         new ListenerStateMachine(
             context,
-            requestHandler::getLastForeignEntryNanos,
+            term ->
+                new Election(term, requestHandler.getLastForeignEntryNanos(), areAllVotersAlive()),
             this::terminateLeadership,
             failureHandler);
     readIndexBatcher = new ReadIndexBatcher(context, node, stateMachine);
@@ -106,7 +108,7 @@ node = new NodeImpl(groupId, PeerIds.toPeerId(context.nodeName()));
             .where(ElectionTimerFactory.STARTING_NODE_TIMER, electionTimer)
             .call(() -> node.init(options));
     checkState(initialized, "Cannot initialize the Raft node of shard=%s", context.getShard());
-if (dev.baton.protocol.X.get("vt",1)==1) QueueConsumers.moveToVirtualThreads(node);
+    QueueConsumers.moveToVirtualThreads(node);
   }
 
   /** Starts to vote and to acknowledge entries. */
@@ -119,7 +121,7 @@ if (dev.baton.protocol.X.get("vt",1)==1) QueueConsumers.moveToVirtualThreads(nod
     readIndexBatcher.close();
     stateMachine.stopDelivery();
     closurePool.switchToPlatformThreads();
-node.shutdown();
+    node.shutdown();
     try {
       Uninterruptibles.getUninterruptibly(
           electionExecutor.submit(
@@ -205,8 +207,7 @@ node.shutdown();
     return isLeader() && rpcClient.isFollowerCurrent(nodeName);
   }
 
-  @Override
-  public boolean areAllVotersAlive() {
+  private boolean areAllVotersAlive() {
     return getVoterNames().stream()
         .filter(name -> !name.equals(context.nodeName()))
         .allMatch(

@@ -44,7 +44,8 @@ final class RaftRequestHandler {
   private final ElectionPolicy electionPolicy;
   private final Executor electionExecutor;
   private final Consumer<Throwable> failureHandler;
-  private final Executor appendExecutor;
+  private final Executor appendExecutor =
+      MoreExecutors.newSequentialExecutor(Thread::startVirtualThread);
   private final Semaphore appendQueuePermits = new Semaphore(MAX_QUEUED_APPEND_COUNT);
   private volatile @Nullable Leader lastLeader;
   private volatile long lastForeignEntryNanos = System.nanoTime();
@@ -61,7 +62,6 @@ final class RaftRequestHandler {
     this.electionPolicy = electionPolicy;
     this.electionExecutor = electionExecutor;
     this.failureHandler = failureHandler;
-    this.appendExecutor = MoreExecutors.newSequentialExecutor(context.replicationExecutor());
   }
 
   void registerHandlers() {
@@ -231,7 +231,7 @@ final class RaftRequestHandler {
             }
           }
         };
-    context.replicationExecutor().execute(() -> node.handleReadIndexRequest(request, done));
+    Thread.startVirtualThread(() -> node.handleReadIndexRequest(request, done));
     return future;
   }
 

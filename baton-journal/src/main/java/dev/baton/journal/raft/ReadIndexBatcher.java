@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class ReadIndexBatcher {
   // Overlapping rounds bound the wait for the next round, and the interval bounds their CPU cost.
   private static final long ROUND_INTERVAL_NANOS = Duration.ofMillis(40).toNanos();
-  private static final long SLOW_ROUND_NANOS = Duration.ofMillis(dev.baton.protocol.X.get("read",20)).toNanos();
-private static final long TIMEOUT_NANOS = Duration.ofMillis(1400).toNanos();
+  private static final long SLOW_ROUND_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long TIMEOUT_NANOS = Duration.ofMillis(1400).toNanos();
 
   private record Round(long deadlineNanos, List<CompletableFuture<Void>> reads) {
     void failReads(Throwable failure) {
@@ -31,7 +31,7 @@ private static final long TIMEOUT_NANOS = Duration.ofMillis(1400).toNanos();
   private final Deque<Round> startedRounds = new ArrayDeque<>();
   private @Nullable Round nextRound;
   private long lastStartNanos;
-private long lastRoundNanos;
+  private long lastRoundNanos;
   private boolean closed;
 
   ReadIndexBatcher(ReplicaContext context, Node node, ListenerStateMachine stateMachine) {
@@ -49,7 +49,7 @@ private long lastRoundNanos;
     }
     var read = new CompletableFuture<Void>();
     nextRound.reads().add(read);
-startRoundIfFast();
+    startRoundIfFast();
     return read;
   }
 
@@ -72,11 +72,13 @@ startRoundIfFast();
   }
 
   /** Slow rounds start only at a tick, so that those of all shards share packets and wake-ups. */
-private void startRoundIfFast() {
-if (lastRoundNanos < SLOW_ROUND_NANOS) { startRoundIfDue(); }
-}
+  private void startRoundIfFast() {
+    if (lastRoundNanos < SLOW_ROUND_NANOS) {
+      startRoundIfDue();
+    }
+  }
 
-private void startRoundIfDue() {
+  private void startRoundIfDue() {
     Round round = nextRound;
     if (round == null
         || (!startedRounds.isEmpty()
@@ -85,7 +87,7 @@ private void startRoundIfDue() {
     }
     nextRound = null;
     long startNanos = System.nanoTime();
-lastStartNanos = startNanos;
+    lastStartNanos = startNanos;
     startedRounds.add(round);
     node.readIndex(
         new byte[0],
@@ -98,7 +100,7 @@ lastStartNanos = startNanos;
   }
 
   private synchronized void finishRound(Round round, Status status, long durationNanos) {
-lastRoundNanos = durationNanos;
+    lastRoundNanos = durationNanos;
     if (!startedRounds.remove(round)) {
       return;
     }
@@ -107,8 +109,8 @@ lastRoundNanos = durationNanos;
       context.shardExecutor().execute(() -> completeReads(round));
     } else {
       failRound(round, status.toString());
-}
-startRoundIfFast();
+    }
+    startRoundIfFast();
   }
 
   private void completeReads(Round round) {

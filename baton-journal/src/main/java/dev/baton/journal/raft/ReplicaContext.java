@@ -10,7 +10,6 @@ import java.util.concurrent.Executor;
  * The parts of a replica that outlive its Raft node.
  *
  * @param voterNames the voters when the replica was started; the first is the preferred leader
- * @param replicationExecutor a small pool for short tasks
  * @param blockingExecutor a pool for tasks that wait for the disk
  */
 public record ReplicaContext(
@@ -20,7 +19,6 @@ public record ReplicaContext(
     ShardChannel channel,
     ReplicaListener listener,
     Executor shardExecutor,
-    Executor replicationExecutor,
     Executor blockingExecutor) {
   public int getShard() {
     return log.getShard();

@@ -40,10 +40,10 @@ final class TransportRpcClient implements RpcClient {
   private final Executor electionExecutor;
   private final Map<Endpoint, Peer> peers = new ConcurrentHashMap<>();
 
-  private final class Peer {
+  private static final class Peer {
     final String name;
     final Executor responseExecutor =
-        MoreExecutors.newSequentialExecutor(context.replicationExecutor());
+        MoreExecutors.newSequentialExecutor(Thread::startVirtualThread);
     final ProbePredictor probePredictor = new ProbePredictor();
     volatile long currentUntilNanos = System.nanoTime();
 

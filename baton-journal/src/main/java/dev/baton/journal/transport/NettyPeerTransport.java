@@ -42,11 +42,10 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
 
   public NettyPeerTransport(TransportConfig config) {
     this.config = config;
-    int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / dev.baton.protocol.X.get("pdiv",4), 1, 4);
+    int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
     eventLoops =
         new MultiThreadIoEventLoopGroup(
-            threadCount, new DefaultThreadFactory("peer-io", true), NioIoHandler.newFactory(java.nio.channels.spi.SelectorProvider.provider(), () -> new io.netty.channel.SelectStrategy() { final long I=dev.baton.protocol.X.get("peer",0)*1000; long next=System.nanoTime();
-public int calculateStrategy(io.netty.util.IntSupplier s, boolean t) throws Exception { java.util.concurrent.locks.LockSupport.parkNanos(next-System.nanoTime()); next=System.nanoTime()+I; return t? s.get():SELECT; } }));
+            threadCount, new DefaultThreadFactory("peer-io", true), NioIoHandler.newFactory());
     RelayService.registerHandlers(services, peers);
   }
 

@@ -158,7 +158,8 @@ final class OutboundConnection {
     if (!resolving) {
       resolving = true;
       CompletableFuture.supplyAsync(
-              () -> TransportConfig.resolveAddress(peerAddress), Thread.ofPlatform().name("peer-resolver").daemon()::start)
+              () -> TransportConfig.resolveAddress(peerAddress),
+              Thread.ofPlatform().name("peer-resolver").daemon()::start)
           .thenAcceptAsync(this::connect, eventLoop);
     }
   }

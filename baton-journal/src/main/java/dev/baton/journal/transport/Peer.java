@@ -19,6 +19,7 @@ final class Peer {
   private final String name;
   private final InetSocketAddress address;
   private final ImmutableListMultimap<Lane, OutboundConnection> connections;
+  private final List<OutboundConnection> allConnections;
   private final OutboundConnection controlConnection;
 
   Peer(TransportConfig config, String name, InetSocketAddress address, EventLoopGroup eventLoops) {
@@ -32,6 +33,7 @@ final class Peer {
       }
     }
     connections = builder.build();
+    allConnections = List.copyOf(connections.values());
     controlConnection = connections.get(Lane.CONTROL).getFirst();
   }
 
@@ -44,7 +46,7 @@ final class Peer {
   }
 
   void close() {
-    connections.values().forEach(OutboundConnection::close);
+    allConnections.forEach(OutboundConnection::close);
   }
 
   OutboundConnection getConnection(Lane lane, int orderingKey) {
@@ -56,13 +58,13 @@ final class Peer {
   boolean isLinkUp() {
     // A retransmission timeout can stall one connection while the others still answer.
     return (controlConnection.isResponsive() || getSilenceNanos() < MAX_SILENCE_NANOS)
-        && connections.values().stream().allMatch(OutboundConnection::isEstablished);
+        && allConnections.stream().allMatch(OutboundConnection::isEstablished);
   }
 
   long getSilenceNanos() {
     long nowNanos = System.nanoTime();
     long silenceNanos = Long.MAX_VALUE;
-    for (OutboundConnection connection : connections.values()) {
+    for (OutboundConnection connection : allConnections) {
       silenceNanos = Math.min(silenceNanos, nowNanos - connection.getLastReadNanos());
     }
     return Math.max(0, silenceNanos);

@@ -35,7 +35,7 @@ final class SocketSession implements WebSocket.Listener, AutoCloseable {
   private static final Duration IDLE_CHECK_INTERVAL = Duration.ofMillis(300);
 
   /** Under load, the messages of one interval share a frame and a system call. */
-  private static final Duration MIN_FRAME_INTERVAL = Duration.ofMillis(dev.baton.protocol.X.get("frame",1));
+  private static final Duration MIN_FRAME_INTERVAL = Duration.ofMillis(1);
 
   private final Outbox outbox = new Outbox();
   private final RuntimeSession runtimeSession;

@@ -1,6 +1,7 @@
 package dev.baton.server.cluster;
 
 import static dev.baton.journal.transport.PeerMessages.parseMessage;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.baton.journal.transport.Lane;
@@ -13,6 +14,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /** Sends this server's status to every other server, and keeps the latest status of each. */
 public final class NodeStatusExchange {
@@ -30,7 +33,7 @@ public final class NodeStatusExchange {
     transport.registerHandler(
         ServiceIds.NODE_STATUS,
         (senderName, payload) -> {
-          statuses.put(senderName, parseMessage(NodeStatus.parser(), payload));
+          saveStatus(senderName, parseMessage(NodeStatus.parser(), payload));
           return CompletableFuture.completedFuture(ByteString.EMPTY);
         });
   }
@@ -57,12 +60,32 @@ public final class NodeStatusExchange {
           || last.reply().isCompletedExceptionally()
           || nowNanos - last.sentAtNanos() >= REFRESH_INTERVAL.toNanos()
           || !last.status().equals(status)) {
-        ByteString payload = status.toByteString();
+        ByteString payload = omitKnownWorkers(status, last).toByteString();
         CompletableFuture<?> reply =
             transport.sendRequest(
                 nodeName, Lane.CONTROL, 0, ServiceIds.NODE_STATUS, payload, REFRESH_INTERVAL);
         lastDeliveries.put(nodeName, new Delivery(status, nowNanos, reply));
       }
     }
+  }
+
+  /** The workers are most of a status in a large cluster, and rarely change. */
+  private static NodeStatus omitKnownWorkers(NodeStatus status, @Nullable Delivery last) {
+    boolean areKnown =
+        last != null
+            && last.reply().state() == Future.State.SUCCESS
+            && last.status().getWorkersList().equals(status.getWorkersList());
+    return areKnown ? status.toBuilder().clearWorkers().setWorkersUnchanged(true).build() : status;
+  }
+
+  /** Throws after a restart of this server, which makes the sender include its workers again. */
+  private void saveStatus(String senderName, NodeStatus received) {
+    NodeStatus.Builder status = received.toBuilder().clearWorkersUnchanged();
+    if (received.getWorkersUnchanged()) {
+      status.addAllWorkers(
+          requireNonNull(statuses.get(senderName), "The sender's workers are unknown")
+              .getWorkersList());
+    }
+    statuses.put(senderName, status.build());
   }
 }

@@ -63,7 +63,7 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
   public LocalShards(OverloadDetector overloadDetector) {
     this.overloadDetector = overloadDetector;
     int threadCount =
-        Math.clamp(Runtime.getRuntime().availableProcessors() / dev.baton.protocol.X.get("sdiv",2), 1, MAX_THREAD_COUNT);
+        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREAD_COUNT);
     var threadFactory = new DefaultThreadFactory("shard", true);
     threads = Stream.generate(() -> new ShardThread(threadFactory)).limit(threadCount).toList();
     readExecutor =

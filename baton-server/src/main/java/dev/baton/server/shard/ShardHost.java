@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_NO_QUORUM;
 
 import dev.baton.core.Shard;
+import dev.baton.core.port.Election;
 import dev.baton.core.port.ReplicatedLog;
 import dev.baton.core.port.StateStore;
 import dev.baton.core.port.WorkerSession;
@@ -12,12 +13,11 @@ import dev.baton.journal.Replica;
 import dev.baton.journal.ReplicaListener;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
-import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.LogEntry;
 import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.ReplicaMove;
-import dev.baton.protocol.TaskUpdate;
+import dev.baton.protocol.WorkerMessage;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -128,16 +128,9 @@ public final class ShardHost {
     thread.removeTickListener(tickListener);
   }
 
-  public void submitUpdate(WorkerSession session, TaskUpdate update) {
-    execute(() -> shard.submitUpdate(session, update));
-  }
-
-  public void loadHistory(WorkerSession session, ExecutionId execution) {
-    execute(() -> shard.loadHistory(session, execution));
-  }
-
-  public void loadHistoryInIsolation(WorkerSession session, ExecutionId execution) {
-    execute(() -> shard.loadHistoryInIsolation(session, execution));
+  /** See {@link Shard#handleWorkerMessage}. */
+  public void submitWorkerMessage(WorkerSession session, WorkerMessage message) {
+    execute(() -> shard.handleWorkerMessage(session, message));
   }
 
   void setWorkers(List<? extends WorkerSession> sessions) {
@@ -216,17 +209,14 @@ public final class ShardHost {
     }
 
     @Override
-    public void onLeadershipStarted(long term, long lastForeignEntryNanos) {
+    public void onLeadershipStarted(Election election) {
       // The constructor may not have assigned `replica` yet, but it has before the first tick.
       ReplicatedLog log = (entryTerm, entry) -> replica.propose(entryTerm, entry);
-      shard.startLeading(log, term, lastForeignEntryNanos);
-      if (replica != null && replica.areAllVotersAlive()) {
-        shard.awaitFormerGateways();
-      }
+      shard.startLeading(log, election);
       handingOver = false;
-      leaderTerm = term;
+      leaderTerm = election.term();
       leadershipListener.onLeadershipChanged(index, true);
-      logger.info("Started leading shard={} term={}", index, term);
+      logger.info("Started leading shard={} term={}", index, leaderTerm);
     }
 
     @Override

@@ -24,10 +24,10 @@ final class ShardThread implements Executor, AutoCloseable {
    * The batching interval of log entries. An entry's CPU cost is nearly independent of its size,
    * and a command waits half of this interval on average.
    */
-  private static final long TICK_INTERVAL_NANOS = MILLISECONDS.toNanos(dev.baton.protocol.X.get("tick",8));
+  private static final long TICK_INTERVAL_NANOS = MILLISECONDS.toNanos(8);
 
   /** A wake-up costs more than most tasks, so a busy thread polls its queue instead. */
-  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(dev.baton.protocol.X.get("poll",1)); static final boolean GRID=dev.baton.protocol.X.get("grid",0)==1; long lastBusyNanos;
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
 
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
   private static final Logger logger = LoggerFactory.getLogger(ShardThread.class);
@@ -77,12 +77,11 @@ final class ShardThread implements Executor, AutoCloseable {
     while (!closed) {
       // A single task, such as a tick, is no sign of load.
       boolean isBusy = runQueuedTasks() > 1;
-      if (GRID) { if (isBusy) lastBusyNanos=System.nanoTime(); isBusy = System.nanoTime()-lastBusyNanos<50_000_000L;}
-needsWakeUp.set(!isBusy);
+      needsWakeUp.set(!isBusy);
       if (tasks.isEmpty()) {
         long untilTickNanos = nextTickNanos - System.nanoTime();
         LockSupport.parkNanos(
-            isBusy ? Math.min(untilTickNanos, GRID ? POLL_INTERVAL_NANOS - Math.floorMod(System.nanoTime(), POLL_INTERVAL_NANOS) : POLL_INTERVAL_NANOS) : untilTickNanos);
+            isBusy ? Math.min(untilTickNanos, POLL_INTERVAL_NANOS) : untilTickNanos);
       }
       needsWakeUp.set(false);
     }

@@ -130,12 +130,9 @@ final class WorkerConnection implements WorkerSession {
     switch (message.getKindCase()) {
       case HELLO -> handleHello(message.getHello());
       case PONG -> lease.recordPong(message.getPong(), System.nanoTime());
-      case UPDATE ->
-          getHost(message.getUpdate().getExecution()).submitUpdate(this, message.getUpdate());
-      case LOAD -> getHost(message.getLoad()).loadHistory(this, message.getLoad());
-      case ISOLATED_LOAD ->
-          getHost(message.getIsolatedLoad())
-              .loadHistoryInIsolation(this, message.getIsolatedLoad());
+      case UPDATE -> submitToShard(message.getUpdate().getExecution(), message);
+      case LOAD -> submitToShard(message.getLoad(), message);
+      case ISOLATED_LOAD -> submitToShard(message.getIsolatedLoad(), message);
       case DRAIN -> {
         draining = true;
         endpoint.removeSession(this);
@@ -144,10 +141,12 @@ final class WorkerConnection implements WorkerSession {
     }
   }
 
-  private ShardHost getHost(ExecutionId execution) {
+  /** Drops a message whose replica has moved away, which has also revoked {@code execution}. */
+  private void submitToShard(ExecutionId execution, WorkerMessage message) {
     ShardHost host = shards.findHost(execution.getShard());
-    checkArgument(host != null, "this server has no replica of shard=%s", execution.getShard());
-    return host;
+    if (host != null) {
+      host.submitWorkerMessage(this, message);
+    }
   }
 
   private void handleHello(Hello newHello) {

@@ -114,13 +114,14 @@ class WorkerEndpointTest {
   }
 
   @Test
-  void refusesShardWithoutLocalReplica() {
+  void keepsSessionAfterMessageForReplicaThatHasMoved() {
     WebSocket socket = connectWorker();
     sendMessage(socket, WorkerMessage.newBuilder().setHello(HELLO));
 
     sendMessage(socket, WorkerMessage.newBuilder().setLoad(ExecutionId.newBuilder().setShard(7)));
+    sendMessage(socket, WorkerMessage.newBuilder().setDrain(true));
 
-    assertSessionEnds("no replica of shard=7");
+    assertSessionEnds("drained");
   }
 
   @Test

@@ -1,0 +1,12 @@
+package dev.baton.core.port;
+
+/**
+ * What a replica knows about the election that it has won.
+ *
+ * @param lastForeignEntryNanos the latest of the replica's start and its last receipt of another
+ *     leader's entry or snapshot, on the {@link MonotonicClock}
+ * @param areAllVotersAlive true if the former leader's server still answers, as after a short
+ *     pause. Its open calls then stay pending while it confirms them, instead of being listed as
+ *     unresolved.
+ */
+public record Election(long term, long lastForeignEntryNanos, boolean areAllVotersAlive) {}
