@@ -16,9 +16,9 @@ public final class StoreException extends RuntimeException {
     corruption =
         status != null
             && switch (status.getCode()) {
-              // A damaged manifest or table footer can also appear as an unknown name or version.
-              case Corruption, InvalidArgument, NotSupported -> true;
+              case Corruption -> true;
               case IOError -> String.valueOf(cause.getMessage()).contains("No such file");
+              // InvalidArgument and NotSupported can occur on every replica, with intact files.
               default -> false;
             };
   }

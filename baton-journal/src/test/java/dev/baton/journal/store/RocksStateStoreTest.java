@@ -16,6 +16,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 class RocksStateStoreTest {
   private static final byte[] KEY = {1};
@@ -74,6 +77,23 @@ class RocksStateStoreTest {
         (key, _) -> keys.add(Byte.toUnsignedInt(key[0])));
 
     assertThat(keys).containsExactly(0x7f, 0x80);
+  }
+
+  @Test
+  void doesNotReportUnknownColumnFamilyAsCorruption() throws RocksDBException {
+    store.close();
+    try (RocksDB database =
+        RocksDB.open(
+            resources.databaseOptions,
+            directory.toString(),
+            resources.columnFamilies,
+            new ArrayList<>())) {
+      database.createColumnFamily(new ColumnFamilyDescriptor(new byte[] {'x'})).close();
+    }
+
+    assertThatThrownBy(this::openStore)
+        .isInstanceOfSatisfying(
+            StoreException.class, failure -> assertThat(failure.isCorruption()).isFalse());
   }
 
   @Test
