@@ -144,6 +144,19 @@ class ClientCommandsTest {
   }
 
   @Test
+  void removeNodeCompletesWhenItPollsTheRemovedServer() {
+    addReply(202, "{'membership_version':2}");
+    String status =
+        "{'membership_version':3,'nodes':[{'name':'a1','state':'removing','reachable':true,'replica_count':%d},{'name':'b1','reachable':%b}]}";
+    addReply(200, status.formatted(1, false));
+    addReply(200, status.formatted(0, true));
+    addReply(200, status.formatted(0, false));
+
+    assertThat(runClient("cluster remove-node a1 --reason test").exitCode()).isZero();
+    assertThat(replies).isEmpty();
+  }
+
+  @Test
   void setupCommandsWriteFilesThatAServerAccepts() throws IOException {
     Path configFile = directory.resolve("cluster.yaml");
     assertThat(runCommand("cluster init --output-dir DIR --node a1,a,a.test:7100").errors())

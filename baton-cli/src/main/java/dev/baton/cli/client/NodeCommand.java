@@ -148,7 +148,18 @@ abstract class NodeCommand implements Callable<Integer> {
 
     @Override
     boolean isComplete(JsonNode cluster, JsonNode node) {
-      return node.isMissingNode();
+      // The other servers disconnect from a removed one, which therefore never learns of its
+      // removal.
+      boolean isAnsweredByRemovedNode =
+          node.path("reachable").asBoolean()
+              && node.path("replica_count").asInt() == 0
+              && cluster
+                      .path("nodes")
+                      .valueStream()
+                      .filter(other -> other.path("reachable").asBoolean())
+                      .count()
+                  == 1;
+      return node.isMissingNode() || isAnsweredByRemovedNode;
     }
   }
 }
