@@ -83,11 +83,15 @@ public final class MembershipChanges {
         "node=%s is not one of %s.",
         nodeName,
         Lists.transform(membership.getMembersList(), Member::getName));
+    // A repeated drain must not undo a later removal.
+    if (member.getState() == MemberState.MEMBER_STATE_REMOVING) {
+      return membership;
+    }
     Membership changed =
         replaceMember(membership, member, member.toBuilder().setState(state).build());
     checkArgument(
         new Placement(changed).listActiveRegions().size() >= REGION_COUNT,
-        "node=%s is the last active server of region=%s, and every shard needs a replica in each of %s regions. First add a server in that region or in a new one.",
+        "node=%s is the last active server of region=%s, and durability (P1) needs a replica of every shard in each of %s regions. First add a server in that region or in a new one.",
         nodeName,
         member.getRegion(),
         REGION_COUNT);

@@ -2,17 +2,22 @@ package dev.baton.server.membership;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.base.Throwables;
 import dev.baton.journal.Replica;
 import dev.baton.protocol.Membership;
 import dev.baton.protocol.ReplicaMove;
 import dev.baton.protocol.ShardAssignment;
 import dev.baton.server.shard.LocalShards;
 import dev.baton.server.shard.ShardHost;
+import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Carries out the moves of the shards that this server leads.
@@ -23,11 +28,14 @@ import org.slf4j.LoggerFactory;
 public final class MoveExecutor {
   private static final Logger logger = LoggerFactory.getLogger(MoveExecutor.class);
 
+  private static final long WARNING_INTERVAL_NANOS = Duration.ofSeconds(30).toNanos();
+
   private final String nodeName;
   private final LocalMembership local;
   private final MembershipClient client;
   private final LocalShards shards;
   private final Map<Integer, CompletableFuture<?>> runningSteps = new HashMap<>();
+  private final Map<Integer, Long> nextWarningNanosByShard = new ConcurrentHashMap<>();
 
   public MoveExecutor(
       String nodeName, LocalMembership local, MembershipClient client, LocalShards shards) {
@@ -40,15 +48,39 @@ public final class MoveExecutor {
   /** Starts the next step of each move whose previous step has ended. Does not block. */
   public void tick() {
     runningSteps.values().removeIf(CompletableFuture::isDone);
-    for (int shard : local.getPlacement().listMovingShards()) {
+    List<Integer> movingShards = local.getPlacement().listMovingShards();
+    nextWarningNanosByShard.keySet().retainAll(movingShards);
+    for (int shard : movingShards) {
       ShardHost host = shards.findHost(shard);
       if (host != null && host.isActiveLeader() && !runningSteps.containsKey(shard)) {
         long term = host.getLeaderTerm();
         var step =
             client.readPlacement().thenCompose(placement -> advanceMove(host, term, placement));
-        runningSteps.put(shard, RetriedSteps.logFailure(step));
+        runningSteps.put(
+            shard,
+            step.exceptionally(
+                failure -> {
+                  logFailure(shard, failure);
+                  return null;
+                }));
       }
     }
+  }
+
+  /** Steps fail routinely while the target copies the shard, so only a long wait is a warning. */
+  private void logFailure(int shard, Throwable failure) {
+    long nowNanos = System.nanoTime();
+    boolean isWarningDue =
+        nowNanos
+                - nextWarningNanosByShard.computeIfAbsent(
+                    shard, _ -> nowNanos + WARNING_INTERVAL_NANOS)
+            >= 0;
+    if (isWarningDue) {
+      nextWarningNanosByShard.remove(shard);
+    }
+    logger
+        .atLevel(isWarningDue ? Level.WARN : Level.DEBUG)
+        .log("The move of shard={} waits: {}", shard, Throwables.getRootCause(failure).toString());
   }
 
   private CompletableFuture<Void> advanceMove(ShardHost host, long term, Placement placement) {

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MovePlanner {
   /** Limits the copying, and the handovers, that compete with running tasks. */
-  private static final int MAX_MOVES_PER_TARGET = 2;
+  private static final int MAX_MOVES_PER_SERVER = 2;
 
   /**
    * A shard with a dead replica tolerates no further failure, and its rebuild needs no handover.
@@ -41,6 +41,7 @@ public final class MovePlanner {
   private final Multiset<String> replicaCounts = HashMultiset.create();
   private final Multiset<String> leaderCounts = HashMultiset.create();
   private final Multiset<String> moveTargets = HashMultiset.create();
+  private final Multiset<String> moveSources = HashMultiset.create();
 
   private MovePlanner(Membership membership, Predicate<String> isReachable) {
     this.isReachable = isReachable;
@@ -104,8 +105,11 @@ public final class MovePlanner {
 
   private boolean tryPlanMove(String sourceName) {
     boolean isEvacuation = !placement.isActive(sourceName);
+    if (isReachable.test(sourceName) && moveSources.count(sourceName) >= MAX_MOVES_PER_SERVER) {
+      return false;
+    }
     int maxMoveCount =
-        isReachable.test(sourceName) ? MAX_MOVES_PER_TARGET : MAX_REBUILDS_PER_TARGET;
+        isReachable.test(sourceName) ? MAX_MOVES_PER_SERVER : MAX_REBUILDS_PER_TARGET;
     for (int shard : listMovableShards(sourceName)) {
       String targetName = selectTarget(shard, sourceName);
       if (targetName != null
@@ -165,6 +169,7 @@ public final class MovePlanner {
   private void countMove(int shard) {
     ReplicaMove move = plan.getShards(shard).getMove();
     moveTargets.add(move.getTargetName());
+    moveSources.add(move.getSourceName());
     transferCount(replicaCounts, move.getSourceName(), move.getTargetName());
     if (placement.getPreferredLeader(shard).equals(move.getSourceName())) {
       transferCount(leaderCounts, move.getSourceName(), move.getTargetName());

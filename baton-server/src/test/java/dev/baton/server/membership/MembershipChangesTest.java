@@ -19,7 +19,14 @@ class MembershipChangesTest {
     Membership draining = MembershipChanges.drainNode(INITIAL, "a1");
 
     assertThatThrownBy(() -> MembershipChanges.removeNode(draining, "a2"))
-        .hasMessageContaining("node=a2 is the last active server of region=a");
+        .hasMessageContainingAll("node=a2 is the last active server of region=a", "P1");
+  }
+
+  @Test
+  void ignoresDrainOfMemberThatIsBeingRemoved() {
+    Membership removing = MembershipChanges.removeNode(INITIAL, "a1");
+
+    assertThat(MembershipChanges.drainNode(removing, "a1")).isEqualTo(removing);
   }
 
   @ParameterizedTest

@@ -62,6 +62,20 @@ class MovePlannerTest {
   }
 
   @Test
+  void pacesTenfoldGrowth() {
+    TestNodes.createNodes(10, 10, 10).forEach(node -> addNode(node.name()));
+
+    assertThat(
+            new Placement(MovePlanner.planSteps(membership, _ -> true, _ -> false))
+                .listMovingShards())
+        .hasSize(6);
+
+    runSteps();
+    assertThat(listReplicaCounts()).hasSize(30).containsOnly(2, 3);
+    assertThat(listLeaderCounts()).containsOnly(0, 1);
+  }
+
+  @Test
   void movesReplicasToNewRegionOnlyWhenAnotherIsRemoved() {
     deadNames.add("c1");
     addNode("d1");
