@@ -39,7 +39,27 @@ One run at 1/24 of the peak's data, write rate and snapshot interval: three jour
 Each shard's checkpoint had about 11 MB, and writes continued at 2.3 MB/s. The empty node had joined every shard after 13.0 s and served reads on all after 15.7 s, with one download
 for each shard and no election. A linear extrapolation gives 6 minutes at full size, but on those same 2 cores for all three servers. This run does not show the target met.
 
-## Remaining limit
+## The index is still copied first
 
-Apply reads the index of finished tasks, so the index is copied before the replica joins. At an estimated 400 bytes for each task, that is about 70 GB for each day
-of retention at peak, which would exceed the 5 minutes. Deferring it needs apply to work without old task IDs, or the index to be copied incrementally.
+Apply reads the index of finished tasks to recognize a repeated start. A replica that lacked one ID would start the task again and diverge.
+From the record layouts, the index is about 200 GB at peak with the default retentions, so a return from an empty disk then **misses the 5 minutes**.
+The runs that met that target had a retention of one minute.
+
+| Option | Verdict, by reasoning |
+|---|---|
+| Look up missing IDs on a peer | Nearly every start is a miss, so apply would wait for a round trip in each entry, and stop when that peer fails |
+| The leader writes the result of the lookup into the entry | Followers would need no index for starts, but expiry, signals and late outcomes read it too. A replica without it still could not lead. |
+| Copy only the changes since the local state | Helps an old disk but not an empty one. The changes must be derived from the expiry queues, and one omission is a silent divergence. |
+| Acknowledge entries during the copy, and apply them later | Restores the quorum at once, and is the best next step. It needs a Raft node that can win an election without a state machine, and hand over. |
+| **Copy it first, and make sure that the copy ends** | Chosen |
+
+The copy did not always end. One shard's 8 GB takes about 10 minutes at a quarter of 50 MB/s, and the sender truncated the entries after the checkpoint within 140 s,
+so the receiver would have started again forever. `LogReservation` now postpones the sender's snapshots for twice the download time, and for at most 16 bytes of log
+for each byte sent. If the sender is not the leader, a second download from the leader can follow. This has unit tests, but has not run at that size.
+
+One thread imported 3 million index records of 61 bytes in 5 to 8 s on a shared core.
+
+## Staggered snapshots
+
+All shards count the same shared log, so at peak all 24 flushed at the same instant, and the log's fsync stalled for 4 to 6 s.
+Each shard's intervals now have their own offset. The log then holds two intervals all the time, where it held between one and two.

@@ -41,3 +41,10 @@ In `MovePlannerTest`, 24 shards grow from 3 to 6 servers in the minimum of 36 mo
 | A move ends only when the reachable voters have a snapshot after it | 4 of 53 | Not enough: an unreachable voter, an old disk or a replica that copied the log from its start still names the node. |
 | Also ignore a voter that was removed before any peer's snapshot | 1 of 576 | A disk from before two moves knew only replaced peers, and the replica was never told the current ones. |
 | Also pass each new membership to running replicas | 0 of 1,484, that seed included | |
+
+## Found by review
+
+- Moves were limited for each target only, so growing from 3 to 30 servers at once moved all 24 shards together. The limit of two now holds for each source too.
+- `remove-node` never returned if it polled the server that it removed. Peers disconnect from that server, so it never receives the version without it.
+- A repeated `drain-node` turned a later removal back into a drain.
+- The default of 24 shards gives 24 of 30 servers a leader. It was kept, because a small cluster pays for every further shard, and splitting shards would need a second kind of move.
