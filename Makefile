@@ -7,8 +7,7 @@ test: clean
 
 # Exit code 3 means that nothing failed, but that the machine has no namespaces for some scenarios.
 test-faults-short:
-	bin/baton fault-test --rate 100 --set warm_up=5s --set expect.min_calls_per_second=0 \
-		$(patsubst %,scenarios/%.yaml,region-crash region-partition total-power-loss) || test $$? -eq 3
+	bin/baton fault-test $(wildcard scenarios/short/*.yaml) || test $$? -eq 3
 
 JOBS ?= 1
 

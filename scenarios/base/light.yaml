@@ -1,0 +1,5 @@
+# For tests of safety and recovery on a small, shared machine: 75 calls/s, and generous time limits.
+extends: small.yaml
+warm_up: 10s
+workload: {starts_per_second: 5}
+expect: {max_takeover: 30s, max_heal_takeover: 30s}
