@@ -38,11 +38,6 @@ record BookingSystem(BatonSystem baton, ClusterLayout layout, Path mainClassFile
   }
 
   @Override
-  public long countStaleRefusals(HostId host) throws InterruptedException {
-    return baton.countStaleRefusals(host);
-  }
-
-  @Override
   public TaskClient createClient() {
     return baton.createClient();
   }
