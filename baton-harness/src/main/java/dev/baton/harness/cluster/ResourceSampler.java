@@ -1,14 +1,26 @@
 package dev.baton.harness.cluster;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import dev.baton.harness.check.ResourceSample;
 import dev.baton.harness.check.ResourceSample.Role;
+import dev.baton.harness.disk.Disk;
 import dev.baton.harness.system.ManagedProcess;
 import dev.baton.harness.system.ProcessStatus;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Collects the CPU time, resident memory and disk use of a cluster's processes. */
 public final class ResourceSampler {
+  // Measuring a disk reads the attributes of hundreds of files.
+  private static final Duration DISK_SAMPLE_INTERVAL = Duration.ofSeconds(5);
+
+  private final LoadingCache<Disk, Long> usedBytesByDisk =
+      CacheBuilder.newBuilder()
+          .expireAfterWrite(DISK_SAMPLE_INTERVAL)
+          .build(CacheLoader.from(Disk::measureUsedBytes));
   private final TestCluster cluster;
   private final List<ResourceSample> samples = new ArrayList<>();
 
@@ -18,7 +30,7 @@ public final class ResourceSampler {
 
   public void sampleProcesses() {
     for (Host host : cluster.getHosts()) {
-      sampleProcess(Role.SERVER, host.getServer(), host.getDisk().measureUsedBytes());
+      sampleProcess(Role.SERVER, host.getServer(), usedBytesByDisk.getUnchecked(host.getDisk()));
       host.getWorkers().forEach(worker -> sampleProcess(Role.WORKER, worker, 0));
     }
     sampleProcess(Role.HARNESS, cluster.getProviderProcess(), 0);

@@ -12,6 +12,7 @@ final class FuseCodec {
   private static final int DIRECTORY_MODE = 040755;
   private static final int FILE_MODE = 0100644;
   private static final long REPORTED_BLOCK_COUNT = 1 << 24;
+  private static final long CACHE_TIMEOUT_SECONDS = 3600;
 
   private FuseCodec() {}
 
@@ -30,16 +31,16 @@ final class FuseCodec {
     reply.putInt(0).putInt(MAX_TRANSFER_BYTES).put(new byte[40]);
   }
 
-  /** Writes {@code fuse_entry_out}. Nothing may be cached, because a power loss changes it. */
+  /** Writes {@code fuse_entry_out}. */
   static void writeEntry(ByteBuffer reply, Inode inode) {
-    reply.putLong(inode.getNumber()).put(new byte[16]);
+    reply.putLong(inode.getNumber()).putLong(0).putLong(CACHE_TIMEOUT_SECONDS);
     writeAttributes(reply, inode);
   }
 
   /** Writes {@code fuse_attr_out}. Timestamps and owners are zero. */
   static void writeAttributes(ByteBuffer reply, Inode inode) {
     long sizeBytes = inode instanceof FileInode file ? file.getSizeBytes() : 0;
-    reply.put(new byte[16]);
+    reply.putLong(CACHE_TIMEOUT_SECONDS).putLong(0);
     reply.putLong(inode.getNumber()).putLong(sizeBytes).putLong(Math.ceilDiv(sizeBytes, 512));
     reply.put(new byte[36]);
     reply.putInt(inode instanceof FileInode ? FILE_MODE : DIRECTORY_MODE).putInt(1);

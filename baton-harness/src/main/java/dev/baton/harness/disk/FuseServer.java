@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.baton.harness.system.Libc;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -21,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** Mounts a {@link VolatileFileSystem}. It speaks to /dev/fuse itself, so libfuse is not needed. */
-final class FuseServer implements Runnable {
+final class FuseServer {
   private static final int LOOKUP = 1;
   private static final int FORGET = 2;
   private static final int GETATTR = 3;
@@ -59,35 +60,53 @@ final class FuseServer implements Runnable {
   private static final Executor AFTER_SYNC_LATENCY =
       CompletableFuture.delayedExecutor(5, MILLISECONDS, Runnable::run);
 
-  private final VolatileFileSystem fileSystem = new VolatileFileSystem();
+  private final VolatileFileSystem fileSystem;
+  private final Path mountDirectory;
   private final int descriptor = Libc.open(Disk.FUSE_DEVICE.toString(), Libc.O_RDWR);
   private final MemorySegment requestBuffer = Arena.global().allocate(BUFFER_BYTES);
   private final MemorySegment replyBuffer = Arena.global().allocate(BUFFER_BYTES);
   private final Map<Long, Inode> referencedInodes = new HashMap<>();
   private final Multiset<Long> lookupCounts = HashMultiset.create();
   private final Map<Long, List<Map.Entry<String, Inode>>> openDirectories = new HashMap<>();
+  private volatile boolean isUnmounted;
 
-  FuseServer(Path mountDirectory) {
+  private FuseServer(VolatileFileSystem fileSystem, Path mountDirectory) {
+    this.fileSystem = fileSystem;
+    this.mountDirectory = mountDirectory;
     referencedInodes.put(VolatileFileSystem.ROOT_INODE_NUMBER, fileSystem.getRoot());
     Libc.mount(
         "fuse", mountDirectory, "fd=%d,rootmode=40000,user_id=0,group_id=0".formatted(descriptor));
   }
 
-  synchronized int discardUnsyncedChanges() {
-    return fileSystem.discardUnsyncedChanges();
+  static FuseServer mountFileSystem(VolatileFileSystem fileSystem, Path mountDirectory) {
+    var server = new FuseServer(fileSystem, mountDirectory);
+    Thread.ofPlatform().daemon().name("fuse").start(server::serveRequests);
+    return server;
   }
 
-  @Override
-  public void run() {
-    while (true) {
-      int lengthBytes = Libc.read(descriptor, requestBuffer);
-      if (lengthBytes > 0) {
-        handleRequest(requestBuffer.asSlice(0, lengthBytes));
+  void unmountFileSystem() {
+    isUnmounted = true;
+    Libc.unmount(mountDirectory);
+  }
+
+  private void serveRequests() {
+    try {
+      while (true) {
+        int lengthBytes = Libc.read(descriptor, requestBuffer);
+        if (lengthBytes > 0) {
+          synchronized (fileSystem) {
+            handleRequest(requestBuffer.asSlice(0, lengthBytes));
+          }
+        }
+      }
+    } catch (UncheckedIOException failure) {
+      if (!isUnmounted) {
+        throw failure;
       }
     }
   }
 
-  private synchronized void handleRequest(MemorySegment message) {
+  private void handleRequest(MemorySegment message) {
     ByteBuffer header = asBuffer(message);
     int opcode = header.getInt(4);
     long requestId = header.getLong(8);
@@ -186,9 +205,11 @@ final class FuseServer implements Runnable {
     }
   }
 
-  private synchronized void completeSync(long requestId, Inode inode) {
-    fileSystem.sync(inode);
-    sendReply(requestId, 0, 0);
+  private void completeSync(long requestId, Inode inode) {
+    synchronized (fileSystem) {
+      fileSystem.sync(inode);
+      sendReply(requestId, 0, 0);
+    }
   }
 
   private void sendReply(long requestId, int errno, int bodyBytes) {

@@ -10,11 +10,28 @@ import java.nio.file.Path;
  * FUSE mount never exits.
  */
 public final class VolatileDiskMain {
-  private VolatileDiskMain() {}
+  private final VolatileFileSystem fileSystem = new VolatileFileSystem();
+  private final Path mountDirectory;
+  private FuseServer server;
+
+  private VolatileDiskMain(Path mountDirectory) {
+    this.mountDirectory = mountDirectory;
+    server = FuseServer.mountFileSystem(fileSystem, mountDirectory);
+  }
 
   public static void main(String[] arguments) throws IOException {
-    var server = new FuseServer(Path.of(arguments[0]));
-    Thread.ofPlatform().daemon().name("fuse").start(server);
-    HelperProcess.serveRequests("mounted", _ -> Integer.toString(server.discardUnsyncedChanges()));
+    var disk = new VolatileDiskMain(Path.of(arguments[0]));
+    HelperProcess.serveRequests("mounted", _ -> Integer.toString(disk.discardUnsyncedChanges()));
+  }
+
+  /** Mounts the disk again, so that the kernel drops its cached names, sizes and pages. */
+  private int discardUnsyncedChanges() {
+    server.unmountFileSystem();
+    int changeCount;
+    synchronized (fileSystem) {
+      changeCount = fileSystem.discardUnsyncedChanges();
+    }
+    server = FuseServer.mountFileSystem(fileSystem, mountDirectory);
+    return changeCount;
   }
 }
