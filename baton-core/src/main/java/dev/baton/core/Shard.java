@@ -1,5 +1,6 @@
 package dev.baton.core;
 
+import dev.baton.core.leader.StartAdmission;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_NO_QUORUM;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_OVERLOADED;
 import static java.util.Objects.requireNonNull;
@@ -55,7 +56,7 @@ public final class Shard {
             settings,
             environment,
             new ShardClock(environment),
-            new ResultOutbox(settings.shard(), environment));
+            new ResultOutbox(settings.shard(), environment), new StartAdmission());
     historyLoader = new HistoryLoader(environment);
     workers = new WorkerDirectory(settings.region(), List.of());
   }
@@ -70,7 +71,8 @@ public final class Shard {
   }
 
   public void applyEntry(long index, long term, LogEntry entry) {
-    if (leader != null && leader.isNextEntry(term, entry)) {
+    replica.admission().observeEntry(entry);
+if (leader != null && leader.isNextEntry(term, entry)) {
       leader.applyEntry(index, entry);
       return;
     }

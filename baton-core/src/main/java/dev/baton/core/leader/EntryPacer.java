@@ -25,7 +25,9 @@ final class EntryPacer {
     excessLatencyNanos += (latencyNanos - minLatencyNanos - excessLatencyNanos) / SMOOTHING_DIVISOR;
   }
 
-  void recordProposal(long nowNanos) {
+  long getExcessLatencyNanos() { return excessLatencyNanos; }
+
+void recordProposal(long nowNanos) {
     lastProposalNanos = nowNanos;
   }
 

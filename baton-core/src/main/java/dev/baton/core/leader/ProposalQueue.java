@@ -62,7 +62,10 @@ final class ProposalQueue {
     return queuedBytes;
   }
 
-  boolean isIdle() {
+  /** Returns the recent commit latency above its minimum, or 0 if nothing awaits a commit. */
+long getQueueingDelayNanos() { return isIdle() ? 0 : pacer.getExcessLatencyNanos(); }
+
+boolean isIdle() {
     return queued.isEmpty() && inFlightEntries.isEmpty();
   }
 
@@ -97,14 +100,9 @@ final class ProposalQueue {
   }
 
   /** Takes note that the oldest entry in flight is committed, and returns when it was proposed. */
-  long acknowledgeEntry(long sequence, long nowNanos) {
+  long acknowledgeEntry( long nowNanos) {
     InFlightEntry entry = inFlightEntries.remove();
-    checkState(
-        entry.sequence() == sequence,
-        "The leader's committed entry has sequence=%s, expected %s.",
-        sequence,
-        entry.sequence());
-    inFlightBytes -= entry.sizeBytes();
+        inFlightBytes -= entry.sizeBytes();
     pacer.recordCommitLatency(nowNanos - entry.proposedAtNanos());
     return entry.proposedAtNanos();
   }

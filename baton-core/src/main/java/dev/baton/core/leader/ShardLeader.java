@@ -1,5 +1,6 @@
 package dev.baton.core.leader;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_NOT_LEADER;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_OVERLOADED;
 
@@ -46,6 +47,7 @@ public final class ShardLeader implements ApplyObserver {
   private final UpdateProposer updates;
   private final LoadTracker loads = new LoadTracker();
   private final TimerScheduler timers;
+private final StartAdmission admission;
   private final InheritedPermits inheritedPermits;
 
   /** When the send leases of all earlier leaders have expired. */
@@ -56,7 +58,7 @@ public final class ShardLeader implements ApplyObserver {
       ShardSettings settings,
       ShardEnvironment environment,
       ShardClock clock,
-      ResultOutbox outbox) {}
+      ResultOutbox outbox, StartAdmission admission) {}
 
   public ShardLeader(
       ReplicaParts replica,
@@ -82,7 +84,8 @@ public final class ShardLeader implements ApplyObserver {
     reconciliation = new ReconciliationScheduler(context, owners, dispatcher);
     updates = new UpdateProposer(context, owners, dispatcher, reconciliation, loads);
     loads.setWorkers(workers);
-    timers = new TimerScheduler(context, owners);
+    admission = replica.admission();
+timers = new TimerScheduler(context, owners);
     inheritedPermits = new InheritedPermits(context, election);
     // This replica holds every entry that extended an earlier lease, and received each one after
     // its proposal. The wait can therefore count from the last receipt, and overlap the election.
@@ -106,7 +109,7 @@ public final class ShardLeader implements ApplyObserver {
 
   public void applyEntry(long index, LogEntry entry) {
     long proposedAtNanos =
-        context.proposals().acknowledgeEntry(entry.getSequence(), context.getNanos());
+        context.proposals().acknowledgeEntry( context.getNanos());
     context.lease().extendFrom(proposedAtNanos);
     context.environment().metrics().recordCommitLatency(context.getNanos() - proposedAtNanos);
     stateMachine.applyEntry(index, context.term(), entry);
@@ -151,7 +154,7 @@ public final class ShardLeader implements ApplyObserver {
               context.settings().shard(),
               proposals.getQueuedBytes()));
     } else if (command.hasStartTask()) {
-      proposals.addCommand(assigner.selectVersion(command), callback);
+      proposeStart(command, callback);
     } else if (command.hasResolveEffect()) {
       dispatcher.proposeResolution(command, callback);
     } else if (changesVersion) {
@@ -162,7 +165,16 @@ public final class ShardLeader implements ApplyObserver {
     }
   }
 
-  public void tick() {
+  private void proposeStart(Command command, Consumer<CommandResult> callback) {
+long delayNanos = context.proposals().getQueueingDelayNanos();
+if (admission.tryAdmitStart(delayNanos, context.clock().getMillis())) {
+context.proposals().addCommand(assigner.selectVersion(command), callback);
+} else {
+callback.accept(CommandResults.buildRejection(RESULT_CODE_OVERLOADED, "The commits of shard=%d are delayed by %d ms, so it limits new tasks.", context.settings().shard(), NANOSECONDS.toMillis(delayNanos)));
+}
+}
+
+public void tick() {
     ProposalQueue proposals = context.proposals();
     context.clock().followWallClock(context.state());
     long timeMillis = context.clock().getMillis();

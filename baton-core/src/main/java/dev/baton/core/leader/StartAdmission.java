@@ -1,0 +1,67 @@
+package dev.baton.core.leader;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import dev.baton.protocol.Command;
+import dev.baton.protocol.LogEntry;
+import java.time.Duration;
+
+/**
+ * Limits a shard's start rate while its commits are delayed. Most of a task's cost comes after its
+ * start, so a surge must be refused at the first sign of queueing, while the usual rate is refused
+ * only under a long delay. See journal/overload-control.md.
+ */
+public final class StartAdmission {
+  private static final long MIN_LIMITING_DELAY_NANOS = MILLISECONDS.toNanos(100);
+
+  /** At this delay the limit is the usual rate. It falls linearly, to zero at twice this delay. */
+  private static final long TARGET_DELAY_NANOS = MILLISECONDS.toNanos(250);
+
+  /** Lower rates are too irregular to compare. */
+  private static final double MIN_USUAL_STARTS_PER_SECOND = 4;
+
+  private final DecayingRate currentRate = new DecayingRate(Duration.ofSeconds(2));
+  private final DecayingRate usualRate = new DecayingRate(Duration.ofSeconds(60));
+
+  /** Followers call this too, so that a new leader knows the usual rate. */
+  public void observeEntry(LogEntry entry) {
+    for (Command command : entry.getCommandsList()) {
+      if (command.hasStartTask()) {
+        usualRate.recordEvent(entry.getTimeMillis());
+      }
+    }
+  }
+
+  /** {@code queueingDelayNanos} is the commit latency in excess of what the network needs. */
+  boolean tryAdmitStart(long queueingDelayNanos, long nowMillis) {
+    double maxRate =
+        Math.max(usualRate.getRatePerSecond(nowMillis), MIN_USUAL_STARTS_PER_SECOND)
+            * (2 - (double) queueingDelayNanos / TARGET_DELAY_NANOS);
+    if (queueingDelayNanos >= MIN_LIMITING_DELAY_NANOS
+        && currentRate.getRatePerSecond(nowMillis) >= maxRate) {
+      return false;
+    }
+    currentRate.recordEvent(nowMillis);
+    return true;
+  }
+
+  /** An exponentially weighted rate of events. */
+  private static final class DecayingRate {
+    private final Duration timeConstant;
+    private double ratePerSecond;
+    private long lastEventMillis;
+
+    DecayingRate(Duration timeConstant) {
+      this.timeConstant = timeConstant;
+    }
+
+    void recordEvent(long nowMillis) {
+      ratePerSecond = getRatePerSecond(nowMillis) + 1.0 / timeConstant.toSeconds();
+      lastEventMillis = nowMillis;
+    }
+
+    double getRatePerSecond(long nowMillis) {
+      double elapsedMillis = (double) Math.max(0, nowMillis - lastEventMillis);
+      return ratePerSecond * Math.exp(-elapsedMillis / timeConstant.toMillis());
+    }
+  }
+}
