@@ -28,7 +28,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the library's entries in the {@link ShardLog}. */
-record LogStorageAdapter(ShardLog log, StorageGuard guard, Executor blockingExecutor)
+record LogStorageAdapter(ShardLog log, StorageGuard guard)
     implements LogStorage {
   // The library adds the snapshot's configuration itself.
   @Override
@@ -142,12 +142,7 @@ record LogStorageAdapter(ShardLog log, StorageGuard guard, Executor blockingExec
 
   private ByteString readPayload(long index, EntryLocation location) {
     var payload = new AtomicReference<>(ByteString.EMPTY);
-    // A file read on the calling virtual thread would block its carrier, and so every shard.
-    boolean read =
-        CompletableFuture.supplyAsync(
-                () -> guard.runOperation(() -> payload.set(log.readPayload(index, location))),
-                blockingExecutor)
-            .join();
+    boolean read = guard.runOnPlatformThread(() -> payload.set(log.readPayload(index, location)));
     checkState(read, "Cannot read index=%s of shard=%s", index, log.getShard());
     return requireNonNull(payload.get());
   }

@@ -72,7 +72,7 @@ public final class RaftNode implements Replica {
   public RaftNode(ReplicaContext context, Consumer<Throwable> failureHandler) {
     this.context = context;
     this.failureHandler = failureHandler;
-    storageGuard = new StorageGuard(failureHandler);
+    storageGuard = new StorageGuard(failureHandler, context.blockingExecutor());
     // Peers ignore the group ID. It only has to be unique in the library's process-wide registry.
     String groupId = "shard-" + context.getShard() + "-run-" + createdNodeCount.incrementAndGet();
     ThreadPoolsFactory.registerThreadPool(groupId, closurePool);
@@ -98,7 +98,7 @@ public final class RaftNode implements Replica {
     stateMachine.loadState(store);
     var storage =
         new StorageFactory(
-            new LogStorageAdapter(context.log(), storageGuard, context.blockingExecutor()),
+            new LogStorageAdapter(context.log(), storageGuard),
             new MetaStorageAdapter(context.log(), storageGuard),
             new SnapshotStorageAdapter(context.log(), store, storageGuard));
     var options = new LibraryOptions(node, context, stateMachine, storage);

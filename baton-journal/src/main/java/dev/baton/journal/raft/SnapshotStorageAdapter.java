@@ -95,7 +95,7 @@ final class SnapshotStorageAdapter implements SnapshotStorage {
   private final class DescriptorWriter extends SnapshotWriter {
     @Override
     public boolean saveMeta(SnapshotMeta metadata) {
-      return guard.runOperation(() -> saveSnapshot(metadata));
+      return guard.runOnPlatformThread(() -> saveSnapshot(metadata));
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.baton.journal.raft;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.io.IOException;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -16,10 +18,12 @@ final class StorageGuard {
   }
 
   private final Consumer<Throwable> failureHandler;
-  private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
+  private final Executor blockingExecutor;
+private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
   private volatile boolean closed;
 
-  StorageGuard(Consumer<Throwable> failureHandler) {
+  StorageGuard(Consumer<Throwable> failureHandler, Executor blockingExecutor) {
+this.blockingExecutor = blockingExecutor;
     this.failureHandler = failureHandler;
   }
 
@@ -42,7 +46,15 @@ final class StorageGuard {
   }
 
   /**
-   * Waits for running operations. The library's shutdown does not wait for a vote in progress,
+ * Like {@link #runOperation}, for an operation that waits in file I/O or native code. On one of the
+ * library's virtual threads it would block the carrier thread, and so the replication of every shard.
+ */
+boolean runOnPlatformThread(Operation operation) {
+return CompletableFuture.supplyAsync(() -> runOperation(operation), blockingExecutor).join();
+}
+
+/**
+ * Waits for running operations. The library's shutdown does not wait for a vote in progress,
    * which must not overwrite the state of the next node.
    */
   void close() {
