@@ -41,6 +41,28 @@ that period again.
 
 A lone request starts after one round trip in an idle cluster, and within 600 ms beside another server's backlog.
 
+## Stalls
+
+A backlog at peak load got 79% of the limit, not 93%. Pacing kept only 50 ms of unused budget, so a busy event loop or a
+collection lost the rest. The simulation gives the same figure if both servers stall for 19 to 25% of the time. The
+stalls of the real run were not recorded, so this cause is inferred, and that run has not been repeated.
+
+| Pacing | Share of the limit with stalls of 100, 150, 250 or 400 ms | Note |
+|---|---|---|
+| Keeps 50 ms | 82.1%, 81.4%, 77.7%, 78.9% | |
+| Keeps 50 ms, at four times the rate | 89.6%, 90.4%, 90.0%, 87.7% | Fails the test of a lone request beside a backlog |
+| Keeps 250 ms (chosen) | 89.2%, 90.5%, 89.5%, 85.7% | |
+| Keeps 500 ms | 90.3%, 91.4%, 91.1%, 88.8% | Can send half of the limit in one burst |
+| Keeps 1 s | 90.8%, 91.7%, 91.7%, 89.6% | Fails that test, and the one of a planned change of coordinator |
+
+## The order of a backlog
+
+Calls that a failed leader never sent waited anywhere in the query queue, and were overdue for as long as the backlog
+lasted. They are its newest calls, so a new leader now queries the inherited calls newest first. Shards ask for the
+budget at random intervals, because the first in tick order used to take all of it. This may also explain the 8 s
+without a resolution in `peak-backlog`: a resend after the last query takes up to the provider's 20 s, with nothing
+else left to resolve. Neither has been measured at full size.
+
 ## Late arrivals
 
 The first version counted each request for 1.07 s from its write. A provider that pauses then reads its queued requests

@@ -28,6 +28,10 @@ import org.jspecify.annotations.Nullable;
 /** Sends a server's provider calls and status queries over HTTP, on its own threads. */
 public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
   private static final int MAX_THREAD_COUNT = 4;
+
+  /** Each thread adds its own wake-ups. See journal/provider-http-client.md. */
+  private static final int PROCESSORS_PER_THREAD = 4;
+
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
 
   private final EventLoopGroup eventLoops;
@@ -39,7 +43,10 @@ public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
   public HttpEffectGateway(
       Map<String, ProviderConfig> configs, RateCoordinatorClient coordinatorClient) {
     int threadCount =
-        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREAD_COUNT);
+        Math.clamp(
+            Runtime.getRuntime().availableProcessors() / PROCESSORS_PER_THREAD,
+            1,
+            MAX_THREAD_COUNT);
     eventLoops =
         new MultiThreadIoEventLoopGroup(
             threadCount,
