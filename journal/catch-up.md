@@ -61,5 +61,5 @@ One thread imported 3 million index records of 61 bytes in 5 to 8 s on a shared 
 
 ## Staggered snapshots
 
-All shards count the same shared log, so at peak all 24 flushed at the same instant, and the log's fsync stalled for 4 to 6 s.
+All shards count the same shared log, so at peak all 24 flushed at the same instant. That was suspected of stalls of 4 to 6 s, which had another cause, and the gain of this change is unmeasured.
 Each shard's intervals now have their own offset. The log then holds two intervals all the time, where it held between one and two.

@@ -48,3 +48,14 @@ In `MovePlannerTest`, 24 shards grow from 3 to 6 servers in the minimum of 36 mo
 - `remove-node` never returned if it polled the server that it removed. Peers disconnect from that server, so it never receives the version without it.
 - A repeated `drain-node` turned a later removal back into a drain.
 - The default of 24 shards gives 24 of 30 servers a leader. It was kept, because a small cluster pays for every further shard, and splitting shards would need a second kind of move.
+
+## Handovers
+
+A follower's move does not interrupt its shard, but each handover does, for a few round trips and a reload of its runnable tasks. A leader's move takes two:
+to another region, and then to the target. These counts are from `MovePlannerTest`, for 24 shards that grow from 3 to 6 servers:
+
+| Planner | Handovers |
+|---|---|
+| A source with surplus leaders moves those first | 24 |
+| Followers move first, and the preferences shift afterward, one for each server and version | 18 |
+| The preferences are balanced fully in one version | 12, the minimum |

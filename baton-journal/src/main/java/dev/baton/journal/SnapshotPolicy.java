@@ -40,7 +40,7 @@ record SnapshotPolicy(long intervalBytes, int shardCount, long syncedPosition) {
   /**
    * Returns whether a counter at {@code position}, which has grown by {@code growth} since the last
    * snapshot, has passed the end of another interval. Each shard's intervals have their own offset,
-   * because simultaneous flushes of all shards stall the log's fsync.
+   * because simultaneous flushes of all shards compete with the log's fsync.
    */
   boolean hasCompletedInterval(int shard, long position, long growth, long interval) {
     return growth - Math.floorMod(position - interval / shardCount * shard, interval)

@@ -10,6 +10,7 @@ import dev.baton.protocol.ShardAssignment;
 import dev.baton.server.shard.LocalShards;
 import dev.baton.server.shard.ShardHost;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -98,7 +99,8 @@ public final class MoveExecutor {
     if (move.getSourceName().equals(nodeName)) {
       placement.listLeaderCandidates(shard).stream()
           .filter(replica::isFollowerCurrent)
-          .findFirst()
+          // A successor that is leaving too would have to hand over again.
+          .min(Comparator.comparing(name -> !placement.isActive(name)))
           .ifPresent(host::startHandover);
       return CompletableFuture.completedFuture(null);
     }

@@ -127,11 +127,11 @@ public final class MovePlanner {
     return false;
   }
 
-  /** A target inherits the preference, so a source with surplus leaders gives those up first. */
+  /**
+   * Followers come first. Moving a leader takes two handovers, and shifting a preference takes one.
+   */
   private List<Integer> listMovableShards(String sourceName) {
-    boolean hasSurplusLeaders =
-        leaderCounts.count(sourceName) * placement.listActiveNames().size()
-            > placement.getShardCount();
+
     return placement
         .filterShards(
             shard ->
@@ -139,9 +139,7 @@ public final class MovePlanner {
                     && placement.getReplicaNames(shard).contains(sourceName))
         .stream()
         .sorted(
-            Comparator.comparing(
-                shard ->
-                    placement.getPreferredLeader(shard).equals(sourceName) != hasSurplusLeaders))
+            Comparator.comparing(shard -> placement.getPreferredLeader(shard).equals(sourceName)))
         .toList();
   }
 
@@ -176,10 +174,16 @@ public final class MovePlanner {
     }
   }
 
+  /** Balances fully, because servers would act on each intermediate preference. */
   private void balancePreferredLeaders() {
-    for (String name : placement.listActiveNames()) {
-      var _ = tryShiftLeader(name, leaderCounts.count(name) - 2, Sets.newHashSet(name));
-    }
+    boolean hasShiftedLeader;
+    do {
+      hasShiftedLeader = false;
+      for (String name : placement.listActiveNames()) {
+        hasShiftedLeader |=
+            tryShiftLeader(name, leaderCounts.count(name) - 2, Sets.newHashSet(name));
+      }
+    } while (hasShiftedLeader);
   }
 
   /**

@@ -23,6 +23,7 @@ class MovePlannerTest {
   private Membership membership =
       InitialMembership.createProposal(TestNodes.createNodes(1, 1, 1), SHARD_COUNT);
   private int moveCount;
+  private int handoverCount;
 
   @ParameterizedTest
   @CsvSource({"1,1,1", "2,2,2", "1,2,5", "10,10,10"})
@@ -39,6 +40,7 @@ class MovePlannerTest {
     List.of("a2", "b2", "c2").forEach(this::addNode);
     runSteps();
     assertThat(moveCount).isEqualTo(36);
+    assertThat(handoverCount).isEqualTo(12);
     assertThat(listReplicaCounts()).hasSize(6).containsOnly(12);
     assertThat(listLeaderCounts()).containsOnly(4);
 
@@ -139,10 +141,21 @@ class MovePlannerTest {
       previous = membership;
       membership = MovePlanner.planSteps(membership, name -> !deadNames.contains(name), _ -> false);
       List<Integer> movingShards = new Placement(membership).listMovingShards();
+      for (int shard = 0; shard < SHARD_COUNT; shard++) {
+        if (!previous
+            .getShards(shard)
+            .getReplicaNames(0)
+            .equals(membership.getShards(shard).getReplicaNames(0))) {
+          handoverCount++;
+        }
+      }
       if (!movingShards.isEmpty()) {
-        membership =
-            MovePlanner.finishMove(
-                membership, movingShards.get(random.nextInt(movingShards.size())), true);
+        int shard = movingShards.get(random.nextInt(movingShards.size()));
+        var assignment = membership.getShards(shard);
+        if (assignment.getReplicaNames(0).equals(assignment.getMove().getSourceName())) {
+          handoverCount += 2;
+        }
+        membership = MovePlanner.finishMove(membership, shard, true);
         moveCount++;
       }
       for (ShardAssignment shard : membership.getShardsList()) {
