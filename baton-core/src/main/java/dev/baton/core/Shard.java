@@ -1,6 +1,5 @@
 package dev.baton.core;
 
-import dev.baton.core.leader.StartAdmission;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_NO_QUORUM;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_OVERLOADED;
 import static java.util.Objects.requireNonNull;
@@ -10,6 +9,7 @@ import dev.baton.core.apply.StateMachine;
 import dev.baton.core.leader.ResultOutbox;
 import dev.baton.core.leader.ShardClock;
 import dev.baton.core.leader.ShardLeader;
+import dev.baton.core.leader.StartAdmission;
 import dev.baton.core.leader.WorkerDirectory;
 import dev.baton.core.port.Election;
 import dev.baton.core.port.ReplicatedLog;
@@ -56,7 +56,8 @@ public final class Shard {
             settings,
             environment,
             new ShardClock(environment),
-            new ResultOutbox(settings.shard(), environment), new StartAdmission());
+            new ResultOutbox(settings.shard(), environment),
+            new StartAdmission());
     historyLoader = new HistoryLoader(environment);
     workers = new WorkerDirectory(settings.region(), List.of());
   }
@@ -72,7 +73,7 @@ public final class Shard {
 
   public void applyEntry(long index, long term, LogEntry entry) {
     replica.admission().observeEntry(entry);
-if (leader != null && leader.isNextEntry(term, entry)) {
+    if (leader != null && leader.isNextEntry(term, entry)) {
       leader.applyEntry(index, entry);
       return;
     }

@@ -25,9 +25,11 @@ final class EntryPacer {
     excessLatencyNanos += (latencyNanos - minLatencyNanos - excessLatencyNanos) / SMOOTHING_DIVISOR;
   }
 
-  long getExcessLatencyNanos() { return excessLatencyNanos; }
+  long getExcessLatencyNanos() {
+    return excessLatencyNanos;
+  }
 
-void recordProposal(long nowNanos) {
+  void recordProposal(long nowNanos) {
     lastProposalNanos = nowNanos;
   }
 

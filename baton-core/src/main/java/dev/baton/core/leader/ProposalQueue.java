@@ -1,6 +1,5 @@
 package dev.baton.core.leader;
 
-import static com.google.common.base.Preconditions.checkState;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_COMMIT_UNKNOWN;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_NOT_LEADER;
 
@@ -63,9 +62,11 @@ final class ProposalQueue {
   }
 
   /** Returns the recent commit latency above its minimum, or 0 if nothing awaits a commit. */
-long getQueueingDelayNanos() { return isIdle() ? 0 : pacer.getExcessLatencyNanos(); }
+  long getQueueingDelayNanos() {
+    return isIdle() ? 0 : pacer.getExcessLatencyNanos();
+  }
 
-boolean isIdle() {
+  boolean isIdle() {
     return queued.isEmpty() && inFlightEntries.isEmpty();
   }
 
@@ -100,9 +101,9 @@ boolean isIdle() {
   }
 
   /** Takes note that the oldest entry in flight is committed, and returns when it was proposed. */
-  long acknowledgeEntry( long nowNanos) {
+  long acknowledgeEntry(long nowNanos) {
     InFlightEntry entry = inFlightEntries.remove();
-        inFlightBytes -= entry.sizeBytes();
+    inFlightBytes -= entry.sizeBytes();
     pacer.recordCommitLatency(nowNanos - entry.proposedAtNanos());
     return entry.proposedAtNanos();
   }

@@ -1,8 +1,8 @@
 package dev.baton.core.leader;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_NOT_LEADER;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_OVERLOADED;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.baton.core.apply.ApplyObserver;
 import dev.baton.core.apply.CommandResults;
@@ -47,7 +47,7 @@ public final class ShardLeader implements ApplyObserver {
   private final UpdateProposer updates;
   private final LoadTracker loads = new LoadTracker();
   private final TimerScheduler timers;
-private final StartAdmission admission;
+  private final StartAdmission admission;
   private final InheritedPermits inheritedPermits;
 
   /** When the send leases of all earlier leaders have expired. */
@@ -58,7 +58,8 @@ private final StartAdmission admission;
       ShardSettings settings,
       ShardEnvironment environment,
       ShardClock clock,
-      ResultOutbox outbox, StartAdmission admission) {}
+      ResultOutbox outbox,
+      StartAdmission admission) {}
 
   public ShardLeader(
       ReplicaParts replica,
@@ -85,7 +86,7 @@ private final StartAdmission admission;
     updates = new UpdateProposer(context, owners, dispatcher, reconciliation, loads);
     loads.setWorkers(workers);
     admission = replica.admission();
-timers = new TimerScheduler(context, owners);
+    timers = new TimerScheduler(context, owners);
     inheritedPermits = new InheritedPermits(context, election);
     // This replica holds every entry that extended an earlier lease, and received each one after
     // its proposal. The wait can therefore count from the last receipt, and overlap the election.
@@ -108,8 +109,7 @@ timers = new TimerScheduler(context, owners);
   }
 
   public void applyEntry(long index, LogEntry entry) {
-    long proposedAtNanos =
-        context.proposals().acknowledgeEntry( context.getNanos());
+    long proposedAtNanos = context.proposals().acknowledgeEntry(context.getNanos());
     context.lease().extendFrom(proposedAtNanos);
     context.environment().metrics().recordCommitLatency(context.getNanos() - proposedAtNanos);
     stateMachine.applyEntry(index, context.term(), entry);
@@ -166,15 +166,20 @@ timers = new TimerScheduler(context, owners);
   }
 
   private void proposeStart(Command command, Consumer<CommandResult> callback) {
-long delayNanos = context.proposals().getQueueingDelayNanos();
-if (admission.tryAdmitStart(delayNanos, context.clock().getMillis())) {
-context.proposals().addCommand(assigner.selectVersion(command), callback);
-} else {
-callback.accept(CommandResults.buildRejection(RESULT_CODE_OVERLOADED, "The commits of shard=%d are delayed by %d ms, so it limits new tasks.", context.settings().shard(), NANOSECONDS.toMillis(delayNanos)));
-}
-}
+    long delayNanos = context.proposals().getQueueingDelayNanos();
+    if (admission.tryAdmitStart(delayNanos, context.clock().getMillis())) {
+      context.proposals().addCommand(assigner.selectVersion(command), callback);
+    } else {
+      callback.accept(
+          CommandResults.buildRejection(
+              RESULT_CODE_OVERLOADED,
+              "The commits of shard=%d are delayed by %d ms, so it limits new tasks.",
+              context.settings().shard(),
+              NANOSECONDS.toMillis(delayNanos)));
+    }
+  }
 
-public void tick() {
+  public void tick() {
     ProposalQueue proposals = context.proposals();
     context.clock().followWallClock(context.state());
     long timeMillis = context.clock().getMillis();

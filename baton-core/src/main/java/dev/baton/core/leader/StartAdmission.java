@@ -1,6 +1,7 @@
 package dev.baton.core.leader;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.baton.protocol.Command;
 import dev.baton.protocol.LogEntry;
 import java.time.Duration;

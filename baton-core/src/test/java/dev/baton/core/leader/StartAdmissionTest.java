@@ -1,6 +1,7 @@
 package dev.baton.core.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.baton.protocol.Command;
 import dev.baton.protocol.LogEntry;
 import dev.baton.protocol.StartTask;

@@ -21,15 +21,12 @@ import dev.baton.journal.log.ShardLog;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the library's entries in the {@link ShardLog}. */
-record LogStorageAdapter(ShardLog log, StorageGuard guard)
-    implements LogStorage {
+record LogStorageAdapter(ShardLog log, StorageGuard guard) implements LogStorage {
   // The library adds the snapshot's configuration itself.
   @Override
   public boolean init(LogStorageOptions options) {

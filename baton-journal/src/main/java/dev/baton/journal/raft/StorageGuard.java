@@ -1,8 +1,8 @@
 package dev.baton.journal.raft;
 
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.io.IOException;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
@@ -19,11 +19,11 @@ final class StorageGuard {
 
   private final Consumer<Throwable> failureHandler;
   private final Executor blockingExecutor;
-private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
+  private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
   private volatile boolean closed;
 
   StorageGuard(Consumer<Throwable> failureHandler, Executor blockingExecutor) {
-this.blockingExecutor = blockingExecutor;
+    this.blockingExecutor = blockingExecutor;
     this.failureHandler = failureHandler;
   }
 
@@ -46,15 +46,16 @@ this.blockingExecutor = blockingExecutor;
   }
 
   /**
- * Like {@link #runOperation}, for an operation that waits in file I/O or native code. On one of the
- * library's virtual threads it would block the carrier thread, and so the replication of every shard.
- */
-boolean runOnPlatformThread(Operation operation) {
-return CompletableFuture.supplyAsync(() -> runOperation(operation), blockingExecutor).join();
-}
+   * Like {@link #runOperation}, for an operation that waits in file I/O or native code. On one of
+   * the library's virtual threads it would block the carrier thread, and so the replication of
+   * every shard.
+   */
+  boolean runOnPlatformThread(Operation operation) {
+    return CompletableFuture.supplyAsync(() -> runOperation(operation), blockingExecutor).join();
+  }
 
-/**
- * Waits for running operations. The library's shutdown does not wait for a vote in progress,
+  /**
+   * Waits for running operations. The library's shutdown does not wait for a vote in progress,
    * which must not overwrite the state of the next node.
    */
   void close() {

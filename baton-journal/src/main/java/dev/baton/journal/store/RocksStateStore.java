@@ -175,7 +175,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
 
   /** Blocks until every earlier write is durable. */
   public void flush() {
-checkState(!Thread.currentThread().isVirtual(), "A flush would block the carrier thread");
+    checkState(!Thread.currentThread().isVirtual(), "A flush would block the carrier thread");
     runOperation(
         () -> {
           try (var options = new FlushOptions().setWaitForFlush(true)) {

@@ -1,7 +1,7 @@
 package dev.baton.server.cluster;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.baton.protocol.Member;
@@ -32,8 +32,8 @@ final class HandoverPlanner {
   /** Each handover makes workers reload the shard's runnable tasks. */
   private static final long BALANCING_INTERVAL_NANOS = SECONDS.toNanos(1);
 
-/** In a rolling restart the successor has just started, and its code is not compiled yet. */
-private static final long DRAIN_INTERVAL_NANOS = MILLISECONDS.toNanos(400);
+  /** In a rolling restart the successor has just started, and its code is not compiled yet. */
+  private static final long DRAIN_INTERVAL_NANOS = MILLISECONDS.toNanos(400);
 
   /**
    * The nearest survivor has the longest logs, and so wins all of a failed server's shards. For
@@ -82,7 +82,10 @@ private static final long DRAIN_INTERVAL_NANOS = MILLISECONDS.toNanos(400);
     }
     Predicate<Handover> filter;
     if (statuses.apply(nodeName).getDraining()) {
-filter = handover -> nowNanos - lastHandoverNanos >= DRAIN_INTERVAL_NANOS && statuses.apply(handover.successorName()).getReady();
+      filter =
+          handover ->
+              nowNanos - lastHandoverNanos >= DRAIN_INTERVAL_NANOS
+                  && statuses.apply(handover.successorName()).getReady();
     } else if (nowNanos - providersReachedAtNanos >= PROVIDER_OUTAGE_DELAY_NANOS) {
       filter = handover -> reachesMoreProviders(handover.successorName());
     } else if (trackers.values().stream()
