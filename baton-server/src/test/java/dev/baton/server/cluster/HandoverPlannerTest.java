@@ -1,5 +1,6 @@
 package dev.baton.server.cluster;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -75,6 +76,9 @@ class HandoverPlannerTest {
     startCluster(1, "a");
 
     liveNodes.get("a1").setDraining(true).setReady(false);
+    runForSeconds(5);
+    assertThat(listLeaderCounts()).containsExactly(12, 6, 6);
+
     runForSeconds(5);
 
     assertThat(listLeaderCounts()).containsExactly(0, 12, 12);
@@ -152,6 +156,7 @@ class HandoverPlannerTest {
     liveNodes.forEach((name, status) -> publishedStatuses.put(name, status.build()));
 
     for (int i = 0; i < SHARD_COUNT; i++) {
+      nowNanos += MILLISECONDS.toNanos(400);
       applyHandover(planners.get("a1").planHandover(listShards("a1"), nowNanos).orElseThrow());
     }
 
