@@ -11,6 +11,7 @@ import dev.baton.harness.provider.ProviderProcessConfig;
 import dev.baton.harness.system.Directories;
 import dev.baton.harness.system.JavaCommand;
 import dev.baton.harness.system.ManagedProcess;
+import dev.baton.harness.system.Polling;
 import dev.baton.harness.system.ResourceScope;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -93,16 +94,17 @@ public final class TestCluster {
   public void awaitServersReady(List<Host> selectedHosts) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + READY_TIMEOUT.toNanos();
     for (Host host : selectedHosts) {
-      while (system.isMember(host.getId()) && !system.isServerReady(host.getId())) {
-        checkProcesses();
-        checkState(
-            System.nanoTime() < deadlineNanos,
-            "%s was not ready within %s s; see %s",
-            host.getServer().getName(),
-            READY_TIMEOUT.toSeconds(),
-            host.getServer().getLogFile());
-        Thread.sleep(POLL_INTERVAL);
-      }
+      Polling.Condition isReady =
+          () -> {
+            checkProcesses();
+            return !system.isMember(host.getId()) || system.isServerReady(host.getId());
+          };
+      checkState(
+          Polling.waitUntil(POLL_INTERVAL, deadlineNanos, isReady),
+          "%s was not ready within %s s; see %s",
+          host.getServer().getName(),
+          READY_TIMEOUT.toSeconds(),
+          host.getServer().getLogFile());
     }
   }
 

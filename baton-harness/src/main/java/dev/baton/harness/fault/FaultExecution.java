@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.baton.harness.check.FaultEvent;
 import dev.baton.harness.check.FaultImpact;
 import dev.baton.harness.network.HostId;
+import dev.baton.harness.system.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -94,27 +95,24 @@ public record FaultExecution(
 
   private void awaitLogMatch(Pattern pattern) throws IOException, InterruptedException {
     var logWatcher = new LogWatcher(context.listTargetHosts());
-    while (!logWatcher.hasMatch(pattern)) {
-      checkState(
-          System.nanoTime() < endNanos,
-          "The %s was not injected: no server logged '%s'",
-          describeFault(),
-          pattern);
-      Thread.sleep(LOG_POLL_INTERVAL);
-    }
+    checkState(
+        Polling.waitUntil(LOG_POLL_INTERVAL, endNanos, () -> logWatcher.hasMatch(pattern)),
+        "The %s was not injected: no server logged '%s'",
+        describeFault(),
+        pattern);
   }
 
   private void awaitMetric(ScheduledFault.MetricThreshold threshold) throws InterruptedException {
-    while (context.cluster().sumMetric(context.listTargetHosts(), threshold.series())
-        < threshold.atLeast()) {
-      checkState(
-          System.nanoTime() < endNanos,
-          "The %s was not injected: %s stayed below %s",
-          describeFault(),
-          threshold.series(),
-          threshold.atLeast());
-      Thread.sleep(METRIC_POLL_INTERVAL);
-    }
+    Polling.Condition isReached =
+        () ->
+            context.cluster().sumMetric(context.listTargetHosts(), threshold.series())
+                >= threshold.atLeast();
+    checkState(
+        Polling.waitUntil(METRIC_POLL_INTERVAL, endNanos, isReached),
+        "The %s was not injected: %s stayed below %s",
+        describeFault(),
+        threshold.series(),
+        threshold.atLeast());
   }
 
   private String describeFault() {

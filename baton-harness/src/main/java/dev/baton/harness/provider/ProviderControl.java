@@ -2,9 +2,9 @@ package dev.baton.harness.provider;
 
 import static com.google.common.base.Preconditions.checkState;
 import static com.google.common.net.UrlEscapers.urlFormParameterEscaper;
-import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import dev.baton.harness.record.Event.QueryAnswer;
+import dev.baton.harness.system.Polling;
 import io.vertx.core.json.JsonObject;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -13,7 +13,6 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** The client of a {@link ProviderProcess}'s control endpoint. */
@@ -40,20 +39,14 @@ public final class ProviderControl implements AutoCloseable {
   }
 
   /** Returns when all providers listen. */
-  public void awaitReady(Duration timeout) {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    while (true) {
-      try {
-        sendRequest(READY_PATH).join();
-        return;
-      } catch (CompletionException e) {
-        if (System.nanoTime() > deadlineNanos) {
-          throw new IllegalStateException(
-              "The providers at %s are not ready after timeout=%s".formatted(baseUri, timeout), e);
-        }
-        sleepUninterruptibly(READY_POLL_INTERVAL);
-      }
-    }
+  public void awaitReady(Duration timeout) throws InterruptedException {
+    Polling.Condition isReady =
+        () -> sendRequest(READY_PATH).handle((_, failure) -> failure == null).join();
+    checkState(
+        Polling.waitUntil(READY_POLL_INTERVAL, System.nanoTime() + timeout.toNanos(), isReady),
+        "The providers at %s are not ready after timeout=%s",
+        baseUri,
+        timeout);
   }
 
   public void setCondition(String provider, ProviderCondition condition) {

@@ -1,6 +1,5 @@
 package dev.baton.harness.provider;
 
-import com.google.common.base.Enums;
 import dev.baton.harness.record.Component;
 import dev.baton.harness.record.Event;
 import dev.baton.harness.record.EventWriter;
@@ -12,7 +11,6 @@ import io.vertx.core.VertxOptions;
 import io.vertx.core.http.Http2Settings;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
-import io.vertx.core.http.HttpServerRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -87,7 +85,8 @@ public final class ProviderProcess implements AutoCloseable {
             },
             options)
         .await();
-    HttpServer controlServer = vertx.createHttpServer().requestHandler(this::handleControlRequest);
+    HttpServer controlServer =
+        vertx.createHttpServer().requestHandler(new ControlEndpoint(providers));
     controlPort = controlServer.listen(config.controlPort(), config.host()).await().actualPort();
   }
 
@@ -121,29 +120,5 @@ public final class ProviderProcess implements AutoCloseable {
         .setInitialSettings(new Http2Settings().setMaxConcurrentStreams(maxStreamCount))
         .setHttp2ConnectionWindowSize(CONNECTION_WINDOW_BYTES)
         .setHttp2RstFloodMaxRstFramePerWindow(Integer.MAX_VALUE);
-  }
-
-  private void handleControlRequest(HttpServerRequest request) {
-    String name = request.getParam("provider", "");
-    String key = request.getParam("key");
-    var condition = Enums.getIfPresent(ProviderCondition.class, request.getParam("condition", ""));
-    SimulatedProvider provider =
-        providers.stream()
-            .filter(candidate -> candidate.getSettings().name().equals(name))
-            .findFirst()
-            .orElse(null);
-    if (request.path().equals(ProviderControl.READY_PATH)) {
-      request.response().end();
-    } else if (provider == null) {
-      JsonReplies.sendError(request.response(), 400, "Unknown provider=" + name);
-    } else if (request.path().equals(ProviderControl.CONDITION_PATH) && condition.isPresent()) {
-      provider.setCondition(condition.get());
-      request.response().end();
-    } else if (request.path().equals(ProviderControl.INQUIRY_PATH) && key != null) {
-      var state = provider.handleInquiry(Event.hashKey(key), System.nanoTime());
-      JsonReplies.sendKeyState(request.response(), provider, state);
-    } else {
-      JsonReplies.sendError(request.response(), 400, "Unknown control request: " + request.uri());
-    }
   }
 }

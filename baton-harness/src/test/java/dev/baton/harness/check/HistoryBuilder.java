@@ -66,6 +66,14 @@ public final class HistoryBuilder {
     resourceSamples.add(sample);
   }
 
+  /** Adds a task with one call, which region b sends. */
+  public void runDelayedTask(double startSeconds, double arrivalSeconds) {
+    startTask(startSeconds, StepKind.CALL)
+        .setOwner(REGION_B, 2)
+        .sendCall(0, arrivalSeconds, arrivalSeconds + 1)
+        .readCompletedStatus(arrivalSeconds + 2);
+  }
+
   public void addFault(FaultImpact impact, String region, double startSeconds, double healSeconds) {
     faults.add(
         new FaultEvent(

@@ -1,6 +1,5 @@
 package dev.baton.harness.report;
 
-import static dev.baton.harness.check.HistoryBuilder.DEDUPLICATING_PROVIDER;
 import static dev.baton.harness.check.HistoryBuilder.NON_DEDUPLICATING_PROVIDER;
 import static dev.baton.harness.check.HistoryBuilder.REGION_B;
 import static dev.baton.harness.check.HistoryBuilder.createStep;
@@ -26,21 +25,17 @@ import dev.baton.harness.check.ResourceSample;
 import dev.baton.harness.check.ResourceSample.Role;
 import dev.baton.harness.check.Times;
 import dev.baton.harness.record.Component;
-import dev.baton.harness.record.Event;
 import dev.baton.harness.record.Event.HarnessLagged;
 import dev.baton.harness.record.Event.WriteKind;
 import dev.baton.harness.record.ReplyCode;
 import dev.baton.harness.report.Figures.Exposure;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Map;
 import javax.xml.parsers.DocumentBuilderFactory;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class ReportTest {
   private final HistoryBuilder history = new HistoryBuilder();
@@ -70,8 +65,8 @@ class ReportTest {
 
   @Test
   void measuresTakeoverOfFaultAndHealSeparately() throws IOException {
-    runDelayedTask(10.2, 12.5);
-    runDelayedTask(26, 29);
+    history.runDelayedTask(10.2, 12.5);
+    history.runDelayedTask(26, 29);
 
     var transitions = computeFigures().transitions();
 
@@ -83,8 +78,8 @@ class ReportTest {
 
   @Test
   void measuresTakeoverToEndOfLastStall() throws IOException {
-    runDelayedTask(10.2, 12.5);
-    runDelayedTask(18, 20);
+    history.runDelayedTask(10.2, 12.5);
+    history.runDelayedTask(18, 20);
 
     assertThat(computeFigures().takeoverSeconds()).isCloseTo(10, within(0.011));
     assertThat(computeFigures().transitions().getFirst().stallEndSeconds())
@@ -94,8 +89,8 @@ class ReportTest {
 
   @Test
   void listsEachStallWithRegionsAndTriggersOfItsCalls() throws IOException {
-    runDelayedTask(10.2, 12.5);
-    runDelayedTask(10.4, 12);
+    history.runDelayedTask(10.2, 12.5);
+    history.runDelayedTask(10.4, 12);
     history
         .startTask(14, CALL, SLEEP, CALL, PARALLEL_CALL)
         .setOwner(REGION_B, 2)
@@ -121,24 +116,6 @@ class ReportTest {
             "3.000 s call-0 listed: reason=gateway_unreachable",
             "10.000 s FAULT",
             "final read");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"19, true", "40, false"})
-  void requiresDiskUseToStopGrowingDuringOutage(int growthEndSeconds, boolean expectedToPass)
-      throws IOException {
-    runDelayedTask(1, 1.2);
-    for (int seconds = 0; seconds < 40; seconds++) {
-      history.addResourceSample(
-          new ResourceSample(
-              toNanos(seconds), Role.SERVER, "b1", 1, 0, 0, Math.min(seconds, growthEndSeconds)));
-    }
-    Expectations expectations =
-        new ObjectMapper()
-            .convertValue(
-                Map.of("resources", Map.of("maxDiskGrowthPercent", 10)), Expectations.class);
-
-    assertThat(history.createReport(directory, expectations).passed()).isEqualTo(expectedToPass);
   }
 
   @Test
@@ -235,8 +212,8 @@ class ReportTest {
 
   @Test
   void sumsCpuTimeOfServersAndWorkersAcrossRestarts() throws IOException {
-    runDelayedTask(1, 1.2);
-    runDelayedTask(2, 2.2);
+    history.runDelayedTask(1, 1.2);
+    history.runDelayedTask(2, 2.2);
     addCpuSample(0, Role.SERVER, 1, 5000);
     addCpuSample(10, Role.SERVER, 1, 5300);
     addCpuSample(40, Role.SERVER, 2, 100);
@@ -249,55 +226,6 @@ class ReportTest {
   }
 
   @Test
-  void failsRunThatMissesExpectations() throws IOException {
-    runDelayedTask(10.2, 12.5);
-
-    history.startTask(1, CALL).sendCall(0, 1.2, 2).setOwner(REGION_B, 2).readCompletedStatus(3);
-    history.addEvent(
-        new Event.StatusQueried(
-            Event.NO_TASK,
-            0,
-            toNanos(5),
-            REGION_B,
-            DEDUPLICATING_PROVIDER,
-            Event.QueryAnswer.OVER_CAP));
-    var expectations =
-        new Expectations(
-            Duration.ofSeconds(2),
-            Duration.ofSeconds(1),
-            null,
-            null,
-            null,
-            null,
-            null,
-            null,
-            null,
-            600,
-            true,
-            true,
-            true,
-            true);
-
-    assertThat(history.createReport(directory, expectations).failures())
-        .containsExactlyInAnyOrder(
-            "The takeover after <fault> of a is 2.50 s, expected at most 2.00 s",
-            "The median takeover is 2.50 s, expected at most 1.00 s",
-            "The providers completed 0 calls/s, expected at least 600",
-            "1 tasks changed their owner",
-            "1 status queries exceeded the cap of airline",
-            "No stale commit or call was refused",
-            "No request was refused with 429");
-  }
-
-  @Test
-  void failsRunThatTestedNothing() throws IOException {
-    history.addFault(FaultImpact.ISOLATION, "b", 30, 38);
-
-    assertThat(createReport().failures())
-        .containsExactly("No call was completed", "No write was refused during <fault> of b");
-  }
-
-  @Test
   void warnsWhenHarnessLagged() throws IOException {
     history.addEvent(new HarnessLagged(toNanos(5), Component.CLIENTS, Times.SECOND));
 
@@ -307,7 +235,7 @@ class ReportTest {
 
   @Test
   void writesJsonAndWellFormedChart() throws Exception {
-    runDelayedTask(10.2, 12.5);
+    history.runDelayedTask(10.2, 12.5);
 
     createReport().writeJson(directory.resolve("report.json"));
     createReport().writeChart(directory.resolve("chart.svg"));
@@ -320,14 +248,6 @@ class ReportTest {
             .parse(directory.resolve("chart.svg").toFile());
     assertThat(chart.getDocumentElement().getTextContent())
         .contains("<fault> of a: takeover 2.5 s");
-  }
-
-  private void runDelayedTask(double startSeconds, double arrivalSeconds) {
-    history
-        .startTask(startSeconds, CALL)
-        .setOwner(REGION_B, 2)
-        .sendCall(0, arrivalSeconds, arrivalSeconds + 1)
-        .readCompletedStatus(arrivalSeconds + 2);
   }
 
   private void addCpuSample(double seconds, Role role, long processId, long cpuMicros) {
