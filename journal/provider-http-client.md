@@ -24,6 +24,18 @@ comparable with the prototype's. Single runs on 2 shared cores, with the server 
 | HTTP/2, 300 calls/s | 738 µs, falling to 163 µs after 30 s |
 | HTTP/1.1, 2,000 calls/s | 54 to 61 µs |
 
+Those runs had one provider. A real server, with four providers on four threads, took 127 µs a call at 3,300 calls/s. The
+benchmark with that load reproduces it (the last three rounds of single runs, on a busy machine):
+
+| Threads | Shortest interval between iterations | CPU for each call |
+|---|---|---|
+| 4 | 1 ms | 142, 123, 101 µs |
+| 1 | 1 ms | 92, 80, 75 µs |
+| 1 | 4 ms | 70, 68, 72 µs |
+
+Eight cores now get two threads. One would be cheaper, but has little slack for 15,000 calls/s with TLS after a region is lost.
+The longer interval gains little, and delays both the reply and the next call.
+
 ## What the tests found
 
 - **HTTP/1.1 cannot avoid unknown outcomes.** Through nginx with a 40 ms keep-alive timeout, 25 requests a connection
@@ -38,6 +50,29 @@ comparable with the prototype's. Single runs on 2 shared cores, with the server 
 When a region is cut off from its providers silently, every call written before the gateway notices becomes unknown.
 With a limit of 2 s of silence, `provider-cut.yaml` left 128 effects for an operator at about 500 calls/s. The limit is
 now 1 s; a false alarm only opens another connection. The gain has not been measured.
+
+## A region without providers
+
+`provider-cut` had a takeover of 10.7 s, which was a chain of timeouts:
+
+| Seconds after the cut | Before | Now |
+|---|---|---|
+| The provider counts as unreachable | 4: silence, then a connect timeout | 2.5: no connection answers a PING, and a probe has not connected |
+| The handover starts | 6 | 4.5 |
+| Open calls become unknown | 6.5: the PING timeout | 4, at the connect timeout, if the provider deduplicates |
+| The resend | 10.7: its status query waited for the new rate coordinator | At most 0.5 s of waiting, with `auto` |
+
+One run at 100 calls/s with 6 shards on two saturated cores took 5.9 s. That run still failed, on stalls up to 14.6 s after the
+heal; its median call delay was 282 ms even before the fault.
+
+A shorter PING timeout was rejected: without deduplication, it would turn a pause of the provider into work for an operator.
+A slow provider still answers PINGs, a late tick judges nothing, and a false alarm ends with the next byte that is read.
+
+## Coupling between providers
+
+In `provider-faults` a healthy provider's p99 was just over 250 ms. Reading the code found no queue, limit or connection that
+providers share. They share CPU, namely the gateway's and the shards' threads, and a provider's recovery releases most live tasks
+at once. Whether that burst was the cause has not been measured.
 
 ## The circuit breaker
 

@@ -15,6 +15,7 @@ public final class CircuitBreaker {
   private static final int MIN_FAILURE_COUNT = 20;
   private static final int PROBES_PER_SECOND = 10;
   private static final int PROBES_PER_SUCCESS = 2;
+  private static final long IDLE_RESET_NANOS = SECONDS.toNanos(5);
   private static final Duration MAX_SUSPENSION = Duration.ofSeconds(60);
 
   private static final class Counts {
@@ -30,6 +31,7 @@ public final class CircuitBreaker {
   private long latestSuccessStartedAtNanos;
   private long suspendedUntilNanos;
   private long nextProbeAtNanos;
+  private long lastDemandAtNanos;
   private int earnedProbeCount;
   private boolean open;
 
@@ -40,14 +42,19 @@ public final class CircuitBreaker {
     latestSuccessStartedAtNanos = nowNanos;
     suspendedUntilNanos = nowNanos;
     nextProbeAtNanos = nowNanos;
+    lastDemandAtNanos = nowNanos;
   }
 
   public synchronized boolean isOpen() {
-    return open || clock.getNanos() - suspendedUntilNanos < 0;
+    long nowNanos = clock.getNanos();
+    closeIfIdle(nowNanos);
+    return open || nowNanos - suspendedUntilNanos < 0;
   }
 
   public synchronized boolean tryAdmitRequest() {
     long nowNanos = clock.getNanos();
+    closeIfIdle(nowNanos);
+    lastDemandAtNanos = nowNanos;
     if (nowNanos - suspendedUntilNanos < 0) {
       return false;
     }
@@ -104,6 +111,14 @@ public final class CircuitBreaker {
     if (untilNanos - suspendedUntilNanos > 0) {
       suspendedUntilNanos = untilNanos;
     }
+  }
+
+  /**
+   * A server that has handed over its shards sends no probe, and must not throttle them when they
+   * return.
+   */
+  private void closeIfIdle(long nowNanos) {
+    open &= nowNanos - lastDemandAtNanos < IDLE_RESET_NANOS;
   }
 
   private boolean hasFailureMajority() {

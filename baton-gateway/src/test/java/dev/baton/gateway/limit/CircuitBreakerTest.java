@@ -40,6 +40,16 @@ class CircuitBreakerTest {
   }
 
   @Test
+  void closesAfterPeriodWithoutRequests() {
+    offerLoad(5, 5_000, 1);
+    assertThat(breaker.isOpen()).isTrue();
+
+    nowNanos.addAndGet(SECONDS.toNanos(5));
+
+    assertThat(offerLoad(5, 100, 0)).isEqualTo(500);
+  }
+
+  @Test
   void ignoresTimeoutsOfRequestsOlderThanLatestSuccess() {
     long startedAtNanos = breaker.recordStart();
     nowNanos.addAndGet(SECONDS.toNanos(30));

@@ -115,7 +115,7 @@ public final class StateCollector implements MultiCollector {
         provider.openCallCount());
     samples.addGauge(
         "baton_provider_reachable",
-        "0 while this server cannot connect to the provider.",
+        "0 while this server cannot reach the provider.",
         labels,
         provider.reachable() ? 1 : 0);
     samples.addGauge(
