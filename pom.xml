@@ -234,6 +234,7 @@
             <includes>
               <include>src/*/java/**/*.java</include>
               <include>examples/*/src/**/*.java</include>
+              <include>benchmarks/features/src/**/*.java</include>
             </includes>
             <googleJavaFormat>
               <version>1.36.1</version>

@@ -1,0 +1,120 @@
+package dev.baton.benchmarks.features;
+
+import com.google.common.collect.Sets;
+import dev.baton.harness.system.ResourceScope;
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The entry point of {@code benchmarks/features/run}. */
+@Command(
+    name = "run",
+    description = "Times Baton's features on a new three-region cluster with TLS and tokens.",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true)
+public final class FeatureBenchmark implements Callable<Void> {
+  enum Group {
+    TASKS,
+    REPLAY,
+    LOAD,
+    BACKLOG,
+    FINISHED,
+    LIVE
+  }
+
+  @Option(names = "--groups", split = ",", description = "The groups to run.")
+  private List<Group> groups = List.of(Group.values());
+
+  @Option(names = "--interfaces", split = ",", description = "console needs chromedriver on PATH.")
+  private List<UserInterface.Kind> interfaceKinds = List.of(UserInterface.Kind.values());
+
+  @Option(
+      names = "--shapes",
+      split = ",",
+      paramLabel = "CALLSxBYTES",
+      defaultValue = "1x100,15x1000,150x1000,15x10000,1000x100,9998x100,1x2097152,28x2097152",
+      description = "tasks, replay: the call count of a task and the size of each payload.")
+  private List<TaskShape> shapes;
+
+  @Option(names = "--warm-up-tasks", description = "tasks: the number of unmeasured tasks.")
+  private int warmUpTaskCount = 1_000;
+
+  @Option(names = "--requests", description = "load: the number of starts. Reads are multiples.")
+  private int requestCount = 2_000;
+
+  @Option(names = "--effects", split = ",", description = "backlog: unresolved effect counts.")
+  private List<Integer> effectCounts = List.of(300, 3_000, 30_000);
+
+  @Option(names = "--finished-tasks", split = ",", description = "finished: task counts.")
+  private List<Integer> finishedTaskCounts = List.of(10_000, 100_000);
+
+  @Option(names = "--live-tasks", split = ",", description = "live: task counts.")
+  private List<Integer> liveTaskCounts = List.of(10_000, 100_000);
+
+  @Option(names = "--repeats", description = "The number of samples, or of rounds for load.")
+  private int repeatCount = 3;
+
+  @Option(
+      names = "--launcher",
+      defaultValue = "${sys:baton.launcher}",
+      description = "The baton command of the servers, the plan worker and the CLI.")
+  private Path launcher;
+
+  private FeatureBenchmark() {}
+
+  public static void main(String[] arguments) {
+    System.exit(
+        new CommandLine(new FeatureBenchmark())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .registerConverter(TaskShape.class, TaskShape::parseShape)
+            .execute(arguments));
+  }
+
+  @Override
+  public Void call() throws Exception {
+    // The groups that vary the number of stored tasks each need an empty cluster.
+    Set<Group> isolatedGroups = EnumSet.of(Group.FINISHED, Group.LIVE);
+    Set<Group> selectedGroups = EnumSet.copyOf(groups);
+    runOnNewCluster(Sets.difference(selectedGroups, isolatedGroups));
+    for (Group group : Sets.intersection(selectedGroups, isolatedGroups)) {
+      runOnNewCluster(Set.of(group));
+    }
+    return null;
+  }
+
+  private void runOnNewCluster(Set<Group> clusterGroups) throws Exception {
+    if (clusterGroups.isEmpty()) {
+      return;
+    }
+    try (var resources = new ResourceScope()) {
+      var environment =
+          Environment.startEnvironment(launcher.toAbsolutePath(), interfaceKinds, resources);
+      for (Group group : clusterGroups) {
+        runGroup(group, environment);
+        environment.timings().flushTable();
+      }
+      environment.cluster().markSuccessful();
+    }
+  }
+
+  private void runGroup(Group group, Environment environment) throws Exception {
+    switch (group) {
+      case TASKS ->
+          new TaskBenchmark(environment, repeatCount).measureShapes(shapes, warmUpTaskCount);
+      case REPLAY -> new ReplayBenchmark(environment, repeatCount).measureShapes(shapes);
+      case LOAD -> new LoadBenchmark(environment, requestCount).measureRounds(repeatCount);
+      case BACKLOG -> new BacklogBenchmark(environment).measureCounts(effectCounts);
+      case FINISHED ->
+          new TaskCountBenchmark(environment, TaskCountBenchmark.Population.FINISHED, repeatCount)
+              .measureCounts(finishedTaskCounts);
+      case LIVE ->
+          new TaskCountBenchmark(environment, TaskCountBenchmark.Population.LIVE, repeatCount)
+              .measureCounts(liveTaskCounts);
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package dev.baton.benchmarks.features;
+
+import com.google.protobuf.ByteString;
+import dev.baton.sdk.BatonClient;
+import dev.baton.sdk.JsonPayload;
+import java.io.IOException;
+import java.util.Map;
+
+/** Calls the first server through {@link BatonClient}. */
+final class SdkInterface implements UserInterface.Client, AutoCloseable {
+  private final BatonClient client;
+
+  SdkInterface(LocalCluster cluster) throws IOException {
+    client = new BatonClient(cluster.createEndpoint("client"));
+  }
+
+  @Override
+  public String getName() {
+    return "SDK";
+  }
+
+  @Override
+  public void startPlan(String taskId, String plan) throws InterruptedException {
+    client.startTask(taskId, "plan", new JsonPayload(ByteString.copyFromUtf8(plan)));
+  }
+
+  @Override
+  public void signalTask(String taskId, String signalName, String value)
+      throws InterruptedException {
+    client.signalTask(taskId, signalName, new JsonPayload(ByteString.copyFromUtf8(value)));
+  }
+
+  @Override
+  public Map<String, TaskRead> getTaskReads() {
+    return Map.of(
+        "Status",
+        (taskId, stepCount) ->
+            UserInterface.checkCount(client.getStatus(taskId).steps().size(), stepCount));
+  }
+
+  @Override
+  public void cancelTask(String taskId) throws InterruptedException {
+    client.cancelTask(taskId);
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}
