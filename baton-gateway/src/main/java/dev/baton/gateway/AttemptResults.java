@@ -13,6 +13,9 @@ import java.time.Instant;
 final class AttemptResults {
   private static final Duration MAX_RETRY_AFTER = Duration.ofHours(1);
 
+  /** Netty's date parser throws for a longer value. */
+  private static final int MAX_RETRY_AFTER_LENGTH = 64;
+
   private AttemptResults() {}
 
   static AttemptResult createResult(AttemptStatus status, String reason) {
@@ -43,7 +46,7 @@ final class AttemptResults {
   /** Returns the delay in the Retry-After header, which holds seconds or a date, or else zero. */
   static Duration getRetryAfter(ProviderReply reply) {
     String value = reply.headers().get("retry-after");
-    if (value == null) {
+    if (value == null || value.length() > MAX_RETRY_AFTER_LENGTH) {
       return Duration.ZERO;
     }
     Long seconds = Longs.tryParse(value);

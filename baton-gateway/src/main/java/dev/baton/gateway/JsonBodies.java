@@ -46,7 +46,9 @@ final class JsonBodies {
       }
       int startOffset = getTokenOffset(parser);
       parser.skipChildren().finishToken();
-      return json.substring(startOffset, (int) parser.currentLocation().getByteOffset());
+      int endOffset = (int) parser.currentLocation().getByteOffset();
+      skipRemainingTokens(parser);
+      return json.substring(startOffset, endOffset);
     } catch (IOException _) {
       return null;
     }
@@ -69,9 +71,7 @@ final class JsonBodies {
           "body has no JSON object for the idempotency key at %s",
           pointer);
       int endOffset = getTokenOffset(parser);
-      while (!parser.getParsingContext().inRoot()) {
-        parser.nextToken();
-      }
+      skipRemainingTokens(parser);
       checkArgument(parser.nextToken() == null, "body must be a single JSON value");
       ByteString prefix = json.substring(0, endOffset);
       String separator = prefix.toStringUtf8().stripTrailing().endsWith("{") ? "" : ",";
@@ -111,6 +111,13 @@ final class JsonBodies {
       parser.skipChildren();
     }
     return false;
+  }
+
+  /** Throws if the rest of the root value is malformed or repeats a key. */
+  private static void skipRemainingTokens(JsonParser parser) throws IOException {
+    while (!parser.getParsingContext().inRoot()) {
+      parser.nextToken();
+    }
   }
 
   private static String formatMember(JsonPointer path, String value) {

@@ -34,6 +34,10 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf buffer) throws IOException {
+    // The decoder passes on the frames that it has buffered, also after an invalid one.
+    if (!context.channel().isActive()) {
+      return;
+    }
     Frame frame = Frame.decode(buffer);
     if (senderName == null && frame.type() == Frame.HELLO) {
       handleHello(context, PeerHello.parseFrom(frame.payload()));

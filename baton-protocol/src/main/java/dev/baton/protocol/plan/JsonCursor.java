@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.google.common.base.Utf8;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.StepRules;
@@ -63,7 +64,10 @@ final class JsonCursor {
 
   String readString() throws IOException {
     checkArgument(parser.hasToken(JsonToken.VALUE_STRING), "expected a string");
-    return parser.getText();
+    String text = parser.getText();
+    // Throws for an unpaired surrogate, which Protobuf would replace with a question mark.
+    var unused = Utf8.encodedLength(text);
+    return text;
   }
 
   String readName() throws IOException {

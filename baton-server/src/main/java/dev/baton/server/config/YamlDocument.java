@@ -82,7 +82,7 @@ final class YamlDocument {
     } catch (MarkedYAMLException e) {
       throw new ConfigException(
           file, e.getProblemMark().getLine() + 1, "invalid YAML: " + e.getProblem());
-    } catch (YAMLException e) {
+    } catch (YAMLException | NumberFormatException e) {
       throw new ConfigException(file, "invalid YAML: " + e.getMessage());
     } catch (NoSuchFileException e) {
       throw new ConfigException(file, "no such file");

@@ -4,6 +4,7 @@ import com.google.common.io.MoreFiles;
 import dev.baton.server.config.ConfigException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.StringReader;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +24,8 @@ import org.bouncycastle.util.io.pem.PemWriter;
 
 /** Reads and writes PEM files. One that cannot be read causes a {@link ConfigException}. */
 final class PemFiles {
+  private static final String BYTE_ORDER_MARK = "\uFEFF";
+
   private PemFiles() {}
 
   static List<X509Certificate> readCertificates(Path file) {
@@ -41,7 +44,8 @@ final class PemFiles {
     // The JDK calls the algorithm EC, not ECDSA.
     var converter =
         new JcaPEMKeyConverter().setAlgorithmMapping(X9ObjectIdentifiers.id_ecPublicKey, "EC");
-    try (var parser = new PEMParser(Files.newBufferedReader(file))) {
+    try (var parser =
+        new PEMParser(new StringReader(Files.readString(file).replace(BYTE_ORDER_MARK, "")))) {
       for (Object entry = parser.readObject(); entry != null; entry = parser.readObject()) {
         if (entry instanceof PrivateKeyInfo key) {
           return converter.getPrivateKey(key);

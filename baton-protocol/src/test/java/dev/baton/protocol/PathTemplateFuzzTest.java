@@ -1,0 +1,60 @@
+package dev.baton.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import dev.baton.testsupport.Mutants;
+import java.net.URI;
+import java.net.URLDecoder;
+import java.util.List;
+import java.util.Set;
+import net.jqwik.api.Arbitrary;
+import net.jqwik.api.Assume;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.Provide;
+
+class PathTemplateFuzzTest {
+  @Provide
+  Arbitrary<String> generateMutants() {
+    return Mutants.mutateText(
+        List.of("/holds/{id}?seat={seat}", "h1"),
+        "{",
+        "}",
+        "{}",
+        "/",
+        "..",
+        "%2e",
+        "?",
+        "#",
+        "$1",
+        "\\",
+        "+",
+        "\r\n",
+        "🛫");
+  }
+
+  @Property(seed = "1", tries = 3000)
+  void valueStaysOneSegment(@ForAll("generateMutants") String value) {
+    Assume.that(!Set.of("", ".", "..").contains(value));
+
+    URI uri = URI.create(PathTemplate.expandPath("/holds/{id}/seats", List.of(value))).normalize();
+
+    assertThat(
+            Splitter.on('/')
+                .splitToStream(uri.getRawPath())
+                .map(segment -> URLDecoder.decode(segment, UTF_8)))
+        .containsExactly("", "holds", value, "seats");
+  }
+
+  @Property(seed = "1", tries = 3000)
+  void refusesTemplateOrUsesEachValueInOrder(@ForAll("generateMutants") String template) {
+    try {
+      assertThat(PathTemplate.expandPath(template, List.of("{FIRST}", "$2")))
+          .containsSubsequence("%7BFIRST%7D", "%242");
+    } catch (IllegalArgumentException e) {
+      assertThat(e.getMessage()).contains(template).containsAnyOf("is missing", "has fewer than");
+    }
+  }
+}
