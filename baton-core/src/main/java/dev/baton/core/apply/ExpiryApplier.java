@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.port.Keyspace;
+import dev.baton.core.state.SearchIndex;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.StateKeys;
 import dev.baton.core.state.StateTransaction;
@@ -95,6 +96,7 @@ final class ExpiryApplier {
       transaction.deleteValue(
           Keyspace.HISTORY, StateKeys.encodeEventKey(task.getInstance(), sequence));
     }
+    SearchIndex.removeTask(transaction, task);
     byte[] prefix = StateKeys.encodeAttachmentPrefix(task.getInstance());
     state
         .getStore()

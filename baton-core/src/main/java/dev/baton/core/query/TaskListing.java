@@ -3,9 +3,11 @@ package dev.baton.core.query;
 import static dev.baton.protocol.TaskState.TASK_STATE_UNSPECIFIED;
 
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.StateStore;
+import dev.baton.core.state.SearchIndex;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.StateKeys;
 import dev.baton.core.state.Task;
@@ -15,6 +17,7 @@ import dev.baton.protocol.TaskPage;
 import dev.baton.protocol.TaskSummary;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -56,12 +59,7 @@ final class TaskListing {
     boolean matchesArchivedTasks =
         query.getState() == TASK_STATE_UNSPECIFIED || Task.isFinalState(query.getState());
     if (matchesArchivedTasks && Arrays.compareUnsigned(fromKey, toKey) < 0) {
-      Source source = new Source();
-      store.scan(
-          Keyspace.INDEX,
-          fromKey,
-          toKey,
-          (key, value) -> source.examineTask(key, Task.parseArchivedTask(value)));
+      scanArchivedTasks(toKey);
     }
     TaskPage.Builder page = TaskPage.newBuilder();
     Collection<TaskSummary> summaries = matches.values();
@@ -76,6 +74,27 @@ final class TaskListing {
     return QueryPlanner.startResult().setTasks(page).build();
   }
 
+  private void scanArchivedTasks(byte[] toKey) {
+    Source source = new Source();
+    List<byte[]> termPrefixes =
+        SearchIndex.listTermPrefixes(query.getState(), query.getLabelsMap());
+    if (termPrefixes.isEmpty()) {
+      store.scan(Keyspace.INDEX, fromKey, toKey, source::examineArchivedTask);
+      return;
+    }
+    byte[] prefix = termPrefixes.getFirst();
+    store.scan(
+        Keyspace.INDEX,
+        Bytes.concat(prefix, fromKey),
+        Bytes.concat(prefix, toKey),
+        (entryKey, unused) -> {
+          byte[] key = Arrays.copyOfRange(entryKey, prefix.length, entryKey.length);
+          byte[] value = store.get(Keyspace.INDEX, key);
+          // The task may have expired since the scan began.
+          return value == null || source.examineArchivedTask(key, value);
+        });
+  }
+
   private boolean matchesFilter(Task task) {
     return !task.isExpired()
         && (query.getState() == TASK_STATE_UNSPECIFIED
@@ -87,6 +106,10 @@ final class TaskListing {
   private final class Source {
     private int examinedCount;
     private int matchCount;
+
+    boolean examineArchivedTask(byte[] key, byte[] value) {
+      return examineTask(key, Task.parseArchivedTask(value));
+    }
 
     /** Returns whether the source should continue. */
     boolean examineTask(byte[] key, Task task) {

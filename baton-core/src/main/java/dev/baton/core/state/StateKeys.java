@@ -2,6 +2,7 @@ package dev.baton.core.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.GroupId;
@@ -30,6 +31,7 @@ public final class StateKeys {
   private static final byte ARCHIVE = 'A';
   private static final byte CONFLICT = 'C';
   private static final byte ATTACHMENT = 'I';
+  private static final byte SEARCH = 'L';
   private static final byte MEMBERSHIP = 'M';
   private static final byte SIGNAL_DIGEST_PART = 0;
   private static final byte SIGNAL_VALUE_PART = 1;
@@ -82,6 +84,12 @@ public final class StateKeys {
 
   public static byte[] encodeArchivePrefix() {
     return new byte[] {ARCHIVE};
+  }
+
+  /** See {@link SearchIndex}. */
+  public static byte[] encodeSearchPrefix(String term) {
+    return startKey(SEARCH, Hashing.farmHashFingerprint64().hashString(term, UTF_8).asLong(), 0)
+        .array();
   }
 
   /** Also orders unresolved effects, so that both listings have the same cursors. */

@@ -171,6 +171,7 @@ public final class TaskTable {
         Keyspace.LIVE, StateKeys.encodeTaskKey(task.getInstance(), StateKeys.HEADER_PART));
     transaction.deleteValue(
         Keyspace.LIVE, StateKeys.encodeTaskKey(task.getInstance(), StateKeys.PROGRESS_PART));
+    SearchIndex.addTask(transaction, task);
     queueForExpiry(task, nowMillis);
   }
 

@@ -1,0 +1,46 @@
+package dev.baton.core.state;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Bytes;
+import dev.baton.core.port.Keyspace;
+import dev.baton.protocol.TaskState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Finds archived tasks by label, or by a final state other than completed. An entry's key is the
+ * hash of such a term, followed by the task's archive key, so the entries of a term are in listing
+ * order. Hashes can collide, so a reader checks each task.
+ */
+public final class SearchIndex {
+  private static final byte[] EMPTY_VALUE = {};
+
+  private SearchIndex() {}
+
+  /** Returns the key prefixes under which a task with this state and these labels is indexed. */
+  public static List<byte[]> listTermPrefixes(TaskState state, Map<String, String> labels) {
+    List<byte[]> prefixes = new ArrayList<>();
+    labels.forEach((key, value) -> prefixes.add(StateKeys.encodeSearchPrefix(key + "=" + value)));
+    // Most tasks complete, so a scan of the archive finds those quickly.
+    if (Task.isFinalState(state) && state != TaskState.TASK_STATE_COMPLETED) {
+      prefixes.add(StateKeys.encodeSearchPrefix(Integer.toString(state.getNumber())));
+    }
+    return prefixes;
+  }
+
+  static void addTask(StateTransaction transaction, Task task) {
+    listKeys(task).forEach(key -> transaction.putValue(Keyspace.INDEX, key, EMPTY_VALUE));
+  }
+
+  public static void removeTask(StateTransaction transaction, Task task) {
+    listKeys(task).forEach(key -> transaction.deleteValue(Keyspace.INDEX, key));
+  }
+
+  // Invariant: an archived task's state and labels never change.
+  private static List<byte[]> listKeys(Task task) {
+    return Lists.transform(
+        listTermPrefixes(task.getProgress().getState(), task.getHeader().getLabelsMap()),
+        prefix -> Bytes.concat(prefix, StateKeys.encodeArchiveKey(task.getId())));
+  }
+}
