@@ -134,6 +134,17 @@ class ClientCommandsTest {
   }
 
   @Test
+  void resolveSendsSmallerBatchesForALargeBody() throws IOException {
+    Files.writeString(directory.resolve("body"), '"' + "x".repeat(1_000_000) + '"');
+    addReply(200, "{'results':[]}");
+    addReply(200, "{'results':[]}");
+
+    runClient("effect resolve a b c --outcome succeeded --reason report --body @DIR/body");
+
+    assertThat(requests).hasSize(2).last().asString().contains("\"effect_keys\":[\"c\"]");
+  }
+
+  @Test
   void clusterStatusNamesTheFailedRegion() {
     addReply(200, "{'nodes':[{'region':'a','reachable':true,'ready':true},{'region':'b'}]}");
 

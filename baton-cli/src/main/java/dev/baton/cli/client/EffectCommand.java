@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
+import dev.baton.protocol.Limits;
+import dev.baton.protocol.json.JsonCodec;
 import dev.baton.server.http.endpoint.EffectEndpoints;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -123,7 +125,7 @@ public final class EffectCommand {
     Output output = options.createOutput();
     try (ApiClient client = options.openClient()) {
       for (List<String> batch :
-          Lists.partition(effectKeys, EffectEndpoints.MAX_BULK_EFFECT_COUNT)) {
+          Lists.partition(effectKeys, computeBatchSize(request.get("body")))) {
         batch.forEach(request.putArray("effect_keys")::add);
         JsonNode reply = client.sendJson("POST", ApiPath.of("/v1/effects/outcomes"), request);
         reply.path("results").forEach(results::add);
@@ -148,6 +150,13 @@ public final class EffectCommand {
       throws InterruptedException {
     ApiPath path = ApiPath.of("/v1/effects/{effect_key}/acknowledge", effectKey);
     options.submitChange("POST", path, reason.createBody(), "Acknowledged effect " + effectKey);
+  }
+
+  /** The server's limit applies to the copies of {@code body} for all keys together. */
+  private static int computeBatchSize(JsonNode body) {
+    int bodyBytes = JsonCodec.PAYLOAD.writeValue(body).size();
+    return Math.clamp(
+        Limits.MAX_PAYLOAD_BYTES / bodyBytes, 1, EffectEndpoints.MAX_BULK_EFFECT_COUNT);
   }
 
   private static List<String> readKeys(List<String> arguments) throws IOException {

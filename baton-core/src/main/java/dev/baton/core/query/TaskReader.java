@@ -24,30 +24,33 @@ final class TaskReader {
     StateStore store = state.getStore();
     Task liveTask = state.getTasks().findLiveTask(query.getTaskId());
     if (liveTask != null) {
-      return captureTask(state.getHistories(), liveTask, query.getFirstSequence());
+      return captureTask(state.getHistories(), liveTask, query);
     }
     return () -> {
       byte[] value = store.get(Keyspace.INDEX, StateKeys.encodeArchiveKey(query.getTaskId()));
       Task task = value == null ? null : Task.parseArchivedTask(value);
       return task == null || task.isExpired()
           ? rejectUnknownTask(query.getTaskId())
-          : captureTask(state.getHistories(), task, query.getFirstSequence()).get();
+          : captureTask(state.getHistories(), task, query).get();
     };
   }
 
   /** Events never change, so the captured event count defines a consistent snapshot. */
   private static Supplier<QueryResult> captureTask(
-      HistoryReader histories, Task task, int firstSequence) {
+      HistoryReader histories, Task task, GetTask query) {
     TaskSnapshot.Builder snapshot = TaskSnapshot.newBuilder().setSummary(task.buildSummary());
     for (OpenStep step : task.getOpenSteps()) {
       if (step.getRecord().getState() == STEP_STATE_UNRESOLVED) {
         snapshot.addUnresolvedEffects(step.buildSummary());
       }
     }
-    int endSequence = task.getProgress().getEventCount();
+    long firstSequence = Integer.toUnsignedLong(query.getFirstSequence());
+    int maxEventCount = query.getMaxEventCount() > 0 ? query.getMaxEventCount() : Integer.MAX_VALUE;
+    long endSequence = Math.min(task.getProgress().getEventCount(), firstSequence + maxEventCount);
     return () -> {
-      if (Integer.toUnsignedLong(firstSequence) < endSequence) {
-        snapshot.addAllEvents(histories.readEvents(task.getInstance(), firstSequence, endSequence));
+      if (firstSequence < endSequence) {
+        snapshot.addAllEvents(
+            histories.readEvents(task.getInstance(), (int) firstSequence, (int) endSequence));
       }
       return QueryPlanner.startResult().setTask(snapshot).build();
     };

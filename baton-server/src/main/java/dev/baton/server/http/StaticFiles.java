@@ -33,6 +33,7 @@ final class StaticFiles {
           "main.js",
           "overview.js",
           "page.js",
+          "paged-table.js",
           "resolution.js",
           "task-list.js",
           "task.js",

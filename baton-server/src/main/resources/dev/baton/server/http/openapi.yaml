@@ -71,6 +71,7 @@ paths:
         - {name: follow, in: query, schema: {type: boolean, default: true}}
         - {name: Last-Event-ID, in: header, schema: {type: integer, minimum: 0}}
         - {name: after_sequence, in: query, schema: {type: integer, minimum: 0}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1}}
       responses:
         "200":
           description: The events.

@@ -47,9 +47,11 @@ final class Browser implements AutoCloseable {
     driver.get(url.toString());
   }
 
-  /** Clicks the first link or button with {@code label}. */
+  /** Clicks the first link, button or summary with {@code label}. */
   void clickLabel(String label) {
-    By locator = By.xpath("//*[self::a or self::button][normalize-space()='" + label + "']");
+    By locator =
+        By.xpath(
+            "//*[self::a or self::button or self::summary][normalize-space()='" + label + "']");
     waitUntil(() -> driver.findElement(locator).click());
   }
 

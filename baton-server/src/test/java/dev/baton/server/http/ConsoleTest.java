@@ -59,6 +59,9 @@ class ConsoleTest {
 
     browser.clickLabel(TASK_ID);
     browser.waitForText("Task " + TASK_ID, "3 → 7", "gateway_unreachable, attempt 1");
+    browser.clickLabel("input");
+    browser.clickLabel("result");
+    browser.waitForText("\"price\": 19.90", "<b>reserved</b>");
     browser.saveScreenshot("task");
     assertThat(browser.countElements("main img, main b")).isZero();
 
@@ -74,6 +77,8 @@ class ConsoleTest {
     browser.openPage(api.resolvePath("/#unresolved"));
     browser.waitForText("1 to 50 of 30,000");
     browser.saveScreenshot("effects");
+    browser.clickLabel("Last");
+    browser.waitForText("29,951 to 30,000 of 30,000");
 
     browser.typeText("[name=step_name]", "capture");
     browser.clickLabel("Select all 3,000");

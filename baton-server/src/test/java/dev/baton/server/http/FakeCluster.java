@@ -65,6 +65,9 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
     return switch (query.getKindCase()) {
       case GET_TASK -> {
         var events = snapshot.getEventsList().stream().skip(query.getGetTask().getFirstSequence());
+        if (query.getGetTask().getMaxEventCount() > 0) {
+          events = events.limit(query.getGetTask().getMaxEventCount());
+        }
         yield query.getGetTask().getTaskId().equals(taskId)
             ? result.setTask(snapshot.toBuilder().clearEvents().addAllEvents(events.toList()))
             : result.setCode(ResultCode.RESULT_CODE_TASK_NOT_FOUND);

@@ -151,6 +151,15 @@ class TaskApiTest {
   }
 
   @Test
+  void endsTheEventStreamAtItsLimit() throws Exception {
+    String stream =
+        api.sendRequest("GET", "/v1/tasks/trip/events?after_sequence=0&limit=2", "").body();
+
+    assertThat(stream.lines().filter(line -> line.startsWith("id:")))
+        .containsExactly("id: 1", "id: 2");
+  }
+
+  @Test
   void foldsTheHistoryIntoTheStatus() throws Exception {
     api.cluster.task = Samples.createTask("trip", ByteString.copyFromUtf8("{\"total\": 1e3}"));
 

@@ -2,6 +2,7 @@ package dev.baton.server.http.endpoint;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.baton.protocol.GetTask;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.TaskSnapshot;
 import dev.baton.server.http.document.EventDocuments;
@@ -22,6 +23,7 @@ import io.vertx.core.buffer.Buffer;
 final class EventStream {
   private static final String CONTENT_TYPE = "text/event-stream";
   private static final long POLL_INTERVAL_MILLIS = 200;
+  private static final int EVENT_OVERHEAD_BYTES = 200;
 
   /** A heartbeat's read needs a quorum, so a server that is cut off ends its streams. */
   private static final int POLLS_PER_HEARTBEAT = 25;
@@ -32,6 +34,7 @@ final class EventStream {
   private final boolean followsTask;
   private final Promise<Void> completion = Promise.promise();
   private int nextSequence;
+  private int remainingEventCount;
   private long instance;
   private long pollCount;
 
@@ -40,6 +43,8 @@ final class EventStream {
     taskId = request.getPathParameter("id");
     includePayloads = request.isEnabled("include_payloads");
     followsTask = request.isEnabled("follow");
+    String limit = request.getQueryValue("limit", Integer.toString(Integer.MAX_VALUE));
+    remainingEventCount = ApiRequest.parseInteger("limit", limit, 1, Integer.MAX_VALUE);
     String header = request.getHeader("Last-Event-ID");
     String lastEventId = header.isEmpty() ? request.getQueryValue("after_sequence", "") : header;
     if (!lastEventId.isEmpty()) {
@@ -69,7 +74,7 @@ final class EventStream {
   private void continueStream(ChunkSink sink, TaskSnapshot task) {
     if (task.getSummary().getInstance() != instance) {
       completion.complete();
-    } else if (isFinished(task) || !followsTask) {
+    } else if (isFinished(task) || !followsTask || task.getEventsCount() == remainingEventCount) {
       writeEvents(sink, task).onComplete(completion);
     } else {
       writeEvents(sink, task)
@@ -85,7 +90,12 @@ final class EventStream {
   }
 
   private Future<TaskSnapshot> readEvents() {
-    return shards.readTask(taskId, nextSequence, /* allowStale= */ !isHeartbeatDue());
+    return shards.readTask(
+        GetTask.newBuilder()
+            .setTaskId(taskId)
+            .setFirstSequence(nextSequence)
+            .setMaxEventCount(remainingEventCount),
+        /* allowStale= */ !isHeartbeatDue());
   }
 
   private Future<Void> writeEvents(ChunkSink sink, TaskSnapshot task) {
@@ -93,6 +103,7 @@ final class EventStream {
       return Future.succeededFuture();
     }
     nextSequence += task.getEventsCount();
+    remainingEventCount -= task.getEventsCount();
     return Offloading.processBytes(task.getSerializedSize(), () -> renderEvents(task))
         .compose(sink::writeChunk);
   }
@@ -101,15 +112,22 @@ final class EventStream {
     if (task.getEventsCount() == 0) {
       return Buffer.buffer(": heartbeat\n\n");
     }
-    Buffer chunk = Buffer.buffer();
+    Buffer chunk =
+        Buffer.buffer(task.getSerializedSize() + task.getEventsCount() * EVENT_OVERHEAD_BYTES);
     for (HistoryEvent event : task.getEventsList()) {
-      // A line break would end the data field. In valid JSON it can only be whitespace.
-      String data =
+      byte[] data =
           JsonOutput.renderObject(json -> EventDocuments.writeEvent(json, event, includePayloads))
-              .toString()
-              .replace('\n', ' ')
-              .replace('\r', ' ');
-      chunk.appendString("id: " + event.getSequence() + "\ndata: " + data + "\n\n");
+              .getBytes();
+      // A line break would end the data field. In valid JSON it can only be whitespace.
+      for (int offset = 0; offset < data.length; offset++) {
+        if (data[offset] == '\n' || data[offset] == '\r') {
+          data[offset] = ' ';
+        }
+      }
+      chunk
+          .appendString("id: " + event.getSequence() + "\ndata: ")
+          .appendBytes(data)
+          .appendString("\n\n");
     }
     return chunk;
   }

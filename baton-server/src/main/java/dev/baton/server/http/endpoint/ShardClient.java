@@ -82,15 +82,14 @@ public final class ShardClient {
 
   /** Reads a task with its events from {@code firstSequence} on, linearizably. */
   Future<TaskSnapshot> readTask(String taskId, int firstSequence) {
-    return readTask(taskId, firstSequence, /* allowStale= */ false);
+    return readTask(
+        GetTask.newBuilder().setTaskId(taskId).setFirstSequence(firstSequence),
+        /* allowStale= */ false);
   }
 
-  Future<TaskSnapshot> readTask(String taskId, int firstSequence, boolean allowStale) {
-    var query =
-        Query.newBuilder()
-            .setAllowStale(allowStale)
-            .setGetTask(GetTask.newBuilder().setTaskId(taskId).setFirstSequence(firstSequence));
-    return submitQuery(getShard(taskId), query).map(QueryResult::getTask);
+  Future<TaskSnapshot> readTask(GetTask.Builder read, boolean allowStale) {
+    var query = Query.newBuilder().setAllowStale(allowStale).setGetTask(read);
+    return submitQuery(getShard(read.getTaskId()), query).map(QueryResult::getTask);
   }
 
   /** Yields a summary that has at least the effect's step and provider. */

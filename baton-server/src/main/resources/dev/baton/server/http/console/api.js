@@ -20,9 +20,10 @@ export async function postJson(path, body) {
   return parseJson(await sendRequest("POST", path, JSON.stringify(body)));
 }
 
-/** Returns the saved events after `lastEventId`, or all of them if it is empty. */
-export async function getEvents(taskId, lastEventId) {
-  const path = encodePath`v1/tasks/${taskId}/events?follow=false&after_sequence=${lastEventId}`;
+/** Returns the events that are saved so far, from `firstSequence` on. */
+export async function getEvents(taskId, firstSequence, query) {
+  const position = { follow: false, after_sequence: firstSequence > 0 ? firstSequence - 1 : "" };
+  const path = encodePath`v1/tasks/${taskId}/events?` + new URLSearchParams({ ...position, ...query });
   const prefix = "data: ";
   return (await sendRequest("GET", path))
     .split("\n")

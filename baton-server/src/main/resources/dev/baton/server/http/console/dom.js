@@ -83,7 +83,7 @@ export function createTime(timestamp) {
 }
 
 /** `columns` maps each heading to the function that returns a row's cell content. */
-export function createTable(rows, columns, emptyText) {
+export function createTable(rows, columns, emptyText, firstRowIndex = 0) {
   if (rows.length === 0) {
     return createElement("p", { className: "card muted" }, emptyText);
   }
@@ -96,7 +96,7 @@ export function createTable(rows, columns, emptyText) {
   const bodyRows = rows.map((row, index) =>
     createRow(
       "td",
-      Object.values(columns).map((getCell) => getCell(row, index)),
+      Object.values(columns).map((getCell) => getCell(row, firstRowIndex + index)),
     ),
   );
   const head = createElement("thead", {}, createRow("th", Object.keys(columns)));

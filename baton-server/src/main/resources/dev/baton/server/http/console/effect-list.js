@@ -10,12 +10,13 @@ import {
   createField,
   createIncompleteNotice,
   createNotice,
-  createTable,
   createTaskLink,
   createTime,
   createToolbar,
   formatCount,
+  updateChildren,
 } from "./dom.js";
+import { PagedTable } from "./paged-table.js";
 import { createAcknowledgeButton, createResolveButton } from "./resolution.js";
 
 const EFFECTS_PER_REQUEST = 5_000;
@@ -50,12 +51,17 @@ class EffectList {
   #hasMore = true;
   #filters = {};
   #selectedKeys = new Set();
-  #firstRowIndex = 0;
+  #table;
   #actionArea = createElement("div");
-  #tableArea = createElement("div", {}, "Loading…");
+  #noticeArea = createElement("div", {}, "Loading…");
 
   constructor(state) {
     this.#state = state;
+    this.#table = new PagedTable({
+      columns: this.#createColumns(),
+      rowsPerPage: ROWS_PER_PAGE,
+      emptyText: `No ${state} effect was found.`,
+    });
     const filterFields = Object.entries(FILTER_LABELS).map(([name, label]) => {
       const oninput = (event) => this.#setFilter(name, event.target.value);
       return createField(
@@ -65,7 +71,8 @@ class EffectList {
     });
     const reloadButton = createButton("Reload", () => location.reload());
     const toolbar = createToolbar(filterFields, reloadButton);
-    this.element = createElement("div", {}, toolbar, this.#actionArea, this.#tableArea);
+    const sections = [toolbar, this.#actionArea, this.#noticeArea, this.#table.element];
+    this.element = createElement("div", {}, sections);
   }
 
   get isFull() {
@@ -76,7 +83,15 @@ class EffectList {
     this.#effects.push(...listing.effects);
     this.#unreachableShards.push(...listing.unreachable_shards);
     this.#hasMore = listing.next_page_token !== null;
-    this.#renderRows(this.#firstRowIndex);
+    const loadedText = this.isFull
+      ? `Only ${formatCount(this.#effects.length)} effects are loaded. Reload after resolving them.`
+      : `Loading, ${formatCount(this.#effects.length)} so far…`;
+    updateChildren(
+      this.#noticeArea,
+      createIncompleteNotice(this.#unreachableShards),
+      this.#hasMore && createNotice("neutral", loadedText),
+    );
+    this.#renderRows();
   }
 
   #setFilter(name, text) {
@@ -93,36 +108,11 @@ class EffectList {
     );
   }
 
-  #renderRows(firstRowIndex) {
-    this.#firstRowIndex = firstRowIndex;
-    const matches = this.#findMatches();
-    const rows = matches.slice(firstRowIndex, firstRowIndex + ROWS_PER_PAGE);
-    const loadedText = this.isFull
-      ? `Only ${formatCount(this.#effects.length)} effects are loaded. Reload after resolving them.`
-      : `Loading, ${formatCount(this.#effects.length)} so far…`;
-    this.#tableArea.replaceChildren(
-      createElement(
-        "div",
-        {},
-        createIncompleteNotice(this.#unreachableShards),
-        this.#hasMore && createNotice("neutral", loadedText),
-        createTable(rows, this.#createColumns(), `No ${this.#state} effect was found.`),
-        rows.length > 0 && this.#createPager(rows.length, matches.length),
-      ),
-    );
+  #renderRows(pageIndex) {
+    // Whether a checkbox is checked is not in the markup, so equal markup must be replaced too.
+    this.#table.element.replaceChildren();
+    this.#table.setRows(this.#findMatches(), pageIndex);
     this.#renderActions();
-  }
-
-  #createPager(rowCount, matchCount) {
-    const start = this.#firstRowIndex;
-    const end = start + rowCount;
-    return createToolbar(
-      createButton("Previous", () => this.#renderRows(start - ROWS_PER_PAGE), {
-        disabled: start === 0,
-      }),
-      createButton("Next", () => this.#renderRows(end), { disabled: end === matchCount }),
-      `${formatCount(start + 1)} to ${formatCount(end)} of ${formatCount(matchCount)}`,
-    );
   }
 
   #renderActions() {
@@ -132,7 +122,7 @@ class EffectList {
     const matches = this.#findMatches();
     const selectEffects = (effects) => {
       this.#selectedKeys = new Set(effects.map((effect) => effect.effect_key));
-      this.#renderRows(this.#firstRowIndex);
+      this.#renderRows();
     };
     const keys = [...this.#selectedKeys];
     const disabled = keys.length === 0;

@@ -14,7 +14,7 @@ import { Timeline, formatRequest, renderResult, renderStepState } from "./timeli
 
 export function showEffect(page, { key }) {
   const summary = createElement("div");
-  const timeline = new Timeline({ expandsPayloads: true });
+  const timeline = new Timeline({ expandsPayloads: true, loadPayloads: async (event) => event });
   page.append(createElement("h1", {}, `Effect ${key}`), summary, timeline.element);
   page.pollTask(async () => {
     const effect = await getJson(encodePath`v1/effects/${key}`);

@@ -5,6 +5,7 @@ import { encodePath, parseJson, postJson } from "./api.js";
 import { createButton, createElement, createField, createSelect, formatCount } from "./dom.js";
 
 const MAX_KEYS_PER_REQUEST = 500;
+const MAX_BODY_BYTES_PER_REQUEST = 2 ** 21;
 const OUTCOME_LABELS = {
   "": "Select…",
   succeeded: "succeeded: the provider applied it",
@@ -60,12 +61,16 @@ async function resolveEffects(effectKeys, values, reportProgress) {
     status_code: values.status_code ? Number(values.status_code) : null,
     body: parseJson(values.body.trim() || "null"),
   };
+  // The server's limit applies to the copies of the body for all keys together.
+  const bodyBytes = new Blob([JSON.stringify(request.body)]).size;
+  const batchSize =
+    Math.min(MAX_KEYS_PER_REQUEST, Math.floor(MAX_BODY_BYTES_PER_REQUEST / bodyBytes)) || 1;
   const failures = [];
-  for (let offset = 0; offset < effectKeys.length; offset += MAX_KEYS_PER_REQUEST) {
+  for (let offset = 0; offset < effectKeys.length; offset += batchSize) {
     reportProgress(
       `Saved ${formatCount(offset - failures.length)} of ${formatCount(effectKeys.length)}…`,
     );
-    request.effect_keys = effectKeys.slice(offset, offset + MAX_KEYS_PER_REQUEST);
+    request.effect_keys = effectKeys.slice(offset, offset + batchSize);
     const { results } = await postJson("v1/effects/outcomes", request);
     failures.push(...results.filter((result) => !result.saved));
   }

@@ -8,15 +8,16 @@ import {
   createEffectLink,
   createElement,
   createProperties,
-  createTable,
   createTime,
   createToolbar,
   updateChildren,
 } from "./dom.js";
+import { PagedTable } from "./paged-table.js";
 import { createResolveButton } from "./resolution.js";
 import { formatLabels } from "./task-list.js";
 import { Timeline, formatRequest, renderResult, renderStepState } from "./timeline.js";
 
+const STEPS_PER_PAGE = 100;
 const ACTIONS = [
   {
     label: "Cancel",
@@ -48,13 +49,22 @@ const STEP_COLUMNS = {
 
 export function showTask(page, { id }) {
   const summary = createElement("div");
-  const timeline = new Timeline({ expandsPayloads: false });
-  page.append(createElement("h1", {}, `Task ${id}`), summary, timeline.element);
+  const steps = new PagedTable({
+    columns: STEP_COLUMNS,
+    rowsPerPage: STEPS_PER_PAGE,
+    emptyText: "The task has no step yet.",
+  });
+  const timeline = new Timeline({
+    expandsPayloads: false,
+    loadPayloads: async (event) => (await getEvents(id, event.sequence, { limit: 1 }))[0],
+  });
+  page.append(createElement("h1", {}, `Task ${id}`), summary, steps.element, timeline.element);
   let events = [];
   page.pollTask(async () => {
     const task = await getJson(encodePath`v1/tasks/${id}`, { include_payloads: false });
     updateChildren(summary, renderSummary(task));
-    events = events.concat(await getEvents(id, events.at(-1)?.sequence ?? ""));
+    steps.setRows(task.steps);
+    events = events.concat(await getEvents(id, events.length, { include_payloads: false }));
     timeline.setEvents(events);
   });
 }
@@ -74,7 +84,6 @@ function renderSummary(task) {
     }),
     createToolbar(actions.map((action) => createActionButton(task.id, action))),
     createElement("h2", {}, "Steps"),
-    createTable(task.steps, STEP_COLUMNS, "The task has no step yet."),
   ];
 }
 

@@ -1,8 +1,17 @@
 // History events as a table.
 
-import { createBadge, createElement, createTable, createTime, formatAttribution } from "./dom.js";
+import { createBadge, createElement, createTime, formatAttribution } from "./dom.js";
+import { PagedTable } from "./paged-table.js";
 
+const EVENTS_PER_PAGE = 200;
 const PAYLOAD_FIELDS = ["input", "body", "value"];
+const PAYLOAD_LABELS = {
+  started: () => "input",
+  step_scheduled: (event) => event.provider && "request",
+  step_completed: () => "result",
+  state_changed: (event) => event.state === "completed" && "result",
+  effect_conflicted: (event) => !event.acknowledged && "reply",
+};
 const DESCRIPTIONS = {
   started: (event) => `type ${event.type}`,
   step_scheduled: formatRequest,
@@ -44,56 +53,75 @@ export function renderResult(result) {
 export class Timeline {
   element = createElement("div");
   #expandsPayloads;
+  #loadPayloads;
+  #events = [];
+  #stepNames = new Map();
 
-  /** Kept between updates, so that an expanded payload stays expanded. */
-  #detailsBySequence = new Map();
+  /** The text of each expanded payload, so that it stays expanded when the table is rebuilt. */
+  #payloadTextsBySequence = new Map();
+  #table = new PagedTable({
+    columns: {
+      Time: (event) => createTime(event.time),
+      "Owner epoch": (event, index) => renderEpoch(this.#events[index - 1], event),
+      Event: (event) => event.event,
+      Step: (event) => this.#stepNames.get(event.step_index),
+      Details: (event) => this.#renderDetails(event),
+    },
+    rowsPerPage: EVENTS_PER_PAGE,
+  });
 
-  constructor({ expandsPayloads }) {
+  /** `loadPayloads(event)` resolves to the same event with its payloads. */
+  constructor({ expandsPayloads, loadPayloads }) {
     this.#expandsPayloads = expandsPayloads;
+    this.#loadPayloads = loadPayloads;
   }
 
+  /** `events` must extend those of the previous call. */
   setEvents(events) {
-    const newEvents = events.filter((event) => !this.#detailsBySequence.has(event.sequence));
-    if (newEvents.length === 0) {
+    if (events.length === this.#events.length) {
       return;
     }
-    newEvents.forEach((event) =>
-      this.#detailsBySequence.set(event.sequence, this.#renderDetails(event)),
-    );
-    const stepNames = new Map(
+    this.#events = events;
+    this.#stepNames = new Map(
       events.filter((event) => event.name).map((event) => [event.step_index, event.name]),
     );
-    const columns = {
-      Time: (event) => createTime(event.time),
-      "Owner epoch": (event, index) => renderEpoch(events[index - 1], event),
-      Event: (event) => event.event,
-      Step: (event) => stepNames.get(event.step_index),
-      Details: (event) => this.#detailsBySequence.get(event.sequence),
-    };
-    this.element.replaceChildren(createElement("h2", {}, "Timeline"), createTable(events, columns));
+    this.#table.setRows(events);
+    this.element.replaceChildren(createElement("h2", {}, "Timeline"), this.#table.element);
   }
 
   #renderDetails(event) {
     const attribution = formatAttribution(
       event.resolved_by ?? event.requested_by ?? event.reported_by,
     );
-    const payloads = event.result ?? event;
+    const payloadLabel = PAYLOAD_LABELS[event.event]?.(event);
     return [
       DESCRIPTIONS[event.event]?.(event),
       attribution && createElement("div", {}, `By ${attribution}`),
-      PAYLOAD_FIELDS.filter((name) => name in payloads).map((name) =>
-        this.#renderPayload(name, payloads[name]),
-      ),
+      payloadLabel && this.#renderPayload(payloadLabel, event),
     ];
   }
 
-  /** Formats a payload only once it is expanded, because a history can have 64 MiB of them. */
-  #renderPayload(name, payload) {
-    const text = createElement("pre");
-    const ontoggle = () => (text.textContent ||= JSON.stringify(payload, null, 2));
-    const summary = createElement("summary", {}, name);
-    return createElement("details", { open: this.#expandsPayloads, ontoggle }, summary, text);
+  /** Loads a payload only once it is expanded, because a history can have 64 MiB of them. */
+  #renderPayload(label, event) {
+    const texts = this.#payloadTextsBySequence;
+    const text = createElement("pre", {}, texts.get(event.sequence) ?? "Loading…");
+    const ontoggle = async ({ target }) => {
+      if (!target.open) {
+        texts.delete(event.sequence);
+      } else if (!texts.has(event.sequence)) {
+        text.textContent = await this.#loadPayloads(event).then(formatPayload, String);
+        texts.set(event.sequence, text.textContent);
+      }
+    };
+    const open = this.#expandsPayloads || texts.has(event.sequence);
+    return createElement("details", { open, ontoggle }, createElement("summary", {}, label), text);
   }
+}
+
+function formatPayload(event) {
+  const payloads = event.result ?? event;
+  const fieldName = PAYLOAD_FIELDS.find((name) => name in payloads);
+  return fieldName ? JSON.stringify(payloads[fieldName], null, 2) : "Empty.";
 }
 
 function renderEpoch(previousEvent, event) {

@@ -1,0 +1,93 @@
+package dev.baton.core;
+
+import static dev.baton.protocol.TaskState.TASK_STATE_COMPLETED;
+import static dev.baton.protocol.TaskState.TASK_STATE_FAILED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.port.Keyspace;
+import dev.baton.core.state.StateKeys;
+import dev.baton.protocol.Command;
+import dev.baton.protocol.GetTask;
+import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.ListTasks;
+import dev.baton.protocol.Query;
+import dev.baton.protocol.StartTask;
+import dev.baton.protocol.TaskPage;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class TaskSearchTest extends ShardFixture {
+  /** Task n has the label parity=n%2. Tasks 0 to 3 have failed, and 4 to 7 have completed. */
+  private void createTasks() {
+    for (int index = 0; index < 10; index++) {
+      StartTask.Builder start = buildStart(Integer.toString(index));
+      start
+          .getSpecificationBuilder()
+          .putLabels("parity", Integer.toString(index % 2))
+          .putLabels("order", start.getTaskId());
+      executeCommand(Command.newBuilder().setStartTask(start));
+      if (index < 8) {
+        changeState(start.getTaskId(), 0, index < 4 ? TASK_STATE_FAILED : TASK_STATE_COMPLETED);
+      }
+    }
+  }
+
+  @Test
+  void findsLiveAndFinishedTasksThatMatchEveryFilter() {
+    createTasks();
+
+    assertThat(listTaskIds(ListTasks.newBuilder().putLabels("parity", "1")))
+        .containsExactlyInAnyOrder("1", "3", "5", "7", "9");
+    assertThat(listTaskIds(ListTasks.newBuilder().setState(TASK_STATE_FAILED)))
+        .containsExactlyInAnyOrder("0", "1", "2", "3");
+    assertThat(
+            listTaskIds(
+                ListTasks.newBuilder().setState(TASK_STATE_COMPLETED).putLabels("parity", "0")))
+        .containsExactlyInAnyOrder("4", "6");
+    assertThat(listTaskIds(ListTasks.newBuilder().putLabels("parity", "0").putLabels("order", "2")))
+        .containsExactly("2");
+    assertThat(listTaskIds(ListTasks.newBuilder().putLabels("parity", "2"))).isEmpty();
+  }
+
+  @Test
+  void expiryRemovesTheIndexEntries() {
+    createTasks();
+    assertThat(listIndexKeys("parity=0")).hasSize(4);
+
+    runFor(HISTORY_RETENTION.plusMinutes(1));
+
+    assertThat(listIndexKeys("parity=0")).isEmpty();
+    assertThat(listTaskIds(ListTasks.newBuilder().putLabels("parity", "0"))).containsExactly("8");
+  }
+
+  @Test
+  void readsOnlyTheRequestedEvents() {
+    startEffect(RecordingGateway.PLAIN);
+    cancelTask();
+
+    var read = GetTask.newBuilder().setTaskId(TASK_ID).setFirstSequence(1).setMaxEventCount(1);
+
+    assertThat(executeQuery(Query.newBuilder().setGetTask(read)).getTask().getEventsList())
+        .extracting(HistoryEvent::getSequence)
+        .containsExactly(1);
+  }
+
+  private List<byte[]> listIndexKeys(String term) {
+    List<byte[]> keys = new ArrayList<>();
+    byte[] prefix = StateKeys.encodeSearchPrefix(term);
+    store.scan(
+        Keyspace.INDEX, prefix, StateKeys.computePrefixEnd(prefix), (key, value) -> keys.add(key));
+    return keys;
+  }
+
+  private List<String> listTaskIds(ListTasks.Builder filter) {
+    List<String> taskIds = new ArrayList<>();
+    do {
+      TaskPage page = executeQuery(Query.newBuilder().setListTasks(filter.setLimit(2))).getTasks();
+      page.getTasksList().forEach(task -> taskIds.add(task.getTaskId()));
+      filter.setAfter(page.getNextCursor());
+    } while (!filter.getAfter().isEmpty());
+    return taskIds;
+  }
+}
