@@ -50,3 +50,9 @@ simulate:
 	"$$(bin/find-jdk)/bin/java" -XX:+UseParallelGC --sun-misc-unsafe-memory-access=allow \
 		-cp 'baton-simulation/target/classes:baton-cli/target/lib/*' \
 		dev.baton.simulation.Simulation $(FIRST_SEED) $(SEED_COUNT)
+
+# Saves a data directory of the current format versions, which the tests of later releases open.
+.PHONY: data-fixture
+data-fixture:
+	bin/maven --quiet --projects baton-server --also-make test \
+		-Dtest=DataFixtureWriter -Dsurefire.failIfNoSpecifiedTests=false

@@ -93,11 +93,15 @@ final class InProcessCluster implements AutoCloseable {
     startServer(nodeName, config);
   }
 
-  private void startServer(String nodeName, ClusterConfig serverConfig) throws IOException {
+  void startServer(String nodeName, ClusterConfig serverConfig) throws IOException {
     var options =
         new ServerOptions(
             nodeName, getDataDirectory(nodeName), directory.resolve("markers"), false);
     servers.put(nodeName, BatonServer.start(serverConfig, options));
+  }
+
+  ClusterConfig getConfig() {
+    return config;
   }
 
   BatonServer getServer(String nodeName) {
