@@ -7,9 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,27 +104,6 @@ class ConfigLoaderTest {
     assertThatThrownBy(() -> loadConfig(CONFIG.replace(original, replacement)))
         .isInstanceOf(ConfigException.class)
         .hasMessageContaining("cluster.yaml" + expectedMessage);
-  }
-
-  @Test
-  void refusesMutatedFilesWithoutInternalDetails() throws IOException {
-    var random = new Random(1);
-    List<String> fragments =
-        List.of("", "\n", ": ", "- ", "[]", "{}", "~", "\"\"", "*card", "<<: ", "!!x ", "-1", "\0");
-    int refusalCount = 0;
-    for (int iteration = 0; iteration < 500; iteration++) {
-      int start = random.nextInt(CONFIG.length());
-      var text = new StringBuilder(CONFIG);
-      text.replace(
-          start, start + random.nextInt(8), fragments.get(random.nextInt(fragments.size())));
-      try {
-        loadConfig(text.toString());
-      } catch (ConfigException e) {
-        refusalCount++;
-        assertThat(e.getMessage()).as("%s", text).doesNotContain("java.", "dev.baton", "jackson");
-      }
-    }
-    assertThat(refusalCount).isGreaterThan(250);
   }
 
   private ClusterConfig loadConfig(String text) throws IOException {

@@ -1,13 +1,10 @@
 package dev.baton.server.http.document;
 
 import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.core.util.JsonGeneratorDelegate;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.Attribution;
-import dev.baton.protocol.Limits;
 import io.vertx.core.buffer.Buffer;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -21,13 +18,8 @@ import java.util.TreeMap;
 public final class JsonOutput extends JsonGeneratorDelegate {
   private static final int DEFAULT_CAPACITY_BYTES = 256;
 
-  // With charset detection, UTF-16 would pass as JSON and then corrupt the enclosing document.
   private static final JsonFactory FACTORY =
-      JsonFactory.builder()
-          .disable(JsonFactory.Feature.CHARSET_DETECTION)
-          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
-          .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
-          .build();
+      JsonFactory.builder().enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8).build();
 
   private final OutputStream output;
 
@@ -46,11 +38,6 @@ public final class JsonOutput extends JsonGeneratorDelegate {
   private JsonOutput(OutputStream output) throws IOException {
     super(FACTORY.createGenerator(output));
     this.output = output;
-  }
-
-  /** Returns a parser that accepts only UTF-8, so that what it accepts can be embedded. */
-  public static JsonParser createParser(ByteString json) throws IOException {
-    return FACTORY.createParser(json.toByteArray());
   }
 
   public static Buffer renderObject(Content fields) {
@@ -163,27 +150,11 @@ public final class JsonOutput extends JsonGeneratorDelegate {
     if (!payload.isValidUtf8()) {
       writeBinaryField(name, payload.toByteArray());
       writeStringField(name + "_encoding", "base64");
-    } else if (isOneJsonValue(payload)) {
+    } else if (EmbeddableJson.isOneValue(payload)) {
       writeValidatedJson(name, payload);
     } else {
       writeStringField(name, payload.toStringUtf8());
       writeStringField(name + "_encoding", "text");
-    }
-  }
-
-  private static boolean isOneJsonValue(ByteString payload) {
-    try (JsonParser parser = createParser(payload)) {
-      int depth;
-      do {
-        JsonToken token = parser.nextToken();
-        depth = parser.getParsingContext().getNestingDepth();
-        if (token == null || depth > Limits.MAX_JSON_DEPTH) {
-          return false;
-        }
-      } while (depth > 0);
-      return parser.nextToken() == null;
-    } catch (IOException e) {
-      return false;
     }
   }
 

@@ -9,7 +9,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.protocol.json.InvalidJsonException;
 import dev.baton.protocol.json.JsonCodec;
-import dev.baton.server.http.document.JsonOutput;
+import dev.baton.server.http.document.EmbeddableJson;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -137,7 +137,7 @@ public final class JsonBody {
     if (document.startsWith(BYTE_ORDER_MARK)) {
       document = document.substring(BYTE_ORDER_MARK.size());
     }
-    try (JsonParser parser = JsonOutput.createParser(document)) {
+    try (JsonParser parser = EmbeddableJson.createParser(document)) {
       if (parser.nextToken() == null) {
         throw rejectRequest("The body is empty, expected a JSON value");
       }
