@@ -39,6 +39,7 @@ FUSE server, and the resource sampler read every file's attributes each second. 
 |---|---|---|
 | Clients lagged 68% of the time at 10,000 calls/s, and 55% in `peak-storm` | Every lagging run used ZGC and had 12 GB resident; an earlier run without it had 0.6 GB and no lag. In the storm the lag began before the fault, while the heap grew and the machine spent up to 31% of its time in the kernel. The first access to a page is the likely cost. | G1 with a fixed young generation of 256 MiB |
 | In `overload` the generator saturated on its retries | The timeout included the wait for its own event loop, so lag caused retries. Each retry built its body again: 23% of the profile against a stub that refused every start. | The timeout starts at the send, and a retry reuses the body |
+| With every server down, the generator used 0.23 cores | Each unanswered probe leaves a status read, which was retried in all regions every 0.5 s. | The checker's reads back off for 3 s. The workload's requests are unchanged |
 
 A hot spot in the providers or the generator was a wrong guess. Against a stub at 660 calls/s, each one's profile has about 0.1 cores, mostly
 in the HTTP/2 library. Parsing statuses is 16% of the generator.

@@ -3,12 +3,12 @@ package dev.baton.harness.client;
 import dev.baton.harness.client.TaskClient.Reply;
 import dev.baton.harness.client.TaskClient.Request;
 import dev.baton.harness.record.ReplyCode;
+import dev.baton.harness.system.EventLoops;
 import io.netty.handler.timeout.ReadTimeoutException;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
-import io.vertx.core.VertxOptions;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.Http2Settings;
 import io.vertx.core.http.HttpClient;
@@ -57,8 +57,7 @@ public final class HttpTransport implements AutoCloseable {
 
   private record EventLoop(Context context, HttpClient client) {}
 
-  private final Vertx vertx =
-      Vertx.vertx(new VertxOptions().setEventLoopPoolSize(EVENT_LOOP_COUNT));
+  private final Vertx vertx = EventLoops.createVertx(EVENT_LOOP_COUNT);
   private final List<EventLoop> eventLoops = new CopyOnWriteArrayList<>();
   private final List<List<URI>> serversByRegion;
   private final AtomicInteger unexpectedReplyCount = new AtomicInteger();

@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 /** Sends requests as a client does: after a refusal or a timeout, again in the next region. */
 final class RequestSender {
   private static final Duration BACKOFF_AFTER_ALL_REGIONS = Duration.ofMillis(500);
+  private static final Duration LONG_BACKOFF = Duration.ofSeconds(3);
 
   /** One attempt and its reply. */
   record Attempt<T>(int regionIndex, Reply<T> reply) {}
@@ -26,7 +27,11 @@ final class RequestSender {
     EACH_REGION_ONCE,
     /** A customer leaves after as many 429 replies as there are regions. */
     UNTIL_OVERLOADED,
-    UNTIL_ANSWERED
+    UNTIL_ANSWERED,
+    /**
+     * For the checker's reads, which accumulate during an outage and are not part of the workload.
+     */
+    UNTIL_ANSWERED_WITH_LONG_BACKOFF
   }
 
   private final GeneratorThread thread;
@@ -165,7 +170,11 @@ final class RequestSender {
         openRequestCount--;
         lastAttemptHandler.accept(attempt);
       } else if (attemptCount % regionFailed.length == 0) {
-        thread.schedule(BACKOFF_AFTER_ALL_REGIONS, () -> sendAttempt(nextRegionIndex));
+        Duration backoff =
+            policy == RetryPolicy.UNTIL_ANSWERED_WITH_LONG_BACKOFF
+                ? LONG_BACKOFF
+                : BACKOFF_AFTER_ALL_REGIONS;
+        thread.schedule(backoff, () -> sendAttempt(nextRegionIndex));
       } else {
         sendAttempt(nextRegionIndex);
       }
@@ -176,7 +185,7 @@ final class RequestSender {
         case ONE_ATTEMPT -> false;
         case EACH_REGION_ONCE -> attemptCount < regionFailed.length;
         case UNTIL_OVERLOADED -> overloadedCount < regionFailed.length;
-        case UNTIL_ANSWERED -> true;
+        case UNTIL_ANSWERED, UNTIL_ANSWERED_WITH_LONG_BACKOFF -> true;
       };
     }
   }

@@ -94,7 +94,7 @@ final class StatusReader {
     sender.sendRead(
         client.readStatus(task.taskIndex, task.taskIndex % payloadReadStride == 0),
         sender.pickAvailableRegion(),
-        RetryPolicy.UNTIL_ANSWERED,
+        RetryPolicy.UNTIL_ANSWERED_WITH_LONG_BACKOFF,
         attempt ->
             handler.accept(
                 new FinalStatusRead(

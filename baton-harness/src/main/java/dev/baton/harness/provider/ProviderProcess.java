@@ -4,10 +4,10 @@ import dev.baton.harness.record.Component;
 import dev.baton.harness.record.Event;
 import dev.baton.harness.record.EventWriter;
 import dev.baton.harness.record.LagMonitor;
+import dev.baton.harness.system.EventLoops;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
-import io.vertx.core.VertxOptions;
 import io.vertx.core.http.Http2Settings;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
@@ -26,8 +26,7 @@ public final class ProviderProcess implements AutoCloseable {
   private static final int CONNECTION_WINDOW_BYTES = 4 << 20;
 
   private final ProviderProcessConfig config;
-  private final Vertx vertx =
-      Vertx.vertx(new VertxOptions().setEventLoopPoolSize(EVENT_LOOP_COUNT));
+  private final Vertx vertx = EventLoops.createVertx(EVENT_LOOP_COUNT);
   private final List<SimulatedProvider> providers;
   private final @Nullable EventWriter writer;
   private final int[] providerPorts;
