@@ -9,7 +9,8 @@ each of 30,000 calls. Payload values must stay as written, and a repeated start 
 
 Payloads are never bound to trees. A start is scanned once for the input's byte range and a canonical form, whose SHA-256 is the
 digest, and a plan once more by its parser. A status is written straight from the history events, with payload bytes copied in.
-Provider bodies are scanned at each read, because nothing validates them before they are saved.
+Provider bodies are scanned when they are rendered, because nothing validates them before they are saved. The figures below predate
+the changes in [status-reads.md](status-reads.md).
 
 | Request | Event-loop CPU | For each call at peak (derived) |
 |---|---|---|

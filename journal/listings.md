@@ -20,3 +20,9 @@ These were compared by counting queries. Only the last was built.
 Keeping an unreachable shard in the token would make a client's loop endless, so the page names it and later pages skip it.
 At first any round without an answer failed the request. With more shards than the window, that discarded the items of earlier rounds
 whenever only dead shards remained. Now only the first round fails the request, which sends the client to another server.
+
+## Searching finished tasks
+
+A filter that matched few tasks scanned every finished one, and a day at peak load leaves 170 million. Finished tasks now have one index entry for
+each label, and one if they failed or were cancelled. An entry's key ends with the task's archive key, so cursors and page tokens are unchanged.
+Types and the state `completed` are not indexed, because that would add a put and a delete for every task.
