@@ -13,15 +13,10 @@ import dev.baton.server.http.exchange.ConnectionGuard;
 import dev.baton.server.http.exchange.HttpLimits;
 import dev.baton.server.http.exchange.RequestPipeline;
 import dev.baton.server.security.ServerSecurity;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.flush.FlushConsolidationHandler;
 import io.vertx.core.Vertx;
-import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
-import io.vertx.core.http.HttpVersion;
 import io.vertx.core.net.ServerSSLOptions;
-import io.vertx.core.net.impl.ConnectionBase;
 import io.vertx.ext.web.Router;
 import java.util.Map;
 import java.util.Set;
@@ -97,7 +92,7 @@ public final class HttpApi {
     HttpServer server =
         vertx
             .createHttpServer(options)
-            .connectionHandler(this::acceptConnection)
+            .connectionHandler(connections::registerConnection)
             .exceptionHandler(failure -> logger.debug("HTTP connection failed", failure))
             .invalidRequestHandler(pipeline::rejectMalformedRequest)
             .requestHandler(request -> pipeline.admitRequest(request, router));
@@ -119,21 +114,5 @@ public final class HttpApi {
                 .updateSSLOptions(
                     options.copy().setKeyCertOptions(security.getHttpKeyCertificate()), true)
                 .await());
-  }
-
-  private void acceptConnection(HttpConnection connection) {
-    connections.registerConnection(connection);
-    if (connection.protocolVersion() == HttpVersion.HTTP_2) {
-      // The replies of one event loop iteration then share TLS records and a system call.
-      ChannelHandlerContext context = ((ConnectionBase) connection).channelHandlerContext();
-      context
-          .pipeline()
-          .addBefore(
-              context.name(),
-              null,
-              new FlushConsolidationHandler(
-                  FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES,
-                  /* consolidateWhenNoReadInProgress= */ true));
-    }
   }
 }
