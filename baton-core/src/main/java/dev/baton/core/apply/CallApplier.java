@@ -22,6 +22,7 @@ import dev.baton.protocol.OpenStepRecord;
 import dev.baton.protocol.ReportAttempt;
 import dev.baton.protocol.SendPolicy;
 import dev.baton.protocol.SetProviderPaused;
+import dev.baton.protocol.StepCompleted;
 import dev.baton.protocol.StepResult;
 import java.time.Duration;
 import java.util.Comparator;
@@ -86,7 +87,13 @@ final class CallApplier {
       if (result == null) {
         endAttempt(step, report);
       } else {
-        isSavedAsReported = steps.completeStep(step, result).equals(result);
+        isSavedAsReported =
+            steps
+                .completeStep(
+                    step,
+                    StepCompleted.newBuilder().setResult(result),
+                    report.getReceivedAtMillis())
+                .equals(result);
       }
     } else {
       outcomes.applyLateReport(report);

@@ -120,8 +120,12 @@ public final class StepTransitions {
     return completeStep(step, StepCompleted.newBuilder().setResult(result));
   }
 
-  /** Returns the saved result, which lacks the reply's body if the history has no room for it. */
   StepResult completeStep(OpenStep step, StepCompleted.Builder completion) {
+    return completeStep(step, completion, state.getTimeMillis());
+  }
+
+  /** Returns the saved result, which lacks the reply's body if the history has no room for it. */
+  StepResult completeStep(OpenStep step, StepCompleted.Builder completion, long receivedAtMillis) {
     Task task = step.getTask();
     OpenStepRecord record = step.getRecord();
     int bodyBytes = completion.getResult().getResponse().getBody().size();
@@ -152,12 +156,16 @@ public final class StepTransitions {
     recordCompletion(
         task,
         record.getKind(),
-        completion.setStepIndex(step.getIndex()).setAttemptCount(record.getAttemptCount()).build());
+        completion.setStepIndex(step.getIndex()).setAttemptCount(record.getAttemptCount()).build(),
+        receivedAtMillis);
     return completion.getResult();
   }
 
-  void recordCompletion(Task task, StepKind kind, StepCompleted completion) {
-    state.getTasks().editProgress(task).setBlocked(false);
+  void recordCompletion(Task task, StepKind kind, StepCompleted completion, long receivedAtMillis) {
+    TaskProgress.Builder progress = state.getTasks().editProgress(task);
+    progress
+        .setBlocked(false)
+        .setLastResultAtMillis(Math.max(progress.getLastResultAtMillis(), receivedAtMillis));
     state.appendEvent(task, HistoryEvent.newBuilder().setStepCompleted(completion));
     observer.onStepCompleted(task, kind, completion);
   }

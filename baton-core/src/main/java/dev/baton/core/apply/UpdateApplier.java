@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies a worker's update of a task, if the worker still owns the task. */
 final class UpdateApplier {
+  private static final long MAX_SLEEP_START_DELAY_MILLIS = 50;
+
   private final String clusterName;
   private final ShardState state;
   private final ApplyObserver observer;
@@ -79,6 +81,7 @@ final class UpdateApplier {
       steps.invalidateExecution(task);
       return CommandResults.buildRejection(RESULT_CODE_LIMIT_EXCEEDED, "%s", limitError);
     }
+    long timerStartMillis = computeTimerStartMillis(task, update);
     int permitIndex = 0;
     for (StepDefinition definition : update.getStepsList()) {
       boolean hasPermit =
@@ -86,7 +89,10 @@ final class UpdateApplier {
               && command.getPermits(permitIndex).getStepIndex()
                   == task.getProgress().getStepCount();
       scheduleStep(
-          task, definition, hasPermit ? command.getPermits(permitIndex++).getPolicy() : null);
+          task,
+          definition,
+          hasPermit ? command.getPermits(permitIndex++).getPolicy() : null,
+          timerStartMillis);
     }
     if (update.hasStateChange()) {
       tasks.changeState(task, update.getStateChange().toBuilder().clearAttribution());
@@ -122,7 +128,24 @@ final class UpdateApplier {
     return null;
   }
 
-  private void scheduleStep(Task task, StepDefinition definition, @Nullable SendPolicy permit) {
+  /**
+   * A task that only sleeps after a result has already waited for as long as a takeover delayed its
+   * code. Beside other steps a timer may be a timeout, which must not be shortened.
+   */
+  private long computeTimerStartMillis(Task task, TaskUpdate update) {
+    boolean isOnlySleeping =
+        update.getStepsCount() == 1
+            && update.getSteps(0).getKind() == STEP_KIND_SLEEP
+            && update.hasBlockedAtCompletedCount()
+            && task.getCompletedStepCount() == task.getProgress().getStepCount();
+    long lastResultAtMillis = task.getProgress().getLastResultAtMillis();
+    return isOnlySleeping && lastResultAtMillis != 0
+        ? Math.min(state.getTimeMillis(), lastResultAtMillis + MAX_SLEEP_START_DELAY_MILLIS)
+        : state.getTimeMillis();
+  }
+
+  private void scheduleStep(
+      Task task, StepDefinition definition, @Nullable SendPolicy permit, long timerStartMillis) {
     int stepIndex = task.getProgress().getStepCount();
     state.getTasks().editProgress(task).setStepCount(stepIndex + 1);
     StepScheduled.Builder scheduled =
@@ -141,12 +164,13 @@ final class UpdateApplier {
 
     StepResult result = takeImmediateResult(task, definition);
     if (result == null) {
-      openStep(task, scheduled, sequence, permit);
+      openStep(task, scheduled, sequence, permit, timerStartMillis);
     } else {
       steps.recordCompletion(
           task,
           definition.getKind(),
-          StepCompleted.newBuilder().setStepIndex(stepIndex).setResult(result).build());
+          StepCompleted.newBuilder().setStepIndex(stepIndex).setResult(result).build(),
+          state.getTimeMillis());
     }
   }
 
@@ -165,7 +189,11 @@ final class UpdateApplier {
   }
 
   private void openStep(
-      Task task, StepScheduledOrBuilder scheduled, int sequence, @Nullable SendPolicy permit) {
+      Task task,
+      StepScheduledOrBuilder scheduled,
+      int sequence,
+      @Nullable SendPolicy permit,
+      long timerStartMillis) {
     StepDefinition definition = scheduled.getDefinition();
     OpenStepRecord.Builder record =
         OpenStepRecord.newBuilder()
@@ -177,7 +205,7 @@ final class UpdateApplier {
             .setSignalName(definition.getSignalName());
     if (definition.hasDurationMillis() || definition.getKind() == STEP_KIND_SLEEP) {
       record.setDueAtMillis(
-          TaskApplier.computeDeadlineMillis(state.getTimeMillis(), definition.getDurationMillis()));
+          TaskApplier.computeDeadlineMillis(timerStartMillis, definition.getDurationMillis()));
     }
     if (OpenStep.isCallKind(definition.getKind())) {
       record

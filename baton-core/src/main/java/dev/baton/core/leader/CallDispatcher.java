@@ -214,6 +214,7 @@ final class CallDispatcher {
         .setStep(permit.stepId())
         .setAttempt(permit.attempt())
         .setPermitTerm(context.term())
+        .setReceivedAtMillis(context.clock().getMillis())
         .setResult(result)
         .build();
   }

@@ -44,25 +44,4 @@ public final class StartAdmission {
     currentRate.recordEvent(nowMillis);
     return true;
   }
-
-  /** An exponentially weighted rate of events. */
-  private static final class DecayingRate {
-    private final Duration timeConstant;
-    private double ratePerSecond;
-    private long lastEventMillis;
-
-    DecayingRate(Duration timeConstant) {
-      this.timeConstant = timeConstant;
-    }
-
-    void recordEvent(long nowMillis) {
-      ratePerSecond = getRatePerSecond(nowMillis) + 1.0 / timeConstant.toSeconds();
-      lastEventMillis = nowMillis;
-    }
-
-    double getRatePerSecond(long nowMillis) {
-      double elapsedMillis = (double) Math.max(0, nowMillis - lastEventMillis);
-      return ratePerSecond * Math.exp(-elapsedMillis / timeConstant.toMillis());
-    }
-  }
 }

@@ -18,6 +18,7 @@ import java.util.List;
 public final class TaskCommandEndpoints {
   private final ShardClient shards;
   private final StartRequestParser startParser;
+  private final StartThrottle startThrottle = new StartThrottle(System::nanoTime);
 
   public TaskCommandEndpoints(ShardClient shards, EffectGateway gateway) {
     this.shards = shards;
@@ -26,8 +27,10 @@ public final class TaskCommandEndpoints {
 
   public Future<ApiResponse> startTask(ApiRequest request) {
     String taskId = request.getPathParameter("id");
+    startThrottle.checkAdmission();
     return submitCreation(
-        taskId, Command.newBuilder().setStartTask(startParser.parseRequest(taskId, request)));
+            taskId, Command.newBuilder().setStartTask(startParser.parseRequest(taskId, request)))
+        .andThen(result -> startThrottle.recordResult(result.cause()));
   }
 
   public Future<ApiResponse> signalTask(ApiRequest request) {
