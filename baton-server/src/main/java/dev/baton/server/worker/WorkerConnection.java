@@ -36,6 +36,7 @@ final class WorkerConnection implements WorkerSession {
   private static final int INPUT_WINDOW_BYTES = 16 << 20;
 
   private final ServerWebSocket socket;
+  private final FrameWriter frameWriter;
   private final Context context;
   private final WorkerEndpoint endpoint;
   private final LocalShards shards;
@@ -51,6 +52,7 @@ final class WorkerConnection implements WorkerSession {
   WorkerConnection(
       ServerWebSocket socket, Context context, WorkerEndpoint endpoint, LocalShards shards) {
     this.socket = socket;
+    frameWriter = new FrameWriter(socket);
     this.context = context;
     this.endpoint = endpoint;
     this.shards = shards;
@@ -89,14 +91,25 @@ final class WorkerConnection implements WorkerSession {
     if (outboundQueue.hasOverflowed()) {
       abortSession("over " + OutboundQueue.MAX_QUEUED_BYTES + " bytes are queued for the worker");
     }
-    while (!closed && !socket.isClosed() && !outboundQueue.isEmpty() && !socket.writeQueueFull()) {
-      writeFrame(outboundQueue.removeFrame());
+    if (closed || socket.isClosed() || socket.writeQueueFull()) {
+      return;
+    }
+    if (frameWriter.hasRemainingFragments()) {
+      // No ping can pass an unfinished frame, but the socket's progress shows that the worker
+      // reads.
+      lease.restart(System.nanoTime());
+      frameWriter.writeNextFragment();
+    } else if (!outboundQueue.isEmpty()) {
+      startFrame(outboundQueue.removeFrame());
+    }
+    if (frameWriter.hasRemainingFragments() || !outboundQueue.isEmpty()) {
+      scheduleFlush();
     }
   }
 
-  private void writeFrame(ServerFrame frame) {
+  private void startFrame(ServerFrame frame) {
     lease.recordSentFrame(frame.getSerializedSize());
-    socket.writeFinalBinaryFrame(Buffer.buffer(frame.toByteArray()));
+    frameWriter.writeFirstFragment(frame);
   }
 
   private void handleFrame(Buffer buffer) {
@@ -177,7 +190,9 @@ final class WorkerConnection implements WorkerSession {
       return;
     }
     // Bypasses the outbound queue, so that a backlog does not cost the worker its lease.
-    writeFrame(ServerFrame.newBuilder().addMessages(ping).build());
+    if (!frameWriter.hasRemainingFragments()) {
+      startFrame(ServerFrame.newBuilder().addMessages(ping).build());
+    }
     if (draining) {
       var _ =
           shards
