@@ -29,8 +29,9 @@ import org.slf4j.LoggerFactory;
 public final class HttpApi {
   private static final Logger logger = LoggerFactory.getLogger(HttpApi.class);
   private static final int MAX_REQUEST_HEAD_BYTES = 32 << 10;
-  private static final int HTTP2_STREAM_WINDOW_BYTES = 1 << 20;
-  private static final int HTTP2_CONNECTION_WINDOW_BYTES = 8 << 20;
+
+  /** Bounds the unread bodies behind which a request waits, also for its refusal. */
+  private static final int HTTP2_WINDOW_BYTES = 512 << 10;
 
   /** During a takeover, a client may time out all requests of a connection at once. */
   private static final int MAX_STREAM_RESETS_PER_SECOND =
@@ -79,12 +80,12 @@ public final class HttpApi {
             .setHttp2RstFloodMaxRstFramePerWindow(MAX_STREAM_RESETS_PER_SECOND)
             .setHttp2RstFloodWindowDuration(1)
             .setHttp2RstFloodWindowDurationTimeUnit(TimeUnit.SECONDS)
-            .setHttp2ConnectionWindowSize(HTTP2_CONNECTION_WINDOW_BYTES);
+            .setHttp2ConnectionWindowSize(HTTP2_WINDOW_BYTES);
     options
         .getInitialSettings()
         .setMaxConcurrentStreams(ConnectionGuard.MAX_REQUESTS_PER_CONNECTION)
         .setMaxHeaderListSize(MAX_REQUEST_HEAD_BYTES)
-        .setInitialWindowSize(HTTP2_STREAM_WINDOW_BYTES);
+        .setInitialWindowSize(HTTP2_WINDOW_BYTES);
     if (security.isSecure()) {
       options.setSsl(true).setUseAlpn(true).setKeyCertOptions(security.getHttpKeyCertificate());
     }

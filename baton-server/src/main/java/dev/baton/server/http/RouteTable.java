@@ -53,7 +53,10 @@ final class RouteTable {
   }
 
   void addTaskRoutes(TaskCommandEndpoints commands, TaskQueryEndpoints queries) {
-    addEndpoint(PUT, "/v1/tasks/:id", TASK_WRITERS, commands::startTask);
+    addHandler(
+        PUT,
+        "/v1/tasks/:id",
+        pipeline.refuseDuringBacklog(pipeline.createHandler(TASK_WRITERS, commands::startTask)));
     addEndpoint(GET, "/v1/tasks/:id", TASK_READERS, queries::getStatus);
     addEndpoint(PUT, "/v1/tasks/:id/signals/:name", TASK_WRITERS, commands::signalTask);
     addEndpoint(PUT, "/v1/tasks/:id/signals/:name/:signal_id", TASK_WRITERS, commands::signalTask);

@@ -36,8 +36,6 @@ final class StartThrottle {
         MIN_FORWARDED_STARTS_PER_SECOND
             + FORWARDED_STARTS_PER_ACCEPTED_START * acceptedRate.getRatePerSecond(nowMillis);
     if (nowMillis < throttledUntilMillis && forwardedRate.getRatePerSecond(nowMillis) >= maxRate) {
-      // Lasts as long as the surge does, so that the forwarded rate rises gradually.
-      throttledUntilMillis = nowMillis + RATE_WINDOW.toMillis();
       throw new ApiException(
           ErrorCode.OVERLOADED, "The cluster is overloaded, and limits new tasks");
     }

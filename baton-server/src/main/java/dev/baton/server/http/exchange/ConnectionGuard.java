@@ -1,9 +1,11 @@
 package dev.baton.server.http.exchange;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.vertx.core.Future;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.net.impl.ConnectionBase;
 import java.util.Comparator;
@@ -23,6 +25,8 @@ public final class ConnectionGuard {
   /** The limit of concurrent HTTP/2 streams, and of pipelined replies that are not yet written. */
   public static final int MAX_REQUESTS_PER_CONNECTION = 1024;
 
+  private static final int MIN_BACKLOG_BODY_COUNT = 64;
+  private static final long MAX_BACKLOG_NANOS = MILLISECONDS.toNanos(500);
   private static final int CHECKS_PER_IDLE_TIMEOUT = 15;
 
   private final HttpLimits limits;
@@ -33,6 +37,8 @@ public final class ConnectionGuard {
     volatile long lastProgressNanos = System.nanoTime();
     volatile @Nullable BooleanSupplier sessionCondition;
     int unwrittenReplyCount;
+    int incompleteBodyCount;
+    long backlogStartNanos;
 
     ConnectionState(Channel channel) {
       this.channel = channel;
@@ -93,6 +99,27 @@ public final class ConnectionGuard {
     if (state != null) {
       state.lastProgressNanos = System.nanoTime();
     }
+  }
+
+  /** Counts a request body as incomplete until {@code body} completes. */
+  void trackBody(HttpConnection connection, Future<?> body) {
+    ConnectionState state = states.get(connection);
+    if (state != null) {
+      if (++state.incompleteBodyCount == MIN_BACKLOG_BODY_COUNT) {
+        state.backlogStartNanos = System.nanoTime();
+      }
+      body.onComplete(_ -> state.incompleteBodyCount--);
+    }
+  }
+
+  /**
+   * Returns whether the client has long been opening requests faster than their bodies are read.
+   */
+  boolean hasBodyBacklog(HttpConnection connection) {
+    ConnectionState state = states.get(connection);
+    return state != null
+        && state.incompleteBodyCount >= MIN_BACKLOG_BODY_COUNT
+        && System.nanoTime() - state.backlogStartNanos > MAX_BACKLOG_NANOS;
   }
 
   void recordWriteStarted(HttpConnection connection) {

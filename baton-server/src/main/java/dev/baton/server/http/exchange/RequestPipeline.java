@@ -82,6 +82,29 @@ public final class RequestPipeline {
     };
   }
 
+  /**
+   * Refuses a request by its head while its connection has a backlog. HTTP/2 clients interleave
+   * their bodies, so with ever more open requests, none would be complete before its client's
+   * timeout.
+   */
+  public Handler<RoutingContext> refuseDuringBacklog(Handler<RoutingContext> handler) {
+    return context -> {
+      if (connections.hasBodyBacklog(context.request().connection())) {
+        // A reset without an error code stops the upload, and must follow the whole reply.
+
+        writer
+            .sendProblem(
+                context.request(),
+                new ApiException(
+                    ErrorCode.OVERLOADED,
+                    "Requests arrive on this connection faster than their bodies are read"))
+            .onSuccess(_ -> context.response().reset());
+      } else {
+        handler.handle(context);
+      }
+    };
+  }
+
   /** For a reply that holds no data of users, and so needs no token. */
   public Handler<RoutingContext> createPublicHandler(Supplier<ApiResponse.Complete> endpoint) {
     return context -> publicWriter.sendResponse(context.request(), endpoint.get());
@@ -132,8 +155,9 @@ public final class RequestPipeline {
       return endpoint.serveRequest(new ApiRequest(context, principal, EMPTY_BODY));
     }
     var reader = new BodyReader(budget);
-    return reader
-        .readBody(context, limits.transferTimeout())
+    Future<byte[]> receivedBody = reader.readBody(context, limits.transferTimeout());
+    connections.trackBody(context.request().connection(), receivedBody);
+    return receivedBody
         .compose(
             body ->
                 Offloading.processBytes(

@@ -32,9 +32,9 @@ final class ResponseWriter {
     this.timeout = timeout;
   }
 
-  void sendResponse(HttpServerRequest request, ApiResponse.Complete reply) {
+  Future<Void> sendResponse(HttpServerRequest request, ApiResponse.Complete reply) {
     HttpServerResponse response = prepareHead(request, reply.statusCode(), reply.contentType());
-    writeMetered(request, reply.body(), response::end);
+    return writeMetered(request, reply.body(), response::end);
   }
 
   Future<Void> sendChunk(HttpServerRequest request, String contentType, Buffer chunk) {
@@ -45,14 +45,13 @@ final class ResponseWriter {
   }
 
   /** Sends an RFC 9457 problem document, or ends the reply if it has already begun. */
-  void sendProblem(HttpServerRequest request, ApiException problem) {
+  Future<Void> sendProblem(HttpServerRequest request, ApiException problem) {
     HttpServerResponse response = request.response();
     if (response.ended() || response.closed()) {
-      return;
+      return Future.succeededFuture();
     }
     if (response.headWritten()) {
-      response.end();
-      return;
+      return response.end();
     }
     ErrorCode code = problem.getCode();
     if (code == ErrorCode.OVERLOADED) {
@@ -74,7 +73,7 @@ final class ResponseWriter {
               json.writeStringField("code", code.name());
               json.writeStringField("detail", detail);
             });
-    sendResponse(
+    return sendResponse(
         request, new ApiResponse.Complete(statusCode, "application/problem+json", document));
   }
 

@@ -23,10 +23,7 @@ final class StartThrottleTest {
     assertThat(offerStartsForOneSecond(new ApiException(ErrorCode.OVERLOADED, "")))
         .isBetween(20, 50);
 
-    assertThat(offerStartsForOneSecond(null)).isLessThan(200);
-    for (int second = 0; second < 4; second++) {
-      offerStartsForOneSecond(null);
-    }
+    offerStartsForOneSecond(null);
     assertThat(offerStartsForOneSecond(null)).isEqualTo(1_000);
   }
 
