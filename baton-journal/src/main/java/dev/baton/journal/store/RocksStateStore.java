@@ -71,7 +71,10 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     try {
       database =
           RocksDB.open(
-              resources.databaseOptions, directory.toString(), resources.columnFamilies, handles);
+              resources.databaseOptions,
+              directory.toString(),
+              resources.selectColumnFamilies(),
+              handles);
     } catch (RocksDBException e) {
       throw reportFailure(e);
     }

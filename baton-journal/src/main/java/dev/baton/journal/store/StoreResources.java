@@ -2,6 +2,7 @@ package dev.baton.journal.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Iterators;
 import dev.baton.core.port.Keyspace;
 import dev.baton.journal.file.FileOperations;
 import java.io.Closeable;
@@ -10,7 +11,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -45,18 +48,16 @@ public final class StoreResources implements Closeable {
   final WriteOptions writeOptions = register(new WriteOptions()).setDisableWAL(true);
   final DBOptions databaseOptions = createDatabaseOptions();
 
-  /** The default column family, which holds the applied index, then one for each keyspace. */
-  final List<ColumnFamilyDescriptor> columnFamilies = new ArrayList<>();
+  /**
+   * Equally loaded shards with one compaction trigger would all compact, and free the space of
+   * expired histories, at the same time.
+   */
+  private final Iterator<List<ColumnFamilyDescriptor>> columnFamilyVariants =
+      Iterators.cycle(Stream.of(3, 4, 5).map(this::createColumnFamilies).toList());
 
-  public StoreResources() {
-    columnFamilies.add(
-        new ColumnFamilyDescriptor(
-            RocksDB.DEFAULT_COLUMN_FAMILY, createFamilyOptions(createTableConfig())));
-    for (Keyspace keyspace : Keyspace.values()) {
-      columnFamilies.add(
-          new ColumnFamilyDescriptor(
-              keyspace.name().getBytes(UTF_8), createKeyspaceOptions(keyspace)));
-    }
+  /** Returns the default column family, which holds the applied index, then each keyspace's. */
+  synchronized List<ColumnFamilyDescriptor> selectColumnFamilies() {
+    return columnFamilyVariants.next();
   }
 
   @Override
@@ -105,6 +106,22 @@ public final class StoreResources implements Closeable {
         .setMaxLogFileSize(1 << 20)
         .setKeepLogFileNum(2)
         .setStatsDumpPeriodSec(0);
+  }
+
+  private List<ColumnFamilyDescriptor> createColumnFamilies(int compactionTriggerFileCount) {
+    List<ColumnFamilyDescriptor> families = new ArrayList<>();
+    families.add(
+        new ColumnFamilyDescriptor(
+            RocksDB.DEFAULT_COLUMN_FAMILY, createFamilyOptions(createTableConfig())));
+    for (Keyspace keyspace : Keyspace.values()) {
+      families.add(
+          new ColumnFamilyDescriptor(
+              keyspace.name().getBytes(UTF_8), createKeyspaceOptions(keyspace)));
+    }
+    families.forEach(
+        family ->
+            family.getOptions().setLevel0FileNumCompactionTrigger(compactionTriggerFileCount));
+    return families;
   }
 
   private ColumnFamilyOptions createKeyspaceOptions(Keyspace keyspace) {

@@ -86,7 +86,7 @@ class RocksStateStoreTest {
         RocksDB.open(
             resources.databaseOptions,
             directory.toString(),
-            resources.columnFamilies,
+            resources.selectColumnFamilies(),
             new ArrayList<>())) {
       database.createColumnFamily(new ColumnFamilyDescriptor(new byte[] {'x'})).close();
     }
