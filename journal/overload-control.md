@@ -1,0 +1,23 @@
+# Refusing starts when the CPU is short
+
+## Problem
+
+`overload` multiplies the starts by 50 for 15 s. The limits on thread lag, queued bytes, heap and disk refused about 1,000 of 15,000. Thousands of
+tasks were overdue for two minutes, and on one core a region, leaders and owners changed.
+
+## Attempts
+
+| Change, each added to those above | Four shared cores | One core a region, with a cold optimizing compiler |
+|---|---|---|
+| Refuse above 250 ms of excess commit latency (not kept) | No gain | |
+| `StartAdmission`: from 100 ms of excess latency, limit a shard to its usual rate | Not run alone | 128 refusals; overdue for 170 s |
+| `StartThrottle`: refuse before parsing while leaders refuse | Running tasks recovered 9 s after the surge, but 10,000 starts were still being repeated after 33 s | 750 refusals |
+| HTTP/2 window of 512 KiB instead of 8 MiB | Not run alone | Few tasks overdue during the surge; 59 s to recover, and 810 tasks changed owners |
+| Refuse a start by its head while its connection has a backlog of bodies | See [the suite](two-cores.md#the-suite) | The same |
+
+A fixed threshold reacts too late, because a task's calls come seconds or minutes after its start. A low one would refuse the ordinary load during
+every takeover. So the limit is relative to the usual rate, which followers track too.
+
+**Wrong guess: the leader is the place to refuse.** The starts never reached it. A heap histogram showed 17,800 open HTTP/2 streams on one server, and each
+of about 20 sockets held 1 MB of unread input. The client interleaves the bodies of its streams, so none was complete within its timeout of 2 s, and
+each was then sent again. That is why the last three changes are in the HTTP server.
