@@ -2,10 +2,14 @@ package dev.baton.simulation;
 
 import static dev.baton.protocol.StepState.STEP_STATE_UNRESOLVED;
 
+import com.google.common.base.Ascii;
+import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.Task;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 
@@ -17,6 +21,8 @@ public final class Simulation {
   private static final int FAULT_PHASE_MILLIS = 20_000;
   private static final int STEP_MILLIS = 100;
   private static final int RECOVERY_TIMEOUT_MILLIS = 120_000;
+  private static final int MAX_PRINTED_FAILURE_COUNT = 100;
+  private static final int MAX_CAUSE_LENGTH = 300;
 
   /** Negative seeds move replicas between two machines in each region. */
   enum Mode {
@@ -53,13 +59,15 @@ public final class Simulation {
     }
   }
 
-  /** Takes the first seed and the number of seeds. */
+  /** Takes the first seed and the number of seeds. Runs all, and exits with 1 if any failed. */
   public static void main(String[] arguments) {
     long firstSeed = Long.parseLong(arguments[0]);
+    AtomicInteger failureCount = new AtomicInteger();
     List<Summary> summaries =
         LongStream.range(firstSeed, firstSeed + Long.parseLong(arguments[1]))
             .parallel()
-            .mapToObj(Simulation::runSeed)
+            .mapToObj(seed -> runSeedOrPrintFailure(seed, failureCount))
+            .flatMap(Optional::stream)
             .toList();
     System.out.printf(
         "%d seeds passed: %d events, %d elections, %d replica moves, %d effects%n",
@@ -68,6 +76,26 @@ public final class Simulation {
         summaries.stream().mapToLong(Summary::electionCount).sum(),
         summaries.stream().mapToLong(Summary::moveCount).sum(),
         summaries.stream().mapToLong(Summary::effectCount).sum());
+    if (failureCount.get() > 0) {
+      System.err.printf("%d seeds failed%n", failureCount.get());
+      System.exit(1);
+    }
+  }
+
+  /** Prints a stack trace for the first failure, and one line for each later one up to a limit. */
+  private static Optional<Summary> runSeedOrPrintFailure(long seed, AtomicInteger failureCount) {
+    try {
+      return Optional.of(runSeed(seed));
+    } catch (IllegalStateException e) {
+      int failureIndex = failureCount.getAndIncrement();
+      if (failureIndex == 0) {
+        System.err.print(Throwables.getStackTraceAsString(e));
+      } else if (failureIndex < MAX_PRINTED_FAILURE_COUNT) {
+        String cause = Ascii.truncate(String.valueOf(e.getCause()), MAX_CAUSE_LENGTH, "...");
+        System.err.println(e.getMessage() + " Cause: " + cause);
+      }
+      return Optional.empty();
+    }
   }
 
   private Summary runPhases() {
