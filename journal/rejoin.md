@@ -52,6 +52,21 @@ and no disk recorded the removal as committed. All three waited for the removed 
 - **Chosen: keep that fact on two disks, like a write.** A move ends only when a majority has the snapshot. A rejoining replica counts the committed index of its own disk,
   which is true however old the disk is, and saves the highest one of its peers before it joins.
 
+## A removed voter that returns
+
+**Safety** (seed -34067). Voter A missed the whole move from C to D. C then deleted its log, with entries that it had acknowledged, and B lost its disk.
+When the shard began to move back, C asked its peers. A had the highest position and named A, B and C, so C joined without an answer from D.
+C voted for A, which overwrote committed entries. The same sequence lost 5 of 10 acknowledged values in the real journal.
+
+Only one disk was lost, so this violated P1. C's tombstone named D, but the protocol required successors only from the tombstones of *peers*.
+
+- **Rejected: require every voter that the local disk names.** An uncommitted tail can name a removed voter above the committed index, and the replica would wait for it.
+- **Rejected: end a move only when all three voters know it.** No dead server could be replaced while another voter is down.
+- **Chosen: require the voters of the entries that this replica deleted,** until the committed index is past those entries.
+
+**Remaining limit**, found by reasoning. If C's tombstone is lost with its disk, as well as B's disk, while A still lacks the move, then none of the three logs names D.
+They can form the old group again if D's answer does not arrive.
+
 ## Which test catches the removal of which mechanism
 
 Each mechanism was removed by a one-line edit, and the tests were run.
@@ -64,6 +79,7 @@ Each mechanism was removed by a one-line edit, and the tests were run.
 | The read guard during joint consensus | `MembershipTest.refusesReadThatOnlyNewVoterConfirmsDuringJointConsensus` |
 | No proposals on an outgoing voter | `MembershipTest.acceptsNoProposalsOnOutgoingVoterThatWinsElection` |
 | Saving the peers' committed index | `MembershipTest.recoversWithoutRemovedVoterFromDiskRollbackAndPowerLoss` |
+| The successors in the local tombstone | `MembershipTest.waitsForSuccessorWhenRemovedReplicaStartsAgain` and `RejoinProtocolTest.waitsForSuccessorThatOnlyLocalTombstoneNames` |
 | Pre-votes for unknown candidates | `MembershipTest.electsAddedVoterWithVoteOfNodeThatMissedChange` |
 
 These tests model the page cache above `FileSegmentStore`, so they would not notice a missing `force` inside that class. That needs a power-loss scenario on the real cluster.

@@ -69,6 +69,33 @@ class MembershipTest extends ClusterTestBase {
   }
 
   @Test
+  void waitsForSuccessorWhenRemovedReplicaStartsAgain() throws IOException {
+    cluster.startNode("d");
+    awaitCondition().until(cluster.getNode("d").replica::hasJoined);
+    cluster.crashNode("a");
+    replaceVoter("c", "d");
+    cluster.getNode("c").journal.removeReplica(0);
+    cluster.commitValues(5);
+    cluster.network.setFilter(
+        (senderName, receiverName, _, _) -> !senderName.equals("d") && !receiverName.equals("d"));
+    List.of("b", "c").forEach(cluster::crashNode);
+    cluster.restoreDisk("b");
+
+    // Among the original voters, only the tombstone of c names d.
+    cluster.startAllNodes();
+
+    awaitCondition()
+        .failFast(cluster.getNode("b").replica::hasJoined)
+        .during(ELECTION_WINDOW)
+        .until(() -> !cluster.hasLeader());
+    cluster.network.clearFilter();
+    awaitCondition().until(cluster.getNode("c").replica::hasJoined);
+    cluster.assertNoLoss("b");
+    cluster.crashNode("c");
+    cluster.assertNoLossOnAnyNode();
+  }
+
+  @Test
   void electsAddedVoterWithVoteOfNodeThatMissedChange() throws IOException {
     String leaderName = cluster.awaitLeader().name;
     String laggingName = getOtherNames(leaderName).getFirst();

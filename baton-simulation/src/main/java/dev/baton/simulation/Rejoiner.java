@@ -27,7 +27,7 @@ final class Rejoiner {
             formatNames(disk.assignment.oldIds()),
             isDiskCurrent,
             scheduler::drawLong);
-    protocol.recordLocalVoters(List.copyOf(disk.getLastIndexByVoter().keySet()));
+    protocol.recordLocalVoters(disk.getLastIndexByVoter(), disk.log.size());
   }
 
   private static List<String> formatNames(List<Integer> ids) {
@@ -35,7 +35,7 @@ final class Rejoiner {
   }
 
   void runNextAction() {
-    protocol.recordLocalVoters(formatNames(disk.assignment.oldIds()));
+    protocol.suggestVoters(formatNames(disk.assignment.oldIds()));
     protocol.recordLocalCommittedIndex(disk.committedIndex);
     switch (getNextAction()) {
       case RejoinAction.QueryPeers query ->

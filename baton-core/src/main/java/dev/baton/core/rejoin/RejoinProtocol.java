@@ -1,5 +1,6 @@
 package dev.baton.core.rejoin;
 
+import com.google.common.collect.Maps;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -32,6 +33,7 @@ public final class RejoinProtocol {
   private final LongSupplier nonceGenerator;
   private final Set<String> knownNames = new LinkedHashSet<>();
   private final Map<String, PeerAnswer> answersByName = new LinkedHashMap<>();
+  private Map<String, Long> lastDeletedIndexByVoter = Map.of();
   private int completedRoundCount;
   private long nonce;
   private long floorTerm;
@@ -54,8 +56,20 @@ public final class RejoinProtocol {
     startRound();
   }
 
-  /** Adds the voters that the local disk names to the peers that are queried. */
-  public void recordLocalVoters(List<String> voterNames) {
+  /**
+   * Records the voters that the local disk names.
+   *
+   * @param lastIndexByVoter as in {@link PeerAnswer}. An index above {@code lastLogIndex} refers to
+   *     an entry that this replica deleted when it was removed.
+   */
+  public void recordLocalVoters(Map<String, Long> lastIndexByVoter, long lastLogIndex) {
+    knownNames.addAll(lastIndexByVoter.keySet());
+    lastDeletedIndexByVoter =
+        Map.copyOf(Maps.filterValues(lastIndexByVoter, index -> index > lastLogIndex));
+  }
+
+  /** Adds {@code voterNames} to the peers that are queried. */
+  public void suggestVoters(List<String> voterNames) {
     knownNames.addAll(voterNames);
   }
 
@@ -131,6 +145,9 @@ public final class RejoinProtocol {
       voterAnswers.stream()
           .filter(answer -> !answer.joined())
           .forEach(answer -> requiredNames.addAll(answer.listVotersFrom(committedIndex)));
+      // This replica can be that removed voter, if the floor holder has missed the removal.
+      requiredNames.addAll(
+          Maps.filterValues(lastDeletedIndexByVoter, index -> index >= committedIndex).keySet());
       return answersByName.keySet().containsAll(excludeSelf(requiredNames));
     }
     // A committed change that added this node would be known to one member of any majority that has

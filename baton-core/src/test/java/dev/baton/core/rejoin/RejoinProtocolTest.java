@@ -3,6 +3,7 @@ package dev.baton.core.rejoin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import dev.baton.core.rejoin.RejoinAction.AdoptTerm;
 import dev.baton.core.rejoin.RejoinAction.CopyLog;
@@ -18,6 +19,8 @@ class RejoinProtocolTest {
   private static final LogPosition SHORT_NEW_LOG = new LogPosition(3, 50);
   private static final LogPosition POSITION_AFTER_REMOVAL = new LogPosition(5, 20);
   private static final ImmutableList<String> VOTERS = ImmutableList.of("a", "b", "c");
+  private static final ImmutableMap<String, Long> TOMBSTONE_VOTERS =
+      Maps.toMap(List.of("a", "b", "c", "d"), name -> 93L);
 
   private final AtomicLong lastNonce = new AtomicLong();
   private final RejoinProtocol protocol =
@@ -106,7 +109,7 @@ class RejoinProtocolTest {
 
   @Test
   void doesNotBootstrapWhileLocalDiskNamesAnotherVoter() {
-    protocol.recordLocalVoters(List.of("a", "b", "c", "d"));
+    protocol.recordLocalVoters(TOMBSTONE_VOTERS, 0);
     var emptyAnswer = createAnswer(0, LogPosition.EMPTY, List.of(), false);
 
     protocol.recordAnswer("b", 1, emptyAnswer);
@@ -126,8 +129,32 @@ class RejoinProtocolTest {
   }
 
   @Test
-  void ignoresVoterThatWasRemovedBeforeAnotherPeersSnapshot() {
+  void waitsForSuccessorThatOnlyLocalTombstoneNames() {
+    protocol.recordLocalVoters(TOMBSTONE_VOTERS, LONG_OLD_LOG.index());
 
+    protocol.recordAnswer("b", 1, createAnswer(2, LONG_OLD_LOG, VOTERS, true));
+    protocol.recordAnswer("c", 1, createAnswer(0, LogPosition.EMPTY, List.of(), false));
+    assertThat(protocol.isAwaitingAnswers(1)).isTrue();
+
+    protocol.recordAnswer(
+        "d", 1, createAnswer(2, new LogPosition(2, 99), List.of("b", "c", "d"), true));
+    assertThat(protocol.isAwaitingAnswers(1)).isFalse();
+  }
+
+  @Test
+  void ignoresLocalTombstoneBelowCommittedIndex() {
+    protocol.recordLocalVoters(TOMBSTONE_VOTERS, LONG_OLD_LOG.index());
+    var answer =
+        new PeerAnswer(2, new LogPosition(2, 99), 99, Maps.toMap(VOTERS, name -> 99L), true);
+
+    protocol.recordAnswer("b", 1, answer);
+    protocol.recordAnswer("c", 1, answer);
+
+    assertThat(protocol.isAwaitingAnswers(1)).isFalse();
+  }
+
+  @Test
+  void ignoresVoterThatWasRemovedBeforeAnotherPeersSnapshot() {
     protocol.recordAnswer("b", 1, createAnswerAfterRemoval(0));
     protocol.recordAnswer("c", 1, createAnswerAfterRemoval(9));
     assertThat(protocol.isAwaitingAnswers(1)).isTrue();

@@ -73,9 +73,11 @@ public final class ReplicaRecovery {
             context.voterNames(),
             log.hasJoined(),
             new SecureRandom()::nextLong);
-    protocol.recordLocalVoters(log.getVoterHistory().getVoterNames());
+    long lastLogIndex = log.getLastPosition().index();
+    protocol.recordLocalVoters(
+        log.getVoterHistory().getLastIndexByVoter(lastLogIndex), lastLogIndex);
     while (true) {
-      protocol.recordLocalVoters(suggestedVoterNames);
+      protocol.suggestVoters(suggestedVoterNames);
       protocol.recordLocalCommittedIndex(log.getCommittedIndex());
       switch (protocol.getNextAction(
           log.getTerm(), !log.getVotedFor().isEmpty(), log.getLastPosition())) {
