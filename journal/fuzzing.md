@@ -23,5 +23,5 @@ with its invariants intact. Random bytes would stop at the first token, so the m
 
 ## Not fixed
 
-A log record's checksum does not cover its position, and the scan accepted a mutant that had a whole valid record at the wrong offset. Torn writes
-and bit errors do not do that. The test's records are now longer than any edit, so it no longer produces this case.
+The log scan accepted a mutant that had a whole valid record at the wrong offset. The first response was to make the test's records longer than any
+edit, which only hid the case. The checksum now includes the record's position, and the records are short again.

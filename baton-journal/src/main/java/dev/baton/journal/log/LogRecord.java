@@ -10,8 +10,8 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The unit of the shared log. On disk: CRC32C of the remainder (4 bytes), record size (4), type
- * (1), shard (4), index (8), term (8) and the payload.
+ * The unit of the shared log. On disk: CRC32C of the remainder combined with the position in the
+ * log (4 bytes), record size (4), type (1), shard (4), index (8), term (8) and the payload.
  */
 public record LogRecord(RecordType type, int shard, long index, long term, ByteString payload) {
   private static final int CHECKSUM_BYTES = Integer.BYTES;
@@ -29,7 +29,7 @@ public record LogRecord(RecordType type, int shard, long index, long term, ByteS
     }
   }
 
-  void encode(ByteBuffer target) {
+  void encode(ByteBuffer target, long position) {
     int offset = target.position();
     target
         .putInt(0)
@@ -39,14 +39,14 @@ public record LogRecord(RecordType type, int shard, long index, long term, ByteS
         .putLong(index)
         .putLong(term);
     payload.copyTo(target);
-    target.putInt(offset, computeChecksum(target, offset, getSizeBytes()));
+    target.putInt(offset, computeChecksum(target, offset, getSizeBytes(), position));
   }
 
   /**
    * Consumes the next record of {@code source}, whose memory the payload shares. Returns null and
    * consumes nothing if the record is incomplete or fails its checksum.
    */
-  static @Nullable LogRecord decode(ByteBuffer source) {
+  static @Nullable LogRecord decode(ByteBuffer source, long position) {
     if (source.remaining() < HEADER_BYTES) {
       return null;
     }
@@ -56,7 +56,7 @@ public record LogRecord(RecordType type, int shard, long index, long term, ByteS
     int sizeBytes = fields.getInt();
     if (sizeBytes < HEADER_BYTES
         || sizeBytes > source.remaining()
-        || checksum != computeChecksum(source, offset, sizeBytes)) {
+        || checksum != computeChecksum(source, offset, sizeBytes, position)) {
       return null;
     }
     source.position(offset + sizeBytes);
@@ -68,9 +68,10 @@ public record LogRecord(RecordType type, int shard, long index, long term, ByteS
         UnsafeByteOperations.unsafeWrap(fields.limit(sizeBytes)));
   }
 
-  private static int computeChecksum(ByteBuffer buffer, int recordOffset, int sizeBytes) {
+  private static int computeChecksum(
+      ByteBuffer buffer, int recordOffset, int sizeBytes, long position) {
     var checksum = new CRC32C();
     checksum.update(buffer.slice(recordOffset + CHECKSUM_BYTES, sizeBytes - CHECKSUM_BYTES));
-    return (int) checksum.getValue();
+    return (int) checksum.getValue() ^ Long.hashCode(position);
   }
 }

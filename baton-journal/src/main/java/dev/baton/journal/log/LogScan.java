@@ -33,7 +33,7 @@ record LogScan(NavigableMap<Long, Long> segmentNonces, long endPosition, boolean
       }
       store.read(segment, 0, buffer.clear().limit(sizeBytes));
       buffer.flip();
-      for (LogRecord record; (record = LogRecord.decode(buffer)) != null; ) {
+      for (LogRecord record; (record = LogRecord.decode(buffer, position)) != null; ) {
         if (record.type() == RecordType.SEGMENT_HEADER) {
           segmentNonces.put(segment, record.term());
         } else {

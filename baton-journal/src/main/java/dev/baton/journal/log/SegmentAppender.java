@@ -73,10 +73,10 @@ final class SegmentAppender {
         position += drainBuffer(buffer, position);
       }
       if (record.getSizeBytes() <= buffer.capacity()) {
-        record.encode(buffer);
+        record.encode(buffer, position + buffer.position());
       } else {
         ByteBuffer largeBuffer = ByteBuffer.allocate(record.getSizeBytes());
-        record.encode(largeBuffer);
+        record.encode(largeBuffer, position);
         position += drainBuffer(largeBuffer, position);
       }
     }

@@ -127,7 +127,7 @@ public final class SharedLog implements Closeable {
     }
     ByteBuffer buffer = ByteBuffer.allocate(location.sizeBytes());
     store.read(segment, location.position() - segment, buffer);
-    LogRecord record = LogRecord.decode(buffer.flip());
+    LogRecord record = LogRecord.decode(buffer.flip(), location.position());
     if (record == null) {
       throw new IOException("Checksum mismatch at position=" + location.position());
     }

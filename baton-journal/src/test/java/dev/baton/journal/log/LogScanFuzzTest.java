@@ -17,18 +17,12 @@ import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
 
 class LogScanFuzzTest {
-  /**
-   * Longer than any edit. No checksum covers a position, so moving a whole record goes unnoticed.
-   */
   private static final List<LogRecord> RECORDS =
       Stream.of(RecordType.values())
-          .map(
-              type ->
-                  new LogRecord(
-                      type, 1, type.code, 7, ByteString.copyFromUtf8(type.name().repeat(10))))
+          .map(type -> new LogRecord(type, 1, type.code, 7, ByteString.copyFromUtf8(type.name())))
           .toList();
 
-  private static final byte[] SEGMENT = encodeRecords(RECORDS);
+  private static final byte[] SEGMENT = encodeRecords(RECORDS, 0);
 
   @Provide
   Arbitrary<byte[]> generateMutants() {
@@ -39,7 +33,8 @@ class LogScanFuzzTest {
   void returnsExactlyTheRecordsBeforeTheDamage(@ForAll("generateMutants") byte[] mutant)
       throws IOException {
     var store = new InMemorySegmentStore();
-    store.segments.putAll(Map.of(0L, mutant, (long) SEGMENT.length, SEGMENT));
+    store.segments.putAll(
+        Map.of(0L, mutant, (long) SEGMENT.length, encodeRecords(RECORDS, SEGMENT.length)));
     List<LogRecord> scannedRecords = new ArrayList<>();
 
     LogScan scan =
@@ -49,11 +44,11 @@ class LogScanFuzzTest {
     boolean isDamaged = damageOffset >= 0 && damageOffset < SEGMENT.length;
     List<LogRecord> intactRecords = new ArrayList<>(RECORDS);
     intactRecords.addAll(RECORDS);
-    while (isDamaged && encodeRecords(intactRecords).length > damageOffset) {
+    while (isDamaged && encodeRecords(intactRecords, 0).length > damageOffset) {
       intactRecords.removeLast();
     }
     assertThat(scan.corrupt()).isEqualTo(isDamaged);
-    assertThat(scan.endPosition()).isEqualTo(encodeRecords(intactRecords).length);
+    assertThat(scan.endPosition()).isEqualTo(encodeRecords(intactRecords, 0).length);
     intactRecords.removeIf(record -> record.type() == RecordType.SEGMENT_HEADER);
     assertThat(scannedRecords).isEqualTo(intactRecords);
   }
@@ -68,10 +63,10 @@ class LogScanFuzzTest {
         ByteString.copyFrom(record.payload().toByteArray()));
   }
 
-  private static byte[] encodeRecords(List<LogRecord> records) {
+  private static byte[] encodeRecords(List<LogRecord> records, long position) {
     ByteBuffer buffer =
         ByteBuffer.allocate(records.stream().mapToInt(LogRecord::getSizeBytes).sum());
-    records.forEach(record -> record.encode(buffer));
+    records.forEach(record -> record.encode(buffer, position + buffer.position()));
     return buffer.array();
   }
 }

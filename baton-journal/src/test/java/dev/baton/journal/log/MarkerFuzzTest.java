@@ -39,7 +39,7 @@ class MarkerFuzzTest implements AutoCloseable {
   void damagedMarkerNeverConfirmsALogThatLostRecords(@ForAll("generateMutants") byte[] mutant)
       throws IOException {
     ByteBuffer segment = ByteBuffer.allocate(HEADER.getSizeBytes());
-    HEADER.encode(segment);
+    HEADER.encode(segment, 0);
     var store = new InMemorySegmentStore();
     store.segments.put(0L, segment.array());
 
