@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.baton.core.port.Election;
+import dev.baton.core.port.MinimumCommitLatency;
 import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.port.ShardMetrics;
 import dev.baton.core.port.ShardSettings;
@@ -81,6 +82,7 @@ abstract class ShardFixture {
                 (shardIndex, command, callback) -> forwardedCommands.add(command),
                 shardQueue::add,
                 Runnable::run,
+                new MinimumCommitLatency(),
                 new ShardMetrics() {}));
     shard.loadState(store);
     replaceWorker(1);

@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.io.Closer;
 import dev.baton.core.Shard;
+import dev.baton.core.port.MinimumCommitLatency;
 import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.port.ShardSettings;
 import dev.baton.gateway.HttpEffectGateway;
@@ -62,6 +63,7 @@ public final class BatonServer implements Closeable {
   private final LocalMembership membership;
   private final NettyPeerTransport transport;
   private final OverloadDetector overloadDetector = new OverloadDetector();
+  private final MinimumCommitLatency minimumCommitLatency = new MinimumCommitLatency();
   private final LocalShards shards;
   private final NodeStatusExchange exchange;
   private final ClusterRouter router;
@@ -215,6 +217,7 @@ public final class BatonServer implements Closeable {
             router,
             shardExecutor,
             readExecutor,
+            minimumCommitLatency,
             leaderMetrics));
   }
 

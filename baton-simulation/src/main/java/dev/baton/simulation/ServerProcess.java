@@ -5,6 +5,7 @@ import static dev.baton.protocol.ResultCode.RESULT_CODE_NOT_LEADER;
 
 import dev.baton.core.Shard;
 import dev.baton.core.apply.CommandResults;
+import dev.baton.core.port.MinimumCommitLatency;
 import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.port.ShardMetrics;
 import dev.baton.core.port.ShardSettings;
@@ -64,6 +65,7 @@ final class ServerProcess {
                 this::routeCommand,
                 thread,
                 thread,
+                new MinimumCommitLatency(),
                 new ShardMetrics() {}));
     shard.loadState(store);
     thread.repeat(TICK_INTERVAL_MILLIS, shard::tick);

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.baton.core.Shard;
 import dev.baton.core.port.Election;
+import dev.baton.core.port.MinimumCommitLatency;
 import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.port.ShardMetrics;
 import dev.baton.core.port.ShardSettings;
@@ -56,6 +57,7 @@ final class SimulatedShard implements AutoCloseable {
                 },
                 action -> clock.scheduleAction(0, action),
                 Runnable::run,
+                new MinimumCommitLatency(),
                 new ShardMetrics() {}));
     worker = createWorker();
     shard.loadState(new InMemoryStateStore());

@@ -28,14 +28,15 @@ final class ProposalQueue {
   private final Deque<Proposal> queued = new ArrayDeque<>();
   private final Deque<Proposal> inFlight = new ArrayDeque<>();
   private final Deque<InFlightEntry> inFlightEntries = new ArrayDeque<>();
-  private final EntryPacer pacer = new EntryPacer();
+  private final EntryPacer pacer;
   private final ReplicatedLog log;
   private final long term;
   private long lastSequence;
   private long queuedBytes;
   private long inFlightBytes;
 
-  ProposalQueue(ReplicatedLog log, long term) {
+  ProposalQueue(ReplicatedLog log, long term, EntryPacer pacer) {
+    this.pacer = pacer;
     this.log = log;
     this.term = term;
   }
@@ -104,7 +105,7 @@ final class ProposalQueue {
   long acknowledgeEntry(long nowNanos) {
     InFlightEntry entry = inFlightEntries.remove();
     inFlightBytes -= entry.sizeBytes();
-    pacer.recordCommitLatency(nowNanos - entry.proposedAtNanos());
+    pacer.recordCommitLatency(nowNanos - entry.proposedAtNanos(), nowNanos);
     return entry.proposedAtNanos();
   }
 

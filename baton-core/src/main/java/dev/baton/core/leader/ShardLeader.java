@@ -78,7 +78,8 @@ public final class ShardLeader implements ApplyObserver {
             state,
             replica.clock(),
             new SendLease(nowNanos),
-            new ProposalQueue(log, term));
+            new ProposalQueue(
+                log, term, new EntryPacer(replica.environment().minimumCommitLatency())));
     owners = new OwnerNotifier(replica.settings().shard());
     assigner = new GroupAssigner(context, owners, workers);
     dispatcher = new CallDispatcher(context, owners, replica.outbox());

@@ -17,4 +17,5 @@ public record ShardEnvironment(
     CommandRouter router,
     Executor shardExecutor,
     Executor readExecutor,
+    MinimumCommitLatency minimumCommitLatency,
     ShardMetrics metrics) {}
