@@ -12,6 +12,7 @@ import dev.baton.core.port.MinimumCommitLatency;
 final class EntryPacer {
   private static final int SMOOTHING_DIVISOR = 16;
 
+  private static final int EXCESS_LATENCY_DIVISOR = 2;
   private static final long MAX_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
   private final MinimumCommitLatency minimumLatency;
@@ -38,7 +39,9 @@ final class EntryPacer {
 
   /** Intervals are aligned powers of two, so that a server's shards still share their fsyncs. */
   boolean isEntryDue(long nowNanos) {
-    long intervalNanos = Long.highestOneBit(Math.min(excessLatencyNanos, MAX_INTERVAL_NANOS));
+    long intervalNanos =
+        Long.highestOneBit(
+            Math.min(excessLatencyNanos / EXCESS_LATENCY_DIVISOR, MAX_INTERVAL_NANOS));
     return intervalNanos == 0
         || Math.floorDiv(nowNanos, intervalNanos)
             != Math.floorDiv(lastProposalNanos, intervalNanos);

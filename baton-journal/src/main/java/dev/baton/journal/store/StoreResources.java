@@ -53,7 +53,7 @@ public final class StoreResources implements Closeable {
    * expired histories, at the same time.
    */
   private final Iterator<List<ColumnFamilyDescriptor>> columnFamilyVariants =
-      Iterators.cycle(Stream.of(3, 4, 5).map(this::createColumnFamilies).toList());
+      Iterators.cycle(Stream.of(2, 3, 4).map(this::createColumnFamilies).toList());
 
   /** Returns the default column family, which holds the applied index, then each keyspace's. */
   synchronized List<ColumnFamilyDescriptor> selectColumnFamilies() {
