@@ -146,6 +146,7 @@ public final class RaftNode implements Replica {
    */
   public void handleTick(long elapsedMillis) {
     readIndexBatcher.handleTick();
+    rpcClient.handleTick();
     if (node.getNodeState() != State.STATE_FOLLOWER) {
       electionPolicy.postponeCampaign();
     } else if (electionPolicy.advanceTime(elapsedMillis)) {

@@ -40,11 +40,15 @@ final class TransportRpcClient implements RpcClient {
   private final Executor electionExecutor;
   private final Map<Endpoint, Peer> peers = new ConcurrentHashMap<>();
 
-  private static final class Peer {
+  private final class Peer {
     final String name;
     final Executor responseExecutor =
         MoreExecutors.newSequentialExecutor(Thread::startVirtualThread);
     final ProbePredictor probePredictor = new ProbePredictor();
+    final HeartbeatCoalescer heartbeats =
+        new HeartbeatCoalescer(
+            System::nanoTime,
+            request -> sendControlRequest(this, RpcMethod.APPEND_ENTRIES, request));
     volatile long currentUntilNanos = System.nanoTime();
 
     Peer(Endpoint endpoint) {
@@ -63,6 +67,10 @@ final class TransportRpcClient implements RpcClient {
   boolean isFollowerCurrent(String nodeName) {
     Peer peer = peers.get(PeerIds.toPeerId(nodeName).getEndpoint());
     return peer != null && peer.currentUntilNanos - System.nanoTime() > 0;
+  }
+
+  void handleTick() {
+    peers.values().forEach(peer -> peer.heartbeats.handleTick());
   }
 
   // Invariant: the callback never runs on the calling thread, which holds the library's locks.
@@ -113,15 +121,17 @@ final class TransportRpcClient implements RpcClient {
         request.getPrevLogIndex() + request.getEntriesCount() >= request.getCommittedIndex();
     CompletableFuture<AppendEntriesResponse> future =
         heartbeat
-            ? sendControlRequest(peer, RpcMethod.APPEND_ENTRIES, request)
-            : context
-                .channel()
-                .sendRequest(
-                    peer.name,
-                    Lane.REPLICATION,
-                    RpcMethod.APPEND_ENTRIES,
-                    request,
-                    REPLICATION_TIMEOUT);
+            ? peer.heartbeats.sendHeartbeat(request)
+            : peer.heartbeats.sendEntries(
+                () ->
+                    context
+                        .channel()
+                        .sendRequest(
+                            peer.name,
+                            Lane.REPLICATION,
+                            RpcMethod.APPEND_ENTRIES,
+                            request,
+                            REPLICATION_TIMEOUT));
     return future.thenApply(
         response -> {
           checkState(
