@@ -14,9 +14,6 @@ public final class JavaCommand {
   public static final ImmutableList<String> LOW_OVERHEAD_OPTIONS =
       ImmutableList.of(
           "-XX:TieredStopAtLevel=1",
-          "-XX:C1InlineStackLimit=40",
-          "-XX:C1MaxInlineSize=70",
-          "-XX:C1MaxTrivialSize=12",
           "-XX:+UseSerialGC",
           // A full collection on a starved core takes long enough to cause an election.
           "-Xms768m",
