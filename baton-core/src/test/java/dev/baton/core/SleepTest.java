@@ -23,6 +23,19 @@ final class SleepTest extends ShardFixture {
   }
 
   @Test
+  void countsWorkerDelayAfterStartTowardSleep() {
+    startTask(TASK_ID);
+    runFor(Duration.ofSeconds(3));
+
+    sleepForFiveSeconds(0);
+
+    runFor(Duration.ofMillis(1_900));
+    assertThat(getResults(TASK_ID)).isEmpty();
+    runFor(Duration.ofMillis(400));
+    assertThat(getResults(TASK_ID)).hasSize(1);
+  }
+
+  @Test
   void keepsFullDurationBesideOpenStep() {
     startEffect(PLAIN).sendAndCompleteWith(ATTEMPT_STATUS_SUCCEEDED);
     runFor(Duration.ofSeconds(3));

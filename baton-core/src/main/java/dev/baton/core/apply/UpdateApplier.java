@@ -129,8 +129,9 @@ final class UpdateApplier {
   }
 
   /**
-   * A task that only sleeps after a result has already waited for as long as a takeover delayed its
-   * code. Beside other steps a timer may be a timeout, which must not be shortened.
+   * A task that only sleeps after its start or a result has already waited for as long as a
+   * takeover delayed its code. Beside other steps a timer may be a timeout, which must not be
+   * shortened.
    */
   private long computeTimerStartMillis(Task task, TaskUpdate update) {
     boolean isOnlySleeping =
@@ -138,9 +139,10 @@ final class UpdateApplier {
             && update.getSteps(0).getKind() == STEP_KIND_SLEEP
             && update.hasBlockedAtCompletedCount()
             && task.getCompletedStepCount() == task.getProgress().getStepCount();
-    long lastResultAtMillis = task.getProgress().getLastResultAtMillis();
-    return isOnlySleeping && lastResultAtMillis != 0
-        ? Math.min(state.getTimeMillis(), lastResultAtMillis + MAX_SLEEP_START_DELAY_MILLIS)
+    long runnableAtMillis =
+        Math.max(task.getHeader().getStartedAtMillis(), task.getProgress().getLastResultAtMillis());
+    return isOnlySleeping
+        ? Math.min(state.getTimeMillis(), runnableAtMillis + MAX_SLEEP_START_DELAY_MILLIS)
         : state.getTimeMillis();
   }
 

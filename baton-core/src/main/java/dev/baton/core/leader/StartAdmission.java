@@ -14,11 +14,15 @@ import java.time.Duration;
 public final class StartAdmission {
   private static final long MIN_LIMITING_DELAY_NANOS = MILLISECONDS.toNanos(100);
 
-  /** At this delay the limit is the usual rate. It falls linearly, to zero at twice this delay. */
-  private static final long TARGET_DELAY_NANOS = MILLISECONDS.toNanos(250);
+  /**
+   * The limit falls linearly from this multiple of the usual rate, to zero at the maximum delay.
+   */
+  private static final double MAX_RATE_MULTIPLE = 4;
+
+  private static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(500);
 
   /** Lower rates are too irregular to compare. */
-  private static final double MIN_USUAL_STARTS_PER_SECOND = 4;
+  private static final double MIN_USUAL_STARTS_PER_SECOND = 2;
 
   private final DecayingRate currentRate = new DecayingRate(Duration.ofSeconds(2));
   private final DecayingRate usualRate = new DecayingRate(Duration.ofSeconds(60));
@@ -36,7 +40,8 @@ public final class StartAdmission {
   boolean tryAdmitStart(long queueingDelayNanos, long nowMillis) {
     double maxRate =
         Math.max(usualRate.getRatePerSecond(nowMillis), MIN_USUAL_STARTS_PER_SECOND)
-            * (2 - (double) queueingDelayNanos / TARGET_DELAY_NANOS);
+            * MAX_RATE_MULTIPLE
+            * (1 - (double) queueingDelayNanos / MAX_DELAY_NANOS);
     if (queueingDelayNanos >= MIN_LIMITING_DELAY_NANOS
         && currentRate.getRatePerSecond(nowMillis) >= maxRate) {
       return false;

@@ -29,13 +29,13 @@ final class StartAdmissionTest {
   }
 
   @Test
-  void admitsUsualRateUnderModerateDelay() {
-    assertThat(offerStarts(USUAL_RATE, Duration.ofMillis(200))).isEqualTo(1_000);
+  void admitsRepeatedStartsOfTakeoverUnderModerateDelay() {
+    assertThat(offerStarts(2 * USUAL_RATE, Duration.ofMillis(200))).isEqualTo(2_000);
   }
 
   @Test
   void refusesSurgeUnderModerateDelay() {
-    assertThat(offerStarts(1_000, Duration.ofMillis(200))).isBetween(1_000, 2_000);
+    assertThat(offerStarts(1_000, Duration.ofMillis(200))).isBetween(2_000, 4_000);
   }
 
   @Test
