@@ -13,11 +13,14 @@ tasks were overdue for two minutes, and on one core a region, leaders and owners
 | `StartAdmission`: from 100 ms of excess latency, limit a shard to its usual rate | Not run alone | 128 refusals; overdue for 170 s |
 | `StartThrottle`: refuse before parsing while leaders refuse | Running tasks recovered 9 s after the surge, but 10,000 starts were still being repeated after 33 s | 750 refusals |
 | HTTP/2 window of 512 KiB instead of 8 MiB | Not run alone | Few tasks overdue during the surge; 59 s to recover, and 810 tasks changed owners |
-| Refuse a start by its head while its connection has a backlog of bodies | See [the suite](two-cores.md#the-suite) | The same |
+| Refuse a start by its head while its connection has a backlog of bodies | Passed, with 13 s of overdue calls during the surge | 41,000 refusals; 22 s to recover, but serial collections of 0.6 s caused elections |
+| G1 on one core too | Unchanged | 32 s on a saturated machine; later 25 s from the start of the surge, and passed |
+| Twice the limit, relative to the usual rate | See [the suite](two-cores.md#the-suite-after-the-fixes) | Not run |
 
 A fixed threshold reacts too late, because a task's calls come seconds or minutes after its start. A low one would refuse the ordinary load during
-every takeover. So the limit is relative to the usual rate, which followers track too.
+every takeover. So the limit is relative to the usual rate, which followers track too. The first limit still refused 1.7% of the starts at 30,000 calls/s with idle
+cores, and some of the starts that clients repeat after a takeover, so it was doubled.
 
 **Wrong guess: the leader is the place to refuse.** The starts never reached it. A heap histogram showed 17,800 open HTTP/2 streams on one server, and each
 of about 20 sockets held 1 MB of unread input. The client interleaves the bodies of its streams, so none was complete within its timeout of 2 s, and
-each was then sent again. That is why the last three changes are in the HTTP server.
+each was then sent again. That is why three of the changes are in the HTTP server.

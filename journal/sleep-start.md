@@ -13,3 +13,6 @@ late, ten seconds after the takeover had ended. The stall tables showed it: most
 |---|---|---|
 | `worker-pause`, 4 cores | 10.9 s | 2.1 s |
 | `rolling-restart`, 6 cores | One call 1,008 ms late | None late |
+
+The first version left out a sleep that is a task's first step. A partition run then had five late calls after sleeps, 13 to 16 s after the fault, so the
+task's start now counts as a result. That those calls had this cause is inferred, because their records were not kept.

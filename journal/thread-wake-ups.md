@@ -53,6 +53,11 @@ does fall from 1.4 GB/s to 250 MB/s after a burst. A new warning for slow log wr
 The cause was the snapshot. The library saves it in a callback, which was now a virtual thread, and RocksDB's flush blocked the only carrier in
 native code. `StorageGuard.runOnPlatformThread` fixes that, and `RocksStateStore.flush` refuses a virtual thread, so that every snapshot test checks it.
 
+## Heartbeats
+
+Heartbeats and ReadIndex confirmations are about a third of the Raft requests at peak, by their intervals. `HeartbeatCoalescer` answers them with the acknowledgement
+of the next entry. Its gain was not measured by itself.
+
 ## Collectors
 
 | Workers | Takeover at peak | Worker cores | Longest pause |

@@ -4,5 +4,5 @@ duration: 20s
 cluster: {disk: volatile}
 faults:
   - {at: 2s, duration: 1s, target: all, inject: {kind: crash, disk: synced_only}, stops_quorum: true}
-# The promised limit, which here includes the start of six JVMs at once.
+# The limit includes the start of six JVMs at once.
 expect: {max_heal_takeover: 1m}

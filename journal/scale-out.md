@@ -1,0 +1,16 @@
+# More servers in a region
+
+**Question.** Do three times the servers carry three times the load, with the same takeover time?
+
+**One 32-core machine,** two pinned cores for each server and its worker, both runs at once.
+
+| Run | Calls/s | CPU µs a call on three / two regions | Call delay p50/p99 ms | Takeover s |
+|---|---|---|---|---|
+| 3 servers | 3,006 | 1,286 / 921 | 60/118 | 1.64 |
+| 9 servers | 9,059 | 1,218 / 982 | 61/125 | 1.71 |
+
+The first attempt had 1,000-byte payloads and filled the machine's 24 GiB of disk after two minutes. These runs had 100 bytes and 128 MiB between snapshots.
+
+**Still open.** Does 90,000 calls/s hold on nine servers of eight cores? That needs over 72 cores, so only several machines can answer it. They would also
+show whether separate disks remove the slow syncs of the full-size runs. The harness cannot do that yet: its network is one machine's namespaces,
+and its checker compares times from one monotonic clock.
