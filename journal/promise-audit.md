@@ -2,7 +2,7 @@
 
 **Problem.** The tests and the history checker share their authors' assumptions. The audit compared the product with P1 to P7 and the
 documented API, using a client, providers and a checker that share no code with the repository and are not kept in it. It covers the
-commits `eab64b8` to `c71ec5f`.
+commits `eab64b8` to `c71ec5f`. A [second audit](#second-audit) covers later changes.
 
 ## Findings
 
@@ -72,3 +72,52 @@ Not run: power loss, clock errors, HTTP/2 providers, TLS, membership changes, re
 | `56bbbcc` | The simulation's worker does not evict during a load | The model was wrong: the SDK evicts only a started execution whose results are committed. |
 | `b5605d0`, `5f9e2e8`, `8a343a6` | More expectations, and fewer calls exempt from the takeover time | Stricter. |
 | `2381c54`, `c340637` | Reports for other systems, and lag for each component | Baton's rules are unchanged. |
+
+## Second audit
+
+It covers `83992c5` to `7052516`, and was done by a model that wrote none of the code. **It is mostly a code review.** It ran no fault
+scenario and no simulation, and did not repeat the recorded runs above. It found no violation of P1 to P5 or P7.
+
+### What was read
+
+| Change | Why it is safe |
+|---|---|
+| `HeartbeatCoalescer` (P4) | A heartbeat is attached before the entry is sent, and needs a success in its own term. Predicted probes bypass the coalescer. The joint-consensus guard also sees coalesced answers. Check-quorum gets the earlier send time. No response takes the coalescer's monitor. |
+| One carrier thread | Log and vote writes park. Payload reads, flushes and name resolution use platform threads. The library spins in `Node.join`, which runs on them too. A queue's consumer can spin while a producer on a platform thread is preempted before it publishes, which costs only time. |
+| Both rejoin fixes (P1, P7) | A crash during the copy leaves the tombstone, the formerly deleted entries, or a snapshot after the move. The [remaining limit](rejoin.md#a-removed-voter-that-returns) is now an assumption of P1. |
+| Sleep start | It is computed from logged values only. Reading the time is a step, so a sleep until a computed deadline is not shortened. |
+| Three new refusals of starts (P5) | Each precedes the proposal. The router returns no 429 after an attempt with an unknown result. |
+| Faster resends, abandoned connections (P2) | Each resend still needs `OpenStep.allowsAttempt` and a committed permit. An abandoned call ends as unknown. |
+| Label index, cached status views (P4) | Index entries change in the transaction that archives or expires the task, and each hit is checked. Every status read still asks the shard, and compares the task's instance. |
+| `FrameWriter` | No frame starts inside another, and each fragment resets the worker's idle timeout. |
+
+Not read: the console, the CLI's client commands, the parsers' changes and the benchmarks.
+
+### What was run
+
+Each ran on two cores at `7052516`.
+
+| Run | Result |
+|---|---|
+| `HeartbeatCoalescerTest`, `ReplicationTest`, `DiskFaultTest` and `MembershipTest`, with one carrier thread | 32 passed |
+| `FrameWriterTest`, `DataFixtureTest` | Passed |
+| `benchmarks/features/run --groups replay --shapes 28x2097152 --repeats 1 --interfaces http`, once | A new worker replayed the 56 MiB history in 3.2 s. The worker's lease expired twice while the history was recorded. |
+| The same with `-XX:TieredStopAtLevel=1 -XX:+UseSerialGC`, twice | **Failed.** The history was still not recorded at the timeouts of 240 s and 80 s. |
+
+### Open findings
+
+| Finding | Evidence |
+|---|---|
+| On CPU-starved servers, 28 parallel replies of 2 MiB start elections that do not end. | The first failed run had 789 elections in under four minutes, and terms up to 56. In the second, peer I/O was the busiest thread of each server. The likely cause is TLS without AES intrinsics, with each new leader sending the large entries again. That is unconfirmed, and no earlier commit was compared. |
+| `e1c24f8` changed the log's checksum without a new format version. An older data directory is accepted, although its log no longer passes the checksums. No such format was released. | With the earlier fixture, the servers start and `DataFixtureTest` fails with `NO_QUORUM`. The loss of the log follows from the code. |
+| A bulk resolution can get 429 after its outcomes were saved, because a reply over 8 KiB needs buffer memory. P5 now says so. | A temporary test with a budget of 8 KiB got 429 after one command had been submitted. |
+
+### Changes to fault tests
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `80c17cf`, `0a89b51` | The limit after the heal in `short/power-loss-everywhere` rose from 30 s to 1 minute, and then to 2. The short scenarios went from 24 shards to 6. | **Loosened.** It still checks every promise, but not a regression in restart time. |
+| `913369b` | `make test-faults-short` runs the short scenarios instead of `region-crash`, `region-partition` and `total-power-loss` | **Loosened:** takeover limits of 30 s instead of 10 s, 75 calls/s instead of 100, and no frequent snapshots before the power loss. The three scenarios keep their limits in `make test-faults`. |
+| `14d081b`, `a0ead71` | 24 shards, provider cuts, pauses with queued permits, and more limits | Stricter. This reverses the first two changes of `19619c9`, and tests the send lease. A provider is slow for 5 s instead of 3 s before each pause, now in `worker-pause` too, so more calls are exempt from the time limit. |
+| `2c226b9`, `0a89b51` | A request's timeout excludes the load generator's lag, and final reads back off | The rules are unchanged. |
+| `555de48`, `8f0ac9c` | Stalls are listed, and the volatile disk is cached until a power loss remounts it | As strict. |
