@@ -30,3 +30,8 @@ A provider that is down for everybody can therefore cause a few handovers, but n
 
 Handing over is not enough when all servers get SIGTERM at once, because none can take the shards. After 3 s without a handover, the server
 admits no more calls, waits for the open ones, and commits an empty command behind their results.
+
+## A survivor that is not stable yet
+
+`host-pause` with seed 2 took 12.5 s. Region c failed 15 s after b had resumed, so b was still held down, and a kept 20 of the 24 shards. Its connection to one
+provider was then too small for them. After a failure, shards now go to any ready survivor. Ordinary balancing still waits for stability.

@@ -90,14 +90,17 @@ final class HandoverPlanner {
       filter = handover -> reachesMoreProviders(handover.successorName());
     } else if (trackers.values().stream()
         .anyMatch(tracker -> tracker.hasFailedSince(nowNanos - TAKEOVER_DURATION_NANOS))) {
+      // One server cannot carry the load of three, so the successor need not be stable yet.
       filter =
           handover ->
               exceedsEqualShare(leaderShards.size())
-                  && improvesBalance(handover, leaderShards.size(), nowNanos);
+                  && improvesBalance(handover, leaderShards.size());
     } else if (nowNanos - lastHandoverNanos >= BALANCING_INTERVAL_NANOS) {
       filter =
           handover ->
-              improvesBalance(handover, leaderShards.size(), nowNanos) && !wouldMoveAgain(handover);
+              improvesBalance(handover, leaderShards.size())
+                  && requireNonNull(trackers.get(handover.successorName())).isStable(nowNanos)
+                  && !wouldMoveAgain(handover);
     } else {
       return Optional.empty();
     }
@@ -146,7 +149,7 @@ final class HandoverPlanner {
     return leaderCount > Math.ceilDiv(placement.get().getShardCount(), serverCount);
   }
 
-  private boolean improvesBalance(Handover handover, int leaderCount, long nowNanos) {
+  private boolean improvesBalance(Handover handover, int leaderCount) {
     String successorName = handover.successorName();
     boolean reducesSkew =
         !placement.get().getPreferredLeader(handover.shard()).equals(nodeName)
@@ -154,7 +157,7 @@ final class HandoverPlanner {
             // The skew that a move causes ends with the move.
             && placement.get().listMovingShards().isEmpty();
     return (isToPreferredLeader(handover) || reducesSkew)
-        && requireNonNull(trackers.get(successorName)).isStable(nowNanos)
+        && isHealthy(successorName)
         && hasWorkers(successorName);
   }
 

@@ -164,6 +164,18 @@ class HandoverPlannerTest {
   }
 
   @Test
+  void sharesTakeoverWithSurvivorThatIsNotStableYet() {
+    startCluster(1, "a");
+    runForSeconds(1);
+    assertThat(listLeaderCounts()).containsExactly(24, 0, 0);
+
+    liveNodes.get("c1").setReady(false);
+    runForSeconds(2);
+
+    assertThat(listLeaderCounts()).containsExactly(12, 12, 0);
+  }
+
+  @Test
   void skipsLaggingFollower() {
     startCluster(1, "a");
     laggingNodeNames.add("b1");
