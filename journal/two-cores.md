@@ -71,3 +71,43 @@ refused starts while commits were 250 ms slower than their minimum. This did not
 |---|---|
 | Gentler ramp, and a live former leader's calls stay pending (`228a41e`) | Failed: 642 calls/s and no violation, but takeover 18.9 s. The first stall ended after 4.7 s, and four more followed |
 | Event loops and shard threads every 4 ms, entries every 32 ms | Stopped by a timeout before its report. Tasks were overdue for 13 s after the fault, so it was not kept |
+
+## The suite after the fixes
+
+These runs follow the [virtual threads](thread-wake-ups.md), [overload control](overload-control.md) and the [start of sleeps](sleep-start.md). All have 24 shards
+again. Most have four cores, as before. `rolling-restart` and the five scenarios with extra servers have eight, and were not repeated on four.
+
+| Build and seed | Result |
+|---|---|
+| `df7ff92`, seed 1 | 38 of 39 passed. `long-outage` exceeded its new limit of 10% disk growth. |
+| `8f789a9`, seed 1 | `long-outage` passed. |
+| `593a3df`, seed 2, without the two `region-*` scenarios | 33 of 37 passed, and none had a violation. |
+
+- **Disk growth.** Expired payloads are freed at a compaction, so disk use is a sawtooth, whose peaks level off only after two periods. Compaction triggers of
+  3 to 5 files made that worse (14% against 10.3%), and 2 to 4 passed.
+- **`host-pause`** with seed 2 found a [defect in balancing](leader-balancing.md#a-survivor-that-is-not-stable-yet), and passed after its fix.
+- **`corrupt-log`, `long-outage` and `random-faults`** with seed 2 are open. Calls were 1 to 2 s late, 10 to 41 s after a restart. Most of those stalls coincide with the time
+  when shards return to the new JVM. Loading the leader's and the gateway's classes before the server reports ready is the next thing to try.
+  `random-faults` also cut the power of a 10 s after b's restart, and stalled for 25 s until a was back. Probably b had not rejoined yet; its log was not checked.
+
+## Two cores after the fixes
+
+Takeover in seconds, limit 10. Every run was free of violations. The slow machine took 2.4 times as long as the fast one for a fixed loop.
+
+| Two cores of | Build | Crash of a, b, c | Partition of a, b, c |
+|---|---|---|---|
+| The fast machine | `8f789a9` | 1.9, 2.7, 1.8 | 3.3, **16.0**, 3.7 |
+| The fast machine | `593a3df` | 2.3, **10.2**, 2.8 | 3.8, 3.9, 5.8 |
+| The slow machine | `e1c24f8` | **13.3** with a profiler, 2.6, not run | **24.7**, **20.0**, 2.8 |
+
+In both failures on the fast machine the stall of the takeover ended within 3.1 s. One to five later calls were up to 1.4 s late.
+The failures on the slow machine also completed under 600 calls/s.
+
+The bottleneck is code from the first compiler tier, which is 63% of all CPU time and has no hot spot. The kernel has 21%. These did not help:
+
+| Attempt | Result |
+|---|---|
+| Entry interval equal to the excess latency, instead of half | Median delay 300 ms instead of 205 |
+| Entry interval of at most 0, 16 or 33 ms instead of 67 | No better; without pacing, the p99 was about twice as long |
+| A young generation of 16 or 256 MiB | 16 was slower, and 256 paused workers for over a second |
+| More inlining | A lower delay in two runs, but five times the compilation time |
