@@ -50,3 +50,14 @@ moved leaders back and forth, and each move repeated the calls in flight.
 With the service's sleeps and the preload corrected, Restate's takeover fell from 4.6 to 14.6 s to 1.8 to 4.4 s. Baton's CPU per call at
 10,000 calls/s did not improve with its optimizations: 1,568 µs at `5bdd2f6`, then 1,692 and 1,716 µs at `c71ec5f`, on another virtual
 machine, where Restate's rose from 1,927 to 2,077 µs. The ratio stayed at 81%.
+
+## Third measurement
+
+At `52510bc` Baton needs 866 µs a call at 10,000 calls/s and Restate 1,625 µs, a ratio of 53%. Two changes to the harness came first:
+
+- Restate's service had not been getting `bin/jvm.options`, and now does. Its gain was not measured separately.
+- The load generator uses G1 instead of ZGC. In Baton's runs its clients lagged 0.0% of the time, against 68% before.
+
+Our timeout of 160 s was too short, and lost the reports of six of Restate's eight runs on 8 cores a region. There is therefore no
+takeover time for Restate under load, and no CPU figure at a second high rate. Its highest sustained rate lies between 10,000 and 14,000
+calls/s, or slightly above on an uncontended host. Why it completed no calls after a region's return at 5,000 calls/s is open.
