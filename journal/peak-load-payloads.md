@@ -19,7 +19,7 @@ preload, and a bug in the summary script lost their reports. Later runs preloade
 | A6 | Short pauses | 12 | Crash of c | Failed; 38,000 overdue at the fault, with 23 ms for a disk write |
 | B1 | Final | 12 | Not reached | Warm-up of 193 s; timed out with 22,000 overdue |
 | B2 | Final | 12 | Isolation of b | Passed; takeover 10.7 s, call delay 239/1,692 ms, 568 µs a call |
-| 1 to 7 | Final | 24 | Various | In [Performance](../docs/performance.md#runs): two passed, with 7.3 and 10.0 s |
+| 1 to 7 | Final | 24 | Various | Runs 2 and 5 (isolations) passed, with 7.3 and 10.0 s; 1 and 3 timed out; 4, 6 and 7 did not recover in 22 s |
 
 **Short pauses** is huge pages, `MaxTenuringThreshold=1` and `MaxGCPauseMillis=40`. It was rejected. Median
 pauses fell from 77 to 35 ms in a server and from 165 to 71 ms in a worker (A5, A6). But collections were four
@@ -58,10 +58,48 @@ the final configuration in six of seven, but the slower preload may explain that
 A surviving server in run 2 used these cores: shard threads 1.27, HTTP and worker connections 1.08, history
 reads 0.77, gateway 0.55, flush and compaction 0.50, garbage collection 0.31, compiler 0.27, peer I/O 0.23.
 
+## Alternating runs with one crash
+
+`bin/baton fault-test scenarios/peak-takeover.yaml --region a`, then `b` and `c`, with a timeout of 235 s. Calls/s, call delay, CPU
+and the mean time of a disk write are from before the fault. Memory is the peak resident size of the largest server and worker.
+
+| Commit | Crash | Takeover s | Calls/s | Call delay p50/p99 ms | CPU µs | Write ms | Memory GiB | Result |
+|---|---|---|---|---|---|---|---|---|
+| `83992c5` | a | Over 22 | 25,250 | 610/7,967 | 649 | 22.5 | 8.2, 6.6 | Failed: 6,963 violations of P6 |
+| `cf22e82` | a | 9.23 | 28,407 | 236/553 | 481 | 9.3 | 7.7, 4.8 | Failed: 28,189 calls/s overall, minimum 28,500 |
+| `83992c5` | b | Over 17 | | | | 2.7 | | Timed out with 87,000 overdue; 479 s of waiting for the host's cores |
+| `cf22e82` | b | 4.52 | 29,857 | 85/339 | 587 | 0.6 | 6.3, 4.4 | Passed |
+| `83992c5` | c | Over 22 | | | | 1.5 | | Timed out; 23,000 overdue when the starts stopped |
+| `cf22e82` | c | 10.65 | 28,232 | 215/626 | 476 | 8.3 | 8.0, 5.0 | Failed: 28,481 calls/s overall |
+
+CPU limits the takeover at `cf22e82`: in its first 6 s the survivors use 7.4 to 7.7 of 8 cores, while a disk write takes under 2 ms
+and a server's longest pause is 79 ms. See [deoptimization.md](deoptimization.md). Before the fault, the call delay follows the disk.
+
+## Alternating runs with a crash, a return and an isolation
+
+The same scenario with `duration: 88s`: a crash at 18 s, the return at 38 s, and an isolation of the next region at 68 s.
+The timeout was 255 s. `1d9919a` adds the options against deoptimization to `e1c24f8`. **No run passed, and none recovered from the
+isolation in the 20 s before the starts stopped.** The four reports show no duplicate, loss or stale call.
+
+| Commit | Regions | Calls/s | Call delay p50/p99 ms | CPU µs | Write ms | Crash: first stall ends, takeover s | After the return s | Peak overdue | P6 violations | Starts in 15 s | Memory GiB |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| `e1c24f8` | a, b | 28,175 | 238/469 | 585 | 4.5 | 21.1, 21.1 | 29.1 | 121,331 | 55,051 | 68% | 14.7, 7.8 |
+| `1d9919a` | a, b | 29,048 | 222/493 | 573 | 4.5 | 4.2, 9.6 | Over 30 | 105,792 | 15,749 | 51% | 14.2, 6.9 |
+| `e1c24f8` | b, c | Timed out | | | 0.9 | | | At least 72,318 | | | |
+| `1d9919a` | b, c | 29,210 | 376/970 | 681 | 4.6 | 5.9, 35.0 | 26.6 | 111,659 | 64,480 | 69% | 10.5, 7.9 |
+| `e1c24f8` | c, a | Timed out | | | 0.4 | | | At least 114,996 | | | |
+| `1d9919a` | c, a | 20,835 | 254/10,813 | 640 | 6.1 | Stalled from 8 s before it to the end | Over 30 | 99,542 | 18,409 | 60% | 12.2, 6.5 |
+
+- In the first four runs the survivors used 7.0 to 7.8 cores while the region caught up. In the last two they used at most 6.3, and a
+  disk write took 10 ms.
+- The isolation comes 30 s after the return, against 135 s in `zimlo.yaml`. The returned region had probably not caught up, and the
+  quorum needed it: the fifth run completed under 1,000 calls/s for about 15 s.
+- The clients lagged 13% to 21% of the time in the first three reports.
+- Each run logged at most two log writes of over 500 ms. The fourth and sixth runs directly followed a killed run.
+
 ## Open
 
-- Run 4 violated P6 for 1,996 tasks. Its records were not kept, so it is unknown whether they were late or stuck.
-- All three crashes with the final configuration failed to recover, against one of three isolations. The
-  cause is unknown.
-- A status read without payloads still reads every payload of the task, and competes with history loads
-  during a takeover. Separate keys for payloads, or refusing reads while loads are queued, are the next things to try.
+- A region's return at this load stalls tasks, and a second fault 30 s later is not survived within 20 s.
+- Run 4 and five later runs violated P6. Their records were not kept, so it is unknown whether the tasks were late or stuck.
+  In two of them, 185 and 3 of the violations are listings of calls that were neither exposed nor had a lost reply.
+- The last run stalled before its fault with half of the cores idle. The cause is unknown.
