@@ -51,3 +51,6 @@ A run now continues after a failure, so that one seed cannot hide others.
 That leader now lags by up to 6 s, the outgoing voter campaigns in 30% of the changes, and one fault makes a follower acknowledge, forget and campaign.
 Without the fix, 4 of the seeds -600 to -1 then fail: -68, -197 and -565 with `SINGLE_LOG`, and -2 with an exception. With it, none does.
 A first version of that fault found nothing in 700 seeds: it cut the leader's whole region, so the new voter could not answer the rejoining follower either.
+
+After that fix, seeds -100,000 to 19,999 passed at `e1c24f8`, with 464,856 replica moves. Seed -34067 was briefly a test of its own, but a change to the
+timing of sleeps gave it another schedule, without the move back. The two directed tests in [rejoin.md](rejoin.md) cover the case.

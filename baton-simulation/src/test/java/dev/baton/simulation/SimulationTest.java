@@ -34,11 +34,6 @@ class SimulationTest {
   }
 
   @Test
-  void keepsEveryInvariantWhenReplicaMovesBackToRemovedVoter() {
-    assertThat(Simulation.runSeed(-34_067).moveCount()).isGreaterThanOrEqualTo(2);
-  }
-
-  @Test
   void replaysASeedExactly() {
     for (long seed = -5; seed < 20; seed++) {
       assertThat(Simulation.runSeed(seed)).isEqualTo(Simulation.runSeed(seed));
