@@ -74,3 +74,18 @@ accounted for only 55 to 80% of the process's CPU time. The scheduler's own acco
 
 Replication, peer I/O and the log take 1.8 cores for at most 3,000 entries a second, and the machine spends 27% of its time in the
 kernel against 36% outside. So the number of entries, and the thread handoffs for each, are the next thing to cut.
+
+## Successive faults
+
+Commit `d97432b`, 150-byte payloads. A region fails for 10 s once a minute. The run had no violation. An attempt with all twelve faults was stopped, because it would have filled the disk.
+
+| Fault | Takeover s | Calls were late from |
+|---|---|---|
+| Crash of a | 1.36 | Both survivors |
+| Isolation of b | 8.65 | a, which had restarted; the stall began 5 s before the fault |
+| Crash of c | 1.28 | Both survivors |
+| Isolation of a | 22.7 | c, which had restarted |
+
+So the restarted server is the problem, not the isolation. Server c used 7.7 cores to catch up, got its first shard 44 s after its start, and had twelve four seconds later.
+It then used 4.5 to 5.5 cores and its new worker 2, twice as much as a warm one. Shards return at one a second whatever the successor's state.
+The next thing to try is to hand over a shard only when the successor has no backlog of runnable tasks.
