@@ -11,6 +11,9 @@
 
 The first attempt had 1,000-byte payloads and filled the machine's 24 GiB of disk after two minutes. These runs had 100 bytes and 128 MiB between snapshots.
 
+**Idle cost.** With 30 servers and 30 workers, a server used 0.16 to 0.20 cores. With the scenario's 300 workers, every worker connected to the first server, but it was not ready
+within 120 s. The cause was not found. The harness's packet forwarder is a suspect: it has four threads, and already used 2.15 cores with 30 workers.
+
 **Still open.** Does 90,000 calls/s hold on nine servers of eight cores? That needs over 72 cores, so only several machines can answer it. They would also
 show whether separate disks remove the slow syncs of the full-size runs. The harness cannot do that yet: its network is one machine's namespaces,
 and its checker compares times from one monotonic clock.

@@ -43,8 +43,7 @@ the old report would have cleared an attempt that was sent. Reports therefore na
 Negative seeds also move replicas. At that commit seed -9667 violated `RECOVERY`: every replica waited for a removed voter.
 [The rejoin entry](rejoin.md#a-removed-voter-is-not-asked) has the cause and the fix.
 
-A later run of 100,000 negative seeds stopped at -34067 with `SINGLE_LOG`. That was [a defect of the rejoin protocol](rejoin.md#a-removed-voter-that-returns),
-and the seed is now in `SimulationTest`. A change to the core alters what a seed does, so a test of the real journal covers it too.
+A later run of 100,000 negative seeds stopped at -34067 with `SINGLE_LOG`. That was [a defect of the rejoin protocol](rejoin.md#a-removed-voter-that-returns).
 A run now continues after a failure, so that one seed cannot hide others.
 
 **Directed faults.** Random faults never reached the safety bug in that entry, because the model's removed leader stepped down at once, and the bug needs five events in order.
