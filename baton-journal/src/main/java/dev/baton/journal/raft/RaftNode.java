@@ -209,8 +209,7 @@ public final class RaftNode implements Replica {
   }
 
   private boolean areAllVotersAlive() {
-    return getVoterNames().stream()
-        .filter(name -> !name.equals(context.nodeName()))
+    return context.getPeerNames().stream()
         .allMatch(
             name ->
                 context.channel().getSilenceDuration(name).toMillis()
