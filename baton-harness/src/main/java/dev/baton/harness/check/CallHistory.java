@@ -39,6 +39,9 @@ final class CallHistory {
 
   long delistedNanos = NEVER;
 
+  /** The reason in the latest listing. Status reads do not record one. */
+  String listingReason = "unknown";
+
   /** When a read or a later call first showed that the outcome had been saved. */
   long knownSavedNanos = NEVER;
 

@@ -4,6 +4,8 @@ import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Table;
+import com.google.common.collect.TreeBasedTable;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -38,6 +40,7 @@ public final class Findings {
   private final Multiset<Counter> counters = EnumMultiset.create(Counter.class);
   private final ListMultimap<Rule, TaskExample> examples =
       MultimapBuilder.enumKeys(Rule.class).arrayListValues().build();
+  private final Table<Rule, String, ViolationGroup> groups = TreeBasedTable.create();
 
   public int getJudgedCount(Rule rule) {
     return judgedRules.count(rule);
@@ -51,6 +54,10 @@ public final class Findings {
     return examples.get(rule).stream().limit(MAX_EXAMPLE_COUNT).toList();
   }
 
+  public List<ViolationGroup> getViolationGroups(Rule rule) {
+    return List.copyOf(groups.row(rule).values());
+  }
+
   public int getCount(Counter counter) {
     return counters.count(counter);
   }
@@ -60,6 +67,11 @@ public final class Findings {
     if (!held && violatedRules.add(rule, 1) < MAX_EXAMPLE_COUNT) {
       examples.put(rule, task.createExample(message.get()));
     }
+  }
+
+  /** Classifies violations that {@link #judgeRule} has counted. */
+  void addViolationGroup(Rule rule, ViolationGroup group) {
+    groups.row(rule).merge(group.kind(), group, ViolationGroup::add);
   }
 
   void countIf(Counter counter, boolean condition) {
@@ -73,5 +85,8 @@ public final class Findings {
     violatedRules.addAll(other.violatedRules);
     counters.addAll(other.counters);
     examples.putAll(other.examples);
+    for (Rule rule : Rule.values()) {
+      other.getViolationGroups(rule).forEach(group -> addViolationGroup(rule, group));
+    }
   }
 }

@@ -7,6 +7,7 @@ import dev.baton.harness.record.Event.Disposition;
 import dev.baton.harness.record.StatusSummary;
 import dev.baton.harness.record.StatusSummary.State;
 import dev.baton.harness.workload.TaskPlan.StepKind;
+import java.util.Locale;
 
 /**
  * P6: every saved task runs or is listed with its unresolved effects, and nothing else is listed.
@@ -24,9 +25,13 @@ record RecoveryCheck(FaultTimeline timeline, ExposureRules exposureRules) implem
   public void checkTask(TaskHistory task, Findings findings) {
     for (CallHistory call : task.calls) {
       if (call.wasListed()) {
+        boolean permitted = exposureRules.permitsListing(call);
+        if (!permitted) {
+          findings.addViolationGroup(Rule.ONLY_EXPOSED_LISTED, classifyListing(task, call));
+        }
         findings.judgeRule(
             Rule.ONLY_EXPOSED_LISTED,
-            exposureRules.permitsListing(call),
+            permitted,
             task,
             () ->
                 "%s was listed at %s, but no fault exposed it and no reply was lost"
@@ -55,6 +60,45 @@ record RecoveryCheck(FaultTimeline timeline, ExposureRules exposureRules) implem
                 ? "a ready call was neither sent nor listed within 120 s"
                 : "stopped in state=%s before stepIndex=%s"
                     .formatted(status.state(), nextStepIndex));
+    if (stuck) {
+      findings.addViolationGroup(Rule.TASK_PROGRESSES, classifyIdleTask(task, nextStepIndex));
+    } else if (late || status.state() == State.FAILED) {
+      findings.addViolationGroup(
+          Rule.TASK_PROGRESSES,
+          ViolationGroup.createSingle(late ? "call delayed by over 120 s" : "failed task"));
+    }
+  }
+
+  private ViolationGroup classifyIdleTask(TaskHistory task, int nextStepIndex) {
+    long readNanos = task.getFinalReadNanos();
+    boolean resumed =
+        task.calls.stream()
+            .flatMap(call -> call.arrivals.stream())
+            .anyMatch(arrival -> arrival.timeNanos() > readNanos);
+    return new ViolationGroup(
+        "idle " + describeNextStep(task, nextStepIndex),
+        1,
+        Times.computeSeconds(findDueNanos(task, nextStepIndex), readNanos),
+        resumed ? 1 : 0);
+  }
+
+  /** A saved step waits for a server, and an unsaved one for a worker. */
+  private static String describeNextStep(TaskHistory task, int stepIndex) {
+    if (stepIndex == task.plan.getStepCount()) {
+      return "after the last step";
+    }
+    return (task.findFinalStep(stepIndex) == null ? "before an unsaved " : "in a saved ")
+        + task.plan.getKind(stepIndex).name().toLowerCase(Locale.ROOT);
+  }
+
+  private static ViolationGroup classifyListing(TaskHistory task, CallHistory call) {
+    return ViolationGroup.createSingle(
+        "listed with reason=%s, %s"
+            .formatted(
+                call.listingReason,
+                call.getFirstArrivalNanos() > call.listedNanos
+                    ? "not sent"
+                    : "sent by " + task.getRegionName(call.arrivals.getFirst().regionIndex())));
   }
 
   /** A signal is lost if the task waits for it long after it was acknowledged. */

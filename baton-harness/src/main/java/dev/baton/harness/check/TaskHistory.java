@@ -78,6 +78,10 @@ final class TaskHistory {
     return plan.getStepName(call.stepIndex);
   }
 
+  String getRegionName(int regionIndex) {
+    return run.getRegionName(regionIndex);
+  }
+
   long getSignalAcknowledgedNanos(int stepIndex) {
     return writeAcknowledgedNanos[stepIndex];
   }
@@ -139,6 +143,9 @@ final class TaskHistory {
         CallHistory call = callsByStep[change.stepIndex()];
         call.listedNanos = Math.min(call.listedNanos, change.timeNanos());
         call.delistedNanos = change.listed() ? NEVER : change.timeNanos();
+        if (change.listed()) {
+          call.listingReason = change.reason();
+        }
       }
       default -> {}
     }

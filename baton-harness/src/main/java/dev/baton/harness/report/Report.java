@@ -10,6 +10,7 @@ import dev.baton.harness.check.HistoryChecker;
 import dev.baton.harness.check.Rule;
 import dev.baton.harness.check.RunDescription;
 import dev.baton.harness.check.TaskExample;
+import dev.baton.harness.check.ViolationGroup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,7 +36,12 @@ public record Report(
 
   /** How many observations a rule judged, and the first few that violated it. */
   public record RuleResult(
-      String promise, Rule rule, int judgedCount, int violationCount, List<TaskExample> examples) {}
+      String promise,
+      Rule rule,
+      int judgedCount,
+      int violationCount,
+      List<ViolationGroup> violationGroups,
+      List<TaskExample> examples) {}
 
   /** Checks the records of a run. The load generator and the providers must have been closed. */
   public static Report create(RunDescription run, Path recordDirectory) throws IOException {
@@ -62,6 +68,7 @@ public record Report(
                         rule,
                         findings.getJudgedCount(rule),
                         findings.getViolationCount(rule),
+                        findings.getViolationGroups(rule),
                         findings.getExamples(rule)))
             .toList();
     return new Report(

@@ -4,6 +4,7 @@ import static dev.baton.harness.report.TextTable.formatCount;
 import static dev.baton.harness.report.TextTable.formatNumber;
 
 import dev.baton.harness.check.TaskExample;
+import dev.baton.harness.check.ViolationGroup;
 import dev.baton.harness.report.Report.RuleResult;
 import java.util.List;
 import java.util.Locale;
@@ -78,6 +79,7 @@ final class TextReport {
         example.history().forEach(line -> appendLine("    " + line));
       }
     }
+    report.rules().forEach(this::appendViolationGroups);
     report.failures().forEach(failure -> appendLine("Failure: " + failure));
     text.append(report.passed() ? "PASSED " : "FAILED ").append(report.name()).append(": ");
     Figures figures = report.figures();
@@ -92,6 +94,21 @@ final class TextReport {
                 formatNumber(figures.total().callDelay().p99Millis(), 0),
                 formatNumber(figures.total().cpuMicrosPerCall(), 0),
                 formatNumber(figures.total().callsPerSecond(), 0)));
+  }
+
+  private void appendViolationGroups(RuleResult result) {
+    for (ViolationGroup group : result.violationGroups()) {
+      text.append(
+          "%s violations of %s: %s"
+              .formatted(formatCount(group.count()), result.promise(), group.kind()));
+      if (group.maxIdleSeconds() > 0) {
+        text.append(
+            ", for at most %s s; %s made a call after the final read"
+                .formatted(
+                    formatNumber(group.maxIdleSeconds(), 1), formatCount(group.resumedCount())));
+      }
+      appendLine("");
+    }
   }
 
   private void appendLine(String line) {

@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.harness.record.Event.Disposition;
 import dev.baton.harness.record.Event.Ending;
+import dev.baton.harness.report.Report;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
@@ -123,6 +124,28 @@ class RecoveryRulesTest {
         .readCompletedStatus(13);
 
     assertThat(history.findViolatedRules(directory)).containsExactly(Rule.ONLY_EXPOSED_LISTED);
+  }
+
+  @Test
+  void groupsViolationsByKind() throws IOException {
+    history.startTask(10, CALL).readFinalStatus(30, RUNNING);
+    history.startTask(15, CALL).sendCall(0, 31, 32).readFinalStatus(30, RUNNING);
+    history.startTask(18, CALL).readFinalStatus(30, RUNNING, createStep(0, PENDING));
+    history.startTask(4, CALL).readFinalStatus(6, FAILED);
+    history
+        .startTask(4, CALL)
+        .setOwner(REGION_B, 1)
+        .sendCall(0, 4.2, 8)
+        .listEffect(0, 7)
+        .readCompletedStatus(9);
+
+    assertThat(history.createReport(directory, Expectations.NONE).rules())
+        .flatMap(Report.RuleResult::violationGroups)
+        .containsExactly(
+            new ViolationGroup("failed task", 1, 0, 0),
+            new ViolationGroup("idle before an unsaved call", 2, 19.9, 1),
+            new ViolationGroup("idle in a saved call", 1, 11.9, 0),
+            new ViolationGroup("listed with reason=gateway_unreachable, sent by b", 1, 0, 0));
   }
 
   @Test
