@@ -64,8 +64,19 @@ Only one disk was lost, so this violated P1. C's tombstone named D, but the prot
 - **Rejected: end a move only when all three voters know it.** No dead server could be replaced while another voter is down.
 - **Chosen: require the voters of the entries that this replica deleted,** until the committed index is past those entries.
 
-**Remaining limit**, found by reasoning. If C's tombstone is lost with its disk, as well as B's disk, while A still lacks the move, then none of the three logs names D.
-They can form the old group again if D's answer does not arrive.
+### Without its tombstone
+
+If C has also lost its disk, none of the three logs names D. C can have received the current membership long before B loses its disk, so this too violated P1.
+The record made C the target of a move back, but A's log made it a voter. B joined on the answers of A and C, and the old group formed again.
+
+- **Rejected: the target of a move must hear from the voters in the record.** B would still join on C's answer. If B had to hear from them too, a power loss
+  between the replacement of a dead server and the update of the record would make all three wait for that server.
+- **Rejected: the joint entry needs both voters that stay.** The loss of one region during a move would stop the shard.
+- **Chosen: the record holds a committed log position after each shard's last move.** Every position answer repeats it, and a floor before it is refused.
+  That entry is on two disks, so the rule never waits after the loss of one. It needs the term too, because A's log can be longer with uncommitted entries.
+
+What remains is the loss of B's and C's disks with no contact to a current server in between, which P1 excludes. No rule can cover it: restore both from before the move, reboot all three,
+and let D be silent. Every disk and message is then the same as after a power loss in a cluster where the shard never moved, and there the three must form the group.
 
 ## Which test catches the removal of which mechanism
 
@@ -80,6 +91,7 @@ Each mechanism was removed by a one-line edit, and the tests were run.
 | No proposals on an outgoing voter | `MembershipTest.acceptsNoProposalsOnOutgoingVoterThatWinsElection` |
 | Saving the peers' committed index | `MembershipTest.recoversWithoutRemovedVoterFromDiskRollbackAndPowerLoss` |
 | The successors in the local tombstone | `MembershipTest.waitsForSuccessorWhenRemovedReplicaStartsAgain` and `RejoinProtocolTest.waitsForSuccessorThatOnlyLocalTombstoneNames` |
+| The position of the last move | `MembershipTest.waitsForSuccessorWhenRemovedReplicaHasLostItsTombstone` and 2 cases of `RejoinProtocolTest` |
 | Pre-votes for unknown candidates | `MembershipTest.electsAddedVoterWithVoteOfNodeThatMissedChange` |
 
 These tests model the page cache above `FileSegmentStore`, so they would not notice a missing `force` inside that class. That needs a power-loss scenario on the real cluster.

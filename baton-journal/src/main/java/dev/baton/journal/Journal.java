@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Closer;
+import dev.baton.core.rejoin.VoterAssignment;
 import dev.baton.journal.file.FileOperations;
 import dev.baton.journal.log.FileSegmentStore;
 import dev.baton.journal.log.Marker;
@@ -117,17 +118,17 @@ public final class Journal implements AutoCloseable {
    * Starts this node's replica of {@code shard} in the background. After a failure the replica
    * repairs its storage and starts again, with another {@link ReplicaListener#onStateLoaded}.
    *
-   * @param voterNames the shard's voters; the first campaigns first. They bootstrap the shard if
-   *     all their logs are empty, and are otherwise asked for the actual voters. A node that is
+   * @param assignment names the shard's voters; the first campaigns first. They bootstrap the shard
+   *     if all their logs are empty, and are otherwise asked for the actual voters. A node that is
    *     about to be added passes the current ones, without itself.
    * @param shardExecutor runs tasks one at a time and in order until {@link #close} has returned
    */
   public Replica startReplica(
-      int shard, List<String> voterNames, Executor shardExecutor, ReplicaListener listener) {
+      int shard, VoterAssignment assignment, Executor shardExecutor, ReplicaListener listener) {
     var context =
         new ReplicaContext(
             options.nodeName(),
-            List.copyOf(voterNames),
+            List.copyOf(assignment.voterNames()),
             sharedLog.getShardLog(shard),
             dispatcher.openChannel(shard),
             listener,
@@ -135,7 +136,11 @@ public final class Journal implements AutoCloseable {
             blockingExecutor);
     var replica =
         new SupervisedReplica(
-            context, dataDirectory.getShardDirectory(shard), storeResources, downloadPermits);
+            context,
+            assignment,
+            dataDirectory.getShardDirectory(shard),
+            storeResources,
+            downloadPermits);
     replicas.put(shard, replica);
     replica.start();
     return replica;
@@ -145,8 +150,8 @@ public final class Journal implements AutoCloseable {
    * Tells a running replica of {@code shard} where to find its group, in case all the voters with
    * which it was started have been replaced.
    */
-  public void suggestVoters(int shard, List<String> voterNames) {
-    requireNonNull(replicas.get(shard)).suggestVoters(voterNames);
+  public void updateAssignment(int shard, VoterAssignment assignment) {
+    requireNonNull(replicas.get(shard)).setAssignment(assignment);
   }
 
   /**

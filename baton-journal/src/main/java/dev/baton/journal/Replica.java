@@ -1,6 +1,7 @@
 package dev.baton.journal;
 
 import dev.baton.core.port.ReplicatedLog;
+import dev.baton.core.rejoin.LogPosition;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -33,10 +34,10 @@ public interface Replica extends ReplicatedLog {
   List<String> getVoterNames();
 
   /**
-   * Replaces one voter by joint consensus, and completes when that is committed. It is idempotent,
-   * and fails if this replica does not lead, {@code oldName} is the leader, another change is
-   * running, the replica of {@code newName} has not joined, or a voter that stays is still copying
-   * history. A change that has failed may still take effect.
+   * Replaces one voter by joint consensus, and completes with a committed position at or after the
+   * change. It is idempotent, and fails if this replica does not lead, {@code oldName} is the
+   * leader, another change is running, the replica of {@code newName} has not joined, or a voter
+   * that stays is still copying history. A change that has failed may still take effect.
    */
-  CompletableFuture<Void> replaceVoter(String oldName, String newName);
+  CompletableFuture<LogPosition> replaceVoter(String oldName, String newName);
 }

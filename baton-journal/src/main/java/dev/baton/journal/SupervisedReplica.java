@@ -2,6 +2,8 @@ package dev.baton.journal;
 
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.baton.core.rejoin.LogPosition;
+import dev.baton.core.rejoin.VoterAssignment;
 import dev.baton.journal.catchup.CatchUpService;
 import dev.baton.journal.catchup.CheckpointExporter;
 import dev.baton.journal.catchup.HistoryBackfill;
@@ -46,6 +48,7 @@ final class SupervisedReplica implements Replica {
 
   SupervisedReplica(
       ReplicaContext context,
+      VoterAssignment assignment,
       Path shardDirectory,
       StoreResources storeResources,
       Semaphore downloadPermits) {
@@ -55,7 +58,8 @@ final class SupervisedReplica implements Replica {
         new StoreDirectory(shardDirectory, storeResources, failure -> stopReason.complete(failure));
     exporter = new CheckpointExporter(context.log(), storeDirectory, this::refreshSnapshot);
 
-    recovery = new ReplicaRecovery(context, storeDirectory, downloadPermits, this::isClosed);
+    recovery =
+        new ReplicaRecovery(context, assignment, storeDirectory, downloadPermits, this::isClosed);
     supervisorThread =
         Thread.ofPlatform()
             .name("replica-" + context.getShard())
@@ -64,13 +68,14 @@ final class SupervisedReplica implements Replica {
   }
 
   void start() {
-    new CatchUpService(context, storeDirectory, this::getLastAppendedIndex)
+    new CatchUpService(
+            context, storeDirectory, this::getLastAppendedIndex, recovery::getLastMovePosition)
         .registerHandlers(exporter);
     supervisorThread.start();
   }
 
-  void suggestVoters(List<String> voterNames) {
-    recovery.suggestVoters(voterNames);
+  void setAssignment(VoterAssignment assignment) {
+    recovery.setAssignment(assignment);
   }
 
   void requestClose() {
@@ -152,12 +157,12 @@ final class SupervisedReplica implements Replica {
   }
 
   @Override
-  public CompletableFuture<Void> replaceVoter(String oldName, String newName) {
+  public CompletableFuture<LogPosition> replaceVoter(String oldName, String newName) {
     RaftNode node = runningNode;
     return node == null ? failAsNotJoined() : node.replaceVoter(oldName, newName);
   }
 
-  private CompletableFuture<Void> failAsNotJoined() {
+  private <T> CompletableFuture<T> failAsNotJoined() {
     return CompletableFuture.failedFuture(
         new IOException("The replica of shard=%d has not joined".formatted(context.getShard())));
   }

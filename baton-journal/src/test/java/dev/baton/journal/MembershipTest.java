@@ -6,14 +6,17 @@ import static dev.baton.journal.TestCluster.getOtherNames;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.baton.core.rejoin.LogPosition;
+import dev.baton.core.rejoin.VoterAssignment;
 import dev.baton.journal.transport.Lane;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
-/** Every node starts with the original voters, as if its configuration were out of date. */
+/** By default a node starts with the original voters, as if its configuration were out of date. */
 class MembershipTest extends ClusterTestBase {
   @Test
   void movesShardToOtherNodes() throws IOException {
@@ -90,6 +93,36 @@ class MembershipTest extends ClusterTestBase {
         .until(() -> !cluster.hasLeader());
     cluster.network.clearFilter();
     awaitCondition().until(cluster.getNode("c").replica::hasJoined);
+    cluster.assertNoLoss("b");
+    cluster.crashNode("c");
+    cluster.assertNoLossOnAnyNode();
+  }
+
+  @Test
+  void waitsForSuccessorWhenRemovedReplicaHasLostItsTombstone() throws IOException {
+    cluster.startNode("d");
+    awaitCondition().until(cluster.getNode("d").replica::hasJoined);
+    cluster.crashNode("a");
+    var assignment = new VoterAssignment(List.of("a", "b", "d"), replaceVoter("c", "d"));
+    cluster.commitValues(5);
+    cluster.network.setFilter(
+        (senderName, receiverName, _, _) -> !senderName.equals("d") && !receiverName.equals("d"));
+    for (String name : List.of("b", "c")) {
+      cluster.crashNode(name);
+      cluster.restoreDisk(name);
+    }
+
+    // No log of the original voters names d. Only c, the target of a move back, knows of the move.
+    cluster.startNode("a");
+    cluster.startNode("b");
+    cluster.startNode("c", assignment);
+    awaitCondition()
+        .failFast(cluster.getNode("b").replica::hasJoined)
+        .during(ELECTION_WINDOW)
+        .until(() -> !cluster.hasLeader());
+
+    cluster.network.clearFilter();
+    cluster.getNode("b").journal.updateAssignment(0, assignment);
     cluster.assertNoLoss("b");
     cluster.crashNode("c");
     cluster.assertNoLossOnAnyNode();
@@ -185,7 +218,7 @@ class MembershipTest extends ClusterTestBase {
     cluster.startNode("d");
     awaitCondition().until(cluster.getNode("d").replica::hasJoined);
     cluster.network.isolateNode("a");
-    replaceVoter("c", "d");
+    LogPosition movePosition = replaceVoter("c", "d");
     cluster.crashNode("c");
 
     // Only b and d have a snapshot after the change, and each loses it in turn.
@@ -196,8 +229,7 @@ class MembershipTest extends ClusterTestBase {
       // Without a commit, no voter saves a new snapshot.
       cluster.network.setFilter((_, _, lane, _) -> lane != Lane.REPLICATION);
       for (String name : voterNames) {
-        cluster.startNode(name);
-        cluster.getNode(name).journal.suggestVoters(0, voterNames);
+        cluster.startNode(name, new VoterAssignment(voterNames, movePosition));
       }
       awaitCondition()
           .until(
@@ -226,7 +258,8 @@ class MembershipTest extends ClusterTestBase {
     assertThat(leader.replica.getVoterNames()).isEqualTo(TestCluster.NODE_NAMES);
   }
 
-  private void replaceVoter(String oldName, String newName) {
+  private LogPosition replaceVoter(String oldName, String newName) {
+    var position = new AtomicReference<LogPosition>();
     awaitCondition()
         .ignoreExceptions()
         .until(
@@ -239,8 +272,9 @@ class MembershipTest extends ClusterTestBase {
                     .ifPresent(leader.replica::transferLeadership);
                 return false;
               }
-              leader.replica.replaceVoter(oldName, newName).get();
+              position.set(leader.replica.replaceVoter(oldName, newName).get());
               return !leader.replica.getVoterNames().contains(oldName);
             });
+    return position.get();
   }
 }

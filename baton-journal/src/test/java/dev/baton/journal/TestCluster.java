@@ -5,6 +5,8 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.io.MoreFiles;
+import dev.baton.core.rejoin.LogPosition;
+import dev.baton.core.rejoin.VoterAssignment;
 import dev.baton.journal.file.FileOperations;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -31,6 +33,9 @@ final class TestCluster implements AutoCloseable {
 
   /** Longer than the slowest election timeout, to observe that no election succeeds. */
   static final Duration ELECTION_WINDOW = Duration.ofMillis(2500);
+
+  private static final VoterAssignment INITIAL_ASSIGNMENT =
+      new VoterAssignment(NODE_NAMES, LogPosition.EMPTY);
 
   final InMemoryNetwork network = new InMemoryNetwork();
 
@@ -68,11 +73,15 @@ final class TestCluster implements AutoCloseable {
   }
 
   void startNode(String name) throws IOException {
-    openNode(name, false);
+    startNode(name, INITIAL_ASSIGNMENT);
+  }
+
+  void startNode(String name, VoterAssignment assignment) throws IOException {
+    openNode(name, assignment, false);
   }
 
   void startNodeWithConfirmedDisk(String name) throws IOException {
-    openNode(name, true);
+    openNode(name, INITIAL_ASSIGNMENT, true);
   }
 
   /** Stops a node without a message to its peers. Unflushed state is lost, and the marker stays. */
@@ -222,7 +231,8 @@ final class TestCluster implements AutoCloseable {
     return root.resolve(name + "-marker");
   }
 
-  private void openNode(String name, boolean diskConfirmedCurrent) throws IOException {
+  private void openNode(String name, VoterAssignment assignment, boolean diskConfirmedCurrent)
+      throws IOException {
     var options =
         new JournalOptions(
             "test",
@@ -232,7 +242,7 @@ final class TestCluster implements AutoCloseable {
             getMarkerDirectory(name),
             diskConfirmedCurrent,
             SNAPSHOT_INTERVAL_BYTES);
-    nodes.put(name, new TestNode(options, network.createTransport(name), NODE_NAMES));
+    nodes.put(name, new TestNode(options, network.createTransport(name), assignment));
     network.reconnectNode(name);
   }
 }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.baton.core.port.Election;
 import dev.baton.core.port.StateStore;
+import dev.baton.core.rejoin.VoterAssignment;
 import dev.baton.journal.transport.PeerTransport;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.LogEntry;
@@ -35,13 +36,13 @@ final class TestNode implements ReplicaListener, AutoCloseable {
   private volatile StateStore store;
   private volatile long leaderTerm;
 
-  TestNode(JournalOptions options, PeerTransport transport, List<String> voterNames)
+  TestNode(JournalOptions options, PeerTransport transport, VoterAssignment assignment)
       throws IOException {
     name = options.nodeName();
     journal =
         Journal.open(
             options, transport, segmentStore -> disk = new FaultySegmentStore(segmentStore));
-    replica = journal.startReplica(0, voterNames, shardExecutor, this);
+    replica = journal.startReplica(0, assignment, shardExecutor, this);
   }
 
   static LogEntry createEntry(long value) {

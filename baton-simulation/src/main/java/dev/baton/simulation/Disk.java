@@ -30,6 +30,8 @@ final class Disk {
   /** The server's copy of the membership. */
   Voters assignment = Voters.INITIAL;
 
+  LogPosition lastMovePosition = LogPosition.EMPTY;
+
   /** The voters that a deleted replica last knew. */
   Map<String, Long> successors = Map.of();
 
@@ -101,6 +103,7 @@ final class Disk {
     copy.snapshotIndex = snapshotIndex;
     copy.committedIndex = committedIndex;
     copy.assignment = assignment;
+    copy.lastMovePosition = lastMovePosition;
     copy.successors = successors;
     copy.vote = vote;
     copy.syncedCount = syncedCount;

@@ -77,6 +77,7 @@ final class Machine {
   /** Adopts the current membership. A restart stands for starting or stopping the replica. */
   private void reconcileReplica() {
     disk.assignment = cluster.mover.getAssignment();
+    disk.lastMovePosition = cluster.mover.getLastMovePosition();
     boolean isAssigned = disk.assignment.listIds().contains(id);
     hasLostData &= isAssigned;
     if (isAssigned != getServer().hasReplica) {

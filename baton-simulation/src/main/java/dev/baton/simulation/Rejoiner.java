@@ -3,6 +3,7 @@ package dev.baton.simulation;
 import dev.baton.core.rejoin.PeerAnswer;
 import dev.baton.core.rejoin.RejoinAction;
 import dev.baton.core.rejoin.RejoinProtocol;
+import dev.baton.core.rejoin.VoterAssignment;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -35,7 +36,8 @@ final class Rejoiner {
   }
 
   void runNextAction() {
-    protocol.suggestVoters(formatNames(disk.assignment.oldIds()));
+    protocol.recordAssignment(
+        new VoterAssignment(formatNames(disk.assignment.oldIds()), disk.lastMovePosition));
     protocol.recordLocalCommittedIndex(disk.committedIndex);
     switch (getNextAction()) {
       case RejoinAction.QueryPeers query ->
@@ -71,7 +73,8 @@ final class Rejoiner {
                     peerDisk.getLastPosition(),
                     peerDisk.committedIndex,
                     peerDisk.getLastIndexByVoter(),
-                    hasPeerJoined)));
+                    hasPeerJoined,
+                    peerDisk.lastMovePosition)));
   }
 
   private void copyLog(RejoinAction.CopyLog copy) {

@@ -1,5 +1,6 @@
 package dev.baton.simulation;
 
+import dev.baton.core.rejoin.LogPosition;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -12,6 +13,7 @@ final class ReplicaMover {
 
   private final Cluster cluster;
   private Voters assignment = Voters.INITIAL;
+  private LogPosition lastMovePosition = LogPosition.EMPTY;
   private int moveCount;
 
   ReplicaMover(Cluster cluster) {
@@ -21,6 +23,10 @@ final class ReplicaMover {
   /** Returns the machines that must run a replica. It is joint while a move is pending. */
   Voters getAssignment() {
     return assignment;
+  }
+
+  LogPosition getLastMovePosition() {
+    return lastMovePosition;
   }
 
   int getMoveCount() {
@@ -70,6 +76,9 @@ final class ReplicaMover {
           if (cluster.committedLog.getVoters().equals(move.finishReplacement())) {
             if (isSourceForgotten(server, move)) {
               assignment = move.finishReplacement();
+              int snapshotIndex = server.disk.snapshotIndex;
+              lastMovePosition =
+                  new LogPosition(server.disk.getTermAt(snapshotIndex), snapshotIndex);
               moveCount++;
             }
           } else if (server.id == move.oldIds().get(region)) {

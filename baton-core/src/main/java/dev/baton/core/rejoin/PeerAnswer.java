@@ -12,13 +12,15 @@ import java.util.Set;
  * @param lastIndexByVoter the voters of its configurations from its snapshot on, each with the last
  *     index at which it was a voter. Empty if the peer has never had a log.
  * @param joined whether its own disk is known to be current
+ * @param lastMovePosition that of its {@link VoterAssignment}
  */
 public record PeerAnswer(
     long term,
     LogPosition position,
     long committedIndex,
     Map<String, Long> lastIndexByVoter,
-    boolean joined) {
+    boolean joined,
+    LogPosition lastMovePosition) {
   Set<String> listVotersFrom(long index) {
     return Maps.filterValues(lastIndexByVoter, lastIndex -> lastIndex >= index).keySet();
   }

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A voter whose removal is known to be committed is not asked. It cannot count a forgotten
  * acknowledgement, because it proposes nothing after the entry that removes it.
+ *
+ * <p>A log that ends before a completed move names outdated voters, and is never the floor.
  */
 public final class RejoinProtocol {
   // One round is not enough. After follower F has answered, the leader can commit an entry with the
@@ -38,6 +40,7 @@ public final class RejoinProtocol {
   private long nonce;
   private long floorTerm;
   private long localCommittedIndex;
+  private LogPosition lastMovePosition = LogPosition.EMPTY;
 
   /**
    * Starts the first query round.
@@ -68,9 +71,10 @@ public final class RejoinProtocol {
         Map.copyOf(Maps.filterValues(lastIndexByVoter, index -> index > lastLogIndex));
   }
 
-  /** Adds {@code voterNames} to the peers that are queried. */
-  public void suggestVoters(List<String> voterNames) {
-    knownNames.addAll(voterNames);
+  /** Adds the voters of {@code assignment} to the queried peers, and raises the minimum floor. */
+  public void recordAssignment(VoterAssignment assignment) {
+    knownNames.addAll(assignment.voterNames());
+    recordMove(assignment.lastMovePosition());
   }
 
   /**
@@ -117,6 +121,7 @@ public final class RejoinProtocol {
     answersByName.put(peerName, answer);
     knownNames.addAll(answer.lastIndexByVoter().keySet());
     floorTerm = Math.max(floorTerm, answer.term());
+    recordMove(answer.lastMovePosition());
     if (hasRequiredAnswers() && ++completedRoundCount < QUERY_ROUND_COUNT) {
       startRound();
     }
@@ -130,8 +135,18 @@ public final class RejoinProtocol {
     startRound();
   }
 
+  private void recordMove(LogPosition position) {
+    if (lastMovePosition.isBefore(position)) {
+      lastMovePosition = position;
+    }
+  }
+
   private boolean hasRequiredAnswers() {
     Map.Entry<String, PeerAnswer> holder = findFloorHolder();
+    LogPosition floor = holder == null ? LogPosition.EMPTY : holder.getValue().position();
+    if (floor.isBefore(lastMovePosition)) {
+      return false;
+    }
     // A voter that was removed before a committed index may never answer again, although a peer
     // with an older snapshot still names it.
     long committedIndex = getCommittedIndex();

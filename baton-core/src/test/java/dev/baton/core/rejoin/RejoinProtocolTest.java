@@ -142,10 +142,36 @@ class RejoinProtocolTest {
   }
 
   @Test
+  void waitsForLogThatReachesLastMoveOfLocalAssignment() {
+    protocol.recordAssignment(new VoterAssignment(List.of("b", "c", "d"), SHORT_NEW_LOG));
+    protocol.recordAnswer("b", 1, createAnswer(2, LONG_OLD_LOG, VOTERS, true));
+    protocol.recordAnswer("c", 1, createAnswer(0, LogPosition.EMPTY, List.of(), false));
+    assertThat(protocol.isAwaitingAnswers(1)).isTrue();
+
+    protocol.recordAnswer("d", 1, createAnswer(3, SHORT_NEW_LOG, List.of("b", "c", "d"), true));
+    assertThat(protocol.isAwaitingAnswers(1)).isFalse();
+  }
+
+  @Test
+  void waitsForLogThatReachesLastMoveOfPeerAssignment() {
+    protocol.recordAnswer("b", 1, createAnswer(2, LONG_OLD_LOG, VOTERS, true));
+    protocol.recordAnswer(
+        "c", 1, new PeerAnswer(0, LogPosition.EMPTY, 0, Map.of(), false, SHORT_NEW_LOG));
+
+    assertThat(protocol.isAwaitingAnswers(1)).isTrue();
+  }
+
+  @Test
   void ignoresLocalTombstoneBelowCommittedIndex() {
     protocol.recordLocalVoters(TOMBSTONE_VOTERS, LONG_OLD_LOG.index());
     var answer =
-        new PeerAnswer(2, new LogPosition(2, 99), 99, Maps.toMap(VOTERS, name -> 99L), true);
+        new PeerAnswer(
+            2,
+            new LogPosition(2, 99),
+            99,
+            Maps.toMap(VOTERS, name -> 99L),
+            true,
+            LogPosition.EMPTY);
 
     protocol.recordAnswer("b", 1, answer);
     protocol.recordAnswer("c", 1, answer);
@@ -162,7 +188,13 @@ class RejoinProtocolTest {
     protocol.recordAnswer(
         "c",
         1,
-        new PeerAnswer(5, POSITION_AFTER_REMOVAL, 10, Maps.toMap(VOTERS, name -> 20L), false));
+        new PeerAnswer(
+            5,
+            POSITION_AFTER_REMOVAL,
+            10,
+            Maps.toMap(VOTERS, name -> 20L),
+            false,
+            LogPosition.EMPTY));
 
     assertThat(protocol.isAwaitingAnswers(1)).isFalse();
   }
@@ -198,13 +230,19 @@ class RejoinProtocolTest {
         POSITION_AFTER_REMOVAL,
         committedIndex,
         Map.of("a", 20L, "b", 20L, "c", 20L, "d", 9L),
-        false);
+        false,
+        LogPosition.EMPTY);
   }
 
   private static PeerAnswer createAnswer(
       long term, LogPosition position, List<String> voterNames, boolean joined) {
     return new PeerAnswer(
-        term, position, 0, Maps.toMap(voterNames, name -> position.index()), joined);
+        term,
+        position,
+        0,
+        Maps.toMap(voterNames, name -> position.index()),
+        joined,
+        LogPosition.EMPTY);
   }
 
   private void answerRound(LogPosition positionOfB, LogPosition positionOfC) {

@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** Serves peers that are catching up. It answers whether or not this replica has joined. */
 public final class CatchUpService {
@@ -49,6 +50,7 @@ public final class CatchUpService {
   private final ShardLog log;
   private final StoreDirectory storeDirectory;
   private final LongSupplier lastAppendedIndex;
+  private final Supplier<LogPosition> lastMovePosition;
 
   /**
    * Creates a service that answers once its handlers are registered.
@@ -56,11 +58,15 @@ public final class CatchUpService {
    * @param lastAppendedIndex the last index of the running Raft node, unsynced entries included
    */
   public CatchUpService(
-      ReplicaContext context, StoreDirectory storeDirectory, LongSupplier lastAppendedIndex) {
+      ReplicaContext context,
+      StoreDirectory storeDirectory,
+      LongSupplier lastAppendedIndex,
+      Supplier<LogPosition> lastMovePosition) {
     this.context = context;
     this.log = context.log();
     this.storeDirectory = storeDirectory;
     this.lastAppendedIndex = lastAppendedIndex;
+    this.lastMovePosition = lastMovePosition;
   }
 
   public void registerHandlers(CheckpointExporter exporter) {
@@ -79,6 +85,7 @@ public final class CatchUpService {
     log.awaitEntry(lastAppendedIndex.getAsLong(), SYNC_TIMEOUT);
     boolean joined = log.hasJoined();
     boolean historyComplete = storeDirectory.hasCompleteHistory();
+    LogPosition movePosition = lastMovePosition.get();
     synchronized (log) {
       LogPosition position = log.getLastPosition();
       return PositionResponse.newBuilder()
@@ -88,6 +95,8 @@ public final class CatchUpService {
           .setLastLogIndex(position.index())
           .setCommittedIndex(log.getCommittedIndex())
           .putAllLastIndexByVoter(log.getVoterHistory().getLastIndexByVoter(position.index()))
+          .setLastMoveTerm(movePosition.term())
+          .setLastMoveIndex(movePosition.index())
           .setJoined(joined)
           .setHistoryComplete(historyComplete)
           .build();

@@ -7,6 +7,7 @@ import dev.baton.core.rejoin.LogPosition;
 import dev.baton.core.rejoin.PeerAnswer;
 import dev.baton.core.rejoin.RejoinAction;
 import dev.baton.core.rejoin.RejoinProtocol;
+import dev.baton.core.rejoin.VoterAssignment;
 import dev.baton.journal.format.PositionResponse;
 import dev.baton.journal.log.ShardLog;
 import dev.baton.journal.raft.ReplicaContext;
@@ -38,7 +39,7 @@ public final class ReplicaRecovery {
   private final CatchUpClient client;
   private final CheckpointDownloader downloader;
   private final LogCopier logCopier;
-  private volatile List<String> suggestedVoterNames = List.of();
+  private volatile VoterAssignment assignment;
   private long lastWarningNanos = System.nanoTime();
 
   /**
@@ -49,10 +50,12 @@ public final class ReplicaRecovery {
    */
   public ReplicaRecovery(
       ReplicaContext context,
+      VoterAssignment assignment,
       StoreDirectory storeDirectory,
       Semaphore downloadPermits,
       BooleanSupplier closed) {
     this.context = context;
+    this.assignment = assignment;
     this.log = context.log();
     this.storeDirectory = storeDirectory;
     this.client = new CatchUpClient(context.channel(), closed);
@@ -60,9 +63,13 @@ public final class ReplicaRecovery {
     this.logCopier = new LogCopier(log, client, downloader);
   }
 
-  /** Adds peers that {@link #joinGroup} queries. Safe for use by any thread. */
-  public void suggestVoters(List<String> voterNames) {
-    suggestedVoterNames = voterNames;
+  /** Passes a newer assignment to {@link #joinGroup}. Safe for use by any thread. */
+  public void setAssignment(VoterAssignment newAssignment) {
+    assignment = newAssignment;
+  }
+
+  public LogPosition getLastMovePosition() {
+    return assignment.lastMovePosition();
   }
 
   /** Carries out the {@link RejoinProtocol}. */
@@ -77,7 +84,7 @@ public final class ReplicaRecovery {
     protocol.recordLocalVoters(
         log.getVoterHistory().getLastIndexByVoter(lastLogIndex), lastLogIndex);
     while (true) {
-      protocol.suggestVoters(suggestedVoterNames);
+      protocol.recordAssignment(assignment);
       protocol.recordLocalCommittedIndex(log.getCommittedIndex());
       switch (protocol.getNextAction(
           log.getTerm(), !log.getVotedFor().isEmpty(), log.getLastPosition())) {
@@ -140,7 +147,8 @@ public final class ReplicaRecovery {
                     position,
                     answer.getCommittedIndex(),
                     answer.getLastIndexByVoterMap(),
-                    answer.getJoined()));
+                    answer.getJoined(),
+                    new LogPosition(answer.getLastMoveTerm(), answer.getLastMoveIndex())));
           } catch (CatchUpException e) {
             failures.add("node=%s: %s".formatted(peerName, e.getMessage()));
           }

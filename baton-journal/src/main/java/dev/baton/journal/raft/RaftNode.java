@@ -11,6 +11,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.baton.core.port.Election;
+import dev.baton.core.rejoin.LogPosition;
 import dev.baton.journal.Replica;
 import dev.baton.journal.store.RocksStateStore;
 import dev.baton.protocol.LogEntry;
@@ -238,7 +239,7 @@ public final class RaftNode implements Replica {
   }
 
   @Override
-  public CompletableFuture<Void> replaceVoter(String oldName, String newName) {
+  public CompletableFuture<LogPosition> replaceVoter(String oldName, String newName) {
     return new VoterReplacement(context, node, oldName, newName).startChange();
   }
 

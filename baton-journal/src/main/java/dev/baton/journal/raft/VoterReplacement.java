@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.alipay.sofa.jraft.Node;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.conf.Configuration;
+import dev.baton.core.rejoin.LogPosition;
 import dev.baton.journal.format.PositionRequest;
 import dev.baton.journal.format.PositionResponse;
 import dev.baton.journal.rpc.RpcMethod;
@@ -22,7 +23,7 @@ import java.util.function.Predicate;
 record VoterReplacement(ReplicaContext context, Node node, String oldName, String newName) {
   private static final Duration POSITION_TIMEOUT = Duration.ofSeconds(2);
 
-  CompletableFuture<Void> startChange() {
+  CompletableFuture<LogPosition> startChange() {
     // A change that is already in the log must be able to finish even if the new node has failed.
     CompletableFuture<Void> preconditions =
         context.getCurrentVoterNames().contains(newName)
@@ -30,7 +31,10 @@ record VoterReplacement(ReplicaContext context, Node node, String oldName, Strin
             : checkPreconditions();
     return preconditions
         .thenComposeAsync(_ -> changeVoters(), context.blockingExecutor())
-        .thenCompose(_ -> checkOldVoterForgotten());
+        .thenCompose(_ -> checkOldVoterForgotten())
+        // This leader is one of the voters that have a snapshot after the change.
+        .thenApply(_ -> context.log().getSnapshot())
+        .thenApply(snapshot -> new LogPosition(snapshot.getTerm(), snapshot.getIndex()));
   }
 
   /**

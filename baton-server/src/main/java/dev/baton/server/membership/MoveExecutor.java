@@ -106,11 +106,11 @@ public final class MoveExecutor {
     }
     return host.replaceVoter(term, move)
         .thenCompose(
-            _ ->
+            position ->
                 client.updateMembership(
                     current ->
                         current.getShards(shard).equals(assignment)
-                            ? MovePlanner.finishMove(current, shard, true)
+                            ? MovePlanner.completeMove(current, shard, position)
                             : current))
         .thenRun(
             () ->
@@ -131,7 +131,7 @@ public final class MoveExecutor {
             _ -> {
               checkState(
                   host.getLeaderTerm() == term, "term=%s of shard=%s has ended", term, shard);
-              return client.compareAndSet(expected, MovePlanner.finishMove(expected, shard, false));
+              return client.compareAndSet(expected, MovePlanner.cancelMove(expected, shard));
             })
         .thenAccept(
             saved -> saved.ifPresent(_ -> logger.info("Cancelled the move of shard={}", shard)));

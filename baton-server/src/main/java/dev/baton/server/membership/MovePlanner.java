@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
+import dev.baton.core.rejoin.LogPosition;
 import dev.baton.protocol.Member;
 import dev.baton.protocol.MemberState;
 import dev.baton.protocol.Membership;
@@ -78,16 +79,25 @@ public final class MovePlanner {
         || !planSteps(membership, _ -> true, _ -> false).equals(membership);
   }
 
-  /** Completes or cancels the move of {@code shard}. */
-  static Membership finishMove(Membership membership, int shard, boolean isCommitted) {
+  /** Completes the move of {@code shard}, whose log has committed it by {@code position}. */
+  static Membership completeMove(Membership membership, int shard, LogPosition position) {
     ShardAssignment assignment = membership.getShards(shard);
     ReplicaMove move = assignment.getMove();
-    ShardAssignment.Builder finished = assignment.toBuilder().clearMove();
-    if (isCommitted) {
-      finished.setReplicaNames(
-          assignment.getReplicaNamesList().indexOf(move.getSourceName()), move.getTargetName());
-    }
-    return membership.toBuilder().setShards(shard, finished).build();
+    ShardAssignment.Builder completed =
+        assignment.toBuilder()
+            .clearMove()
+            .setReplicaNames(
+                assignment.getReplicaNamesList().indexOf(move.getSourceName()),
+                move.getTargetName())
+            .setLastMoveTerm(position.term())
+            .setLastMoveIndex(position.index());
+    return membership.toBuilder().setShards(shard, completed).build();
+  }
+
+  static Membership cancelMove(Membership membership, int shard) {
+    return membership.toBuilder()
+        .setShards(shard, membership.getShards(shard).toBuilder().clearMove())
+        .build();
   }
 
   private void planMoves() {

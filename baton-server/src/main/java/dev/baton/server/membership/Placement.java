@@ -2,6 +2,8 @@ package dev.baton.server.membership;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.core.rejoin.LogPosition;
+import dev.baton.core.rejoin.VoterAssignment;
 import dev.baton.protocol.Member;
 import dev.baton.protocol.MemberState;
 import dev.baton.protocol.Membership;
@@ -55,6 +57,13 @@ public record Placement(Membership membership) {
   /** Returns the voters of {@code shard} before any pending move, the preferred leader first. */
   public List<String> getReplicaNames(int shard) {
     return membership.getShards(shard).getReplicaNamesList();
+  }
+
+  VoterAssignment getAssignment(int shard) {
+    ShardAssignment assignment = membership.getShards(shard);
+    return new VoterAssignment(
+        assignment.getReplicaNamesList(),
+        new LogPosition(assignment.getLastMoveTerm(), assignment.getLastMoveIndex()));
   }
 
   /** Returns the servers that must run a replica of {@code shard}, a move's target included. */

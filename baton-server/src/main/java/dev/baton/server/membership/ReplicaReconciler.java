@@ -43,11 +43,10 @@ public final class ReplicaReconciler {
         .filter(shard -> shards.findHost(shard) == null)
         // In order of preferred leader, so that each thread gets an equal share of the leaders.
         .sorted(Comparator.comparing(placement::getPreferredLeader))
-        .forEach(
-            shard -> shards.startReplica(shard, placement.getReplicaNames(shard), dependencies));
+        .forEach(shard -> shards.startReplica(shard, placement.getAssignment(shard), dependencies));
 
     for (int shard : assignedShards) {
-      dependencies.journal().suggestVoters(shard, placement.getReplicaNames(shard));
+      dependencies.journal().updateAssignment(shard, placement.getAssignment(shard));
     }
 
     // A version from a lagging peer can be older than this disk, so deletion needs a quorum read.

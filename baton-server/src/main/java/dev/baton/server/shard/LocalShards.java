@@ -12,6 +12,7 @@ import dev.baton.core.apply.CommandResults;
 import dev.baton.core.leader.ShardLeader;
 import dev.baton.core.port.WorkerSession;
 import dev.baton.core.query.QueryPlanner;
+import dev.baton.core.rejoin.VoterAssignment;
 import dev.baton.journal.Journal;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
@@ -78,7 +79,7 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
 
   /** Starts a replica on the thread that has the fewest. See {@link Journal#startReplica}. */
   public synchronized void startReplica(
-      int index, List<String> voterNames, ReplicaDependencies dependencies) {
+      int index, VoterAssignment assignment, ReplicaDependencies dependencies) {
     Multiset<ShardThread> shardCounts =
         HashMultiset.create(hosts.values().stream().map(ShardHost::getThread).toList());
     ShardThread thread = Collections.min(threads, Comparator.comparingInt(shardCounts::count));
@@ -89,7 +90,7 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
             thread,
             dependencies.nodeName(),
             dependencies.leadershipListener(),
-            listener -> dependencies.journal().startReplica(index, voterNames, thread, listener));
+            listener -> dependencies.journal().startReplica(index, assignment, thread, listener));
     host.setWorkers(workerSessions);
     hosts.put(index, host);
   }

@@ -9,6 +9,7 @@ import dev.baton.core.port.ReplicatedLog;
 import dev.baton.core.port.StateStore;
 import dev.baton.core.port.WorkerSession;
 import dev.baton.core.query.QueryPlanner;
+import dev.baton.core.rejoin.LogPosition;
 import dev.baton.journal.Replica;
 import dev.baton.journal.ReplicaListener;
 import dev.baton.protocol.Command;
@@ -50,7 +51,8 @@ public final class ShardHost {
   private volatile boolean handingOver;
 
   /** Confined to the shard's thread. It must not overlap a handover. */
-  private CompletableFuture<Void> voterChange = CompletableFuture.completedFuture(null);
+  private CompletableFuture<LogPosition> voterChange =
+      CompletableFuture.completedFuture(LogPosition.EMPTY);
 
   ShardHost(
       int index,
@@ -100,7 +102,7 @@ public final class ShardHost {
   }
 
   /** See {@link Replica#replaceVoter}. Fails unless this replica actively leads in {@code term}. */
-  public CompletableFuture<Void> replaceVoter(long term, ReplicaMove move) {
+  public CompletableFuture<LogPosition> replaceVoter(long term, ReplicaMove move) {
     return CompletableFuture.completedFuture(null)
         .thenComposeAsync(
             _ -> {

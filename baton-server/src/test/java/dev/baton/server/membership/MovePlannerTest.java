@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
+import dev.baton.core.rejoin.LogPosition;
 import dev.baton.protocol.Membership;
 import dev.baton.protocol.ShardAssignment;
 import dev.baton.server.config.NodeConfig;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -19,6 +22,7 @@ class MovePlannerTest {
   private static final int SHARD_COUNT = 24;
 
   private final Set<String> deadNames = new HashSet<>();
+  private final Map<Integer, LogPosition> movePositionsByShard = new HashMap<>();
   private final Random random = new Random(1);
   private Membership membership =
       InitialMembership.createProposal(TestNodes.createNodes(1, 1, 1), SHARD_COUNT);
@@ -155,12 +159,17 @@ class MovePlannerTest {
         if (assignment.getReplicaNames(0).equals(assignment.getMove().getSourceName())) {
           handoverCount += 2;
         }
-        membership = MovePlanner.finishMove(membership, shard, true);
-        moveCount++;
+        var position = new LogPosition(7, ++moveCount);
+        movePositionsByShard.put(shard, position);
+        membership = MovePlanner.completeMove(membership, shard, position);
       }
+      var placement = new Placement(membership);
+      movePositionsByShard.forEach(
+          (shard, position) ->
+              assertThat(placement.getAssignment(shard).lastMovePosition()).isEqualTo(position));
       for (ShardAssignment shard : membership.getShardsList()) {
         assertThat(shard.getReplicaNamesList())
-            .map(new Placement(membership)::getRegion)
+            .map(placement::getRegion)
             .hasSize(3)
             .doesNotHaveDuplicates();
       }
