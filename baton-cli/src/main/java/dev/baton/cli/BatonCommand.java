@@ -9,6 +9,7 @@ import dev.baton.cli.client.TaskCommand;
 import dev.baton.cli.harness.DemoCommand;
 import dev.baton.cli.harness.DevCommand;
 import dev.baton.cli.harness.FaultTestCommand;
+import dev.baton.cli.harness.TripWorkerCommand;
 import dev.baton.protocol.Durations;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -28,6 +29,7 @@ import picocli.CommandLine.ScopeType;
       DemoCommand.class,
       DevCommand.class,
       FaultTestCommand.class,
+      TripWorkerCommand.class,
       ServerCommand.class,
       WorkerCommand.class,
       TaskCommand.class,

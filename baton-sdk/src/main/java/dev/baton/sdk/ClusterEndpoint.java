@@ -28,13 +28,15 @@ public final class ClusterEndpoint {
 
   private final List<URI> serverUrls;
   private final Map<String, String> headers;
-  private final @Nullable SSLContext sslContext;
+  private final @Nullable TrustManagerFactory trustManagers;
 
   private ClusterEndpoint(
-      List<URI> serverUrls, Map<String, String> headers, @Nullable SSLContext sslContext) {
+      List<URI> serverUrls,
+      Map<String, String> headers,
+      @Nullable TrustManagerFactory trustManagers) {
     this.serverUrls = serverUrls;
     this.headers = headers;
-    this.sslContext = sslContext;
+    this.trustManagers = trustManagers;
   }
 
   /** Takes HTTP API base URLs, the nearest server first. */
@@ -67,7 +69,8 @@ public final class ClusterEndpoint {
     checkArgument(
         !token.isEmpty() && CharMatcher.inRange('!', '~').matchesAllOf(token),
         "The token must consist of printable ASCII characters without spaces");
-    return new ClusterEndpoint(serverUrls, Map.of("Authorization", "Bearer " + token), sslContext);
+    return new ClusterEndpoint(
+        serverUrls, Map.of("Authorization", "Bearer " + token), trustManagers);
   }
 
   /** Trusts the PEM certificates in {@code caFile} instead of the JVM's default ones. */
@@ -83,9 +86,7 @@ public final class ClusterEndpoint {
       var trustManagers =
           TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
       trustManagers.init(trustStore);
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, trustManagers.getTrustManagers(), null);
-      return new ClusterEndpoint(serverUrls, headers, context);
+      return new ClusterEndpoint(serverUrls, headers, trustManagers);
     } catch (IOException | GeneralSecurityException e) {
       throw new IllegalArgumentException("Cannot read CA file " + caFile + ": " + e, e);
     }
@@ -100,11 +101,26 @@ public final class ClusterEndpoint {
     return headers;
   }
 
+  /** Returns the trusted certificates, or null for the JVM's default ones. */
+  public @Nullable TrustManagerFactory getTrustManagers() {
+    return trustManagers;
+  }
+
   public HttpClient.Builder createHttpClientBuilder() {
     var builder =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
             .connectTimeout(CONNECT_TIMEOUT);
-    return sslContext == null ? builder : builder.sslContext(sslContext);
+    return trustManagers == null ? builder : builder.sslContext(createSslContext(trustManagers));
+  }
+
+  private static SSLContext createSslContext(TrustManagerFactory trustManagers) {
+    try {
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, trustManagers.getTrustManagers(), null);
+      return context;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("Cannot create a TLS context", e);
+    }
   }
 }

@@ -7,6 +7,7 @@ import dev.baton.harness.client.HttpTransport.Response;
 import dev.baton.harness.provider.ProviderControl.InquiryResult;
 import dev.baton.harness.record.ReplyCode;
 import dev.baton.harness.workload.TaskPlan;
+import dev.baton.sdk.ClusterEndpoint;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpMethod;
 import java.io.IOException;
@@ -16,7 +17,7 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the workload as {@code plan} tasks through Baton's public HTTP API. */
+/** Runs the workload through Baton's public HTTP API. */
 public final class BatonHttpClient implements TaskClient {
   private static final String LISTING_TARGET = "/v1/effects?state=unresolved&page_size=5000";
 
@@ -26,16 +27,23 @@ public final class BatonHttpClient implements TaskClient {
   }
 
   private final HttpTransport transport;
+  private final String taskType;
 
-  /** A request to a region goes to a random one of its servers. */
-  public BatonHttpClient(List<List<URI>> serversByRegion) {
-    this.transport = new HttpTransport(serversByRegion);
+  /**
+   * A request to a region goes to a random one of its servers, with the credentials of {@code
+   * endpoint}.
+   */
+  public BatonHttpClient(
+      List<List<URI>> serversByRegion, ClusterEndpoint endpoint, String taskType) {
+    this.transport =
+        new HttpTransport(serversByRegion, endpoint.getHeaders(), endpoint.getTrustManagers());
+    this.taskType = taskType;
   }
 
   @Override
   public Request<Void> startTask(int taskIndex, TaskPlan plan, IntFunction<CallRequest> calls) {
     return createWrite(
-        formatTaskPath(taskIndex), () -> BatonJson.formatStart(taskIndex, plan, calls));
+        formatTaskPath(taskIndex), () -> BatonJson.formatStart(taskType, taskIndex, plan, calls));
   }
 
   @Override

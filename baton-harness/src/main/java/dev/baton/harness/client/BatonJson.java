@@ -54,9 +54,11 @@ public final class BatonJson {
   private BatonJson() {}
 
   /** Appends bytes instead of building a tree, because payloads are 30 MB/s at full size. */
-  public static Buffer formatStart(int taskIndex, TaskPlan plan, IntFunction<CallRequest> calls) {
+  public static Buffer formatStart(
+      String taskType, int taskIndex, TaskPlan plan, IntFunction<CallRequest> calls) {
     Buffer json = Buffer.buffer(plan.getStepCount() * ESTIMATED_STEP_BYTES);
-    json.appendString("{\"type\":\"plan\",\"input\":{\"on_decline\":\"continue\",\"steps\":[");
+    json.appendString("{\"type\":" + Json.encode(taskType))
+        .appendString(",\"input\":{\"on_decline\":\"continue\",\"steps\":[");
     for (int start = 0; start < plan.getStepCount(); start = plan.findStageEnd(start)) {
       int end = plan.findStageEnd(start);
       boolean parallel = end - start > 1;

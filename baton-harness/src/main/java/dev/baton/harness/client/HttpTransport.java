@@ -18,15 +18,18 @@ import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpVersion;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
+import io.vertx.core.net.TrustOptions;
 import java.io.IOException;
 import java.net.URI;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,9 +63,19 @@ public final class HttpTransport implements AutoCloseable {
   private final Vertx vertx = EventLoops.createVertx(EVENT_LOOP_COUNT);
   private final List<EventLoop> eventLoops = new CopyOnWriteArrayList<>();
   private final List<List<URI>> serversByRegion;
+  private final Map<String, String> headers;
   private final AtomicInteger unexpectedReplyCount = new AtomicInteger();
 
   public HttpTransport(List<List<URI>> serversByRegion) {
+    this(serversByRegion, Map.of(), null);
+  }
+
+  /** Adds {@code headers} to every request, and uses TLS unless {@code trustManagers} is null. */
+  HttpTransport(
+      List<List<URI>> serversByRegion,
+      Map<String, String> headers,
+      @Nullable TrustManagerFactory trustManagers) {
+    this.headers = headers;
     this.serversByRegion = serversByRegion;
     var options =
         new HttpClientOptions()
@@ -75,6 +88,9 @@ public final class HttpTransport implements AutoCloseable {
             // Failures are silent, so only a timeout replaces the connection to a crashed server.
             .setIdleTimeoutUnit(TimeUnit.MILLISECONDS)
             .setReadIdleTimeout(2 * TIMEOUT_MILLIS);
+    if (trustManagers != null) {
+      options.setSsl(true).setUseAlpn(true).setTrustOptions(TrustOptions.wrap(trustManagers));
+    }
     var poolOptions = new PoolOptions().setHttp2MaxSize(MAX_CONNECTIONS_PER_SERVER);
     while (eventLoops.size() < EVENT_LOOP_COUNT) {
       vertx
@@ -151,6 +167,7 @@ public final class HttpTransport implements AutoCloseable {
         .compose(
             request -> {
               request.exceptionHandler(response::tryFail);
+              headers.forEach(request::putHeader);
               Future<Response> received = sendRequest(request, body, sentNanos);
               response.future().onFailure(failure -> resetIfTimedOut(request, failure));
               return received;

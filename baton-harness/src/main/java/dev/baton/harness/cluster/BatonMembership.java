@@ -6,8 +6,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Iterables;
 import dev.baton.harness.network.HostId;
 import java.io.IOException;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
@@ -23,12 +21,12 @@ final class BatonMembership implements MembershipControl {
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
   private final ClusterLayout layout;
-  private final HttpClient httpClient;
+  private final OperatorClient operator;
   private final Set<HostId> members = ConcurrentHashMap.newKeySet();
 
-  BatonMembership(ClusterLayout layout, HttpClient httpClient) {
+  BatonMembership(ClusterLayout layout, OperatorClient operator) {
     this.layout = layout;
-    this.httpClient = httpClient;
+    this.operator = operator;
     members.addAll(layout.listInitialHosts());
   }
 
@@ -91,14 +89,10 @@ final class BatonMembership implements MembershipControl {
       if (System.nanoTime() > deadlineNanos) {
         break;
       }
-      HttpRequest request =
-          HttpRequest.newBuilder(layout.getServerUrl(member).resolve(path))
-              .method(method, HttpRequest.BodyPublishers.ofString(body))
-              .timeout(REQUEST_TIMEOUT)
-              .build();
+
       try {
         HttpResponse<String> response =
-            httpClient.send(request, HttpResponse.BodyHandlers.ofString());
+            operator.sendRequest(member, method, path, body, REQUEST_TIMEOUT);
         lastResult = response.body();
         JsonNode reply = MAPPER.readTree(lastResult);
         if (response.statusCode() / 100 == 2 && isExpected.test(reply)) {

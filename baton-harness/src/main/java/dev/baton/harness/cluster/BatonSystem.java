@@ -9,12 +9,13 @@ import dev.baton.harness.client.TaskClient;
 import dev.baton.harness.network.HostId;
 import dev.baton.harness.network.Topology;
 import dev.baton.harness.system.JavaCommand;
+import dev.baton.harness.worker.TripTask;
 import dev.baton.harness.workload.ProviderSettings;
+import dev.baton.sdk.ClusterEndpoint;
 import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,19 +26,21 @@ import java.util.Optional;
 
 /** Runs Baton through its public commands, configuration file and HTTP API. */
 public final class BatonSystem implements SystemUnderTest {
-  private static final String MAIN_CLASS = "dev.baton.cli.BatonCommand";
+  static final String MAIN_CLASS = "dev.baton.cli.BatonCommand";
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration PROVIDER_TIMEOUT_MARGIN = Duration.ofSeconds(10);
   private static final YAMLMapper MAPPER = new YAMLMapper();
 
   private final ClusterLayout layout;
   private final BatonMembership membership;
-  private final HttpClient httpClient =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final ClusterEndpoint endpoint;
+  private final OperatorClient operator;
 
   public BatonSystem(ClusterLayout layout) throws IOException {
     this.layout = layout;
-    membership = new BatonMembership(layout, httpClient);
+    endpoint = createEndpoint(layout);
+    operator = new OperatorClient(layout, endpoint);
+    membership = new BatonMembership(layout, operator);
     for (HostId host : layout.listHosts()) {
       MAPPER.writeValue(getConfigFile(host).toFile(), buildConfig(host));
     }
@@ -65,13 +68,15 @@ public final class BatonSystem implements SystemUnderTest {
   public List<String> buildWorkerCommand(HostId host, List<String> javaOptions) {
     var nearestFirstUrls = new LinkedHashSet<URI>(layout.listServerUrls(host.region()));
     layout.listHosts().forEach(other -> nearestFirstUrls.add(layout.getServerUrl(other)));
-    return JavaCommand.buildCommand(
-        javaOptions,
-        MAIN_CLASS,
-        List.of(
-            "worker",
-            "--server=" + Joiner.on(',').join(nearestFirstUrls),
-            "--region=" + layout.getConfiguredRegion(host)));
+    var arguments = new ArrayList<String>();
+    arguments.add(layout.spec().typedTasks() ? "trip-worker" : "worker");
+    arguments.add("--server=" + Joiner.on(',').join(nearestFirstUrls));
+    arguments.add("--region=" + layout.getConfiguredRegion(host));
+    if (layout.spec().secure()) {
+      arguments.add("--ca-file=" + layout.getCredentials().getCaFile());
+      arguments.add("--token-file=" + layout.getCredentials().getTokenFile("worker"));
+    }
+    return JavaCommand.buildCommand(javaOptions, MAIN_CLASS, arguments);
   }
 
   @Override
@@ -86,7 +91,10 @@ public final class BatonSystem implements SystemUnderTest {
 
   @Override
   public TaskClient createClient() {
-    return new BatonHttpClient(Topology.REGIONS.stream().map(layout::listServerUrls).toList());
+    return new BatonHttpClient(
+        Topology.REGIONS.stream().map(layout::listServerUrls).toList(),
+        endpoint,
+        layout.spec().typedTasks() ? TripTask.TASK_TYPE : "plan");
   }
 
   @Override
@@ -99,13 +107,23 @@ public final class BatonSystem implements SystemUnderTest {
     return membership.isMember(host);
   }
 
+  private static ClusterEndpoint createEndpoint(ClusterLayout layout) throws IOException {
+    var endpoint =
+        ClusterEndpoint.of(
+            layout.listHosts().stream().map(host -> layout.getServerUrl(host).toString()).toList());
+    if (!layout.spec().secure()) {
+      return endpoint;
+    }
+    Credentials credentials = layout.getCredentials();
+    return endpoint
+        .withCaFile(credentials.getCaFile())
+        .withToken(Files.readString(credentials.getTokenFile("operator")).strip());
+  }
+
   private Optional<String> fetchPage(HostId host, String path) throws InterruptedException {
-    URI url = layout.getServerUrl(host).resolve(path);
+
     try {
-      HttpResponse<String> response =
-          httpClient.send(
-              HttpRequest.newBuilder(url).timeout(REQUEST_TIMEOUT).build(),
-              HttpResponse.BodyHandlers.ofString());
+      HttpResponse<String> response = operator.sendRequest(host, "GET", path, "", REQUEST_TIMEOUT);
       return response.statusCode() == 200 ? Optional.of(response.body()) : Optional.empty();
     } catch (IOException serverIsDown) {
       return Optional.empty();
@@ -127,10 +145,14 @@ public final class BatonSystem implements SystemUnderTest {
   }
 
   /** Each file has a header that tells providers which region is calling. */
-  private ObjectNode buildConfig(HostId owner) {
+  private ObjectNode buildConfig(HostId owner) throws IOException {
     ObjectNode config = MAPPER.createObjectNode().put("cluster_name", "test");
     config.put("retention", formatDuration(layout.spec().retention()));
-    config.putObject("security").put("mode", "insecure");
+    if (layout.spec().secure()) {
+      config.set("security", layout.getCredentials().readSecuritySection());
+    } else {
+      config.putObject("security").put("mode", "insecure");
+    }
     ArrayNode nodes = config.putArray("nodes");
     for (HostId host : listConfiguredHosts(owner)) {
       nodes
@@ -156,6 +178,9 @@ public final class BatonSystem implements SystemUnderTest {
         .putObject("headers")
         .put("Baton-Test-Region", Integer.toString(Topology.REGIONS.indexOf(region)));
     config.putArray("not_applied_status_codes").add(429).add(503);
+    if (layout.spec().secure()) {
+      config.putObject("tls").put("ca_file", layout.getCredentials().getCaFile().toString());
+    }
     if (provider.deduplicates()) {
       config.putObject("deduplication").put("retention", formatDuration(provider.keyRetention()));
     }

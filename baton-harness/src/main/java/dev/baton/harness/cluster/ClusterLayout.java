@@ -29,7 +29,7 @@ public record ClusterLayout(
   }
 
   public URI getServerUrl(HostId host) {
-    return URI.create("http://%s:%d".formatted(network.getHostAddress(host), host.getFirstPort()));
+    return createUrl(network.getHostAddress(host), host.getFirstPort());
   }
 
   public List<URI> listServerUrls(String region) {
@@ -41,6 +41,14 @@ public record ClusterLayout(
 
   public URI getProviderUrl(ProviderSettings provider) {
     int port = Topology.FIRST_PROVIDER_PORT + providers.indexOf(provider);
-    return URI.create("http://%s:%d".formatted(network.getProviderAddress(), port));
+    return createUrl(network.getProviderAddress(), port);
+  }
+
+  Credentials getCredentials() {
+    return new Credentials(this);
+  }
+
+  private URI createUrl(String address, int port) {
+    return URI.create("%s://%s:%d".formatted(spec.secure() ? "https" : "http", address, port));
   }
 }

@@ -20,6 +20,8 @@ import java.util.Map;
  * @param coresPerRegion the cores to which each region is pinned, if the machine has enough
  * @param pinHosts whether each host gets an equal share of its region's cores
  * @param shiftableClocks whether processes run with the agent that clock faults need
+ * @param secure whether the servers require TLS and tokens, and the providers TLS
+ * @param typedTasks whether the workload runs as typed SDK task code instead of {@code plan} tasks
  * @param serverConfig further top-level keys of the servers' configuration file
  * @param providerConfig further keys for every provider in that file
  */
@@ -31,6 +33,8 @@ public record ClusterSpec(
     boolean pinHosts,
     Disk.Kind disk,
     boolean shiftableClocks,
+    boolean secure,
+    boolean typedTasks,
     Duration retention,
     Map<String, Object> serverConfig,
     Map<String, Object> providerConfig,

@@ -59,6 +59,9 @@ public final class TestCluster {
             Files.isWritable(SHARED_MEMORY) ? SHARED_MEMORY : hostsDirectory, "baton-");
     scope.register(() -> Directories.deleteDirectory(memoryRoot));
 
+    if (layout.spec().secure()) {
+      layout.getCredentials().createFiles();
+    }
     providerProcess = createProviderProcess(layout, cores, seed, recordDirectory);
     scope.register(() -> ManagedProcess.killAll(List.of(providerProcess)));
     providerProcess.start();
@@ -155,7 +158,10 @@ public final class TestCluster {
                 .map(provider -> layout.getProviderUrl(provider).getPort())
                 .toList(),
             seed,
-            recordDirectory)
+            recordDirectory,
+            layout.spec().secure()
+                ? layout.getCredentials().getProviderCertificateDirectory()
+                : null)
         .writeTo(configFile);
     return new ManagedProcess(
         "providers",

@@ -11,6 +11,7 @@ import io.vertx.core.Vertx;
 import io.vertx.core.http.Http2Settings;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.net.PemKeyCertOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -113,11 +114,23 @@ public final class ProviderProcess implements AutoCloseable {
     return Future.all(servers);
   }
 
-  private static HttpServerOptions createServerOptions(SimulatedProvider provider) {
+  private HttpServerOptions createServerOptions(SimulatedProvider provider) {
     int maxStreamCount = provider.getSettings().maxStreamsPerConnection();
-    return new HttpServerOptions()
-        .setInitialSettings(new Http2Settings().setMaxConcurrentStreams(maxStreamCount))
-        .setHttp2ConnectionWindowSize(CONNECTION_WINDOW_BYTES)
-        .setHttp2RstFloodMaxRstFramePerWindow(Integer.MAX_VALUE);
+    var options =
+        new HttpServerOptions()
+            .setInitialSettings(new Http2Settings().setMaxConcurrentStreams(maxStreamCount))
+            .setHttp2ConnectionWindowSize(CONNECTION_WINDOW_BYTES)
+            .setHttp2RstFloodMaxRstFramePerWindow(Integer.MAX_VALUE);
+    Path directory = config.certificateDirectory();
+    if (directory != null) {
+      options
+          .setSsl(true)
+          .setUseAlpn(true)
+          .setKeyCertOptions(
+              new PemKeyCertOptions()
+                  .setCertPath(directory.resolve("node.crt").toString())
+                  .setKeyPath(directory.resolve("node.key").toString()));
+    }
+    return options;
   }
 }

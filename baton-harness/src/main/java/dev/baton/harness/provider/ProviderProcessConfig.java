@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ports one port for each provider; 0 selects a free one
  * @param recordDirectory where events are recorded; null records nothing
+ * @param certificateDirectory holds {@code node.crt} and {@code node.key}; null disables TLS
  */
 public record ProviderProcessConfig(
     String host,
@@ -22,7 +23,8 @@ public record ProviderProcessConfig(
     List<ProviderSettings> providers,
     List<Integer> ports,
     long seed,
-    @Nullable Path recordDirectory) {
+    @Nullable Path recordDirectory,
+    @Nullable Path certificateDirectory) {
   private static final ObjectMapper MAPPER =
       new ObjectMapper().registerModule(new JavaTimeModule());
 

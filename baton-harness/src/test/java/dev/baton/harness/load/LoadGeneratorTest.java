@@ -18,6 +18,7 @@ import dev.baton.harness.report.Report;
 import dev.baton.harness.workload.ProviderSettings;
 import dev.baton.harness.workload.TaskPlan;
 import dev.baton.harness.workload.WorkloadSettings;
+import dev.baton.sdk.ClusterEndpoint;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -141,13 +142,16 @@ class LoadGeneratorTest {
 
   private void runLoad() {
     var config =
-        new ProviderProcessConfig(InMemoryPlanServer.HOST, 0, PROVIDERS, List.of(0), 1, directory);
+        new ProviderProcessConfig(
+            InMemoryPlanServer.HOST, 0, PROVIDERS, List.of(0), 1, directory, null);
     try (var providers = ProviderProcess.start(config);
         var control = new ProviderControl(config.host(), providers.getControlPort());
         var server = new InMemoryPlanServer(providers.getProviderPort(0));
         var client =
             new BatonHttpClient(
-                Stream.of(false, true, true).map(server::startRegion).map(List::of).toList());
+                Stream.of(false, true, true).map(server::startRegion).map(List::of).toList(),
+                ClusterEndpoint.of("http://" + InMemoryPlanServer.HOST),
+                "plan");
         var load = new LoadGenerator(WORKLOAD, PROVIDERS, client, control, directory)) {
       load.start().join();
       await().atMost(TIMEOUT).until(() -> load.getProgress().finishedTaskCount() >= 100);

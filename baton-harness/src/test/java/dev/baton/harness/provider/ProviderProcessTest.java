@@ -54,7 +54,7 @@ class ProviderProcessTest {
     providers =
         ProviderProcess.start(
             new ProviderProcessConfig(
-                HOST, 0, List.of(reliable, lossy), List.of(0, 0), 1, directory));
+                HOST, 0, List.of(reliable, lossy), List.of(0, 0), 1, directory, null));
   }
 
   @AfterEach

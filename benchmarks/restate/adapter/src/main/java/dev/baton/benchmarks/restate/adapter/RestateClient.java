@@ -34,7 +34,8 @@ final class RestateClient implements TaskClient {
 
   @Override
   public Request<Void> startTask(int taskIndex, TaskPlan plan, IntFunction<CallRequest> calls) {
-    return createSend(taskIndex, "run", () -> BatonJson.formatStart(taskIndex, plan, calls));
+    return createSend(
+        taskIndex, "run", () -> BatonJson.formatStart("plan", taskIndex, plan, calls));
   }
 
   @Override
