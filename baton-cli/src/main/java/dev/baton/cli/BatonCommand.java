@@ -8,6 +8,7 @@ import dev.baton.cli.client.ProviderCommand;
 import dev.baton.cli.client.TaskCommand;
 import dev.baton.cli.harness.DemoCommand;
 import dev.baton.cli.harness.DevCommand;
+import dev.baton.cli.harness.DistributedTestCommand;
 import dev.baton.cli.harness.FaultTestCommand;
 import dev.baton.cli.harness.TripWorkerCommand;
 import dev.baton.protocol.Durations;
@@ -30,6 +31,7 @@ import picocli.CommandLine.ScopeType;
       DevCommand.class,
       FaultTestCommand.class,
       TripWorkerCommand.class,
+      DistributedTestCommand.class,
       ServerCommand.class,
       WorkerCommand.class,
       TaskCommand.class,

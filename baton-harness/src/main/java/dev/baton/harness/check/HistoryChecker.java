@@ -9,8 +9,8 @@ import dev.baton.harness.record.Event;
 import dev.baton.harness.record.Event.HarnessLagged;
 import dev.baton.harness.record.EventIndex;
 import dev.baton.harness.record.LagMonitor;
+import dev.baton.harness.record.Recording;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -64,8 +64,8 @@ public final class HistoryChecker {
     measurer = new TaskMeasurer(run, timeline, exposureRules);
   }
 
-  public static Result checkRun(RunDescription run, Path recordDirectory) throws IOException {
-    try (var index = new EventIndex(recordDirectory)) {
+  public static Result checkRun(RunDescription run, List<Recording> recordings) throws IOException {
+    try (var index = new EventIndex(recordings)) {
       return new HistoryChecker(run, index).checkAllTasks();
     }
   }
@@ -84,7 +84,11 @@ public final class HistoryChecker {
   }
 
   private void checkTask(Result result, int taskIndex) {
-    var task = new TaskHistory(index.readEvents(taskIndex), run);
+    List<Event> events = index.readEvents(taskIndex);
+    if (events.isEmpty()) {
+      return; // The load generator of this index started fewer tasks than another.
+    }
+    var task = new TaskHistory(events, run);
     checks.forEach(check -> check.checkTask(task, result.findings()));
     measurer.measureTask(task, result.measurements());
   }

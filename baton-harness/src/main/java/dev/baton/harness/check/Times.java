@@ -1,5 +1,8 @@
 package dev.baton.harness.check;
 
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+
 /** Constants and arithmetic for {@link System#nanoTime} readings. */
 public final class Times {
   /** The time of something that did not happen. Adding a duration to it does not overflow. */
@@ -15,6 +18,10 @@ public final class Times {
 
   public static boolean hasHappened(long timeNanos) {
     return timeNanos < NEVER;
+  }
+
+  public static long toEpochNanos(Instant time) {
+    return ChronoUnit.NANOS.between(Instant.EPOCH, time);
   }
 
   public static double computeSeconds(long fromNanos, long toNanos) {

@@ -40,8 +40,9 @@ public record ClusterLayout(
   }
 
   public URI getProviderUrl(ProviderSettings provider) {
-    int port = Topology.FIRST_PROVIDER_PORT + providers.indexOf(provider);
-    return createUrl(network.getProviderAddress(), port);
+    int providerIndex = providers.indexOf(provider);
+    return createUrl(
+        network.getProviderAddress(providerIndex), Topology.FIRST_PROVIDER_PORT + providerIndex);
   }
 
   Credentials getCredentials() {

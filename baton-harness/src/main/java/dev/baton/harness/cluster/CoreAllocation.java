@@ -87,10 +87,13 @@ public record CoreAllocation(List<Integer> cores, ClusterSpec spec) {
         Joiner.on(',').join(isPinned() ? cores.subList(fromIndex, toIndex) : cores));
   }
 
+  /** Returns the file with the JVM options that bin/baton gives servers and workers. */
+  public static Optional<String> findDefaultOptionsFile() {
+    return Optional.ofNullable(System.getProperty(OPTIONS_FILE_PROPERTY));
+  }
+
   private Optional<String> findOptionsFile() {
-    return isPinned()
-        ? Optional.ofNullable(System.getProperty(OPTIONS_FILE_PROPERTY))
-        : Optional.empty();
+    return isPinned() ? findDefaultOptionsFile() : Optional.empty();
   }
 
   private List<String> getProductJavaOptions(double maxHeapPercent, List<String> userOptions) {

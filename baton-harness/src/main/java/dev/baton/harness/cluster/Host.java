@@ -53,14 +53,14 @@ public final class Host implements AutoCloseable {
     Path logDirectory = layout.directory().getLogDirectory();
     processes.add(
         new ManagedProcess(
-            "server-" + id.getName(),
+            id.getServerName(),
             Commands.joinWords(prefix, serverCommand),
             system.buildServerEnvironment(memoryDirectory),
             logDirectory));
     for (int number = 1; number <= layout.spec().workersPerServer(); number++) {
       processes.add(
           new ManagedProcess(
-              "worker-%s-%d".formatted(id.getName(), number),
+              id.getWorkerName(number),
               Commands.joinWords(prefix, workerCommand),
               Map.of(),
               logDirectory));

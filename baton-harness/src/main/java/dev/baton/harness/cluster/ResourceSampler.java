@@ -9,8 +9,7 @@ import dev.baton.harness.disk.Disk;
 import dev.baton.harness.system.ManagedProcess;
 import dev.baton.harness.system.ProcessStatus;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.function.Consumer;
 
 /** Collects the CPU time, resident memory and disk use of a cluster's processes. */
 public final class ResourceSampler {
@@ -21,28 +20,35 @@ public final class ResourceSampler {
       CacheBuilder.newBuilder()
           .expireAfterWrite(DISK_SAMPLE_INTERVAL)
           .build(CacheLoader.from(Disk::measureUsedBytes));
-  private final TestCluster cluster;
-  private final List<ResourceSample> samples = new ArrayList<>();
+  private final Consumer<ResourceSample> recorder;
 
-  public ResourceSampler(TestCluster cluster) {
-    this.cluster = cluster;
+  public ResourceSampler(Consumer<ResourceSample> recorder) {
+    this.recorder = recorder;
   }
 
-  public void sampleProcesses() {
+  public void sampleCluster(TestCluster cluster) {
     for (Host host : cluster.getHosts()) {
-      sampleProcess(Role.SERVER, host.getServer(), usedBytesByDisk.getUnchecked(host.getDisk()));
-      host.getWorkers().forEach(worker -> sampleProcess(Role.WORKER, worker, 0));
+      sampleServer(host.getServer(), host.getDisk());
+      host.getWorkers().forEach(this::sampleWorker);
     }
     sampleProcess(Role.HARNESS, cluster.getProviderProcess(), 0);
-    addSample(Role.HARNESS, "load-generator", ProcessHandle.current(), 0);
+    sampleCurrentProcess("load-generator");
     cluster
         .getNetwork()
         .getForwarder()
         .ifPresent(handle -> addSample(Role.HARNESS, "forwarder", handle, 0));
   }
 
-  public List<ResourceSample> getSamples() {
-    return List.copyOf(samples);
+  public void sampleServer(ManagedProcess server, Disk disk) {
+    sampleProcess(Role.SERVER, server, usedBytesByDisk.getUnchecked(disk));
+  }
+
+  public void sampleWorker(ManagedProcess worker) {
+    sampleProcess(Role.WORKER, worker, 0);
+  }
+
+  public void sampleCurrentProcess(String name) {
+    addSample(Role.HARNESS, name, ProcessHandle.current(), 0);
   }
 
   private void sampleProcess(Role role, ManagedProcess process, long diskBytes) {
@@ -64,6 +70,6 @@ public final class ResourceSampler {
                     cpuTime.toNanos(),
                     residentBytes,
                     diskBytes))
-        .ifPresent(samples::add);
+        .ifPresent(recorder);
   }
 }

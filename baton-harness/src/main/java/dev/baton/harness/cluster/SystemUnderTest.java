@@ -3,6 +3,7 @@ package dev.baton.harness.cluster;
 import dev.baton.harness.check.RunDescription;
 import dev.baton.harness.client.TaskClient;
 import dev.baton.harness.network.HostId;
+import dev.baton.harness.record.Recording;
 import dev.baton.harness.report.Report;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,8 +17,8 @@ public interface SystemUnderTest {
     /** Writes the system's configuration. */
     SystemUnderTest createSystem(ClusterLayout layout) throws IOException;
 
-    default Report createReport(RunDescription run, Path recordDirectory) throws IOException {
-      return Report.create(run, recordDirectory);
+    default Report createReport(RunDescription run, List<Recording> recordings) throws IOException {
+      return Report.create(run, recordings);
     }
   }
 

@@ -137,6 +137,10 @@ public final class TestCluster {
         .forEach(ManagedProcess::checkNoUnexpectedExit);
   }
 
+  public void checkFreeSpace() {
+    layout.directory().checkFreeSpace();
+  }
+
   /** Stops the providers, which completes their records. */
   public void stopProviders() throws InterruptedException {
     providerProcess.terminate(PROVIDER_TIMEOUT);

@@ -28,6 +28,7 @@ final class ListingPoller {
   private final Consumer<Event> recorder;
   private final SimulatedOperator operator;
   private final Duration operatorDelay;
+  private final LoadShare share;
   private final Map<CallId, Long> listedNanosByCall = new HashMap<>();
   private final Set<CallId> reviewedCalls = new HashSet<>();
   private final Set<CallId> callsOfCurrentPoll = new HashSet<>();
@@ -39,13 +40,15 @@ final class ListingPoller {
       RequestSender sender,
       Consumer<Event> recorder,
       SimulatedOperator operator,
-      Duration operatorDelay) {
+      Duration operatorDelay,
+      LoadShare share) {
     this.thread = thread;
     this.client = client;
     this.sender = sender;
     this.recorder = recorder;
     this.operator = operator;
     this.operatorDelay = operatorDelay;
+    this.share = share;
   }
 
   int getListedCount() {
@@ -85,6 +88,9 @@ final class ListingPoller {
   private void handleEffect(UnresolvedEffect effect, long nowNanos) {
     CallId call = effect.call();
     callsOfCurrentPoll.add(call);
+    if (!share.ownsTask(call.taskIndex())) {
+      return;
+    }
     Long listedNanos = listedNanosByCall.putIfAbsent(call, nowNanos);
     if (listedNanos == null) {
       recorder.accept(

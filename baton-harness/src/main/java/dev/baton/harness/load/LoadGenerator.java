@@ -50,7 +50,8 @@ public final class LoadGenerator implements AutoCloseable {
       List<ProviderSettings> providers,
       TaskClient client,
       ProviderControl providerControl,
-      Path recordDirectory) {
+      Path recordDirectory,
+      LoadShare share) {
     this.settings = settings;
     this.providers = providers;
     providerEvents = new EventTailer(recordDirectory, Component.PROVIDERS);
@@ -59,11 +60,12 @@ public final class LoadGenerator implements AutoCloseable {
     statusReader =
         new StatusReader(client, sender, liveTasks, recorder, settings.startsPerSecond());
     driver = new TaskDriver(thread, client, sender, statusReader, liveTasks);
-    starter = new TaskStarter(settings, providers, client, sender, driver, recorder);
+    starter = new TaskStarter(settings, providers, client, sender, driver, recorder, share);
     var operator =
         new SimulatedOperator(providers, providerControl, thread, client, sender, driver);
     listingPoller =
-        new ListingPoller(thread, client, sender, recorder, operator, settings.operatorDelay());
+        new ListingPoller(
+            thread, client, sender, recorder, operator, settings.operatorDelay(), share);
   }
 
   /** Starts the load. The future completes when the preload has been acknowledged. */

@@ -27,6 +27,7 @@ final class TaskStarter {
   private final RequestSender sender;
   private final TaskDriver driver;
   private final Consumer<Event> recorder;
+  private final LoadShare share;
   private int taskCount;
 
   TaskStarter(
@@ -35,7 +36,8 @@ final class TaskStarter {
       TaskClient client,
       RequestSender sender,
       TaskDriver driver,
-      Consumer<Event> recorder) {
+      Consumer<Event> recorder,
+      LoadShare share) {
     this.seed = settings.seed();
     this.requestTemplate = new PayloadTemplate(settings.requestBytes());
     this.providers = providers;
@@ -43,10 +45,11 @@ final class TaskStarter {
     this.sender = sender;
     this.driver = driver;
     this.recorder = recorder;
+    this.share = share;
   }
 
   LiveTask createTask(TaskPlan plan, TaskOrigin origin, int regionIndex, long scheduledNanos) {
-    var task = new LiveTask(taskCount++, regionIndex, plan);
+    var task = new LiveTask(share.computeTaskIndex(taskCount++), regionIndex, plan);
     recorder.accept(new TaskPlanned(task.taskIndex, scheduledNanos, origin, plan));
     driver.addTask(task);
     return task;

@@ -6,6 +6,14 @@ public record HostId(String region, int number) {
     return region + number;
   }
 
+  public String getServerName() {
+    return "server-" + getName();
+  }
+
+  public String getWorkerName(int workerNumber) {
+    return "worker-%s-%d".formatted(getName(), workerNumber);
+  }
+
   /** Returns the first of ten ports that no other host uses: 7100 for a1, 7210 for b2. */
   public int getFirstPort() {
     return 7100 + 100 * Topology.REGIONS.indexOf(region) + 10 * (number - 1);

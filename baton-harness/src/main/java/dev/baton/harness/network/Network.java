@@ -10,6 +10,10 @@ public interface Network extends AutoCloseable {
   /** Returns the address of the calling process, which the providers share. */
   String getProviderAddress();
 
+  default String getProviderAddress(int providerIndex) {
+    return getProviderAddress();
+  }
+
   /** Returns the words that make the command after them run on the host's network. */
   List<String> getCommandPrefix(HostId host);
 

@@ -1,13 +1,20 @@
 package dev.baton.harness.provider;
 
 import com.google.common.base.Enums;
+import dev.baton.harness.check.Times;
 import dev.baton.harness.record.Event;
 import io.vertx.core.Handler;
 import io.vertx.core.http.HttpServerRequest;
+import java.time.Instant;
 import java.util.List;
 
 /** Serves the requests of {@link ProviderControl}. */
-record ControlEndpoint(List<SimulatedProvider> providers) implements Handler<HttpServerRequest> {
+record ControlEndpoint(List<SimulatedProvider> providers, long epochOffsetNanos)
+    implements Handler<HttpServerRequest> {
+  ControlEndpoint(List<SimulatedProvider> providers) {
+    this(providers, Times.toEpochNanos(Instant.now()) - System.nanoTime());
+  }
+
   @Override
   public void handle(HttpServerRequest request) {
     String name = request.getParam("provider", "");
@@ -20,6 +27,8 @@ record ControlEndpoint(List<SimulatedProvider> providers) implements Handler<Htt
             .orElse(null);
     if (request.path().equals(ProviderControl.READY_PATH)) {
       request.response().end();
+    } else if (request.path().equals(ProviderControl.CLOCK_PATH)) {
+      request.response().end(Long.toString(System.nanoTime() + epochOffsetNanos));
     } else if (provider == null) {
       JsonReplies.sendError(request.response(), 400, "Unknown provider=" + name);
     } else if (request.path().equals(ProviderControl.CONDITION_PATH) && condition.isPresent()) {

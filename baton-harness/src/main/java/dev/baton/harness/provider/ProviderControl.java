@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** The client of a {@link ProviderProcess}'s control endpoint. */
 public final class ProviderControl implements AutoCloseable {
   static final String READY_PATH = "/ready";
+  static final String CLOCK_PATH = "/clock";
   static final String CONDITION_PATH = "/condition";
   static final String INQUIRY_PATH = "/inquiry";
 
@@ -47,6 +48,11 @@ public final class ProviderControl implements AutoCloseable {
         "The providers at %s are not ready after timeout=%s",
         baseUri,
         timeout);
+  }
+
+  /** Reads the process's monotonic clock, which counts from the Unix epoch. */
+  public long readClockNanos() {
+    return Long.parseLong(sendRequest(CLOCK_PATH).join().body());
   }
 
   public void setCondition(String provider, ProviderCondition condition) {

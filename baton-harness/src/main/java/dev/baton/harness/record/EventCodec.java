@@ -99,8 +99,11 @@ final class EventCodec {
     out.putShort(start, (short) (out.position() - start));
   }
 
-  /** Reads the frame at the position of {@code in}. Java evaluates arguments from left to right. */
-  static Event readFrame(ByteBuffer in) {
+  /**
+   * Reads the frame at the position of {@code in}, and adds {@code offsetNanos} to its times. Java
+   * evaluates arguments from left to right.
+   */
+  static Event readFrame(ByteBuffer in, long offsetNanos) {
     int taskIndex = in.position(in.position() + TASK_INDEX_OFFSET).getInt();
     byte tag = in.get();
     return switch (tag) {
@@ -108,7 +111,7 @@ final class EventCodec {
           new CallArrived(
               taskIndex,
               in.get(),
-              in.getLong(),
+              in.getLong() + offsetNanos,
               in.get(),
               in.getLong(),
               in.getLong(),
@@ -120,39 +123,45 @@ final class EventCodec {
           new CallEnded(
               taskIndex,
               in.get(),
-              in.getLong(),
+              in.getLong() + offsetNanos,
               in.get(),
-              in.getLong(),
+              in.getLong() + offsetNanos,
               readEnum(Ending.values(), in));
       case STATUS_QUERIED ->
           new StatusQueried(
               taskIndex,
               in.get(),
-              in.getLong(),
+              in.getLong() + offsetNanos,
               in.get(),
               in.get(),
               readEnum(QueryAnswer.values(), in));
       case TASK_PLANNED ->
           new TaskPlanned(
-              taskIndex, in.getLong(), readEnum(TaskOrigin.values(), in), TaskPlan.readFrom(in));
+              taskIndex,
+              in.getLong() + offsetNanos,
+              readEnum(TaskOrigin.values(), in),
+              TaskPlan.readFrom(in));
       case WRITE_ATTEMPTED ->
           new WriteAttempted(
               taskIndex,
               in.get(),
               readEnum(WriteKind.values(), in),
               in.get(),
-              in.getLong(),
-              in.getLong(),
+              in.getLong() + offsetNanos,
+              in.getLong() + offsetNanos,
               readEnum(ReplyCode.values(), in));
-      case STATUS_READ -> readStatusRead(taskIndex, in);
-      case FINAL_STATUS_READ -> new FinalStatusRead(readStatusRead(taskIndex, in), readSteps(in));
+      case STATUS_READ -> readStatusRead(taskIndex, in, offsetNanos);
+      case FINAL_STATUS_READ ->
+          new FinalStatusRead(readStatusRead(taskIndex, in, offsetNanos), readSteps(in));
       case LISTING_CHANGED ->
-          new ListingChanged(taskIndex, in.get(), in.getLong(), in.get() != 0, readText(in));
-      case LISTING_READ -> new ListingRead(in.getLong(), in.getInt());
-      case SIGNAL_BURST_STARTED -> new SignalBurstStarted(in.getLong());
+          new ListingChanged(
+              taskIndex, in.get(), in.getLong() + offsetNanos, in.get() != 0, readText(in));
+      case LISTING_READ -> new ListingRead(in.getLong() + offsetNanos, in.getInt());
+      case SIGNAL_BURST_STARTED -> new SignalBurstStarted(in.getLong() + offsetNanos);
       case HARNESS_LAGGED ->
-          new HarnessLagged(in.getLong(), readEnum(Component.values(), in), in.getLong());
-      case REQUESTS_OMITTED -> new RequestsOmitted(in.getLong(), in.getInt());
+          new HarnessLagged(
+              in.getLong() + offsetNanos, readEnum(Component.values(), in), in.getLong());
+      case REQUESTS_OMITTED -> new RequestsOmitted(in.getLong() + offsetNanos, in.getInt());
       default -> throw new IllegalStateException("Corrupt event file: unknown tag=" + tag);
     };
   }
@@ -166,13 +175,13 @@ final class EventCodec {
     out.putLong(summary.resultChecksum());
   }
 
-  private static StatusRead readStatusRead(int taskIndex, ByteBuffer in) {
+  private static StatusRead readStatusRead(int taskIndex, ByteBuffer in, long offsetNanos) {
     return new StatusRead(
         taskIndex,
         in.get(),
-        in.getLong(),
-        in.getLong(),
-        in.getLong(),
+        in.getLong() + offsetNanos,
+        in.getLong() + offsetNanos,
+        in.getLong() + offsetNanos,
         new StatusSummary(
             readEnum(StatusSummary.State.values(), in),
             in.getLong(),

@@ -1,5 +1,6 @@
 package dev.baton.harness.record;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.ByteOrder.BIG_ENDIAN;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -9,7 +10,6 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.channels.FileChannel;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -28,10 +28,13 @@ public final class EventIndex implements AutoCloseable {
   private final Arena arena = Arena.ofShared();
   private final List<IndexedFile> files = new ArrayList<>();
 
-  public EventIndex(Path recordDirectory) throws IOException {
-    for (Component component : Component.values()) {
-      try (var file = FileChannel.open(component.resolveFile(recordDirectory))) {
-        files.add(new IndexedFile(file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena)));
+  public EventIndex(List<Recording> recordings) throws IOException {
+    for (Recording recording : recordings) {
+      for (Component component : Component.values()) {
+        try (var file = FileChannel.open(component.resolveFile(recording.directory()))) {
+          MemorySegment contents = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena);
+          files.add(new IndexedFile(contents, recording.clockOffsetNanos()));
+        }
       }
     }
   }
@@ -57,14 +60,21 @@ public final class EventIndex implements AutoCloseable {
   /** Links the frames of each task into a list, from its last frame to its first. */
   private static final class IndexedFile {
     private final MemorySegment contents;
+    private final long clockOffsetNanos;
     private final LongArrayList frameOffsets = new LongArrayList();
     private final IntArrayList previousFrames = new IntArrayList();
     // Indexed by the task index plus one, so that NO_TASK has a list too.
     private final IntArrayList lastFrames = new IntArrayList();
 
-    IndexedFile(MemorySegment contents) {
+    IndexedFile(MemorySegment contents, long clockOffsetNanos) {
       this.contents = contents;
+      this.clockOffsetNanos = clockOffsetNanos;
       for (long offset = 0; offset < contents.byteSize(); offset += contents.get(LENGTH, offset)) {
+        long remainingBytes = contents.byteSize() - offset;
+        checkState(
+            remainingBytes >= Short.BYTES && remainingBytes >= contents.get(LENGTH, offset),
+            "An event file ends in a partial record at offset=%s: its disk was full or its writer was killed",
+            offset);
         int listIndex = contents.get(TASK_INDEX, offset + EventCodec.TASK_INDEX_OFFSET) + 1;
         while (lastFrames.size() <= listIndex) {
           lastFrames.add(NO_FRAME);
@@ -79,7 +89,7 @@ public final class EventIndex implements AutoCloseable {
       for (; frame != NO_FRAME; frame = previousFrames.getInt(frame)) {
         long offset = frameOffsets.getLong(frame);
         MemorySegment slice = contents.asSlice(offset, contents.get(LENGTH, offset));
-        events.add(EventCodec.readFrame(slice.asByteBuffer()));
+        events.add(EventCodec.readFrame(slice.asByteBuffer(), clockOffsetNanos));
       }
     }
   }

@@ -27,7 +27,7 @@ public final class EventTailer implements AutoCloseable {
         buffer.flip();
         while (buffer.remaining() >= Short.BYTES
             && buffer.remaining() >= buffer.getShort(buffer.position())) {
-          consumer.accept(EventCodec.readFrame(buffer));
+          consumer.accept(EventCodec.readFrame(buffer, 0));
         }
         buffer.compact();
       }

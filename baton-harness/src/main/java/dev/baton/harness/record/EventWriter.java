@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Appends events to a file from any thread. A background thread writes one buffer while callers
@@ -27,6 +28,7 @@ public final class EventWriter implements Consumer<Event>, AutoCloseable {
   private final Object flushLock = new Object();
   private ByteBuffer activeBuffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
   private ByteBuffer spareBuffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
+  private @Nullable IOException writeFailure;
   private final Service flusher =
       new AbstractScheduledService() {
         @Override
@@ -91,11 +93,15 @@ public final class EventWriter implements Consumer<Event>, AutoCloseable {
     synchronized (flushLock) {
       ByteBuffer frames = swapBuffers();
       try {
-        while (frames.hasRemaining()) {
+        // Frames that follow a partial one could not be decoded, so the first failure is final.
+        while (writeFailure == null && frames.hasRemaining()) {
           file.write(frames);
         }
       } catch (IOException e) {
-        throw new UncheckedIOException(e);
+        writeFailure = e;
+      }
+      if (writeFailure != null) {
+        throw new UncheckedIOException("Cannot write the event records", writeFailure);
       }
     }
   }

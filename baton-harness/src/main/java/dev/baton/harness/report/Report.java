@@ -11,6 +11,7 @@ import dev.baton.harness.check.Rule;
 import dev.baton.harness.check.RunDescription;
 import dev.baton.harness.check.TaskExample;
 import dev.baton.harness.check.ViolationGroup;
+import dev.baton.harness.record.Recording;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,8 +45,8 @@ public record Report(
       List<TaskExample> examples) {}
 
   /** Checks the records of a run. The load generator and the providers must have been closed. */
-  public static Report create(RunDescription run, Path recordDirectory) throws IOException {
-    Report report = createWithFigures(run, recordDirectory, EnumSet.allOf(Rule.class));
+  public static Report create(RunDescription run, List<Recording> recordings) throws IOException {
+    Report report = createWithFigures(run, recordings, EnumSet.allOf(Rule.class));
     boolean safe =
         report.rules.stream()
             .noneMatch(rule -> rule.rule().isSafetyRule() && rule.violationCount() > 0);
@@ -54,8 +55,9 @@ public record Report(
 
   /** Reports on a system that Baton is compared with. It has figures even if it violates a rule. */
   public static Report createWithFigures(
-      RunDescription run, Path recordDirectory, Set<Rule> applicableRules) throws IOException {
-    HistoryChecker.Result result = HistoryChecker.checkRun(run, recordDirectory);
+      RunDescription run, List<Recording> recordings, Set<Rule> applicableRules)
+      throws IOException {
+    HistoryChecker.Result result = HistoryChecker.checkRun(run, recordings);
     Findings findings = result.findings();
     Figures figures = new FigureCalculator(run, result).computeFigures();
     List<String> failures = Verdict.listFailures(run, result, figures, applicableRules);

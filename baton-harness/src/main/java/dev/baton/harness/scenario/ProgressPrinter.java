@@ -5,7 +5,7 @@ import java.io.PrintStream;
 import java.time.Duration;
 
 /** Prints a run's live progress as table rows, with its events between them. */
-final class ProgressPrinter {
+public final class ProgressPrinter {
   private static final int MAX_ROWS_PER_DURATION = 120;
   private static final double NANOS_PER_SECOND = 1e9;
 
@@ -15,17 +15,17 @@ final class ProgressPrinter {
   private long lastRowNanos = startNanos;
   private long lastCallCount;
 
-  ProgressPrinter(PrintStream output, Duration runDuration) {
+  public ProgressPrinter(PrintStream output, Duration runDuration) {
     this.output = output;
     minIntervalNanos = runDuration.toNanos() / MAX_ROWS_PER_DURATION;
     output.printf("%n  time  calls/s  live tasks  finished  overdue  unresolved  refused%n");
   }
 
-  void printEvent(String text) {
+  public void printEvent(String text) {
     output.printf("%5.0fs  -- %s%n", getSecondsSince(startNanos), text);
   }
 
-  void printProgress(LoadProgress progress) {
+  public void printProgress(LoadProgress progress) {
     if (System.nanoTime() - lastRowNanos < minIntervalNanos) {
       return;
     }

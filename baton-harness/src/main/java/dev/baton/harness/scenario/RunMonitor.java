@@ -39,8 +39,9 @@ final class RunMonitor {
         return future.get(nextTickNanos - System.nanoTime(), NANOSECONDS);
       } catch (TimeoutException stillRunning) {
         nextTickNanos += SECONDS.toNanos(1);
+        cluster.checkFreeSpace();
         cluster.checkProcesses();
-        sampler.sampleProcesses();
+        sampler.sampleCluster(cluster);
         progress.printProgress(load.getProgress());
       }
     }

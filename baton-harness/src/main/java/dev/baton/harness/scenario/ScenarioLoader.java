@@ -27,7 +27,7 @@ import java.time.Duration;
 import java.util.List;
 
 /** Reads scenario files. */
-final class ScenarioLoader {
+public final class ScenarioLoader {
   private static final int MAX_BASE_DEPTH = 8;
   private static final YAMLMapper MAPPER =
       YAMLMapper.builder()
@@ -43,7 +43,7 @@ final class ScenarioLoader {
   /**
    * Throws {@link IllegalArgumentException}, naming the file and key, if the scenario is invalid.
    */
-  static Scenario loadScenario(URI location, ScenarioOverrides overrides) {
+  public static Scenario loadScenario(URI location, ScenarioOverrides overrides) {
     try {
       ObjectNode tree = readTree(location, 0);
       for (var setting : overrides.settings().entrySet()) {

@@ -16,6 +16,7 @@ import dev.baton.harness.network.LoopbackNetwork;
 import dev.baton.harness.network.NamespaceNetwork;
 import dev.baton.harness.network.Network;
 import dev.baton.harness.network.Topology;
+import dev.baton.harness.record.Recording;
 import dev.baton.harness.report.Report;
 import dev.baton.harness.system.ResourceScope;
 import dev.baton.harness.system.Sandbox;
@@ -47,7 +48,9 @@ public final class ScenarioMain {
     boolean passed = false;
     try {
       RunDescription run = runOnCluster(request, directory, Boolean.parseBoolean(arguments[1]));
-      Report report = SYSTEM_FACTORY.createReport(run, directory.getRecordDirectory());
+      Report report =
+          SYSTEM_FACTORY.createReport(
+              run, List.of(new Recording(directory.getRecordDirectory(), 0)));
       publishReport(report, request, directory);
       passed = report.passed();
     } catch (IOException | InterruptedException | ExecutionException | RuntimeException failure) {

@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.ListeningExecutorService;
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.baton.harness.check.FaultEvent;
+import dev.baton.harness.check.ResourceSample;
 import dev.baton.harness.check.RunDescription;
 import dev.baton.harness.client.TaskClient;
 import dev.baton.harness.cluster.Host;
@@ -16,6 +17,7 @@ import dev.baton.harness.fault.FaultContext;
 import dev.baton.harness.fault.FaultExecution;
 import dev.baton.harness.fault.ScheduledFault;
 import dev.baton.harness.load.LoadGenerator;
+import dev.baton.harness.load.LoadShare;
 import dev.baton.harness.network.Topology;
 import dev.baton.harness.system.ResourceScope;
 import java.io.IOException;
@@ -32,7 +34,7 @@ final class ScenarioRunner {
   private final Scenario scenario;
   private final TestCluster cluster;
   private final LoadGenerator load;
-  private final ResourceSampler sampler;
+  private final List<ResourceSample> samples = new ArrayList<>();
   private final ProgressPrinter progress;
   private final ListeningExecutorService executor =
       MoreExecutors.listeningDecorator(Executors.newCachedThreadPool());
@@ -50,12 +52,13 @@ final class ScenarioRunner {
             scenario.providers(),
             client,
             cluster.getProviderControl(),
-            recordDirectory);
+            recordDirectory,
+            LoadShare.WHOLE);
     scope.register(load);
     scope.register(executor::shutdownNow);
-    sampler = new ResourceSampler(cluster);
+
     progress = new ProgressPrinter(System.out, scenario.duration());
-    monitor = new RunMonitor(cluster, load, sampler, progress);
+    monitor = new RunMonitor(cluster, load, new ResourceSampler(samples::add), progress);
   }
 
   RunDescription runScenario(RunRequest request) throws InterruptedException, ExecutionException {
@@ -88,7 +91,7 @@ final class ScenarioRunner {
         startNanos,
         endNanos,
         faultEvents,
-        sampler.getSamples(),
+        samples,
         staleRefusalCount,
         scenario.expect());
   }

@@ -77,8 +77,12 @@ public record ProviderSettings(
 
   /** Returns these settings with the status-query cap multiplied by {@code factor}. */
   public ProviderSettings withScale(double factor) {
+    return withNameAndScale(name, factor);
+  }
+
+  public ProviderSettings withNameAndScale(String newName, double factor) {
     return new ProviderSettings(
-        name,
+        newName,
         callShare,
         deduplicates,
         keyRetention,

@@ -16,6 +16,7 @@ import dev.baton.harness.record.Event.TaskPlanned;
 import dev.baton.harness.record.Event.WriteAttempted;
 import dev.baton.harness.record.Event.WriteKind;
 import dev.baton.harness.record.EventWriter;
+import dev.baton.harness.record.Recording;
 import dev.baton.harness.record.ReplyCode;
 import dev.baton.harness.record.StatusSummary;
 import dev.baton.harness.record.StepStatus;
@@ -56,6 +57,10 @@ public final class HistoryBuilder {
     boolean succeeded = state == StepStatus.State.SUCCEEDED;
     return new StepStatus(
         stepIndex, state, succeeded ? 200 : 0, 100L + stepIndex, succeeded ? 900L + stepIndex : 0);
+  }
+
+  public void skipTaskIndexes(int count) {
+    taskCount += count;
   }
 
   public void addEvent(Event event) {
@@ -104,10 +109,10 @@ public final class HistoryBuilder {
   }
 
   public Report createReport(Path directory, Expectations expectations) throws IOException {
-    return Report.create(writeRun(directory, expectations), directory);
+    return Report.create(writeRun(directory, expectations), List.of(new Recording(directory, 0)));
   }
 
-  RunDescription writeRun(Path directory, Expectations expectations) throws IOException {
+  public RunDescription writeRun(Path directory, Expectations expectations) throws IOException {
     new EventWriter(directory, Component.PROVIDERS).close();
     try (var writer = new EventWriter(directory, Component.CLIENTS)) {
       events.forEach(writer);

@@ -25,11 +25,13 @@ import dev.baton.harness.record.Event.Disposition;
 import dev.baton.harness.record.Event.Ending;
 import dev.baton.harness.record.Event.HarnessLagged;
 import dev.baton.harness.record.Event.WriteKind;
+import dev.baton.harness.record.Recording;
 import dev.baton.harness.record.ReplyCode;
 import dev.baton.harness.record.StepStatus;
 import dev.baton.harness.report.Report;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -148,7 +150,9 @@ class SafetyRulesTest {
 
     Report report =
         Report.createWithFigures(
-            history.writeRun(directory, Expectations.NONE), directory, Set.of(Rule.APPLIED_ONCE));
+            history.writeRun(directory, Expectations.NONE),
+            List.of(new Recording(directory, 0)),
+            Set.of(Rule.APPLIED_ONCE));
 
     assertThat(report.failures()).singleElement().asString().startsWith("P2: 1 violations");
     assertThat(report.rules())

@@ -14,6 +14,7 @@ import dev.baton.harness.client.BatonHttpClient;
 import dev.baton.harness.provider.ProviderControl;
 import dev.baton.harness.provider.ProviderProcess;
 import dev.baton.harness.provider.ProviderProcessConfig;
+import dev.baton.harness.record.Recording;
 import dev.baton.harness.report.Report;
 import dev.baton.harness.workload.ProviderSettings;
 import dev.baton.harness.workload.TaskPlan;
@@ -98,7 +99,7 @@ class LoadGeneratorTest {
                 List.of(),
                 0,
                 Expectations.NONE),
-            directory);
+            List.of(new Recording(directory, 0)));
 
     assertThat(report.failures()).as(report.formatText()).isEmpty();
     assertThat(report.counts())
@@ -152,7 +153,9 @@ class LoadGeneratorTest {
                 Stream.of(false, true, true).map(server::startRegion).map(List::of).toList(),
                 ClusterEndpoint.of("http://" + InMemoryPlanServer.HOST),
                 "plan");
-        var load = new LoadGenerator(WORKLOAD, PROVIDERS, client, control, directory)) {
+        var load =
+            new LoadGenerator(
+                WORKLOAD, PROVIDERS, client, control, directory, new LoadShare(1, 3))) {
       load.start().join();
       await().atMost(TIMEOUT).until(() -> load.getProgress().finishedTaskCount() >= 100);
       load.signalWaitingTasks(OptionalInt.of(1));

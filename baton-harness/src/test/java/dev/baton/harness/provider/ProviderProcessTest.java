@@ -10,6 +10,7 @@ import dev.baton.harness.record.Event.Disposition;
 import dev.baton.harness.record.Event.QueryAnswer;
 import dev.baton.harness.record.EventIndex;
 import dev.baton.harness.record.EventWriter;
+import dev.baton.harness.record.Recording;
 import dev.baton.harness.workload.CallId;
 import dev.baton.harness.workload.ProviderSettings;
 import io.vertx.core.Vertx;
@@ -74,7 +75,7 @@ class ProviderProcessTest {
 
     assertThat(first.statusCode()).isEqualTo(200);
     assertThat(second).isEqualTo(first);
-    try (var index = new EventIndex(createClientFile())) {
+    try (var index = new EventIndex(List.of(new Recording(createClientFile(), 0)))) {
       List<CallArrived> arrivals =
           index.readEvents(7).stream()
               .filter(CallArrived.class::isInstance)

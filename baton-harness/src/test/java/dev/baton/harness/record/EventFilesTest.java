@@ -30,7 +30,7 @@ class EventFilesTest {
           .forEach(taskIndex -> createEvents(taskIndex).forEach(writer));
     }
 
-    try (var index = new EventIndex(directory)) {
+    try (var index = new EventIndex(List.of(new Recording(directory, 0)))) {
       assertThat(index.getTaskCount()).isEqualTo(4);
       for (int taskIndex = 0; taskIndex < 4; taskIndex++) {
         assertThat(index.readEvents(taskIndex)).isEqualTo(createEvents(taskIndex));

@@ -4,10 +4,11 @@ import dev.baton.harness.check.Rule;
 import dev.baton.harness.check.RunDescription;
 import dev.baton.harness.cluster.ClusterLayout;
 import dev.baton.harness.cluster.SystemUnderTest;
+import dev.baton.harness.record.Recording;
 import dev.baton.harness.report.Report;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.EnumSet;
+import java.util.List;
 
 /** Makes Restate the system under test when it is on the harness's class path. */
 public final class RestateFactory implements SystemUnderTest.Factory {
@@ -27,11 +28,11 @@ public final class RestateFactory implements SystemUnderTest.Factory {
   }
 
   @Override
-  public Report createReport(RunDescription run, Path recordDirectory) throws IOException {
+  public Report createReport(RunDescription run, List<Recording> recordings) throws IOException {
     for (Rule rule : INAPPLICABLE_RULES) {
       System.out.printf(
           "Not applicable to Restate: %s %s%n", rule.getPromise(), rule.getStatement());
     }
-    return Report.createWithFigures(run, recordDirectory, EnumSet.complementOf(INAPPLICABLE_RULES));
+    return Report.createWithFigures(run, recordings, EnumSet.complementOf(INAPPLICABLE_RULES));
   }
 }

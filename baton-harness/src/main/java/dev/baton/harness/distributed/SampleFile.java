@@ -1,0 +1,44 @@
+package dev.baton.harness.distributed;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.baton.harness.check.ResourceSample;
+import dev.baton.harness.cluster.RunDirectory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Appends resource samples as JSON lines, in the run's clock, so that a crash loses only the last
+ * ones.
+ */
+record SampleFile(RunDirectory directory, ClockOffset clock) implements Consumer<ResourceSample> {
+  static final String FILE_NAME = "resources.jsonl";
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+
+  @Override
+  public void accept(ResourceSample sample) {
+    ObjectNode line = MAPPER.valueToTree(sample);
+    line.put("timeNanos", sample.timeNanos() + clock.offsetNanos());
+    try {
+      Files.writeString(
+          directory.root().resolve(FILE_NAME),
+          line + "\n",
+          StandardOpenOption.CREATE,
+          StandardOpenOption.APPEND);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static List<ResourceSample> readSamples(Path file) throws IOException {
+    try (var samples =
+        MAPPER.readerFor(ResourceSample.class).<ResourceSample>readValues(file.toFile())) {
+      return samples.readAll();
+    }
+  }
+}
