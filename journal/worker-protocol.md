@@ -27,3 +27,6 @@ session of a worker that is merely behind, and the reload of its tasks would add
 - A frame extends the lease by its transfer time at 10 MB/s. Otherwise loading a 64 MiB history could end every session that tries.
 - A ping timer that fires late reveals a stall of the server, and restarts the lease.
 - The server pauses reading after every 16 MiB until its shard threads have consumed them. The lease does not run meanwhile.
+
+A session to which the server has sent only pings for 5 s gets one ping a second, because 30 servers and 300 workers have 9,000 sessions.
+The loss of such a worker is noticed up to 0.75 s later. See [scale-out.md](scale-out.md).

@@ -17,8 +17,16 @@ final class SessionLease {
   /** Assumes that a worker receives and parses at least 10 MB/s. */
   private static final long TRANSFER_NANOS_PER_BYTE = 100;
 
+  /**
+   * Most sessions of a large cluster carry no task, and get a ping only in every fourth interval.
+   */
+  private static final int IDLE_PING_STRIDE = 4;
+
+  private static final int IDLE_AFTER_INTERVAL_COUNT = 20;
+
+  private long silentIntervalCount;
   private long deadlineNanos;
-  private long lastPingNanos;
+  private long lastIntervalNanos;
   private long lastPing;
   private long lastPong;
 
@@ -28,7 +36,7 @@ final class SessionLease {
   private long pingBeforeLargestFrame;
 
   SessionLease(long nowNanos) {
-    lastPingNanos = nowNanos;
+    lastIntervalNanos = nowNanos;
     restart(nowNanos);
   }
 
@@ -36,12 +44,32 @@ final class SessionLease {
     deadlineNanos = nowNanos + DURATION_NANOS;
   }
 
+  /**
+   * Returns whether this interval needs no ping. The lease does not run while none is unanswered.
+   */
+  boolean trySkipPing(long nowNanos) {
+    silentIntervalCount++;
+    if (silentIntervalCount < IDLE_AFTER_INTERVAL_COUNT
+        || silentIntervalCount % IDLE_PING_STRIDE == 0
+        || lastPong < lastPing) {
+      return false;
+    }
+    lastIntervalNanos = nowNanos;
+    restart(nowNanos);
+    return true;
+  }
+
+  /** Records a message to the worker that is not a ping. */
+  void recordActivity() {
+    silentIntervalCount = 0;
+  }
+
   /** Returns the next ping. A late call reveals a stall of this server, and restarts the lease. */
   long createPing(long nowNanos) {
-    if (nowNanos - lastPingNanos > STALL_THRESHOLD_NANOS) {
+    if (nowNanos - lastIntervalNanos > STALL_THRESHOLD_NANOS) {
       restart(nowNanos);
     }
-    lastPingNanos = nowNanos;
+    lastIntervalNanos = nowNanos;
     return ++lastPing;
   }
 

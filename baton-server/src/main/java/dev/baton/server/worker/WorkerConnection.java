@@ -2,6 +2,7 @@ package dev.baton.server.worker;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.base.Ascii;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -100,6 +101,7 @@ final class WorkerConnection implements WorkerSession {
       lease.restart(System.nanoTime());
       frameWriter.writeNextFragment();
     } else if (!outboundQueue.isEmpty()) {
+      lease.recordActivity();
       startFrame(outboundQueue.removeFrame());
     }
     if (frameWriter.hasRemainingFragments() || !outboundQueue.isEmpty()) {
@@ -176,11 +178,19 @@ final class WorkerConnection implements WorkerSession {
   }
 
   private void scheduleTick() {
-    timerId = context.owner().setTimer(SessionLease.PING_INTERVAL.toMillis(), _ -> tick());
+    // All sessions tick at the same instants, so that they share wake-ups of the event loop.
+    long intervalMillis = SessionLease.PING_INTERVAL.toMillis();
+    long delayMillis =
+        intervalMillis - Math.floorMod(NANOSECONDS.toMillis(System.nanoTime()), intervalMillis);
+    timerId = context.owner().setTimer(delayMillis, _ -> tick());
   }
 
   private void tick() {
     long nowNanos = System.nanoTime();
+    if (!draining && lease.trySkipPing(nowNanos)) {
+      scheduleTick();
+      return;
+    }
     if (isInputPaused()) {
       lease.restart(nowNanos);
     }

@@ -64,6 +64,43 @@ class SessionLeaseTest {
     assertThat(lease.isExpired(nowNanos)).isTrue();
   }
 
+  @Test
+  void pingsIdleSessionOncePerSecondUntilNextMessage() {
+    runAnsweredTicks(20);
+    assertThat(runAnsweredTicks(40)).isEqualTo(10);
+
+    lease.recordActivity();
+
+    assertThat(runAnsweredTicks(20)).isEqualTo(20);
+  }
+
+  @Test
+  void expiresIdleSessionWithUnansweredPing() {
+    runAnsweredTicks(23);
+
+    for (int tick = 0; tick < 7; tick++) {
+      assertThat(lease.trySkipPing(nowNanos)).isFalse();
+      runTicks(1);
+    }
+
+    assertThat(lease.isExpired(nowNanos)).isTrue();
+  }
+
+  /** Returns the number of pings. */
+  private int runAnsweredTicks(int tickCount) {
+    int pingCount = 0;
+    for (int tick = 0; tick < tickCount; tick++) {
+      nowNanos += SessionLease.PING_INTERVAL.toNanos();
+      if (!lease.trySkipPing(nowNanos)) {
+        long ping = lease.createPing(nowNanos);
+        assertThat(lease.isExpired(nowNanos)).isFalse();
+        lease.recordPong(ping, nowNanos);
+        pingCount++;
+      }
+    }
+    return pingCount;
+  }
+
   /** Returns the last ping. */
   private long runTicks(int tickCount) {
     long ping = 0;
