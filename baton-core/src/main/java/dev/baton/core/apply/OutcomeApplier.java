@@ -44,7 +44,7 @@ final class OutcomeApplier {
     OpenStep step = state.getTasks().findOpenStep(report.getStep());
     if (step == null) {
       recordConflict(
-          report.getStep(),
+          findSavedOutcome(report.getStep()),
           report.getResult().getOutcome(),
           EffectConflicted.newBuilder().setResponse(report.getResult().getResponse()));
     }
@@ -78,7 +78,8 @@ final class OutcomeApplier {
         step,
         StepCompleted.newBuilder()
             .setResult(command.getResult())
-            .setAttribution(command.getAttribution()));
+            .setAttribution(command.getAttribution()),
+        state.getTimeMillis());
     return CommandResults.OK;
   }
 
@@ -87,17 +88,17 @@ final class OutcomeApplier {
     EffectSummary saved = findSavedOutcome(report.getStep());
     var event = EffectConflicted.newBuilder().setResponse(report.getResult().getResponse());
     if (report.getResult().getStatus() == ATTEMPT_STATUS_SUCCEEDED) {
-      recordConflict(report.getStep(), OUTCOME_SUCCEEDED, event);
+      recordConflict(saved, OUTCOME_SUCCEEDED, event);
     } else if (saved != null && OpenStep.isFinalDecline(report, saved.getUncertainAttemptsList())) {
-      recordConflict(report.getStep(), OUTCOME_DECLINED, event);
+      recordConflict(saved, OUTCOME_DECLINED, event);
     }
   }
 
   /**
    * Lists a completed effect as conflicted, once, if exactly one of the two outcomes is a success.
    */
-  private void recordConflict(StepId stepId, Outcome lateOutcome, EffectConflicted.Builder event) {
-    EffectSummary saved = findSavedOutcome(stepId);
+  private void recordConflict(
+      @Nullable EffectSummary saved, Outcome lateOutcome, EffectConflicted.Builder event) {
     boolean isLateSuccess = lateOutcome == OUTCOME_SUCCEEDED;
     if (saved == null
         || isLateSuccess == (saved.getSavedOutcome() == OUTCOME_SUCCEEDED)
@@ -111,6 +112,7 @@ final class OutcomeApplier {
             .setLastStatusCode(event.getResponse().getStatusCode())
             .build()
             .toByteArray();
+    StepId stepId = saved.getStep();
     StateTransaction transaction = state.getTransaction();
     transaction.putValue(
         Keyspace.INDEX,
@@ -135,7 +137,7 @@ final class OutcomeApplier {
     // "Not applied" only says that no record was found, which a success supersedes.
     if (result.getOutcome() != OUTCOME_NOT_APPLIED) {
       recordConflict(
-          command.getStep(),
+          saved,
           result.getOutcome(),
           EffectConflicted.newBuilder()
               .setResponse(result.getResponse())

@@ -116,12 +116,8 @@ public final class StepTransitions {
     }
   }
 
-  StepResult completeStep(OpenStep step, StepResult result) {
-    return completeStep(step, StepCompleted.newBuilder().setResult(result));
-  }
-
-  StepResult completeStep(OpenStep step, StepCompleted.Builder completion) {
-    return completeStep(step, completion, state.getTimeMillis());
+  void completeStep(OpenStep step, StepResult result) {
+    completeStep(step, StepCompleted.newBuilder().setResult(result), state.getTimeMillis());
   }
 
   /** Returns the saved result, which lacks the reply's body if the history has no room for it. */

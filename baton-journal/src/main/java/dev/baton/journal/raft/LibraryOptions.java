@@ -57,7 +57,7 @@ final class LibraryOptions extends NodeOptions {
   /** Sets the process-wide properties, which the library reads when its classes are initialized. */
   static void setSystemProperties() {
     // These pools have no queue, and a rejected task stops a replicator or its heartbeats for good.
-    for (String pool : List.of("closure", "internal.closure", "rpc.closure")) {
+    for (String pool : List.of("internal.closure", "rpc.closure")) {
       System.setProperty("jraft." + pool + ".threadpool.size.max", "4096");
     }
     // Thread-local object pools are useless on virtual threads, and can retain 1 GiB each.
