@@ -45,11 +45,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot connect to {{ $labels.provider }}."
       - alert: BatonOverloaded
-        expr: avg_over_time(baton_overloaded[2m]) > 0.5
+        expr: avg_over_time(baton_overloaded[2m]) > 0.5 or ignoring (code) rate(baton_http_errors_total{code="OVERLOADED"}[2m]) > 1
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} refuses new tasks. The 429 reply names the resource."
+          summary: "{{ $labels.instance }} refuses requests. The 429 reply names the resource."
       - alert: BatonCallDelayHigh
         expr: histogram_quantile(0.99, sum by (le) (rate(baton_call_delay_seconds_bucket[5m]))) > 0.25
         for: 10m

@@ -16,6 +16,7 @@ import dev.baton.protocol.CancelTask;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.EffectSummary;
+import dev.baton.protocol.FindEffects;
 import dev.baton.protocol.GetTask;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.ListEffects;
@@ -181,10 +182,14 @@ abstract class ShardFixture {
         Command.newBuilder().setCancelTask(CancelTask.newBuilder().setTaskId(TASK_ID)));
   }
 
+  List<EffectSummary> findEffects(List<String> effectKeys) {
+    var search = FindEffects.newBuilder().addAllEffectKeys(effectKeys);
+    return executeQuery(Query.newBuilder().setFindEffects(search)).getEffects().getEffectsList();
+  }
+
   Command.Builder buildResolution(Outcome outcome) {
     String effectKey = getSnapshot(TASK_ID).getEvents(1).getStepScheduled().getEffectKey();
-    StepId step =
-        executeQuery(Query.newBuilder().setFindEffectKey(effectKey)).getEffect().getStep();
+    StepId step = findEffects(List.of(effectKey)).getFirst().getStep();
     return Command.newBuilder()
         .setResolveEffect(
             ResolveEffect.newBuilder()

@@ -1,17 +1,22 @@
 package dev.baton.core;
 
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
 import static dev.baton.protocol.TaskState.TASK_STATE_COMPLETED;
 import static dev.baton.protocol.TaskState.TASK_STATE_FAILED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.state.StateKeys;
 import dev.baton.protocol.Command;
+import dev.baton.protocol.EffectKeys;
+import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.GetTask;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.ListTasks;
 import dev.baton.protocol.Query;
 import dev.baton.protocol.StartTask;
+import dev.baton.protocol.StepId;
 import dev.baton.protocol.TaskPage;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +36,33 @@ class TaskSearchTest extends ShardFixture {
         changeState(start.getTaskId(), 0, index < 4 ? TASK_STATE_FAILED : TASK_STATE_COMPLETED);
       }
     }
+  }
+
+  @Test
+  void findsOpenAndCompletedEffectsOfSeveralTasksInOneQuery() {
+    startEffect(RecordingGateway.PLAIN).sendAndCompleteWith(ATTEMPT_STATUS_SUCCEEDED);
+    settle();
+    scheduleStep(TASK_ID, 1, buildEffect(RecordingGateway.PLAIN).setName("open"));
+    startTask("archived");
+    scheduleStep("archived", 0, buildEffect(RecordingGateway.PLAIN));
+    gateway.calls.getLast().sendAndCompleteWith(ATTEMPT_STATUS_SUCCEEDED);
+    settle();
+    changeState("archived", 1, TASK_STATE_COMPLETED);
+    List<String> keys = new ArrayList<>();
+    gateway.calls.forEach(call -> keys.add(call.call().effectKey()));
+    keys.add(
+        EffectKeys.deriveKey(
+            "other", StepId.newBuilder().setTaskId(TASK_ID).build(), 0, "unknown"));
+
+    assertThat(findEffects(keys))
+        .extracting(
+            EffectSummary::getEffectKey,
+            effect -> effect.getStep().getTaskId(),
+            effect -> effect.getStep().getStepIndex())
+        .containsExactlyInAnyOrder(
+            tuple(keys.get(0), TASK_ID, 0),
+            tuple(keys.get(1), TASK_ID, 1),
+            tuple(keys.get(2), "archived", 0));
   }
 
   @Test

@@ -141,7 +141,14 @@ public final class BatonServer implements Closeable {
 
     api =
         new HttpApi(
-            new ApiBackend(router, monitor, membershipClient, gateway, workers, metrics),
+            new ApiBackend(
+                router,
+                monitor,
+                membershipClient,
+                gateway,
+                workers,
+                metrics,
+                metrics.getRegistry()),
             config,
             security);
     resources.register(new HttpListener()).startListening(api, node.address());

@@ -19,7 +19,11 @@ public final class ExitCodes {
   public static int convertErrorCode(String code) {
     return switch (code) {
       case "TASK_NOT_FOUND", "EFFECT_NOT_FOUND", "PROVIDER_NOT_FOUND" -> NOT_FOUND;
-      case "TASK_ID_CONFLICT", "SIGNAL_CONFLICT", "OUTCOME_CONFLICT", "INVALID_TASK_STATE" ->
+      case "TASK_ID_CONFLICT",
+          "SIGNAL_CONFLICT",
+          "OUTCOME_CONFLICT",
+          "INVALID_TASK_STATE",
+          "MEMBERSHIP_CONFLICT" ->
           CONFLICT;
       case "UNAUTHENTICATED", "FORBIDDEN" -> ACCESS_DENIED;
       case BatonException.UNAVAILABLE, "NO_QUORUM", "COMMIT_UNKNOWN", "OVERLOADED" -> UNAVAILABLE;

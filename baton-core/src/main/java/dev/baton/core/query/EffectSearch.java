@@ -1,25 +1,34 @@
 package dev.baton.core.query;
 
-import static dev.baton.protocol.ResultCode.RESULT_CODE_EFFECT_NOT_FOUND;
-
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.SetMultimap;
 import dev.baton.core.port.Keyspace;
+import dev.baton.core.port.StateStore;
 import dev.baton.core.state.HistoryReader;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.StateKeys;
 import dev.baton.core.state.Task;
+import dev.baton.core.state.TaskTable;
 import dev.baton.protocol.EffectKeys;
+import dev.baton.protocol.EffectPage;
 import dev.baton.protocol.EffectSummary;
+import dev.baton.protocol.FindEffects;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.StepScheduled;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.Set;
 
-/** Finds an effect among the tasks in its key's slot, of which there is rarely a second. */
+/**
+ * Finds effects among the tasks in their keys' slots. An open effect is found on the heap, and only
+ * a completed one requires the task's history. Each task is examined once, whatever the number of
+ * its keys.
+ */
 final class EffectSearch {
   /** The part of a task's history that existed when the search began. */
   private record Candidate(StepId firstStep, int eventCount) {
@@ -28,57 +37,64 @@ final class EffectSearch {
     }
   }
 
-  private EffectSearch() {}
+  private final StateStore store;
+  private final HistoryReader histories;
+  private final SetMultimap<Integer, String> missingKeysBySlot = LinkedHashMultimap.create();
+  private final ListMultimap<Integer, Candidate> candidatesBySlot = ArrayListMultimap.create();
+  private final EffectPage.Builder effects = EffectPage.newBuilder();
 
-  /** An open effect is found on the heap. Only a completed one requires the task's history. */
-  static Supplier<QueryResult> prepareSearch(ShardState state, String effectKey) {
-    if (!EffectKeys.isWellFormed(effectKey)) {
-      return () -> rejectUnknownEffect(effectKey);
+  EffectSearch(ShardState state, FindEffects query) {
+    store = state.getStore();
+    histories = state.getHistories();
+    query.getEffectKeysList().stream()
+        .filter(EffectKeys::isWellFormed)
+        .forEach(key -> missingKeysBySlot.put(EffectKeys.getSlot(key), key));
+    for (int slot : List.copyOf(missingKeysBySlot.keySet())) {
+      searchOpenSteps(state.getTasks(), slot);
     }
-    byte[] fromKey = StateKeys.encodeSlotPrefix(EffectKeys.getSlot(effectKey));
-    byte[] toKey = StateKeys.computePrefixEnd(fromKey);
-    List<Candidate> candidates = new ArrayList<>();
-    for (Task task : state.getTasks().getLiveTasks().subMap(fromKey, toKey).values()) {
-      for (OpenStep step : task.getOpenSteps()) {
-        if (step.getRecord().getEffectKey().equals(effectKey)) {
-          return QueryPlanner.startResult().setEffect(step.buildSummary())::build;
-        }
-      }
-      candidates.add(new Candidate(task));
-    }
-    return () -> {
-      state
-          .getStore()
-          .scan(
-              Keyspace.INDEX,
-              fromKey,
-              toKey,
-              (key, value) -> candidates.add(new Candidate(Task.parseArchivedTask(value))));
-      return searchHistories(state.getHistories(), candidates, effectKey);
-    };
   }
 
-  private static QueryResult searchHistories(
-      HistoryReader histories, List<Candidate> candidates, String effectKey) {
+  QueryResult readEffects() {
+    List.copyOf(missingKeysBySlot.keySet()).forEach(this::searchHistories);
+    return QueryPlanner.startResult().setEffects(effects).build();
+  }
+
+  private void searchOpenSteps(TaskTable tasks, int slot) {
+    Set<String> missingKeys = missingKeysBySlot.get(slot);
+    byte[] prefix = StateKeys.encodeSlotPrefix(slot);
+    for (Task task :
+        tasks.getLiveTasks().subMap(prefix, StateKeys.computePrefixEnd(prefix)).values()) {
+      for (OpenStep step : task.getOpenSteps()) {
+        if (missingKeys.remove(step.getRecord().getEffectKey())) {
+          effects.addEffects(step.buildSummary());
+        }
+      }
+      candidatesBySlot.put(slot, new Candidate(task));
+    }
+  }
+
+  private void searchHistories(int slot) {
+    Set<String> missingKeys = missingKeysBySlot.get(slot);
+    List<Candidate> candidates = candidatesBySlot.get(slot);
+    byte[] prefix = StateKeys.encodeSlotPrefix(slot);
+    store.scan(
+        Keyspace.INDEX,
+        prefix,
+        StateKeys.computePrefixEnd(prefix),
+        (key, value) -> candidates.add(new Candidate(Task.parseArchivedTask(value))));
     // An expired task has no events, and the first event is no step.
     for (Candidate task : Iterables.filter(candidates, candidate -> candidate.eventCount() > 1)) {
       for (HistoryEvent event :
           histories.readEvents(task.firstStep().getInstance(), 1, task.eventCount())) {
         StepScheduled step = event.getStepScheduled();
-        if (step.getEffectKey().equals(effectKey)) {
-          var effect =
+        if (missingKeys.remove(step.getEffectKey())) {
+          effects.addEffects(
               EffectSummary.newBuilder()
+                  .setEffectKey(step.getEffectKey())
                   .setStep(task.firstStep().toBuilder().setStepIndex(step.getStepIndex()))
-                  .setProvider(step.getDefinition().getRequest().getProvider());
-          return QueryPlanner.startResult().setEffect(effect).build();
+                  .setProvider(step.getDefinition().getRequest().getProvider()));
         }
       }
     }
-    return rejectUnknownEffect(effectKey);
-  }
-
-  private static QueryResult rejectUnknownEffect(String effectKey) {
-    return QueryPlanner.buildFailure(
-        RESULT_CODE_EFFECT_NOT_FOUND, "There is no effect with effect_key=" + effectKey + ".");
   }
 }

@@ -35,7 +35,7 @@ public final class QueryPlanner {
   private static Supplier<QueryResult> prepareRead(ShardState state, Query query) {
     return switch (query.getKindCase()) {
       case GET_TASK -> TaskReader.prepareSnapshot(state, query.getGetTask());
-      case FIND_EFFECT_KEY -> EffectSearch.prepareSearch(state, query.getFindEffectKey());
+      case FIND_EFFECTS -> new EffectSearch(state, query.getFindEffects())::readEffects;
       case LIST_TASKS -> new TaskListing(state, query.getListTasks())::readPage;
       case LIST_EFFECTS -> new EffectListing(state, query.getListEffects())::readPage;
       case GET_SUMMARY -> prepareSummary(state);

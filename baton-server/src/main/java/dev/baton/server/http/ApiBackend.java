@@ -4,6 +4,7 @@ import dev.baton.core.port.EffectGateway;
 import dev.baton.server.cluster.ClusterMonitor;
 import dev.baton.server.membership.MembershipUpdater;
 import dev.baton.server.routing.ShardRouter;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.vertx.core.Handler;
 import io.vertx.ext.web.RoutingContext;
 
@@ -18,4 +19,5 @@ public record ApiBackend(
     MembershipUpdater membership,
     EffectGateway gateway,
     Handler<RoutingContext> workerHandler,
-    Handler<RoutingContext> metricsHandler) {}
+    Handler<RoutingContext> metricsHandler,
+    MeterRegistry meterRegistry) {}

@@ -10,6 +10,7 @@ import dev.baton.server.http.endpoint.TaskCommandEndpoints;
 import dev.baton.server.http.endpoint.TaskQueryEndpoints;
 import dev.baton.server.http.exchange.AccessControl;
 import dev.baton.server.http.exchange.ConnectionGuard;
+import dev.baton.server.http.exchange.ErrorCounters;
 import dev.baton.server.http.exchange.HttpLimits;
 import dev.baton.server.http.exchange.RequestPipeline;
 import dev.baton.server.security.ServerSecurity;
@@ -54,7 +55,12 @@ public final class HttpApi {
     this.security = security;
     providerNames = config.providers().keySet();
     connections = new ConnectionGuard(limits);
-    pipeline = new RequestPipeline(new AccessControl(security, config), connections, limits);
+    pipeline =
+        new RequestPipeline(
+            new AccessControl(security, config),
+            connections,
+            limits,
+            new ErrorCounters(backend.meterRegistry()));
 
     var shards = new ShardClient(backend.router(), config.shardCount());
     routes = new RouteTable(pipeline);

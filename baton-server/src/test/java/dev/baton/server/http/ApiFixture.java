@@ -13,6 +13,8 @@ import dev.baton.server.http.exchange.HttpLimits;
 import dev.baton.server.membership.InitialMembership;
 import dev.baton.server.security.ServerSecurity;
 import dev.baton.server.security.TestCredentials;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServerOptions;
 import java.io.IOException;
@@ -27,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 /** The HTTP API on an ephemeral port, in front of a {@link FakeCluster}. */
 final class ApiFixture implements AutoCloseable {
   final FakeCluster cluster = new FakeCluster();
+  final MeterRegistry meterRegistry = new SimpleMeterRegistry();
   final ClusterConfig config;
   private final ServerSecurity security;
   private final HttpApi api;
@@ -55,7 +58,8 @@ final class ApiFixture implements AutoCloseable {
                     .thenApply(change),
             cluster,
             context -> context.request().toWebSocket(),
-            context -> context.end("metrics"));
+            context -> context.end("metrics"),
+            meterRegistry);
     api = new HttpApi(backend, config, security, limits);
     port =
         api.createServer(vertx, new HttpServerOptions())

@@ -7,9 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
+import dev.baton.protocol.EffectKeys;
+import dev.baton.protocol.StepId;
 import dev.baton.server.config.SecurityConfig.Mode;
 import dev.baton.server.http.exchange.HttpLimits;
 import dev.baton.server.security.TestCredentials;
+import io.vertx.core.json.JsonObject;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -22,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -104,11 +108,34 @@ class ClientLimitsTest {
     String largeValue = '"' + "x".repeat(700_000) + '"';
 
     assertProblem(sendSignal(largeValue + " ".repeat(200_000)), 429, "OVERLOADED", "786432");
+    assertThat(api.meterRegistry.counter("baton.http.errors", "code", "OVERLOADED").count())
+        .isOne();
     openSocket(SIGNAL_HEAD + "Content-Length: 2000000\r\n\r\n" + largeValue).close();
 
     for (int repetition = 0; repetition < 3; repetition++) {
       await().atMost(WAIT_TIMEOUT).until(() -> sendSignal(largeValue).statusCode() == 201);
     }
+  }
+
+  @Test
+  void confirmsASavedBulkResolutionWhoseReplyExceedsTheBudget() throws Exception {
+    api =
+        new ApiFixture(
+            directory, Mode.INSECURE, new HttpLimits(9, 9, 16 << 10, LONG_TIMEOUT, LONG_TIMEOUT));
+    List<String> keys =
+        IntStream.range(0, 500)
+            .mapToObj(
+                index ->
+                    EffectKeys.deriveKey("test", StepId.getDefaultInstance(), index, "capture"))
+            .toList();
+    var body = JsonObject.of("effect_keys", keys, "outcome", "declined", "reason", "report");
+
+    var response = api.sendRequest("POST", "/v1/effects/outcomes", body.encode());
+
+    assertThat(response.statusCode()).isEqualTo(200);
+    assertThat(response.body()).hasSizeGreaterThan(16 << 10);
+    assertThat(api.cluster.commands).hasSameSizeAs(keys);
+    assertThat(api.cluster.queries).hasSize(1);
   }
 
   @Test

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.Outcome;
-import dev.baton.protocol.Query;
 import dev.baton.protocol.ResolveEffect;
 import dev.baton.server.config.SecurityConfig.Mode;
 import dev.baton.server.http.exchange.HttpLimits;
@@ -96,8 +95,7 @@ class ConsoleTest {
             .map(EffectSummary::getEffectKey);
     assertThat(
             api.cluster.queries.stream()
-                .filter(Query::hasFindEffectKey)
-                .map(Query::getFindEffectKey)
+                .flatMap(query -> query.getFindEffects().getEffectKeysList().stream())
                 .sorted()
                 .toList())
         .isEqualTo(captureKeys.sorted().toList());

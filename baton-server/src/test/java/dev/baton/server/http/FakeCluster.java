@@ -29,6 +29,8 @@ import java.util.function.Consumer;
 /** Records what the API submits, and answers from data that the test sets. */
 final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
   /** More than the window of a listing. */
+  static final String UNKNOWN_EFFECT_KEY = "z".repeat(20);
+
   static final int SHARD_COUNT = 70;
 
   final Deque<Command> commands = new ConcurrentLinkedDeque<>();
@@ -72,11 +74,19 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
             ? result.setTask(snapshot.toBuilder().clearEvents().addAllEvents(events.toList()))
             : result.setCode(ResultCode.RESULT_CODE_TASK_NOT_FOUND);
       }
-      case FIND_EFFECT_KEY ->
-          result.setEffect(
-              EffectSummary.newBuilder()
-                  .setProvider("card")
-                  .setStep(StepId.newBuilder().setTaskId(taskId).setStepIndex(1)));
+      case FIND_EFFECTS -> {
+        for (String key : query.getFindEffects().getEffectKeysList()) {
+          if (!key.equals(UNKNOWN_EFFECT_KEY)) {
+            result
+                .getEffectsBuilder()
+                .addEffectsBuilder()
+                .setEffectKey(key)
+                .setProvider("card")
+                .setStep(StepId.newBuilder().setTaskId(taskId).setStepIndex(1));
+          }
+        }
+        yield result;
+      }
       case LIST_TASKS ->
           shard == 0
               ? result.setTasks(TaskPage.newBuilder().addTasks(snapshot.getSummary()))

@@ -100,13 +100,13 @@ class OperatorApiTest {
   @Test
   void reportsEachResultOfABulkResolution() throws Exception {
     String body =
-        "{\"effect_keys\":[\"%s\",\"typo\"],\"outcome\":\"declined\",\"body\":[1.50],\"reason\":\"report\"}"
-            .formatted(Samples.CAPTURE_KEY);
+        "{\"effect_keys\":[\"%s\",\"typo\",\"%s\"],\"outcome\":\"declined\",\"body\":[1.50],\"reason\":\"report\"}"
+            .formatted(Samples.CAPTURE_KEY, FakeCluster.UNKNOWN_EFFECT_KEY);
 
     var response = api.sendRequest("POST", "/v1/effects/outcomes", body);
 
     assertThat(parseJson(response.body()).findValuesAsText("saved"))
-        .containsExactly("true", "false");
+        .containsExactly("true", "false", "false");
     assertThat(api.cluster.commands).hasSize(1);
     ResolveEffect resolution = api.cluster.commands.getLast().getResolveEffect();
     assertThat(resolution.getResult().getOutcome()).isEqualTo(Outcome.OUTCOME_DECLINED);

@@ -65,8 +65,7 @@ public final class EffectEndpoints {
   }
 
   public Future<ApiResponse> getEffect(ApiRequest request) {
-    return shards
-        .findEffect(request.getPathParameter("effect_key"))
+    return findEffect(request.getPathParameter("effect_key"))
         .map(EffectSummary::getStep)
         .compose(
             step ->
@@ -77,8 +76,7 @@ public final class EffectEndpoints {
     String effectKey = request.getPathParameter("effect_key");
     JsonBody body = request.parseFields(List.of("outcome", "status_code", "body", "reason"));
     ResolveEffect resolution = parseResolution(request, body, body.getOptionalText("reason"));
-    return shards
-        .findEffect(effectKey)
+    return findEffect(effectKey)
         .map(effect -> authorizeResolution(request.getPrincipal(), effect))
         .compose(step -> submitResolution(step, resolution))
         .map(step -> renderResolved(effectKey, step));
@@ -92,8 +90,7 @@ public final class EffectEndpoints {
             .setAcknowledgeConflict(true)
             .setAttribution(request.createAttribution(reason))
             .build();
-    return shards
-        .findEffect(effectKey)
+    return findEffect(effectKey)
         .map(EffectSummary::getStep)
         .compose(step -> submitResolution(step, acknowledgement))
         .map(step -> renderResolved(effectKey, step));
@@ -112,13 +109,14 @@ public final class EffectEndpoints {
           "The copies of body for all effect_keys have %d bytes, and the limit is %d bytes"
               .formatted(totalBytes, Limits.MAX_PAYLOAD_BYTES));
     }
+    var finder = new EffectFinder(shards, effectKeys);
     Map<String, Future<StepId>> results = new LinkedHashMap<>();
     for (String effectKey : effectKeys) {
       results.computeIfAbsent(
           effectKey,
           key ->
-              shards
-                  .findEffect(key)
+              finder
+                  .getEffect(key)
                   .compose(effect -> submitResolution(effect.getStep(), resolution)));
     }
     return Future.join(List.copyOf(results.values()))
@@ -130,6 +128,10 @@ public final class EffectEndpoints {
                     json ->
                         json.writeObjects(
                             "results", results.entrySet(), EffectEndpoints::writeBulkResult)));
+  }
+
+  private Future<EffectSummary> findEffect(String effectKey) {
+    return new EffectFinder(shards, List.of(effectKey)).getEffect(effectKey);
   }
 
   private static StepId authorizeResolution(Principal principal, EffectSummary effect) {
@@ -147,12 +149,8 @@ public final class EffectEndpoints {
   }
 
   private static ResolveEffect parseResolution(ApiRequest request, JsonBody body, String reason) {
-    String outcomeName = body.getText("outcome");
-    Outcome outcome = EnumNames.OUTCOMES.findConstant(outcomeName);
-    if (outcome == null) {
-      throw ApiException.rejectRequest(
-          "outcome=%s must be one of %s".formatted(outcomeName, EnumNames.OUTCOMES.listNames()));
-    }
+    Outcome outcome =
+        ApiRequest.parseConstant("outcome", body.getText("outcome"), EnumNames.OUTCOMES);
     var response =
         ProviderResponse.newBuilder()
             .setStatusCode(body.getOptionalInteger("status_code", 100, 599));

@@ -17,8 +17,6 @@ import static dev.baton.protocol.ResultCode.RESULT_CODE_TASK_NOT_FOUND;
 
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
-import dev.baton.protocol.EffectKeys;
-import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.GetTask;
 import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
@@ -90,19 +88,6 @@ public final class ShardClient {
   Future<TaskSnapshot> readTask(GetTask.Builder read, boolean allowStale) {
     var query = Query.newBuilder().setAllowStale(allowStale).setGetTask(read);
     return submitQuery(getShard(read.getTaskId()), query).map(QueryResult::getTask);
-  }
-
-  /** Yields a summary that has at least the effect's step and provider. */
-  Future<EffectSummary> findEffect(String effectKey) {
-    if (!EffectKeys.isWellFormed(effectKey)) {
-      return Future.failedFuture(
-          new ApiException(
-              ErrorCode.EFFECT_NOT_FOUND,
-              "effect_key=%s is not 20 lower-case base32 characters".formatted(effectKey)));
-    }
-    int shard = TaskHash.getShard(EffectKeys.getSlot(effectKey), shardCount);
-    return submitQuery(shard, Query.newBuilder().setFindEffectKey(effectKey))
-        .map(QueryResult::getEffect);
   }
 
   private int getShard(String taskId) {

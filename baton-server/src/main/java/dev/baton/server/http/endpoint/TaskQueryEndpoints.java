@@ -4,7 +4,6 @@ import static dev.baton.server.http.exchange.ApiException.rejectRequest;
 
 import dev.baton.protocol.ListTasks;
 import dev.baton.protocol.Query;
-import dev.baton.protocol.TaskState;
 import dev.baton.protocol.TaskSummary;
 import dev.baton.server.http.document.EnumNames;
 import dev.baton.server.http.document.TaskDocuments;
@@ -71,12 +70,7 @@ public final class TaskQueryEndpoints {
     var filter = ListTasks.newBuilder().setType(request.getQueryValue("type", ""));
     String stateName = request.getQueryValue("state", "");
     if (!stateName.isEmpty()) {
-      TaskState state = EnumNames.TASK_STATES.findConstant(stateName);
-      if (state == null) {
-        throw rejectRequest(
-            "state=%s must be one of %s".formatted(stateName, EnumNames.TASK_STATES.listNames()));
-      }
-      filter.setState(state);
+      filter.setState(ApiRequest.parseConstant("state", stateName, EnumNames.TASK_STATES));
     }
     for (String label : request.getQueryValues("label")) {
       int separatorIndex = label.indexOf(label.contains("=") ? '=' : ':');

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.primitives.Ints;
 import dev.baton.protocol.Attribution;
+import dev.baton.server.http.document.EnumNames;
 import dev.baton.server.security.Principal;
 import io.vertx.ext.web.RoutingContext;
+import java.util.Collection;
 import java.util.List;
 
 /** An authorized request with its body. Methods throw {@link ApiException} for invalid values. */
@@ -67,7 +69,7 @@ public final class ApiRequest {
   public String getQueryChoice(String name, List<String> choices) {
     String value = getQueryValue(name, choices.getFirst());
     if (!choices.contains(value)) {
-      throw ApiException.rejectRequest("%s=%s must be one of %s".formatted(name, value, choices));
+      throw rejectChoice(name, value, choices);
     }
     return value;
   }
@@ -87,6 +89,14 @@ public final class ApiRequest {
     return JsonBody.parseFields(body, fieldNames);
   }
 
+  public static <E extends Enum<E>> E parseConstant(String name, String text, EnumNames<E> names) {
+    E constant = names.findConstant(text);
+    if (constant == null) {
+      throw rejectChoice(name, text, names.listNames());
+    }
+    return constant;
+  }
+
   public static int parseInteger(String name, String text, int minimum, int maximum) {
     Integer value = Ints.tryParse(text);
     if (value == null || value < minimum || value > maximum) {
@@ -94,5 +104,9 @@ public final class ApiRequest {
           "%s=%s must be an integer from %d to %d".formatted(name, text, minimum, maximum));
     }
     return value;
+  }
+
+  private static ApiException rejectChoice(String name, String value, Collection<String> choices) {
+    return ApiException.rejectRequest("%s=%s must be one of %s".formatted(name, value, choices));
   }
 }

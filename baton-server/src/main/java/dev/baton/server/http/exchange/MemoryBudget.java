@@ -25,6 +25,11 @@ final class MemoryBudget {
     }
   }
 
+  /** Reserves {@code byteCount} even beyond the limit, which then refuses other messages. */
+  void forceReserveBytes(int byteCount) {
+    usedBytes.addAndGet(byteCount);
+  }
+
   void releaseBytes(int byteCount) {
     usedBytes.addAndGet(-byteCount);
   }

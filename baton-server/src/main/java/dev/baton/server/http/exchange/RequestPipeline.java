@@ -43,16 +43,23 @@ public final class RequestPipeline {
     Future<ApiResponse> serveRequest(ApiRequest request);
   }
 
-  public RequestPipeline(AccessControl access, ConnectionGuard connections, HttpLimits limits) {
+  public RequestPipeline(
+      AccessControl access,
+      ConnectionGuard connections,
+      HttpLimits limits,
+      ErrorCounters errorCounters) {
     this.access = access;
     this.connections = connections;
     this.limits = limits;
     this.budget = new MemoryBudget(limits.maxBufferedBytes());
     this.streamPermits = new Semaphore(limits.maxEventStreamCount());
-    this.writer = new ResponseWriter(budget, connections, limits.transferTimeout());
+    this.writer = new ResponseWriter(budget, connections, limits.transferTimeout(), errorCounters);
     this.publicWriter =
         new ResponseWriter(
-            new MemoryBudget(PUBLIC_BUDGET_BYTES), connections, limits.transferTimeout());
+            new MemoryBudget(PUBLIC_BUDGET_BYTES),
+            connections,
+            limits.transferTimeout(),
+            errorCounters);
   }
 
   /** Passes a request with a well-formed URI on to {@code router}. */

@@ -7,6 +7,7 @@ import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.http.HttpVersion;
@@ -25,11 +26,17 @@ final class ResponseWriter {
   private final MemoryBudget budget;
   private final ConnectionGuard connections;
   private final Duration timeout;
+  private final ErrorCounters errorCounters;
 
-  ResponseWriter(MemoryBudget budget, ConnectionGuard connections, Duration timeout) {
+  ResponseWriter(
+      MemoryBudget budget,
+      ConnectionGuard connections,
+      Duration timeout,
+      ErrorCounters errorCounters) {
     this.budget = budget;
     this.connections = connections;
     this.timeout = timeout;
+    this.errorCounters = errorCounters;
   }
 
   Future<Void> sendResponse(HttpServerRequest request, ApiResponse.Complete reply) {
@@ -54,6 +61,7 @@ final class ResponseWriter {
       return response.end();
     }
     ErrorCode code = problem.getCode();
+    errorCounters.recordError(code);
     if (code == ErrorCode.OVERLOADED) {
       response.putHeader("Retry-After", "1");
     } else if (code == ErrorCode.UNAUTHENTICATED) {
@@ -95,8 +103,11 @@ final class ResponseWriter {
     }
     int byteCount = data.length();
     boolean isMetered = byteCount > UNMETERED_BYTES;
-    if (isMetered) {
+    if (isMetered && request.method().equals(HttpMethod.GET)) {
       budget.reserveBytes(byteCount, byteCount);
+    } else if (isMetered) {
+      // The change is committed, and OVERLOADED would tell the client that nothing was saved.
+      budget.forceReserveBytes(byteCount);
     }
     connections.recordWriteStarted(request.connection());
     Future<Void> written = Future.succeededFuture(data).compose(write);
