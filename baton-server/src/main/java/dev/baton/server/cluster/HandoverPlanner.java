@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.Sets;
 import dev.baton.protocol.Member;
 import dev.baton.protocol.NodeStatus;
 import dev.baton.protocol.TaskType;
 import dev.baton.server.membership.Placement;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -51,9 +53,10 @@ final class HandoverPlanner {
   private final BiPredicate<Integer, String> isFollowerCurrent;
   private final Map<String, StabilityTracker> trackers = new HashMap<>();
 
-  /** Includes recent handovers, which the successors' statuses do not show yet. */
-  private final Map<String, Integer> expectedLeaderCounts = new HashMap<>();
+  /** The successors' statuses may not show these yet. One that a shard refused is planned again. */
+  private final Set<Handover> recentHandovers = new HashSet<>();
 
+  private final RampUpPacer rampUp = new RampUpPacer();
   private long lastHandoverNanos;
   private long providersReachedAtNanos;
 
@@ -75,7 +78,7 @@ final class HandoverPlanner {
   Optional<Handover> planHandover(List<Integer> leaderShards, long nowNanos) {
     updateTrackers(nowNanos);
     if (nowNanos - lastHandoverNanos >= BALANCING_INTERVAL_NANOS) {
-      expectedLeaderCounts.clear();
+      recentHandovers.clear();
     }
     if (trackers.keySet().stream().noneMatch(this::reachesMoreProviders)) {
       providersReachedAtNanos = nowNanos;
@@ -100,7 +103,8 @@ final class HandoverPlanner {
           handover ->
               improvesBalance(handover, leaderShards.size())
                   && requireNonNull(trackers.get(handover.successorName())).isStable(nowNanos)
-                  && !wouldMoveAgain(handover);
+                  && !wouldMoveAgain(handover)
+                  && isRampUpDue(handover, nowNanos);
     } else {
       return Optional.empty();
     }
@@ -114,8 +118,7 @@ final class HandoverPlanner {
                     .thenComparingInt(handover -> getLeaderCount(handover.successorName())));
     if (selected.isPresent()) {
       lastHandoverNanos = nowNanos;
-      String successorName = selected.get().successorName();
-      expectedLeaderCounts.put(successorName, getLeaderCount(successorName) + 1);
+      recentHandovers.add(selected.get());
     }
     return selected;
   }
@@ -128,9 +131,9 @@ final class HandoverPlanner {
             .toList();
     trackers.keySet().retainAll(peerNames);
     for (String name : peerNames) {
-      trackers
-          .computeIfAbsent(name, _ -> new StabilityTracker())
-          .recordHealth(isHealthy(name), nowNanos);
+      StabilityTracker tracker = trackers.computeIfAbsent(name, _ -> new StabilityTracker());
+      tracker.recordHealth(isHealthy(name), nowNanos);
+      rampUp.recordStatus(name, statuses.apply(name), tracker.isStable(nowNanos), nowNanos);
     }
   }
 
@@ -170,13 +173,30 @@ final class HandoverPlanner {
         && isFollowerCurrent.test(handover.shard(), preferredName);
   }
 
+  private boolean isRampUpDue(Handover handover, long nowNanos) {
+    int rank =
+        (int)
+            placement.get().listLeaderCandidates(handover.shard()).stream()
+                .filter(
+                    name -> name.compareTo(nodeName) < 0 && !name.equals(handover.successorName()))
+                .count();
+    return rampUp.allowsHandover(
+        statuses.apply(nodeName), rank, handover.successorName(), nowNanos);
+  }
+
   private boolean isToPreferredLeader(Handover handover) {
     return placement.get().getPreferredLeader(handover.shard()).equals(handover.successorName());
   }
 
   private int getLeaderCount(String name) {
-    return Math.max(
-        statuses.apply(name).getLeaderTermsCount(), expectedLeaderCounts.getOrDefault(name, 0));
+    NodeStatus status = statuses.apply(name);
+    return status.getLeaderTermsCount()
+        + Sets.filter(
+                recentHandovers,
+                handover ->
+                    handover.successorName().equals(name)
+                        && !status.containsLeaderTerms(handover.shard()))
+            .size();
   }
 
   /** Returns whether {@code name} is ready and reaches every provider that this server reaches. */

@@ -176,6 +176,37 @@ class HandoverPlannerTest {
   }
 
   @Test
+  void countsARepeatedHandoverOnce() {
+    startCluster(1, "a");
+    runForSeconds(60);
+    liveNodes.remove("c1");
+    publishedStatuses.remove("c1");
+    Collections.replaceAll(leaderNames, "c1", "a1");
+    // A shard refuses a handover until the former leader's send lease has expired.
+    for (int attempt = 0; attempt < 3; attempt++) {
+      assertThat(planners.get("a1").planHandover(listShards("a1"), ++nowNanos)).isPresent();
+    }
+
+    runForSeconds(1);
+
+    assertThat(listLeaderCounts()).containsExactly(12, 12);
+  }
+
+  @Test
+  void returnsBusyShardsOneByOneAndSlowlyAtFirst() {
+    startCluster(1, "a");
+    liveNodes.get("c1").setReady(false);
+    runForSeconds(60);
+    liveNodes.values().forEach(status -> status.getCallCountersBuilder().setOpenCallCount(15_000));
+    liveNodes.get("c1").setReady(true);
+
+    runForSeconds(12);
+    assertThat(listShards("c1")).hasSize(1);
+    runForSeconds(35);
+    assertThat(listLeaderCounts()).containsOnly(8);
+  }
+
+  @Test
   void skipsLaggingFollower() {
     startCluster(1, "a");
     laggingNodeNames.add("b1");

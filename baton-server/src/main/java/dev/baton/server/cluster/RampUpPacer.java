@@ -1,0 +1,44 @@
+package dev.baton.server.cluster;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.baton.protocol.NodeStatus;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Gives a server's share of a high load back gradually. A server that leads few shards may have
+ * just started, and needs several times the usual CPU for a call until its code is compiled. See
+ * journal/leader-balancing.md.
+ */
+final class RampUpPacer {
+  private static final long DELAY_NANOS_PER_OPEN_CALL = MILLISECONDS.toNanos(6);
+
+  /** Since when a stable server has led {@code leaderCount} shards. */
+  private record Stage(int leaderCount, long startNanos) {}
+
+  private final Map<String, Stage> stages = new HashMap<>();
+
+  void recordStatus(String name, NodeStatus status, boolean isStable, long nowNanos) {
+    Stage stage = stages.get(name);
+    if (stage == null || !isStable || stage.leaderCount() != status.getLeaderTermsCount()) {
+      stages.put(name, new Stage(status.getLeaderTermsCount(), nowNanos));
+    }
+  }
+
+  /**
+   * Returns whether the server with the status {@code source} may hand over a shard.
+   *
+   * @param sourceRank 0 or 1, so that the servers of two regions do not hand over at the same
+   *     moment
+   */
+  boolean allowsHandover(NodeStatus source, int sourceRank, String successorName, long nowNanos) {
+    Stage stage = requireNonNull(stages.get(successorName));
+    long callsPerShard =
+        source.getCallCounters().getOpenCallCount() / Math.max(1, source.getLeaderTermsCount());
+    long delayNanos = callsPerShard * DELAY_NANOS_PER_OPEN_CALL / Math.max(1, stage.leaderCount());
+    return nowNanos - stage.startNanos()
+        >= (stage.leaderCount() == 0 ? 0 : delayNanos) + delayNanos * sourceRank / 4;
+  }
+}
