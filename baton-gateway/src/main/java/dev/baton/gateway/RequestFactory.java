@@ -190,6 +190,9 @@ final class RequestFactory {
   private static void checkPath(String target) {
     checkArgument(
         HttpSyntax.isRequestTarget(target), "path must start with one / and be percent-encoded");
+    if (!target.contains("%") && !target.contains("..")) {
+      return;
+    }
     String path = decodePercentEscapes("path", HttpSyntax.removeQuery(target));
     checkArgument(!PARENT_SEGMENT.matcher(path).find(), "path must not contain a '..' segment");
   }

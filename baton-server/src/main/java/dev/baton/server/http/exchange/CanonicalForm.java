@@ -2,13 +2,16 @@ package dev.baton.server.http.exchange;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.google.common.collect.Comparators;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Chars;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.protocol.Limits;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
@@ -17,13 +20,18 @@ import java.util.List;
  * of how a number is written. Its digests are journaled, so the form must never change.
  */
 final class CanonicalForm {
-  private static final Comparator<Member> KEY_ORDER = Comparator.comparing(Member::key);
-
   private final JsonParser parser;
-  private final StringBuilder text = new StringBuilder();
 
-  /** The offsets are relative to the object's first member. */
-  private record Member(String key, int startOffset, int endOffset) {}
+  // Starts carry most of the API's bytes, so the text is built without a string for each token.
+  private char[] text = new char[256];
+  private int length;
+
+  private record Member(String key, int startOffset, int endOffset) implements Comparable<Member> {
+    @Override
+    public int compareTo(Member other) {
+      return key.compareTo(other.key);
+    }
+  }
 
   private CanonicalForm(JsonParser parser) {
     this.parser = parser;
@@ -34,8 +42,8 @@ final class CanonicalForm {
     var form = new CanonicalForm(parser);
     form.appendValue(0);
     // A charset's encoder would give every unpaired surrogate the same replacement.
-    ByteBuffer codeUnits = ByteBuffer.allocate(form.text.length() * Character.BYTES);
-    codeUnits.asCharBuffer().put(form.text.toString().toCharArray());
+    ByteBuffer codeUnits = ByteBuffer.allocate(form.length * Character.BYTES);
+    codeUnits.asCharBuffer().put(form.text, 0, form.length);
     return UnsafeByteOperations.unsafeWrap(Hashing.sha256().hashBytes(codeUnits).asBytes());
   }
 
@@ -50,40 +58,80 @@ final class CanonicalForm {
     switch (token) {
       case START_OBJECT -> appendObject(depth + 1);
       case START_ARRAY -> {
-        text.append('[');
+        appendCharacter('[');
         while (parser.nextToken() != JsonToken.END_ARRAY) {
           appendValue(depth + 1);
         }
-        text.append(']');
+        appendCharacter(']');
       }
-      case VALUE_STRING -> appendString(parser.getText());
-      default -> text.append(parser.getText()).append(',');
+      case VALUE_STRING -> {
+        appendLengthPrefix(parser.getTextLength());
+        appendTokenText();
+      }
+      default -> {
+        appendTokenText();
+        appendCharacter(',');
+      }
     }
   }
 
   private void appendObject(int depth) throws IOException {
-    int objectOffset = text.append('{').length();
+    appendCharacter('{');
+    int objectOffset = length;
     List<Member> members = new ArrayList<>();
     for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
-      int startOffset = text.length() - objectOffset;
-      text.append(':');
-      appendString(key);
+      int startOffset = length;
+      appendCharacter(':');
+      appendLengthPrefix(key.length());
+      int keyOffset = extendText(key.length());
+      key.getChars(0, key.length(), text, keyOffset);
       parser.nextToken();
       appendValue(depth);
-      members.add(new Member(key, startOffset, text.length() - objectOffset));
+      members.add(new Member(key, startOffset, length));
     }
-    if (members.size() > 1) {
-      String unsortedText = text.substring(objectOffset);
-      text.setLength(objectOffset);
-      members.sort(KEY_ORDER);
+    if (!Comparators.isInOrder(members, Comparator.naturalOrder())) {
+      Collections.sort(members);
+      int endOffset = length;
       for (Member member : members) {
-        text.append(unsortedText, member.startOffset(), member.endOffset());
+        appendCharacters(text, member.startOffset(), member.endOffset() - member.startOffset());
       }
+      System.arraycopy(text, endOffset, text, objectOffset, endOffset - objectOffset);
+      length = endOffset;
     }
-    text.append('}');
+    appendCharacter('}');
   }
 
-  private void appendString(String value) {
-    text.append('"').append(value.length()).append('"').append(value);
+  private void appendLengthPrefix(int stringLength) {
+    appendCharacter('"');
+    appendDigits(stringLength);
+    appendCharacter('"');
+  }
+
+  private void appendDigits(int number) {
+    if (number >= 10) {
+      appendDigits(number / 10);
+    }
+    appendCharacter((char) ('0' + number % 10));
+  }
+
+  private void appendTokenText() throws IOException {
+    appendCharacters(parser.getTextCharacters(), parser.getTextOffset(), parser.getTextLength());
+  }
+
+  private void appendCharacters(char[] source, int sourceOffset, int count) {
+    int offset = extendText(count);
+    System.arraycopy(source, sourceOffset, text, offset, count);
+  }
+
+  private void appendCharacter(char character) {
+    int offset = extendText(1);
+    text[offset] = character;
+  }
+
+  /** Returns the offset of the {@code count} new characters. */
+  private int extendText(int count) {
+    text = Chars.ensureCapacity(text, length + count, length);
+    length += count;
+    return length - count;
   }
 }
