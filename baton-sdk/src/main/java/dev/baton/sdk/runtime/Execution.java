@@ -120,18 +120,23 @@ final class Execution {
   }
 
   /** Returns false if this execution is behind the journal and must be loaded again. */
-  synchronized boolean applyNotification(TaskNotification notification) {
-    if (notificationsDuringLoad != null) {
-      notificationsDuringLoad.add(notification);
-    } else if (!ended) {
-      if (!steps.applyNotification(notification)) {
-        return false;
-      }
-      BooleanSupplier condition = resumeCondition;
-      if (condition != null && condition.getAsBoolean()) {
-        resumeThread();
+  boolean applyNotification(TaskNotification notification) {
+    Thread resumedThread = null;
+    synchronized (this) {
+      if (notificationsDuringLoad != null) {
+        notificationsDuringLoad.add(notification);
+      } else if (!ended) {
+        if (!steps.applyNotification(notification)) {
+          return false;
+        }
+        BooleanSupplier condition = resumeCondition;
+        if (condition != null && condition.getAsBoolean()) {
+          resumedThread = markRunning();
+        }
       }
     }
+    // Outside the monitor, which the thread enters as soon as it resumes.
+    LockSupport.unpark(resumedThread);
     return true;
   }
 
@@ -140,7 +145,7 @@ final class Execution {
     ended = true;
     activity.isolationQueue.releaseExecution(this);
     if (resumeCondition != null) {
-      resumeThread();
+      LockSupport.unpark(markRunning());
     }
   }
 
@@ -257,10 +262,11 @@ final class Execution {
     activity.runningExecutions.remove(this);
   }
 
-  private void resumeThread() {
+  /** Returns the thread, which the caller must unpark. */
+  private @Nullable Thread markRunning() {
     activity.runningExecutions.add(this);
     resumeCondition = null;
-    LockSupport.unpark(thread);
+    return thread;
   }
 
   /** Parks outside the monitor, which would pin the carrier thread before Java 24. */

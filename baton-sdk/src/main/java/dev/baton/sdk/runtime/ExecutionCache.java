@@ -36,8 +36,9 @@ final class ExecutionCache {
 
   private final RuntimeActivity activity;
   private final long limitBytes;
-  private final Map<String, Execution> executionsByTaskId =
-      new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+
+  // Not in access order: the collector would have to track each relinking of old entries.
+  private final Map<String, Execution> executionsByTaskId = new LinkedHashMap<>();
   private final SetMultimap<Ownership, Execution> executionsByOwnership = HashMultimap.create();
 
   ExecutionCache(RuntimeActivity activity, long limitBytes) {
@@ -77,7 +78,7 @@ final class ExecutionCache {
     listExecutions(isRevoked).forEach(this::discardExecution);
   }
 
-  /** Removes finished executions, then idle ones in LRU order while the limit is exceeded. */
+  /** Removes finished executions, then idle ones, oldest first, while the limit is exceeded. */
   synchronized void evictExecutions(long nowNanos) {
     Queue<Execution> finished = activity.finishedExecutions;
     while (!finished.isEmpty()
