@@ -37,7 +37,10 @@ final class HistoryLoader {
         QueryPlanner.prepareQuery(
             state,
             Query.newBuilder()
-                .setGetTask(GetTask.newBuilder().setTaskId(history.getExecution().getTaskId()))
+                .setGetTask(
+                    GetTask.newBuilder()
+                        .setOmitInputBodies(true)
+                        .setTaskId(history.getExecution().getTaskId()))
                 .build());
     waitingLoads.add(
         () -> {

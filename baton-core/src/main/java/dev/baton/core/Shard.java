@@ -82,6 +82,11 @@ public final class Shard {
     requireNonNull(loaded).followerStateMachine().applyEntry(index, term, entry);
   }
 
+  /** Writes all applied entries to the store, which otherwise lags behind them. */
+  public void saveState() {
+    requireNonNull(loaded).state().saveChanges();
+  }
+
   /** Starts to lead, once all entries of earlier terms have been applied. */
   public void startLeading(ReplicatedLog log, Election election) {
     stopLeading();

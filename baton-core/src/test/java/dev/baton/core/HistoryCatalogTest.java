@@ -53,6 +53,7 @@ class HistoryCatalogTest extends ShardFixture {
   private void finishTask(String taskId) {
     startTask(taskId);
     changeState(taskId, 0, TASK_STATE_COMPLETED);
+    shard.saveState();
   }
 
   private void writeEvent(byte[] key, byte[] value) {

@@ -7,6 +7,7 @@ import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.TaskHistory;
 import dev.baton.protocol.TaskNotification;
 import dev.baton.protocol.TaskType;
+import dev.baton.protocol.plan.Plan;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,7 +15,7 @@ import java.util.Map;
 
 /** A worker session that records its notifications. */
 final class RecordingWorker implements WorkerSession {
-  static final String TASK_TYPE = "booking";
+  static final String TASK_TYPE = Plan.TASK_TYPE;
 
   final List<TaskNotification> notifications = new ArrayList<>();
   final List<TaskHistory> histories = new ArrayList<>();

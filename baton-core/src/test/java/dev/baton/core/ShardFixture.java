@@ -72,6 +72,9 @@ abstract class ShardFixture {
   /** Elects a new process that has the committed state. The old leader is not told. */
   void electLeader() {
     proposedEntries.clear();
+    if (shard != null) {
+      shard.saveState();
+    }
     store = store.createCopy();
     shard =
         new Shard(

@@ -85,6 +85,7 @@ class TaskSearchTest extends ShardFixture {
   @Test
   void expiryRemovesTheIndexEntries() {
     createTasks();
+    shard.saveState();
     assertThat(listIndexKeys("parity=0")).hasSize(4);
 
     runFor(HISTORY_RETENTION.plusMinutes(1));

@@ -17,6 +17,9 @@ public interface ReplicaListener {
 
   void onEntryCommitted(long index, long term, LogEntry entry);
 
+  /** The listener must write all delivered entries to the store before it returns. */
+  void onSnapshotRequested();
+
   /** This replica leads, and all entries of earlier terms have been delivered. */
   void onLeadershipStarted(Election election);
 

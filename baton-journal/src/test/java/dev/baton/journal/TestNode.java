@@ -117,6 +117,9 @@ final class TestNode implements ReplicaListener, AutoCloseable {
   }
 
   @Override
+  public void onSnapshotRequested() {}
+
+  @Override
   public void onLeadershipStopped() {
     leaderTerm = 0;
     failProposals();

@@ -95,7 +95,7 @@ final class Clients {
     server.thread.schedule(
         scheduler.drawInt(0, 200),
         () -> {
-          if (server.getStore().getAppliedIndex() >= readIndex) {
+          if (server.getAppliedIndex() >= readIndex) {
             server.shard.submitQuery(
                 buildStatusQuery(taskId), result -> checkStatus(taskId, earlier, result.getTask()));
           }

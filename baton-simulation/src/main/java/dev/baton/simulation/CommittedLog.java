@@ -79,6 +79,7 @@ final class CommittedLog {
     if (entry.payload() != null) {
       unappliedCommands.addAll(entry.payload().getCommandsList());
       stateMachine.applyEntry(index, entry.term(), entry.payload());
+      state.saveChanges();
     }
   }
 

@@ -57,7 +57,7 @@ final class FinalStateChecker {
     long expectedDigest = computeDigest(cluster.committedLog.getStore());
     for (Machine machine : cluster.listAssignedMachines()) {
       Invariant.DETERMINISTIC_APPLY.check(
-          computeDigest(machine.getServer().getStore()) == expectedDigest,
+          computeDigest(machine.getServer().saveStore()) == expectedDigest,
           "the store of region=%d differs",
           machine.region);
     }

@@ -77,7 +77,12 @@ final class ServerProcess {
     return machine.getNanos();
   }
 
-  InMemoryStateStore getStore() {
+  long getAppliedIndex() {
+    return raft == null ? store.getAppliedIndex() : raft.getAppliedIndex();
+  }
+
+  InMemoryStateStore saveStore() {
+    shard.saveState();
     return store;
   }
 
@@ -96,7 +101,7 @@ final class ServerProcess {
 
   /** Rebuilds the heap from the store, as the installation of a snapshot does. */
   void reloadState() {
-    store = store.createCopy();
+    store = saveStore().createCopy();
     shard.loadState(store);
   }
 
@@ -177,7 +182,7 @@ final class ServerProcess {
 
   private void flushState() {
     disk.syncLog();
-    disk.flushedState = store.createCopy();
+    disk.flushedState = saveStore().createCopy();
     if (raft != null && raft.getAppliedIndex() > disk.snapshotIndex) {
       disk.snapshotIndex = raft.getAppliedIndex();
       disk.committedIndex = Math.max(disk.committedIndex, disk.snapshotIndex);

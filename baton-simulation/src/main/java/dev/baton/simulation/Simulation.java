@@ -165,8 +165,7 @@ public final class Simulation {
     long committedIndex = cluster.committedLog.getStore().getAppliedIndex();
     return !cluster.mover.getAssignment().isJoint()
         && cluster.listAssignedMachines().stream()
-            .allMatch(
-                machine -> machine.getServer().getStore().getAppliedIndex() == committedIndex);
+            .allMatch(machine -> machine.getServer().getAppliedIndex() >= committedIndex);
   }
 
   private static boolean hasUnresolvedEffect(Task task) {

@@ -10,11 +10,9 @@ import dev.baton.core.state.ShardState;
 import dev.baton.core.state.StateKeys;
 import dev.baton.core.state.StateTransaction;
 import dev.baton.core.state.Task;
-import dev.baton.protocol.ArchivedTask;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.ExpireTasks;
 import dev.baton.protocol.ShardRecord;
-import dev.baton.protocol.TaskHeader;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -108,12 +106,7 @@ final class ExpiryApplier {
               transaction.deleteValue(Keyspace.INDEX, key);
               return true;
             });
-    ArchivedTask remembered =
-        ArchivedTask.newBuilder()
-            .setHeader(TaskHeader.newBuilder().setDigest(task.getHeader().getDigest()))
-            .build();
-    transaction.putValue(
-        Keyspace.INDEX, StateKeys.encodeArchiveKey(task.getId()), remembered.toByteArray());
+    state.getTasks().expireTask(task);
     transaction.putValue(
         Keyspace.INDEX,
         StateKeys.encodeExpiryKey(StateKeys.ID_EXPIRY, state.getTimeMillis(), task.getInstance()),

@@ -2,6 +2,7 @@ package dev.baton.core.apply;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Iterables;
 import dev.baton.core.state.ShardState;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
@@ -41,6 +42,10 @@ public final class StateMachine {
         "The log entry at index=%s has format_version=%s, which this release cannot apply.",
         index,
         entry.getFormatVersion());
+    // An expiry scans the store, which must then have the same contents on every replica.
+    if (Iterables.any(entry.getCommandsList(), Command::hasExpireTasks)) {
+      state.saveChanges();
+    }
     ShardRecord.Builder record = state.editRecord();
     long expectedSequence = term == record.getLastTerm() ? record.getLastSequence() + 1 : 1;
     if (entry.getSequence() == expectedSequence) {
@@ -54,7 +59,7 @@ public final class StateMachine {
         observer.onCommandApplied(result);
       }
     }
-    state.commitEntry(index);
+    state.finishEntry(index);
   }
 
   private CommandResult applyCommand(Command command) {

@@ -9,6 +9,7 @@ import static dev.baton.protocol.TaskState.TASK_STATE_COMPLETED;
 import static dev.baton.protocol.TaskState.TASK_STATE_FAILED;
 import static dev.baton.protocol.TaskState.TASK_STATE_RUNNING;
 
+import com.google.protobuf.ByteString;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.Task;
@@ -69,9 +70,12 @@ final class TaskApplier {
             .setTaskId(command.getTaskId())
             .setInstance(instance)
             .setType(specification.getType())
-            .setDigest(command.getDigest())
+
+            // A copy, because the command shares the memory of its whole entry.
+            .setDigest(ByteString.copyFrom(command.getDigest().asReadOnlyByteBuffer()))
             .setStartedAtMillis(state.getTimeMillis())
-            .setTraceParent(specification.getTraceParent());
+            .setTraceParent(specification.getTraceParent())
+            .setInputBytes(specification.getInput().size());
     specification.getLabelsMap().forEach(header::putLabels);
     if (specification.getTimeoutMillis() != 0) {
       header.setTimeoutAtMillis(

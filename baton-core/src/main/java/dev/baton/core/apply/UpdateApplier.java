@@ -18,6 +18,7 @@ import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.EffectKeys;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.InputBodies;
 import dev.baton.protocol.Limits;
 import dev.baton.protocol.OpenStepRecord;
 import dev.baton.protocol.SendPolicy;
@@ -122,7 +123,10 @@ final class UpdateApplier {
     if (update.getFirstStepIndex() + update.getStepsCount() > Limits.MAX_STEP_COUNT) {
       return "The task would exceed the limit of " + Limits.MAX_STEP_COUNT + " steps.";
     }
-    if (update.getStepsCount() > 0 && !task.hasHistoryCapacity(update.getSerializedSize())) {
+    // The size is computed only near the limit.
+    if (update.getStepsCount() > 0
+        && !task.hasHistoryCapacity(Limits.MAX_WORKER_FRAME_BYTES)
+        && !task.hasHistoryCapacity(update.getSerializedSize())) {
       return "The task's history would exceed the limit of " + Limits.MAX_HISTORY_BYTES + " bytes.";
     }
     return null;
@@ -215,7 +219,7 @@ final class UpdateApplier {
           .setProvider(definition.getRequest().getProvider())
           .setEffectKey(scheduled.getEffectKey())
           .setScheduledSequence(sequence)
-          .setRequestBytes(definition.getRequest().getSerializedSize());
+          .setRequestBytes(InputBodies.computeRestoredBytes(definition.getRequest()));
       if (permit != null && !state.isProviderPaused(record.getProvider())) {
         calls.openAttempt(record, permit);
       }

@@ -2,24 +2,20 @@ package dev.baton.core.leader;
 
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_SENT;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_COMMIT_UNKNOWN;
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.baton.core.apply.CommandResults;
 import dev.baton.core.port.EffectGateway;
-import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.ProviderCall;
 import dev.baton.core.port.ProviderPolicy;
+import dev.baton.core.state.HistoryReader;
 import dev.baton.core.state.OpenStep;
-import dev.baton.core.state.StateKeys;
-import dev.baton.core.state.StoredValues;
 import dev.baton.core.state.Task;
 import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
-import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.OpenStepRecord;
 import dev.baton.protocol.ProviderRequest;
 import dev.baton.protocol.ReportAttempt;
@@ -220,13 +216,6 @@ final class CallDispatcher {
   }
 
   private ProviderRequest readRequest(OpenStep step) {
-    byte[] key =
-        StateKeys.encodeEventKey(
-            step.getTask().getInstance(), step.getRecord().getScheduledSequence());
-    byte[] value = requireNonNull(context.state().getStore().get(Keyspace.HISTORY, key));
-    return StoredValues.parseValue(HistoryEvent.parser(), value)
-        .getStepScheduled()
-        .getDefinition()
-        .getRequest();
+    return new HistoryReader(context.state().getStore(), step.getTask()).readRequest(step);
   }
 }

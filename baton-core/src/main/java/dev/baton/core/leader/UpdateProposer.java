@@ -13,6 +13,7 @@ import dev.baton.core.state.Task;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.InitialPermit;
+import dev.baton.protocol.InputBodies;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.TaskUpdate;
@@ -59,12 +60,13 @@ final class UpdateProposer {
       return;
     }
     loads.removeTask(task);
-    String error = UpdateValidator.findError(update, context.getGateway());
+    String error = UpdateValidator.findError(task.getHeader(), update, context.getGateway());
     if (error != null) {
       proposeSuspension(task, update, error);
       return;
     }
-    UpdateTask.Builder command = UpdateTask.newBuilder().setUpdate(update);
+    UpdateTask.Builder command =
+        UpdateTask.newBuilder().setUpdate(InputBodies.removeBodies(update));
     List<ProposedPermit> permits = new ArrayList<>(update.getStepsCount());
     for (int offset = 0; offset < update.getStepsCount(); offset++) {
       int stepIndex = update.getFirstStepIndex() + offset;

@@ -11,10 +11,14 @@ import static dev.baton.protocol.TaskState.TASK_STATE_UNSPECIFIED;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.port.EffectGateway;
+import dev.baton.protocol.ByteRange;
 import dev.baton.protocol.Limits;
+import dev.baton.protocol.ProviderRequest;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepDefinition;
+import dev.baton.protocol.TaskHeader;
 import dev.baton.protocol.TaskUpdate;
+import dev.baton.protocol.plan.Plan;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a worker's update against the limits and the providers' configuration. */
@@ -22,7 +26,7 @@ final class UpdateValidator {
   private UpdateValidator() {}
 
   /** Returns why the task must be suspended instead of updated, or null. */
-  static @Nullable String findError(TaskUpdate update, EffectGateway gateway) {
+  static @Nullable String findError(TaskHeader task, TaskUpdate update, EffectGateway gateway) {
     for (StepDefinition step : update.getStepsList()) {
       int nameBytes = step.getNameBytes().size();
       if (nameBytes == 0 || nameBytes > Limits.MAX_NAME_BYTES) {
@@ -32,7 +36,10 @@ final class UpdateValidator {
             + Limits.MAX_NAME_BYTES
             + ".";
       }
-      String error = findStepError(step, gateway);
+      String error =
+          hasValidRange(task, step.getRequest())
+              ? findStepError(step, gateway)
+              : "body_in_input is not the range of its body in a plan's input.";
       if (error != null) {
         return "Cannot run step \"" + step.getName() + "\": " + error;
       }
@@ -61,6 +68,15 @@ final class UpdateValidator {
       case STEP_KIND_UNSPECIFIED, UNRECOGNIZED ->
           "This server does not know kind=" + step.getKindValue() + ".";
     };
+  }
+
+  private static boolean hasValidRange(TaskHeader task, ProviderRequest request) {
+    ByteRange range = request.getBodyInInput();
+    return !request.hasBodyInInput()
+        || (task.getType().equals(Plan.TASK_TYPE)
+            && range.getLength() == request.getBody().size()
+            && Integer.toUnsignedLong(range.getOffset()) + range.getLength()
+                <= task.getInputBytes());
   }
 
   private static @Nullable String findSizeError(String description, ByteString payload) {

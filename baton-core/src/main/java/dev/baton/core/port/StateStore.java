@@ -8,6 +8,6 @@ import java.util.List;
  * exception once the store is closed or has detected corruption.
  */
 public interface StateStore extends StateReader {
-  /** Atomically applies, in order, the mutations of the log entry at {@code appliedIndex}. */
+  /** Atomically applies, in order, the mutations of the log entries up to {@code appliedIndex}. */
   void write(long appliedIndex, List<Mutation> mutations);
 }

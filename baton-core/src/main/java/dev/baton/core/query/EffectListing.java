@@ -1,7 +1,7 @@
 package dev.baton.core.query;
 
 import dev.baton.core.port.Keyspace;
-import dev.baton.core.port.StateStore;
+import dev.baton.core.port.StateReader;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.StateKeys;
@@ -16,7 +16,7 @@ import java.util.Arrays;
  * One page of a shard's unresolved effects, from the heap, or conflicted effects, from the store.
  */
 final class EffectListing {
-  private final StateStore store;
+  private final StateReader store;
   private final ListEffects query;
   private final byte[] fromKey;
   private final EffectPage.Builder page = EffectPage.newBuilder();

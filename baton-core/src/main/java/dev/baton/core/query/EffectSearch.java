@@ -6,7 +6,7 @@ import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.SetMultimap;
 import dev.baton.core.port.Keyspace;
-import dev.baton.core.port.StateStore;
+import dev.baton.core.port.StateReader;
 import dev.baton.core.state.HistoryReader;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
@@ -31,21 +31,21 @@ import java.util.Set;
  */
 final class EffectSearch {
   /** The part of a task's history that existed when the search began. */
-  private record Candidate(StepId firstStep, int eventCount) {
-    Candidate(Task task) {
-      this(task.buildStepId(0), task.getProgress().getEventCount());
+  private record Candidate(StepId firstStep, HistoryReader history) {
+    Candidate(StateReader store, Task task) {
+      this(task.buildStepId(0), new HistoryReader(store, task));
     }
   }
 
-  private final StateStore store;
-  private final HistoryReader histories;
+  private final StateReader store;
+
   private final SetMultimap<Integer, String> missingKeysBySlot = LinkedHashMultimap.create();
   private final ListMultimap<Integer, Candidate> candidatesBySlot = ArrayListMultimap.create();
   private final EffectPage.Builder effects = EffectPage.newBuilder();
 
   EffectSearch(ShardState state, FindEffects query) {
     store = state.getStore();
-    histories = state.getHistories();
+
     query.getEffectKeysList().stream()
         .filter(EffectKeys::isWellFormed)
         .forEach(key -> missingKeysBySlot.put(EffectKeys.getSlot(key), key));
@@ -69,7 +69,7 @@ final class EffectSearch {
           effects.addEffects(step.buildSummary());
         }
       }
-      candidatesBySlot.put(slot, new Candidate(task));
+      candidatesBySlot.put(slot, new Candidate(store, task));
     }
   }
 
@@ -81,11 +81,11 @@ final class EffectSearch {
         Keyspace.INDEX,
         prefix,
         StateKeys.computePrefixEnd(prefix),
-        (key, value) -> candidates.add(new Candidate(Task.parseArchivedTask(value))));
+        (key, value) -> candidates.add(new Candidate(store, Task.parseArchivedTask(value))));
     // An expired task has no events, and the first event is no step.
-    for (Candidate task : Iterables.filter(candidates, candidate -> candidate.eventCount() > 1)) {
-      for (HistoryEvent event :
-          histories.readEvents(task.firstStep().getInstance(), 1, task.eventCount())) {
+    for (Candidate task :
+        Iterables.filter(candidates, candidate -> candidate.history().getEventCount() > 1)) {
+      for (HistoryEvent event : task.history().readEvents(1, task.history().getEventCount())) {
         StepScheduled step = event.getStepScheduled();
         if (missingKeys.remove(step.getEffectKey())) {
           effects.addEffects(

@@ -5,7 +5,7 @@ import static dev.baton.protocol.ResultCode.RESULT_CODE_OK;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_UNSPECIFIED;
 
 import dev.baton.core.port.Keyspace;
-import dev.baton.core.port.StateStore;
+import dev.baton.core.port.StateReader;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.StateKeys;
 import dev.baton.core.state.StoredValues;
@@ -21,15 +21,27 @@ public final class QueryPlanner {
 
   /** Runs on the shard's thread. The returned function may run on any thread. */
   public static Supplier<QueryResult> prepareQuery(ShardState state, Query query) {
+    // The frequent queries read unsaved changes from the heap.
+    if (!query.hasGetTask() && !query.hasGetSummary()) {
+      try {
+        state.saveChanges();
+      } catch (RuntimeException e) {
+        return () -> reportStoreFailure(e);
+      }
+    }
     Supplier<QueryResult> read = prepareRead(state, query);
     return () -> {
       try {
         return read.get();
       } catch (RuntimeException e) {
-        // The store is being replaced by a snapshot or repaired, and another replica can answer.
-        return buildFailure(RESULT_CODE_NO_QUORUM, "The replica's store cannot be read: " + e);
+        return reportStoreFailure(e);
       }
     };
+  }
+
+  /** The store is being replaced by a snapshot or repaired, and another replica can answer. */
+  private static QueryResult reportStoreFailure(RuntimeException cause) {
+    return buildFailure(RESULT_CODE_NO_QUORUM, "The replica's store cannot be read: " + cause);
   }
 
   private static Supplier<QueryResult> prepareRead(ShardState state, Query query) {
@@ -62,7 +74,7 @@ public final class QueryPlanner {
         .build();
   }
 
-  private static QueryResult readMembership(StateStore store) {
+  private static QueryResult readMembership(StateReader store) {
     byte[] value = store.get(Keyspace.INDEX, StateKeys.encodeMembershipKey());
     return startResult().setMembership(StoredValues.parseMembership(value)).build();
   }

@@ -6,7 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import dev.baton.core.port.Keyspace;
-import dev.baton.core.port.StateStore;
+import dev.baton.core.port.StateReader;
 import dev.baton.core.state.SearchIndex;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.StateKeys;
@@ -28,7 +28,7 @@ final class TaskListing {
   /** Bounds the work for a filter that matches few tasks. */
   private static final int MAX_EXAMINED_COUNT = 20_000;
 
-  private final StateStore store;
+  private final StateReader store;
   private final ListTasks query;
   private final int limit;
   private final byte[] fromKey;

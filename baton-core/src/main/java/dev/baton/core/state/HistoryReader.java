@@ -2,40 +2,95 @@ package dev.baton.core.state;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.StateReader;
 import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.InputBodies;
+import dev.baton.protocol.Messages;
+import dev.baton.protocol.ProviderRequest;
+import dev.baton.protocol.StepScheduled;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Reads history events on any thread. */
+/**
+ * Reads, on any thread, the events that a task had when this reader was created. Events never
+ * change, so that is a consistent snapshot.
+ *
+ * <p>A read throws {@link IllegalStateException} if the task has expired, or this replica is still
+ * copying its history. A retry or another replica gives the right answer.
+ */
 public final class HistoryReader {
-
   private final StateReader store;
+  private final long instance;
+  private final int savedEventCount;
+  private final List<byte[]> unsavedEvents;
+  private @Nullable ByteString input;
 
-  HistoryReader(StateReader store) {
+  /** For a task on the heap, this must be called on the shard's thread. */
+  public HistoryReader(StateReader store, Task task) {
     this.store = store;
+    instance = task.getInstance();
+    unsavedEvents = List.copyOf(task.unsavedEvents);
+    savedEventCount = task.getProgress().getEventCount() - unsavedEvents.size();
   }
 
-  /**
-   * Returns the events in [{@code firstSequence}, {@code endSequence}).
-   *
-   * @throws IllegalStateException if the task has expired, or this replica is still copying its
-   *     history. A retry or another replica gives the right answer.
-   */
-  public List<HistoryEvent> readEvents(long instance, int firstSequence, int endSequence) {
-    int expectedCount = endSequence - firstSequence;
-    List<HistoryEvent> events = new ArrayList<>(expectedCount);
-    store.scan(
-        Keyspace.HISTORY,
-        StateKeys.encodeEventKey(instance, firstSequence),
-        StateKeys.encodeEventKey(instance, endSequence),
-        (key, value) -> {
-          events.add(StoredValues.parseValue(HistoryEvent.parser(), value));
-          return events.size() < expectedCount;
-        });
-    checkState(
-        events.size() == expectedCount, "This replica lacks events of instance=%s", instance);
+  public int getEventCount() {
+    return savedEventCount + unsavedEvents.size();
+  }
+
+  /** Returns the events in [{@code firstSequence}, {@code endSequence}), as they are journaled. */
+  public List<HistoryEvent> readEvents(int firstSequence, int endSequence) {
+    List<HistoryEvent> events = new ArrayList<>(endSequence - firstSequence);
+    int expectedCount = Math.min(endSequence, savedEventCount) - firstSequence;
+    if (expectedCount > 0) {
+      store.scan(
+          Keyspace.HISTORY,
+          StateKeys.encodeEventKey(instance, firstSequence),
+          StateKeys.encodeEventKey(instance, firstSequence + expectedCount),
+          (key, value) -> events.add(parseEvent(value)) && events.size() < expectedCount);
+      checkState(
+          events.size() == expectedCount, "This replica lacks events of instance=%s", instance);
+    }
+    for (int sequence = firstSequence + events.size(); sequence < endSequence; sequence++) {
+      events.add(parseEvent(unsavedEvents.get(sequence - savedEventCount)));
+    }
     return events;
+  }
+
+  /** See {@link InputBodies}. */
+  public HistoryEvent restoreBody(HistoryEvent event) {
+    StepScheduled step = event.getStepScheduled();
+    if (!step.getDefinition().getRequest().hasBodyInInput()) {
+      return event;
+    }
+    return event.toBuilder()
+        .setStepScheduled(
+            step.toBuilder()
+                .setDefinition(InputBodies.restoreBody(step.getDefinition(), this::readInput)))
+        .build();
+  }
+
+  public ProviderRequest readRequest(OpenStep step) {
+    int sequence = step.getRecord().getScheduledSequence();
+    return restoreBody(readEvents(sequence, sequence + 1).getFirst())
+        .getStepScheduled()
+        .getDefinition()
+        .getRequest();
+  }
+
+  private ByteString readInput() {
+    return input != null ? input : readEvents(0, 1).getFirst().getStarted().getInput();
+  }
+
+  private HistoryEvent parseEvent(byte[] value) {
+    HistoryEvent event =
+        Messages.parseWithoutCopy(HistoryEvent.parser(), UnsafeByteOperations.unsafeWrap(value));
+    if (event.hasStarted()) {
+      input = event.getStarted().getInput();
+    }
+    return event;
   }
 }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.port.Keyspace;
+import dev.baton.core.port.StateReader;
 import dev.baton.core.port.StateStore;
 import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.GroupRecord;
@@ -17,8 +18,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated state of one shard. Only the appliers of committed entries change it. */
 public final class ShardState {
+  /** One write for many entries stores each task once. See journal/write-behind.md. */
+  private static final long SAVE_INTERVAL_MILLIS = 1_000;
+
+  private static final long MAX_UNSAVED_EVENT_BYTES = 4 << 20;
+
   private final StateStore store;
-  private final HistoryReader histories;
   private final StateTransaction transaction;
   private final TimerQueue timers = new TimerQueue();
   private final OwnershipTable ownership;
@@ -26,11 +31,14 @@ public final class ShardState {
   private final StepTable steps;
   private final ShardRecord.Builder record =
       ShardRecord.newBuilder().setFormatVersion(FormatVersions.STORED_STATE);
+  private long unsavedIndex;
+  private long unsavedEventBytes;
+  private long savedAtMillis;
 
   /** Loads the metadata of the live tasks in {@code store}. */
   public ShardState(StateStore store) {
     this.store = store;
-    histories = new HistoryReader(store);
+
     transaction = new StateTransaction(store);
     ownership = new OwnershipTable(transaction);
     tasks = new TaskTable(transaction, ownership, timers);
@@ -42,12 +50,9 @@ public final class ShardState {
         new Loader()::loadValue);
   }
 
-  public StateStore getStore() {
+  /** Returns the store, which lacks the changes since {@link #saveChanges}. */
+  public StateReader getStore() {
     return store;
-  }
-
-  public HistoryReader getHistories() {
-    return histories;
   }
 
   public StateTransaction getTransaction() {
@@ -99,16 +104,29 @@ public final class ShardState {
             .build()
             .toByteArray();
     progress.setEventCount(sequence + 1).setHistoryBytes(progress.getHistoryBytes() + value.length);
-    transaction.putValue(
-        Keyspace.HISTORY, StateKeys.encodeEventKey(task.getInstance(), sequence), value);
+    task.addUnsavedEvent(value);
+    unsavedEventBytes += value.length;
     return sequence;
   }
 
-  /** Writes the changes of the entry at {@code appliedIndex} to the store. */
-  public void commitEntry(long appliedIndex) {
-    tasks.saveProgress();
-    transaction.putValue(Keyspace.LIVE, StateKeys.encodeShardKey(), record.build().toByteArray());
-    transaction.commitMutations(appliedIndex);
+  /** Ends the entry at {@code appliedIndex}, and saves the changes if enough have accumulated. */
+  public void finishEntry(long appliedIndex) {
+    unsavedIndex = appliedIndex;
+    if (unsavedEventBytes >= MAX_UNSAVED_EVENT_BYTES
+        || getTimeMillis() - savedAtMillis >= SAVE_INTERVAL_MILLIS) {
+      saveChanges();
+    }
+  }
+
+  /** Writes the changes of all applied entries to the store. Must be called between entries. */
+  public void saveChanges() {
+    if (unsavedIndex != 0) {
+      transaction.putValue(Keyspace.LIVE, StateKeys.encodeShardKey(), record.build().toByteArray());
+      transaction.commitMutations(unsavedIndex, tasks.takeUnsavedChanges());
+      unsavedIndex = 0;
+      unsavedEventBytes = 0;
+      savedAtMillis = getTimeMillis();
+    }
   }
 
   private final class Loader {

@@ -8,14 +8,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Collects the mutations of the log entry that is being applied. */
+/** Collects the mutations of the entries that have been applied since the last write. */
 public final class StateTransaction {
   private final StateStore store;
   private final NavigableMap<byte[], Mutation> indexMutations =
       new TreeMap<>(Arrays::compareUnsigned);
-  private List<Mutation> mutations = new ArrayList<>();
+  private List<Mutation> otherMutations = new ArrayList<>();
 
   StateTransaction(StateStore store) {
     this.store = store;
@@ -23,8 +24,13 @@ public final class StateTransaction {
 
   /** Reads {@link Keyspace#INDEX}, including this transaction's mutations. */
   public byte @Nullable [] getIndexValue(byte[] key) {
+    return prepareIndexRead(key).get();
+  }
+
+  /** Like {@link #getIndexValue}, with the read of the store left to any thread. */
+  public Supplier<byte @Nullable []> prepareIndexRead(byte[] key) {
     Mutation mutation = indexMutations.get(key);
-    return mutation == null ? store.get(Keyspace.INDEX, key) : mutation.value();
+    return () -> mutation == null ? store.get(Keyspace.INDEX, key) : mutation.value();
   }
 
   public void putValue(Keyspace keyspace, byte[] key, byte[] value) {
@@ -35,16 +41,21 @@ public final class StateTransaction {
     addMutation(new Mutation(keyspace, key, null));
   }
 
-  void commitMutations(long appliedIndex) {
+  /** Writes {@code taskMutations} first, so that an expiry also deletes unsaved events. */
+  void commitMutations(long appliedIndex, List<Mutation> taskMutations) {
+    List<Mutation> mutations = new ArrayList<>(taskMutations);
+    mutations.addAll(otherMutations);
+    mutations.addAll(indexMutations.values());
     store.write(appliedIndex, mutations);
-    mutations = new ArrayList<>();
+    otherMutations = new ArrayList<>();
     indexMutations.clear();
   }
 
   private void addMutation(Mutation mutation) {
-    mutations.add(mutation);
     if (mutation.keyspace() == Keyspace.INDEX) {
       indexMutations.put(mutation.key(), mutation);
+    } else {
+      otherMutations.add(mutation);
     }
   }
 }

@@ -37,9 +37,12 @@ public final class Task {
   /** The other open steps, of which most tasks have none. */
   Map<Integer, OpenStep> earlierSteps = Map.of();
 
+  /** The last events of the history, which the store does not hold yet. */
+  List<byte[]> unsavedEvents = List.of();
+
   boolean isArchived;
   boolean isChangedByCommand;
-  boolean isChangedByEntry;
+  boolean isUnsaved;
 
   Task(TaskHeader header, TaskProgress progress, OwnershipGroup group) {
     this.header = header;
@@ -109,6 +112,22 @@ public final class Task {
       earlierSteps = new TreeMap<>();
     }
     earlierSteps.put(step.getIndex(), step);
+  }
+
+  byte[] encodeProgress() {
+    if (latestStep != null) {
+      progress.setLatestStep(latestStep.getRecord());
+    }
+    byte[] value = progress.build().toByteArray();
+    progress.clearLatestStep();
+    return value;
+  }
+
+  void addUnsavedEvent(byte[] event) {
+    if (unsavedEvents.isEmpty()) {
+      unsavedEvents = new ArrayList<>();
+    }
+    unsavedEvents.add(event);
   }
 
   int getOpenStepCount() {

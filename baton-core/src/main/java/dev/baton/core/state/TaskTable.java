@@ -4,6 +4,7 @@ import static dev.baton.protocol.TaskState.TASK_STATE_RUNNING;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.baton.core.port.Keyspace;
+import dev.baton.core.port.Mutation;
 import dev.baton.protocol.ArchivedTask;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.TaskHeader;
@@ -11,6 +12,7 @@ import dev.baton.protocol.TaskProgress;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +29,8 @@ public final class TaskTable {
   private final NavigableMap<byte[], Task> liveTasksByArchiveKey =
       new TreeMap<>(Arrays::compareUnsigned);
   private final List<Task> tasksChangedByCommand = new ArrayList<>();
-  private final List<Task> tasksChangedByEntry = new ArrayList<>();
+  private final List<Task> unsavedTasks = new ArrayList<>();
+  private final Map<String, Task> unsavedArchivedTasks = new HashMap<>();
   private final StateTransaction transaction;
   private final OwnershipTable ownership;
   private final TimerQueue timers;
@@ -61,9 +64,26 @@ public final class TaskTable {
     return task == null ? null : task.findOpenStep(stepId.getStepIndex());
   }
 
+  /** Returns a live task, or an archived one whose latest changes the store does not hold yet. */
+  public @Nullable Task findTaskOnHeap(String taskId) {
+    Task task = liveTasks.get(taskId);
+    return task != null ? task : unsavedArchivedTasks.get(taskId);
+  }
+
+  /** Replaces an archived task by its digest, with which a repeated start is still recognized. */
+  public void expireTask(Task task) {
+    unsavedArchivedTasks.remove(task.getId());
+    ArchivedTask remembered =
+        ArchivedTask.newBuilder()
+            .setHeader(TaskHeader.newBuilder().setDigest(task.header.getDigest()))
+            .build();
+    transaction.putValue(
+        Keyspace.INDEX, StateKeys.encodeArchiveKey(task.getId()), remembered.toByteArray());
+  }
+
   /** Returns the live, archived or expired task with this ID. */
   public @Nullable Task findTask(String taskId) {
-    Task task = liveTasks.get(taskId);
+    Task task = findTaskOnHeap(taskId);
     if (task != null) {
       return task;
     }
@@ -81,15 +101,15 @@ public final class TaskTable {
     return task;
   }
 
-  /** Returns the task's progress for modification. It is stored with the entry. */
+  /** Returns the task's progress for modification. */
   public TaskProgress.Builder editProgress(Task task) {
     if (!task.isChangedByCommand) {
       task.isChangedByCommand = true;
       tasksChangedByCommand.add(task);
     }
-    if (!task.isChangedByEntry) {
-      task.isChangedByEntry = true;
-      tasksChangedByEntry.add(task);
+    if (!task.isUnsaved) {
+      task.isUnsaved = true;
+      unsavedTasks.add(task);
     }
     return task.progress;
   }
@@ -119,22 +139,33 @@ public final class TaskTable {
     tasksChangedByCommand.clear();
   }
 
-  /** Stores each live task that the entry has changed, once. */
-  void saveProgress() {
-    for (Task task : tasksChangedByEntry) {
-      task.isChangedByEntry = false;
-      if (task.latestStep != null) {
-        task.progress.setLatestStep(task.latestStep.getRecord());
+  /**
+   * Returns the events and the progress of the tasks that have changed since the last call. They
+   * are in key order, in which the store inserts them fastest.
+   */
+  List<Mutation> takeUnsavedChanges() {
+    List<Mutation> mutations = new ArrayList<>();
+    unsavedTasks.sort(Comparator.comparingLong(Task::getInstance));
+    for (Task task : unsavedTasks) {
+      int sequence = task.progress.getEventCount() - task.unsavedEvents.size();
+      for (byte[] event : task.unsavedEvents) {
+        mutations.add(
+            new Mutation(
+                Keyspace.HISTORY, StateKeys.encodeEventKey(task.getInstance(), sequence++), event));
       }
       if (!task.isArchived) {
-        transaction.putValue(
-            Keyspace.LIVE,
-            StateKeys.encodeTaskKey(task.getInstance(), StateKeys.PROGRESS_PART),
-            task.progress.build().toByteArray());
+        mutations.add(
+            new Mutation(
+                Keyspace.LIVE,
+                StateKeys.encodeTaskKey(task.getInstance(), StateKeys.PROGRESS_PART),
+                task.encodeProgress()));
       }
-      task.progress.clearLatestStep();
+      task.unsavedEvents = List.of();
+      task.isUnsaved = false;
     }
-    tasksChangedByEntry.clear();
+    unsavedTasks.clear();
+    unsavedArchivedTasks.clear();
+    return mutations;
   }
 
   /** Removes the timer of the task's timeout, if there is one. */
@@ -167,6 +198,8 @@ public final class TaskTable {
     liveTasks.remove(task.getId());
     liveTasksByArchiveKey.remove(StateKeys.encodeArchiveKey(task.getId()));
     leaveGroup(task);
+    // A finished task keeps its last epoch and owner.
+    task.group = new OwnershipGroup(task.group.record);
     transaction.deleteValue(
         Keyspace.LIVE, StateKeys.encodeTaskKey(task.getInstance(), StateKeys.HEADER_PART));
     transaction.deleteValue(
@@ -176,6 +209,7 @@ public final class TaskTable {
   }
 
   private void saveArchivedTask(Task task) {
+    unsavedArchivedTasks.put(task.getId(), task);
     ArchivedTask archived =
         ArchivedTask.newBuilder()
             .setHeader(task.header)

@@ -6,41 +6,73 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.Mutation;
 import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.TaskHeader;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class HistoryReaderTest {
   private final InMemoryStateStore store = new InMemoryStateStore();
-  private final HistoryReader reader = new HistoryReader(store);
-  private long appliedIndex;
+  private final ShardState state = new ShardState(store);
+  private final Task task = createTask(1);
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void returnsEveryRangeOfSavedAndUnsavedEvents(int savedCount) {
+    appendEvents(task, savedCount);
+    appendEvents(createTask(2), 1);
+    saveChanges();
+    appendEvents(task, 3 - savedCount);
+    var reader = new HistoryReader(store, task);
+
+    for (int first = 0; first < 3; first++) {
+      for (int end = first + 1; end <= 3; end++) {
+        assertThat(reader.readEvents(first, end))
+            .extracting(HistoryEvent::getSequence)
+            .isEqualTo(IntStream.range(first, end).boxed().toList());
+      }
+    }
+  }
 
   @Test
-  void returnsRequestedRange() {
-    HistoryEvent first = writeEvent(1, 0);
-    assertThat(reader.readEvents(1, 0, 1)).containsExactly(first);
+  void ignoresChangesAfterItsCreation() {
+    appendEvents(task, 2);
+    var reader = new HistoryReader(store, task);
+    appendEvents(task, 1);
+    saveChanges();
 
-    HistoryEvent second = writeEvent(1, 1);
-    HistoryEvent otherTaskEvent = writeEvent(2, 0);
-    assertThat(reader.readEvents(1, 0, 2)).containsExactly(first, second);
-    assertThat(reader.readEvents(1, 0, 1)).containsExactly(first);
-    assertThat(reader.readEvents(1, 1, 2)).containsExactly(second);
-    assertThat(reader.readEvents(2, 0, 1)).containsExactly(otherTaskEvent);
+    assertThat(reader.readEvents(0, reader.getEventCount()))
+        .extracting(HistoryEvent::getSequence)
+        .containsExactly(0, 1);
   }
 
   @Test
   void rejectsIncompleteHistory() {
-    HistoryEvent second = writeEvent(1, 1);
-    assertThatIllegalStateException().isThrownBy(() -> reader.readEvents(1, 0, 2));
+    appendEvents(task, 2);
+    saveChanges();
+    store.write(1, List.of(new Mutation(Keyspace.HISTORY, StateKeys.encodeEventKey(1, 0), null)));
 
-    HistoryEvent first = writeEvent(1, 0);
-    assertThat(reader.readEvents(1, 0, 2)).containsExactly(first, second);
+    assertThatIllegalStateException()
+        .isThrownBy(() -> new HistoryReader(store, task).readEvents(0, 2));
   }
 
-  private HistoryEvent writeEvent(long instance, int sequence) {
-    HistoryEvent event =
-        HistoryEvent.newBuilder().setSequence(sequence).setTimeMillis(++appliedIndex).build();
-    byte[] key = StateKeys.encodeEventKey(instance, sequence);
-    store.write(appliedIndex, List.of(new Mutation(Keyspace.HISTORY, key, event.toByteArray())));
-    return event;
+  private Task createTask(long instance) {
+    return state
+        .getTasks()
+        .createTask(
+            TaskHeader.newBuilder().setTaskId("trip-" + instance).setInstance(instance).build(), 1);
+  }
+
+  private void appendEvents(Task target, int count) {
+    for (int index = 0; index < count; index++) {
+      state.appendEvent(target, HistoryEvent.newBuilder());
+    }
+  }
+
+  private void saveChanges() {
+    state.finishEntry(1);
+    state.saveChanges();
   }
 }

@@ -10,18 +10,19 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.core.port.Election;
 import dev.baton.journal.ReplicaListener;
 import dev.baton.journal.store.RocksStateStore;
 import dev.baton.protocol.LogEntry;
-import java.io.UncheckedIOException;
+import dev.baton.protocol.Messages;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 
 /** Passes the events of the library's apply thread to the listener, on the shard's executor. */
 final class ListenerStateMachine extends StateMachineAdapter {
@@ -55,7 +56,7 @@ final class ListenerStateMachine extends StateMachineAdapter {
   /** Blocks until the listener has loaded {@code store}. */
   void loadState(RocksStateStore store) {
     loadedIndex = store.getAppliedIndex();
-    deliverEvent(() -> listener.onStateLoaded(store));
+    deliverEvent(() -> listener.onStateLoaded(new GuardedStore(store, this::checkRunning)));
     awaitDelivery().join();
   }
 
@@ -88,15 +89,20 @@ final class ListenerStateMachine extends StateMachineAdapter {
         long term = iterator.getTerm();
         ByteBuffer data = iterator.getData();
         int weightBytes = Math.clamp(data.remaining(), MIN_ENTRY_WEIGHT_BYTES, MAX_QUEUED_BYTES);
-        LogEntry entry =
-            iterator.done() instanceof Proposal proposal ? proposal.entry() : parseEntry(data);
+        // Parsed on the shard's executor, so that apply finds the objects in its processor's cache.
+        Supplier<LogEntry> entry =
+            iterator.done() instanceof Proposal proposal
+                ? proposal::entry
+                : () ->
+                    Messages.parseWithoutCopy(
+                        LogEntry.parser(), UnsafeByteOperations.unsafeWrap(data));
         queuedBytePermits.acquireUninterruptibly(weightBytes);
         context
             .shardExecutor()
             .execute(
                 () -> {
                   queuedBytePermits.release(weightBytes);
-                  runEvent(() -> listener.onEntryCommitted(index, term, entry));
+                  runEvent(() -> listener.onEntryCommitted(index, term, entry.get()));
                 });
       }
     }
@@ -129,6 +135,7 @@ final class ListenerStateMachine extends StateMachineAdapter {
 
   @Override
   public void onSnapshotSave(SnapshotWriter writer, Closure done) {
+    deliverEvent(listener::onSnapshotRequested);
     var _ =
         awaitDelivery()
             .whenComplete(
@@ -174,14 +181,6 @@ final class ListenerStateMachine extends StateMachineAdapter {
     } catch (RuntimeException | Error e) {
       stopped = true;
       failureHandler.accept(e);
-    }
-  }
-
-  private static LogEntry parseEntry(ByteBuffer data) {
-    try {
-      return LogEntry.parseFrom(data);
-    } catch (InvalidProtocolBufferException e) {
-      throw new UncheckedIOException(e);
     }
   }
 }

@@ -1,13 +1,10 @@
 package dev.baton.journal.rpc;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
-import com.google.protobuf.Parser;
 import dev.baton.journal.transport.Lane;
 import dev.baton.journal.transport.PeerTransport;
-import java.io.UncheckedIOException;
+import dev.baton.protocol.Messages;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -42,7 +39,7 @@ public final class ShardChannel {
             method.serviceId(),
             requestPrefix.concat(request.toByteString()),
             timeout)
-        .thenApply(response -> parseMessage(method.responseParser(), response));
+        .thenApply(response -> Messages.parseWithoutCopy(method.responseParser(), response));
   }
 
   /** Sets or replaces the handler of {@code method}. */
@@ -52,7 +49,8 @@ public final class ShardChannel {
         method.serviceId(),
         (senderName, request) ->
             handler
-                .handleRequest(senderName, parseMessage(method.requestParser(), request))
+                .handleRequest(
+                    senderName, Messages.parseWithoutCopy(method.requestParser(), request))
                 .thenApply(Message::toByteString));
   }
 
@@ -67,16 +65,5 @@ public final class ShardChannel {
       throw new IllegalStateException("The replica of shard=%d has not joined".formatted(shard));
     }
     return handler.handleRequest(senderName, request);
-  }
-
-  /** Parses without copying: the message's byte fields share the memory of {@code bytes}. */
-  private static <M> M parseMessage(Parser<M> parser, ByteString bytes) {
-    CodedInputStream input = bytes.newCodedInput();
-    input.enableAliasing(true);
-    try {
-      return parser.parseFrom(input);
-    } catch (InvalidProtocolBufferException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

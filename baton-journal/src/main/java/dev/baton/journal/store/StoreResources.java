@@ -133,10 +133,12 @@ public final class StoreResources implements Closeable {
       // filter.
       case INDEX ->
           createFamilyOptions(
-              createTableConfig()
-                  .setFilterPolicy(register(new BloomFilter()))
-                  .setIndexType(IndexType.kTwoLevelIndexSearch)
-                  .setPartitionFilters(true));
+                  createTableConfig()
+                      .setFilterPolicy(register(new BloomFilter()))
+                      .setIndexType(IndexType.kTwoLevelIndexSearch)
+                      .setPartitionFilters(true))
+              .setMemtableWholeKeyFiltering(true)
+              .setMemtablePrefixBloomSizeRatio(0.002);
       // Payloads go to blob files, so that compaction rewrites only their keys.
       case HISTORY ->
           createFamilyOptions(createTableConfig())

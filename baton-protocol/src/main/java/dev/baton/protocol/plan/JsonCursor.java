@@ -93,9 +93,14 @@ final class JsonCursor {
     return Duration.ofMillis(parser.getLongValue());
   }
 
+  /** Returns the offset of the value in the document. */
+  int getValueOffset() {
+    return (int) parser.currentTokenLocation().getByteOffset();
+  }
+
   /** Returns a copy of the value's source bytes, which does not retain the whole document. */
   ByteString readRawValue() throws IOException {
-    int startOffset = (int) parser.currentTokenLocation().getByteOffset();
+    int startOffset = getValueOffset();
     parser.skipChildren().finishToken();
     int endOffset = (int) parser.currentLocation().getByteOffset();
     return ByteString.copyFrom(source, startOffset, endOffset - startOffset);

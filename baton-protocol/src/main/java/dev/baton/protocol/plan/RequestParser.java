@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.core.JsonPointer;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.Header;
 import dev.baton.protocol.ProviderRequest;
@@ -15,6 +17,9 @@ import java.util.Set;
 
 /** Parses one {@code effect}, {@code query} or {@code compensation} object. */
 final class RequestParser {
+  /** A worker holds the remaining requests of all its tasks, and most of their text is equal. */
+  private static final Interner<String> STRINGS = Interners.newWeakInterner();
+
   private final JsonCursor cursor;
   private final ProviderRequest.Builder request = ProviderRequest.newBuilder();
   private final Map<String, ValueReference> pathValues = new LinkedHashMap<>();
@@ -52,16 +57,16 @@ final class RequestParser {
 
   private void readField(String fieldName) throws IOException {
     switch (fieldName) {
-      case "provider" -> request.setProvider(cursor.readName());
-      case "method" -> request.setMethod(cursor.readName());
-      case "path" -> request.setPath(cursor.readString());
+      case "provider" -> request.setProvider(STRINGS.intern(cursor.readName()));
+      case "method" -> request.setMethod(STRINGS.intern(cursor.readName()));
+      case "path" -> request.setPath(STRINGS.intern(cursor.readString()));
       case "headers" ->
           cursor.readObject(
               name ->
                   request.addHeaders(
                       Header.newBuilder().setName(name).setValue(cursor.readString())));
-      case "content_type" -> request.setContentType(cursor.readString());
-      case "body" -> request.setBody(cursor.readRawValue());
+      case "content_type" -> request.setContentType(STRINGS.intern(cursor.readString()));
+      case "body" -> readBody();
       case "text_body" -> request.setBody(ByteString.copyFromUtf8(cursor.readString()));
       case "path_values" -> cursor.readObject(name -> pathValues.put(name, readReference()));
       case "body_values" ->
@@ -71,6 +76,12 @@ final class RequestParser {
               fieldName,
               "provider, method, path, headers, content_type, body, text_body, path_values or body_values");
     }
+  }
+
+  private void readBody() throws IOException {
+    int offset = cursor.getValueOffset();
+    request.setBody(cursor.readRawValue());
+    request.getBodyInInputBuilder().setOffset(offset).setLength(request.getBody().size());
   }
 
   private ValueReference readReference() throws IOException {

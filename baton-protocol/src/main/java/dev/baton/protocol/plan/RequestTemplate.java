@@ -43,7 +43,7 @@ public record RequestTemplate(
     if (!bodyValues.isEmpty()) {
       JsonNode body = JsonCodec.PAYLOAD.readTree(request.getBody());
       bodyValues.forEach((target, reference) -> setValue(body, target, resolver.apply(reference)));
-      resolved.setBody(JsonCodec.PAYLOAD.writeValue(body));
+      resolved.clearBodyInInput().setBody(JsonCodec.PAYLOAD.writeValue(body));
     }
     return resolved.build();
   }

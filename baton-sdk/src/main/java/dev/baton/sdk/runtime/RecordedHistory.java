@@ -2,6 +2,7 @@ package dev.baton.sdk.runtime;
 
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.InputBodies;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.TaskHistory;
@@ -35,7 +36,9 @@ final class RecordedHistory {
     for (HistoryEvent event : history.getEventsList()) {
       switch (event.getKindCase()) {
         case STEP_SCHEDULED -> {
-          StepDefinition definition = event.getStepScheduled().getDefinition();
+          StepDefinition definition =
+              InputBodies.restoreBody(
+                  event.getStepScheduled().getDefinition(), specification::getInput);
           stepsByName.put(
               definition.getName(),
               new RecordedStep(definition, steps.addRecordedStep(definition)));

@@ -23,7 +23,8 @@ final class StepComparison {
     if (!recorded.getSignalName().equals(requested.getSignalName())) {
       return "signal name";
     }
-    return findDifference(recorded.getRequest(), requested.getRequest());
+    return findDifference(
+        recorded.getRequest(), requested.getRequest().toBuilder().clearBodyInInput().build());
   }
 
   private static @Nullable String findDifference(

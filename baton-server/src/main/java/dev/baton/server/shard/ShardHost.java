@@ -211,6 +211,11 @@ public final class ShardHost {
     }
 
     @Override
+    public void onSnapshotRequested() {
+      shard.saveState();
+    }
+
+    @Override
     public void onLeadershipStarted(Election election) {
       // The constructor may not have assigned `replica` yet, but it has before the first tick.
       ReplicatedLog log = (entryTerm, entry) -> replica.propose(entryTerm, entry);

@@ -68,8 +68,7 @@ public final class EffectEndpoints {
     return findEffect(request.getPathParameter("effect_key"))
         .map(EffectSummary::getStep)
         .compose(
-            step ->
-                shards.readTask(step.getTaskId(), 0).compose(task -> renderEvidence(task, step)));
+            step -> shards.readTask(step.getTaskId()).compose(task -> renderEvidence(task, step)));
   }
 
   public Future<ApiResponse> resolveEffect(ApiRequest request) {

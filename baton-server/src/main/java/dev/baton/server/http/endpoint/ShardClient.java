@@ -78,11 +78,9 @@ public final class ShardClient {
             });
   }
 
-  /** Reads a task with its events from {@code firstSequence} on, linearizably. */
-  Future<TaskSnapshot> readTask(String taskId, int firstSequence) {
-    return readTask(
-        GetTask.newBuilder().setTaskId(taskId).setFirstSequence(firstSequence),
-        /* allowStale= */ false);
+  /** Reads a task with all its events, linearizably. */
+  Future<TaskSnapshot> readTask(String taskId) {
+    return readTask(GetTask.newBuilder().setTaskId(taskId), /* allowStale= */ false);
   }
 
   Future<TaskSnapshot> readTask(GetTask.Builder read, boolean allowStale) {

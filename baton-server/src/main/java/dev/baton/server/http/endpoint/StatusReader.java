@@ -2,6 +2,7 @@ package dev.baton.server.http.endpoint;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import dev.baton.protocol.GetTask;
 import dev.baton.protocol.TaskSnapshot;
 import dev.baton.server.http.document.JsonOutput;
 import dev.baton.server.http.document.StatusView;
@@ -48,7 +49,12 @@ final class StatusReader {
   private Future<Buffer> readAfter(
       StatusView baseView, CacheKey key, Consumer<StatusView> newViewHandler) {
     return shards
-        .readTask(key.taskId(), baseView.getNextSequence())
+        .readTask(
+            GetTask.newBuilder()
+                .setTaskId(key.taskId())
+                .setFirstSequence(baseView.getNextSequence())
+                .setOmitInputBodies(true),
+            /* allowStale= */ false)
         .compose(
             task ->
                 baseView.canApply(task)

@@ -43,7 +43,7 @@ public final class TaskQueryEndpoints {
 
   public Future<ApiResponse> exportHistory(ApiRequest request) {
     return shards
-        .readTask(request.getPathParameter("id"), 0)
+        .readTask(request.getPathParameter("id"))
         .compose(
             task ->
                 Offloading.processBytes(

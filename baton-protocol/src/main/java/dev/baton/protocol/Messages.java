@@ -1,0 +1,27 @@
+package dev.baton.protocol;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import java.io.UncheckedIOException;
+
+/** Parses Protobuf messages that consist mostly of payloads. */
+public final class Messages {
+  private Messages() {}
+
+  /**
+   * Returns a message whose byte fields share the memory of {@code bytes}, and so retain all of it.
+   *
+   * @throws UncheckedIOException if {@code bytes} is malformed
+   */
+  public static <M> M parseWithoutCopy(Parser<M> parser, ByteString bytes) {
+    CodedInputStream input = bytes.newCodedInput();
+    input.enableAliasing(true);
+    try {
+      return parser.parseFrom(input);
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
