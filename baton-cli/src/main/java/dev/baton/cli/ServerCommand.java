@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -67,9 +66,12 @@ final class ServerCommand implements Callable<Integer> {
     var options =
         new ServerOptions(nodeName, dataDirectory, selectMarkerDirectory(), diskConfirmedCurrent);
     BatonServer server = BatonServer.start(configWatcher.getInitialConfig(), options);
-    // The JVM would report the signal as its exit status, which supervisors treat as a failure.
-    Runtime runtime = Runtime.getRuntime();
-    runtime.addShutdownHook(new Thread(() -> runtime.halt(stopServer(server)), "drain"));
+    ShutdownHook.closeOnShutdown(
+        () -> {
+          try (server) {
+            server.drain();
+          }
+        });
     configWatcher.watchFiles(server::reloadConfig);
     return ExitCode.OK;
   }
@@ -93,15 +95,5 @@ final class ServerCommand implements Callable<Integer> {
     return Files.isDirectory(sharedMemory)
         ? sharedMemory.resolve("baton-" + System.getProperty("user.name"))
         : Files.createTempDirectory("baton-marker-");
-  }
-
-  private static int stopServer(BatonServer server) {
-    try (server) {
-      server.drain();
-      return ExitCode.OK;
-    } catch (IOException | RuntimeException e) {
-      LoggerFactory.getLogger(ServerCommand.class).error("The server did not stop cleanly", e);
-      return ExitCode.SOFTWARE;
-    }
   }
 }

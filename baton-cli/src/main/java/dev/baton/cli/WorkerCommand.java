@@ -29,15 +29,7 @@ final class WorkerCommand implements Callable<Integer> {
         BatonWorker.builder(connection.createEndpoint(), region)
             .registerTaskType(Plan.TASK_TYPE, PlanTask.VERSION, JsonPayload.class, new PlanTask())
             .start();
-    // The JVM would report the signal as its exit status, which supervisors treat as a failure.
-    Runtime runtime = Runtime.getRuntime();
-    runtime.addShutdownHook(
-        new Thread(
-            () -> {
-              worker.close();
-              runtime.halt(ExitCode.OK);
-            },
-            "drain"));
+    ShutdownHook.closeOnShutdown(worker);
     worker.awaitClose();
     return ExitCode.OK;
   }

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * request, and a token is replaced in the background before it expires.
  */
 final class OAuth2Authenticator implements RequestAuthenticator {
-  private static final Logger LOG = LoggerFactory.getLogger(OAuth2Authenticator.class);
+  private static final Logger logger = LoggerFactory.getLogger(OAuth2Authenticator.class);
   private static final String AUTHORIZATION = "authorization";
   private static final long RETRY_DELAY_NANOS = SECONDS.toNanos(1);
   private static final int DEFAULT_LIFETIME_SECONDS = 3_600;
@@ -99,7 +99,7 @@ final class OAuth2Authenticator implements RequestAuthenticator {
             storeToken(newToken);
             future.complete(newToken);
           } catch (IOException e) {
-            LOG.warn("No OAuth2 token from {}: {}", tokenUrl, e.getMessage());
+            logger.warn("No OAuth2 token from {}: {}", tokenUrl, e.getMessage());
             future.completeExceptionally(e);
           }
         });

@@ -158,7 +158,7 @@ final class ProviderAdmission {
           callBreaker.recordFailure(startedAtNanos);
       case ATTEMPT_STATUS_NOT_SENT -> {
         // The other causes are either local or handled by the reachability probe.
-        if (result.getReason().equals(ProviderClient.AUTHENTICATION_FAILED)) {
+        if (result.getReason().equals(RequestSubmitter.AUTHENTICATION_FAILED)) {
           callBreaker.recordFailure(startedAtNanos);
         }
       }

@@ -2,7 +2,6 @@ package dev.baton.gateway;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.port.ProviderCall;
@@ -26,32 +25,26 @@ import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Builds, authenticates, sends and classifies the requests of one version of a provider's
- * configuration. A reload creates a new client, and the old one finishes its open calls.
+ * Turns calls and status queries into results, under one version of a provider's configuration. A
+ * reload creates a new client, and the old one finishes its open calls.
  */
 final class ProviderClient {
-  static final String AUTHENTICATION_FAILED = "authentication_failed";
 
-  private static final Logger LOG = LoggerFactory.getLogger(ProviderClient.class);
-  private static final String GATEWAY_CLOSED = "gateway_closed";
+  private static final Logger logger = LoggerFactory.getLogger(ProviderClient.class);
 
   private final ProviderConfig config;
   private final ProviderPolicy policy;
-  private final EventLoop eventLoop;
   private final RequestFactory requestFactory;
   private final ReplyClassifier classifier;
   private final StatusQuery statusQuery;
-  private final @Nullable RequestAuthenticator authenticator;
+  private final RequestSubmitter submitter;
   private final List<HttpSender> senders = new ArrayList<>();
   private final HttpSender callSender;
   // Status queries have their own connections, so that neither kind of backlog delays the other.
@@ -62,7 +55,6 @@ final class ProviderClient {
    */
   ProviderClient(ProviderConfig config, EventLoop eventLoop) {
     this.config = config;
-    this.eventLoop = eventLoop;
     policy = ProviderPolicies.createPolicy(config);
     requestFactory = new RequestFactory(config);
     Endpoint endpoint = Endpoint.createEndpoint(config.baseUrl(), config.httpVersion(), config);
@@ -74,6 +66,7 @@ final class ProviderClient {
     classifier =
         new ReplyClassifier(config, plugin instanceof ResponseClassifier custom ? custom : null);
     statusQuery = selectStatusQuery(config.statusQuery(), plugin, classifier);
+    RequestAuthenticator authenticator;
     if (config.oauth2() == null) {
       authenticator = plugin instanceof RequestAuthenticator custom ? custom : null;
     } else {
@@ -86,6 +79,7 @@ final class ProviderClient {
       senders.add(tokenSender);
       authenticator = new OAuth2Authenticator(config.oauth2(), tokenSender);
     }
+    submitter = new RequestSubmitter(config, eventLoop, authenticator);
   }
 
   ProviderConfig getConfig() {
@@ -130,7 +124,7 @@ final class ProviderClient {
         call.effectKey().isEmpty()
             || config.deduplication() != null
             || config.statusQuery() != null;
-    sendRequest(
+    submitter.submitRequest(
         callSender,
         () -> requestFactory.createCallRequest(call),
         permit,
@@ -158,7 +152,7 @@ final class ProviderClient {
       String effectKey,
       SendPermit permit,
       BiConsumer<StatusQueryResult, @Nullable ProviderReply> callback) {
-    sendRequest(
+    submitter.submitRequest(
         querySender,
         () -> createStatusRequest(effectKey),
         permit,
@@ -177,7 +171,7 @@ final class ProviderClient {
   }
 
   void cancelQueuedRequests() {
-    senders.forEach(sender -> sender.cancelQueuedRequests(GATEWAY_CLOSED));
+    senders.forEach(sender -> sender.cancelQueuedRequests(RequestSubmitter.GATEWAY_CLOSED));
   }
 
   private static StatusQuery selectStatusQuery(
@@ -209,69 +203,8 @@ final class ProviderClient {
     try {
       return requireNonNull(statusQuery.parseReply(effectKey, reply));
     } catch (RuntimeException | LinkageError e) {
-      LOG.warn("The StatusQuery for {} failed", config.baseUrl(), e);
+      logger.warn("The StatusQuery for {} failed", config.baseUrl(), e);
       return new StatusQueryResult.Inconclusive();
     }
-  }
-
-  // The request is built on the event loop, because the caller is a shard's thread.
-  private void sendRequest(
-      HttpSender sender,
-      Supplier<OutboundRequest> factory,
-      SendPermit permit,
-      Consumer<ExchangeResult> callback) {
-    try {
-      eventLoop.execute(
-          () -> {
-            OutboundRequest request;
-            try {
-              request = factory.get();
-            } catch (RuntimeException | LinkageError e) {
-              LOG.warn("Cannot build a request for {}: {}", config.baseUrl(), e.toString());
-              callback.accept(new ExchangeResult.NotSent("invalid_request"));
-              return;
-            }
-            if (authenticator == null) {
-              sender.sendRequest(request, permit, callback);
-            } else {
-              sendAuthenticatedRequest(authenticator, sender, request, permit, callback);
-            }
-          });
-    } catch (RejectedExecutionException _) {
-      callback.accept(new ExchangeResult.NotSent(GATEWAY_CLOSED));
-    }
-  }
-
-  private void sendAuthenticatedRequest(
-      RequestAuthenticator authenticator,
-      HttpSender sender,
-      OutboundRequest request,
-      SendPermit permit,
-      Consumer<ExchangeResult> callback) {
-    var _ =
-        CompletableFuture.completedFuture(request)
-            .thenCompose(authenticator::authenticateRequest)
-            .orTimeout(config.requestTimeout().toMillis(), MILLISECONDS)
-            .whenComplete(
-                (authenticated, failure) -> {
-                  if (authenticated == null) {
-                    LOG.debug("Cannot authenticate a request for {}", config.baseUrl(), failure);
-                    callback.accept(new ExchangeResult.NotSent(AUTHENTICATION_FAILED));
-                    return;
-                  }
-                  sender.sendRequest(
-                      authenticated,
-                      permit,
-                      result -> {
-                        try {
-                          if (result instanceof ExchangeResult.Replied(ProviderReply reply, _)
-                              && reply.statusCode() == 401) {
-                            authenticator.invalidateCredentials(authenticated);
-                          }
-                        } finally {
-                          callback.accept(result);
-                        }
-                      });
-                });
   }
 }

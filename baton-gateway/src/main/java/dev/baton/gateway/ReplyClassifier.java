@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /** Classifies a provider's replies by its plug-in, then its rules, then the defaults. */
 final class ReplyClassifier {
-  private static final Logger LOG = LoggerFactory.getLogger(ReplyClassifier.class);
+  private static final Logger logger = LoggerFactory.getLogger(ReplyClassifier.class);
   private static final Splitter SEGMENT_SPLITTER = Splitter.on('/');
 
   private final ProviderConfig config;
@@ -63,7 +63,7 @@ final class ReplyClassifier {
     try {
       return plugin == null ? null : plugin.classifyResponse(method, path, reply);
     } catch (RuntimeException | LinkageError e) {
-      LOG.warn("The ResponseClassifier for {} failed", config.baseUrl(), e);
+      logger.warn("The ResponseClassifier for {} failed", config.baseUrl(), e);
       return Classification.UNKNOWN;
     }
   }

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 public final class ClusterRateLimits {
   static final long RENEWAL_INTERVAL_MILLIS = 100;
 
-  private static final Logger LOG = LoggerFactory.getLogger(ClusterRateLimits.class);
+  private static final Logger logger = LoggerFactory.getLogger(ClusterRateLimits.class);
 
   private final ScheduledExecutorService executor;
   private final RateCoordinatorClient client;
@@ -79,7 +79,7 @@ public final class ClusterRateLimits {
             .thenAccept(reply -> callback.accept(parseGrant(reply)))
             .exceptionally(
                 failure -> {
-                  LOG.debug("No grant for {}: {}", request.getLimitName(), failure.toString());
+                  logger.debug("No grant for {}: {}", request.getLimitName(), failure.toString());
                   return null;
                 });
   }

@@ -31,7 +31,8 @@ public final class FeatureBenchmark implements Callable<Void> {
   private List<Group> groups = List.of(Group.values());
 
   @Option(names = "--interfaces", split = ",", description = "console needs chromedriver on PATH.")
-  private List<UserInterface.Kind> interfaceKinds = List.of(UserInterface.Kind.values());
+  private List<UserInterface.Kind> interfaceKinds =
+      List.of(UserInterface.Kind.HTTP, UserInterface.Kind.SDK, UserInterface.Kind.CLI);
 
   @Option(
       names = "--shapes",

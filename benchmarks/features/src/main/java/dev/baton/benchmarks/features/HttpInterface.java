@@ -129,7 +129,8 @@ final class HttpInterface implements UserInterface.Client, UserInterface.Operato
     for (List<String> keys :
         Lists.partition(listedEffectKeys, EffectEndpoints.MAX_BULK_EFFECT_COUNT)) {
       var body = JsonObject.of("effect_keys", keys, "outcome", "succeeded", "reason", "benchmark");
-      sendRequest(HttpMethod.POST, "/v1/effects/outcomes", body.encode());
+      Buffer reply = sendRequest(HttpMethod.POST, "/v1/effects/outcomes", body.encode());
+      checkState(!reply.toString().contains("\"saved\":false"), "A resolution failed: %s", reply);
     }
   }
 

@@ -1,0 +1,101 @@
+package dev.baton.gateway;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.baton.core.port.SendPermit;
+import dev.baton.gateway.config.ProviderConfig;
+import dev.baton.gateway.http.ExchangeResult;
+import dev.baton.gateway.http.HttpSender;
+import dev.baton.gateway.spi.OutboundRequest;
+import dev.baton.gateway.spi.ProviderReply;
+import dev.baton.gateway.spi.RequestAuthenticator;
+import io.netty.channel.EventLoop;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Builds and authenticates a provider's requests. A failure of either step is reported as not sent.
+ */
+final class RequestSubmitter {
+  static final String AUTHENTICATION_FAILED = "authentication_failed";
+  static final String GATEWAY_CLOSED = "gateway_closed";
+
+  private static final Logger logger = LoggerFactory.getLogger(RequestSubmitter.class);
+
+  private final ProviderConfig config;
+  private final EventLoop eventLoop;
+  private final @Nullable RequestAuthenticator authenticator;
+
+  RequestSubmitter(
+      ProviderConfig config, EventLoop eventLoop, @Nullable RequestAuthenticator authenticator) {
+    this.config = config;
+    this.eventLoop = eventLoop;
+    this.authenticator = authenticator;
+  }
+
+  // The request is built on the event loop, because the caller is a shard's thread.
+  void submitRequest(
+      HttpSender sender,
+      Supplier<OutboundRequest> factory,
+      SendPermit permit,
+      Consumer<ExchangeResult> callback) {
+    try {
+      eventLoop.execute(
+          () -> {
+            OutboundRequest request;
+            try {
+              request = factory.get();
+            } catch (RuntimeException | LinkageError e) {
+              logger.warn("Cannot build a request for {}: {}", config.baseUrl(), e.toString());
+              callback.accept(new ExchangeResult.NotSent("invalid_request"));
+              return;
+            }
+            if (authenticator == null) {
+              sender.sendRequest(request, permit, callback);
+            } else {
+              sendAuthenticatedRequest(authenticator, sender, request, permit, callback);
+            }
+          });
+    } catch (RejectedExecutionException _) {
+      callback.accept(new ExchangeResult.NotSent(GATEWAY_CLOSED));
+    }
+  }
+
+  private void sendAuthenticatedRequest(
+      RequestAuthenticator authenticator,
+      HttpSender sender,
+      OutboundRequest request,
+      SendPermit permit,
+      Consumer<ExchangeResult> callback) {
+    var _ =
+        CompletableFuture.completedFuture(request)
+            .thenCompose(authenticator::authenticateRequest)
+            .orTimeout(config.requestTimeout().toMillis(), MILLISECONDS)
+            .whenComplete(
+                (authenticated, failure) -> {
+                  if (authenticated == null) {
+                    logger.debug("Cannot authenticate a request for {}", config.baseUrl(), failure);
+                    callback.accept(new ExchangeResult.NotSent(AUTHENTICATION_FAILED));
+                    return;
+                  }
+                  sender.sendRequest(
+                      authenticated,
+                      permit,
+                      result -> {
+                        try {
+                          if (result instanceof ExchangeResult.Replied(ProviderReply reply, _)
+                              && reply.statusCode() == 401) {
+                            authenticator.invalidateCredentials(authenticated);
+                          }
+                        } finally {
+                          callback.accept(result);
+                        }
+                      });
+                });
+  }
+}
