@@ -8,8 +8,14 @@ import org.jspecify.annotations.Nullable;
 
 /** This server's member of one shard's Raft group. Methods are thread-safe and do not block. */
 public interface Replica extends ReplicatedLog {
-  /** Returns whether the replica has satisfied the rejoin rules, so that it votes and answers. */
+  /** Returns whether the replica has satisfied the rejoin rules, so that it votes. */
   boolean hasJoined();
+
+  /**
+   * Returns whether the replica has joined and applies entries. Until then it is at most a witness,
+   * which stores and acknowledges entries but neither proposes nor serves reads.
+   */
+  boolean hasState();
 
   /** Returns the name of the node that this replica believes to be the leader. */
   @Nullable String getLeaderName();
@@ -21,7 +27,10 @@ public interface Replica extends ReplicatedLog {
    */
   CompletableFuture<Void> awaitReadIndex();
 
-  /** Returns whether this replica leads, and {@code nodeName} is responsive and nearly current. */
+  /**
+   * Returns whether this replica leads, and {@code nodeName} is responsive, nearly current and no
+   * witness.
+   */
   boolean isFollowerCurrent(String nodeName);
 
   /** Ends this replica's leadership, and asks {@code nodeName} to campaign at once. */
@@ -36,8 +45,9 @@ public interface Replica extends ReplicatedLog {
   /**
    * Replaces one voter by joint consensus, and completes with a committed position at or after the
    * change. It is idempotent, and fails if this replica does not lead, {@code oldName} is the
-   * leader, another change is running, the replica of {@code newName} has not joined, or a voter
-   * that stays is still copying history. A change that has failed may still take effect.
+   * leader, another change is running, the replica of {@code newName} has not joined, no follower
+   * is current, or a voter that stays is still copying history. A change that has failed may still
+   * take effect.
    */
   CompletableFuture<LogPosition> replaceVoter(String oldName, String newName);
 }

@@ -14,27 +14,19 @@ record SnapshotPolicy(long intervalBytes, int shardCount, long syncedPosition) {
   // Entries are cheaper to send than a checkpoint, but the disk use must level off.
   private static final int LAGGING_PEER_INTERVAL_COUNT = 3;
 
-  /**
-   * Returns whether the shard of {@code log} saves a snapshot now.
-   *
-   * @param reservedBytes the growth of the log that the receiver of a checkpoint may still need, or
-   *     0
-   */
-  boolean isSnapshotDue(
-      ShardLog log, long appliedIndex, boolean hasLaggingPeer, long reservedBytes) {
+  /** Returns whether the shard of {@code log} saves a snapshot now. */
+  boolean isSnapshotDue(ShardLog log, long appliedIndex, boolean hasLaggingPeer) {
     // Until a snapshot records a change as committed, a rejoining peer waits for the old voter too.
     if (log.getVoterHistory().hasRemovedVoter(appliedIndex)) {
       return true;
     }
-    int extraIntervalCount = hasLaggingPeer || reservedBytes > 0 ? LAGGING_PEER_INTERVAL_COUNT : 0;
-    long growthBytes =
-        log.getBytesSinceSnapshot() - extraIntervalCount * intervalBytes - reservedBytes;
+    int extraIntervalCount = hasLaggingPeer ? LAGGING_PEER_INTERVAL_COUNT : 0;
+    long growthBytes = log.getBytesSinceSnapshot() - extraIntervalCount * intervalBytes;
     long lastIndex = log.getLastIndex();
     long entryCount =
         lastIndex - log.getSnapshot().getIndex() - extraIntervalCount * INTERVAL_ENTRY_COUNT;
     return hasCompletedInterval(log.getShard(), syncedPosition, growthBytes, intervalBytes)
-        || (reservedBytes == 0
-            && hasCompletedInterval(log.getShard(), lastIndex, entryCount, INTERVAL_ENTRY_COUNT));
+        || hasCompletedInterval(log.getShard(), lastIndex, entryCount, INTERVAL_ENTRY_COUNT);
   }
 
   /**

@@ -5,9 +5,12 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.baton.core.rejoin.LogPosition;
 import dev.baton.core.rejoin.VoterAssignment;
 import dev.baton.journal.catchup.CatchUpService;
+import dev.baton.journal.catchup.CheckpointDownloader;
 import dev.baton.journal.catchup.CheckpointExporter;
 import dev.baton.journal.catchup.HistoryBackfill;
+import dev.baton.journal.catchup.LogRetention;
 import dev.baton.journal.catchup.ReplicaRecovery;
+import dev.baton.journal.catchup.ReplicaStatus;
 import dev.baton.journal.raft.RaftNode;
 import dev.baton.journal.raft.ReplicaContext;
 import dev.baton.journal.raft.SnapshotRequiredException;
@@ -18,19 +21,21 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A replica with a thread that recovers its log and store, runs a {@link RaftNode} on them, and
- * repeats both whenever the node fails or needs a snapshot.
+ * A replica with a thread that recovers its log, runs a {@link RaftNode} on it, restores its state
+ * meanwhile, and repeats that whenever the node fails or needs a snapshot.
  */
-final class SupervisedReplica implements Replica {
+final class SupervisedReplica implements Replica, ReplicaStatus {
   private static final Logger logger = LoggerFactory.getLogger(SupervisedReplica.class);
   private static final Duration MIN_RESTART_DELAY = Duration.ofMillis(250);
   private static final Duration MAX_RESTART_DELAY = Duration.ofSeconds(4);
@@ -40,11 +45,13 @@ final class SupervisedReplica implements Replica {
   private final StoreDirectory storeDirectory;
   private final CheckpointExporter exporter;
   private final ReplicaRecovery recovery;
+  private final LogRetention retention;
   private final Semaphore downloadPermits;
   private final Thread supervisorThread;
   private final CountDownLatch closeSignal = new CountDownLatch(1);
   private volatile CompletableFuture<Throwable> stopReason = new CompletableFuture<>();
   private volatile @Nullable RaftNode runningNode;
+  private volatile boolean hasRecentHistories;
 
   SupervisedReplica(
       ReplicaContext context,
@@ -56,10 +63,10 @@ final class SupervisedReplica implements Replica {
     this.downloadPermits = downloadPermits;
     storeDirectory =
         new StoreDirectory(shardDirectory, storeResources, failure -> stopReason.complete(failure));
-    exporter = new CheckpointExporter(context.log(), storeDirectory, this::refreshSnapshot);
+    exporter = new CheckpointExporter(context.log(), storeDirectory, this::hasState);
 
-    recovery =
-        new ReplicaRecovery(context, assignment, storeDirectory, downloadPermits, this::isClosed);
+    recovery = new ReplicaRecovery(context, assignment, this::isClosed);
+    retention = new LogRetention(context);
     supervisorThread =
         Thread.ofPlatform()
             .name("replica-" + context.getShard())
@@ -68,9 +75,7 @@ final class SupervisedReplica implements Replica {
   }
 
   void start() {
-    new CatchUpService(
-            context, storeDirectory, this::getLastAppendedIndex, recovery::getLastMovePosition)
-        .registerHandlers(exporter);
+    new CatchUpService(context, storeDirectory, this).registerHandlers(exporter);
     supervisorThread.start();
   }
 
@@ -94,19 +99,21 @@ final class SupervisedReplica implements Replica {
     }
   }
 
-  /** Closes abandoned checkpoints, and starts a log repair or a snapshot if one is due. */
+  /**
+   * Closes abandoned checkpoints, releases entries, and starts a log repair or a snapshot if one is
+   * due.
+   */
   void runMaintenance(SnapshotPolicy policy) {
     exporter.closeIdleCheckpoints();
     if (runningNode != null && context.log().hasCorruptEntry()) {
       stopReason.complete(new IOException("The log has an unreadable entry"));
     }
     RaftNode node = runningNode;
-    if (node != null
-        && policy.isSnapshotDue(
-            context.log(),
-            node.getLastAppliedIndex(),
-            hasLaggingPeer(),
-            exporter.getReservedLogBytes())) {
+    if (node == null) {
+      return;
+    }
+    retention.releaseEntries(findStateIndex().orElse(0));
+    if (policy.isSnapshotDue(context.log(), node.getLastAppliedIndex(), hasLaggingPeer())) {
       var _ = node.saveSnapshot();
     }
   }
@@ -126,6 +133,12 @@ final class SupervisedReplica implements Replica {
   }
 
   @Override
+  public boolean hasState() {
+    RaftNode node = runningNode;
+    return node != null && node.hasJoined() && node.hasState();
+  }
+
+  @Override
   public @Nullable String getLeaderName() {
     RaftNode node = runningNode;
     return node == null ? null : node.getLeaderName();
@@ -134,7 +147,7 @@ final class SupervisedReplica implements Replica {
   @Override
   public CompletableFuture<Void> awaitReadIndex() {
     RaftNode node = runningNode;
-    return node == null ? failAsNotJoined() : node.awaitReadIndex();
+    return node == null || !node.hasState() ? failAsUnavailable() : node.awaitReadIndex();
   }
 
   @Override
@@ -159,12 +172,12 @@ final class SupervisedReplica implements Replica {
   @Override
   public CompletableFuture<LogPosition> replaceVoter(String oldName, String newName) {
     RaftNode node = runningNode;
-    return node == null ? failAsNotJoined() : node.replaceVoter(oldName, newName);
+    return node == null ? failAsUnavailable() : node.replaceVoter(oldName, newName);
   }
 
-  private <T> CompletableFuture<T> failAsNotJoined() {
+  private <T> CompletableFuture<T> failAsUnavailable() {
     return CompletableFuture.failedFuture(
-        new IOException("The replica of shard=%d has not joined".formatted(context.getShard())));
+        new IOException("The replica of shard=%d has not caught up".formatted(context.getShard())));
   }
 
   private void superviseNode() {
@@ -206,24 +219,35 @@ final class SupervisedReplica implements Replica {
     if (lastStopReason instanceof SnapshotRequiredException request) {
       recovery.copySnapshot(request.getLeaderName(), request.getSnapshotPosition());
     }
-    recovery.repairStore();
   }
 
   /** Runs a Raft node until {@code nodeStopReason} completes, and returns that reason. */
-  private Throwable runNode(CompletableFuture<Throwable> nodeStopReason) {
+  private Throwable runNode(CompletableFuture<Throwable> nodeStopReason) throws IOException {
     var node = new RaftNode(context, nodeStopReason::complete);
     try {
-      node.start(storeDirectory.getStore());
+      if (storeDirectory.getStore().getAppliedIndex()
+          >= context.log().getSnapshot().getStoreAppliedIndex()) {
+        node.loadState(storeDirectory.getStore());
+      }
+      node.start();
       // Invariant: position queries see the node for as long as it can append entries.
       runningNode = node;
       node.acceptRequests();
       logger.debug(
           "shard={} has joined at {}", context.getShard(), context.log().getLastPosition());
-      new HistoryBackfill(
-              context, storeDirectory.getStore(), downloadPermits, nodeStopReason::isDone)
-          .copyMissingHistories();
+      if (!node.hasState()) {
+        restoreState(node, nodeStopReason::isDone);
+      }
+      retention.setSuspended(false);
+      var backfill =
+          new HistoryBackfill(
+              context, storeDirectory.getStore(), downloadPermits, nodeStopReason::isDone);
+      backfill.copyRecentHistories();
+      hasRecentHistories = true;
+      backfill.copyMissingHistories();
       return nodeStopReason.join();
     } finally {
+      hasRecentHistories = false;
       try {
         node.stop();
       } finally {
@@ -232,21 +256,34 @@ final class SupervisedReplica implements Replica {
     }
   }
 
-  private void refreshSnapshot() {
-    RaftNode node = runningNode;
-    if (node != null) {
-      node.saveSnapshot().join();
-    }
+  private void restoreState(RaftNode node, BooleanSupplier stopped) throws IOException {
+    logger.info("shard={} has joined as a witness", context.getShard());
+    new CheckpointDownloader(context, storeDirectory, retention, downloadPermits, stopped)
+        .downloadMissingState();
+    node.loadState(storeDirectory.getStore());
+    logger.info("The state of shard={} is restored", context.getShard());
   }
 
-  private long getLastAppendedIndex() {
+  @Override
+  public LogPosition getLastMovePosition() {
+    return recovery.getLastMovePosition();
+  }
+
+  @Override
+  public OptionalLong findStateIndex() {
+    // Read first, because the snapshot can advance past the store once the node has stopped.
+    long snapshotIndex = context.log().getSnapshot().getIndex();
+    return hasRecentHistories ? OptionalLong.of(snapshotIndex) : OptionalLong.empty();
+  }
+
+  @Override
+  public long getLastAppendedIndex() {
     RaftNode node = runningNode;
     return node == null ? 0 : node.getLastLogIndex();
   }
 
   private boolean hasLaggingPeer() {
-    return exporter.hasOpenCheckpoint()
-        || context.getPeerNames().stream().anyMatch(this::isPeerLagging);
+    return context.getPeerNames().stream().anyMatch(this::isPeerLagging);
   }
 
   // A follower cannot see its peers' progress, but keeps entries for a silent one in case it leads.

@@ -13,11 +13,14 @@ class HistoryBackfillTest extends ClusterTestBase {
   @Test
   void commitsBeforeFinishedHistoriesAreCopiedAndMergesPartialCopies() throws IOException {
     cluster.network.setFilter(
-        (_, _, _, serviceId) -> serviceId != RpcMethod.READ_HISTORY.serviceId());
+        (senderName, _, _, serviceId) ->
+            serviceId != RpcMethod.READ_HISTORY.serviceId()
+                || cluster.getNode(senderName).isCopyingRecentHistories());
 
-    // Each round commits with the node that the previous round left without finished histories.
+    // Each round commits with the node that the previous round left without older histories.
     for (String name : List.of("c", "b")) {
       cluster.crashNode(name);
+      cluster.commitValues(TaskSequence.LIVE_TASK_COUNT + 10);
       cluster.commitUntilLogIsTruncated();
       cluster.startNode(name);
       awaitCondition()

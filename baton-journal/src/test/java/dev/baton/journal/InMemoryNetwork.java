@@ -6,6 +6,7 @@ import dev.baton.journal.transport.PeerTransport;
 import dev.baton.journal.transport.PeerUnreachableException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +15,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Connects {@link PeerTransport}s in one process. An isolated node's messages vanish silently. */
 final class InMemoryNetwork implements AutoCloseable {
@@ -30,6 +32,9 @@ final class InMemoryNetwork implements AutoCloseable {
   private final Map<String, Long> isolationStartNanos = new ConcurrentHashMap<>();
   private final ExecutorService deliveryExecutor = Executors.newSingleThreadExecutor();
   private volatile RequestFilter filter = (_, _, _, _) -> true;
+
+  private volatile int suspendedServiceId = -1;
+  private final Queue<Runnable> suspendedDeliveries = new ArrayDeque<>();
 
   /** Returns the transport of a new process of {@code nodeName}. */
   PeerTransport createTransport(String nodeName) {
@@ -60,6 +65,25 @@ final class InMemoryNetwork implements AutoCloseable {
     filter = (_, _, _, _) -> true;
   }
 
+  /** Delays the requests of {@code serviceId}, without a timeout, until {@link #resumeRequests}. */
+  void suspendRequests(int serviceId) {
+    suspendedServiceId = serviceId;
+  }
+
+  void resumeRequests() {
+    deliveryExecutor.execute(
+        () -> {
+          suspendedServiceId = -1;
+          suspendedDeliveries.forEach(Runnable::run);
+          suspendedDeliveries.clear();
+        });
+  }
+
+  /** Returns the size of the requests that the latest process of {@code nodeName} has received. */
+  long getReceivedRequestBytes(String nodeName) {
+    return transports.get(nodeName).receivedRequestBytes.get();
+  }
+
   @Override
   public void close() {
     deliveryExecutor.close();
@@ -69,6 +93,8 @@ final class InMemoryNetwork implements AutoCloseable {
     private final String localName;
     private final Map<Integer, Handler> handlers = new ConcurrentHashMap<>();
     private final Queue<CompletableFuture<?>> lostResponses = new LinkedBlockingQueue<>();
+
+    private final AtomicLong receivedRequestBytes = new AtomicLong();
 
     NodeTransport(String localName) {
       this.localName = localName;
@@ -88,9 +114,7 @@ final class InMemoryNetwork implements AutoCloseable {
         ByteString request,
         Duration timeout) {
       var response = new CompletableFuture<ByteString>();
-      deliverMessage(
-          nodeName,
-          response,
+      Runnable delivery =
           () -> {
             var _ =
                 callHandler(nodeName, lane, serviceId, request)
@@ -106,9 +130,21 @@ final class InMemoryNetwork implements AutoCloseable {
                                     response.completeExceptionally(failure);
                                   }
                                 }));
+          };
+      deliverMessage(
+          nodeName,
+          response,
+          () -> {
+            if (serviceId == suspendedServiceId) {
+              suspendedDeliveries.add(delivery);
+            } else {
+              delivery.run();
+            }
           });
-      return response.orTimeout(
-          Math.min(timeout.toMillis(), MAX_TIMEOUT_MILLIS), TimeUnit.MILLISECONDS);
+      return serviceId == suspendedServiceId
+          ? response
+          : response.orTimeout(
+              Math.min(timeout.toMillis(), MAX_TIMEOUT_MILLIS), TimeUnit.MILLISECONDS);
     }
 
     @Override
@@ -121,9 +157,11 @@ final class InMemoryNetwork implements AutoCloseable {
         String nodeName, Lane lane, int serviceId, ByteString request) {
       NodeTransport receiver = transports.get(nodeName);
       Handler handler = receiver == null ? null : receiver.handlers.get(serviceId);
-      return handler != null && filter.allowsRequest(localName, nodeName, lane, serviceId)
-          ? handler.handleRequest(localName, request)
-          : CompletableFuture.failedFuture(new PeerUnreachableException(nodeName));
+      if (handler == null || !filter.allowsRequest(localName, nodeName, lane, serviceId)) {
+        return CompletableFuture.failedFuture(new PeerUnreachableException(nodeName));
+      }
+      receiver.receivedRequestBytes.addAndGet(request.size());
+      return handler.handleRequest(localName, request);
     }
 
     private void deliverMessage(String peerName, CompletableFuture<?> response, Runnable delivery) {

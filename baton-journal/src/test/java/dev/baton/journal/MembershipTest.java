@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 /** By default a node starts with the original voters, as if its configuration were out of date. */
@@ -24,7 +23,7 @@ class MembershipTest extends ClusterTestBase {
 
     for (String oldName : TestCluster.NODE_NAMES) {
       cluster.startNode(oldName + "2");
-      replaceVoter(oldName, oldName + "2");
+      cluster.replaceVoter(oldName, oldName + "2");
       cluster.getNode(oldName).journal.removeReplica(0);
       cluster.crashNode(oldName);
       assertThat(cluster.getDataDirectory(oldName).resolve("shards")).isEmptyDirectory();
@@ -51,7 +50,7 @@ class MembershipTest extends ClusterTestBase {
     cluster.startNode("b");
     cluster.crashNode("c");
     cluster.startNode("d");
-    replaceVoter("c", "d");
+    cluster.replaceVoter("c", "d");
     cluster.network.isolateNode("a");
     cluster.commitValues(20);
 
@@ -76,7 +75,7 @@ class MembershipTest extends ClusterTestBase {
     cluster.startNode("d");
     awaitCondition().until(cluster.getNode("d").replica::hasJoined);
     cluster.crashNode("a");
-    replaceVoter("c", "d");
+    cluster.replaceVoter("c", "d");
     cluster.getNode("c").journal.removeReplica(0);
     cluster.commitValues(5);
     cluster.network.setFilter(
@@ -103,7 +102,7 @@ class MembershipTest extends ClusterTestBase {
     cluster.startNode("d");
     awaitCondition().until(cluster.getNode("d").replica::hasJoined);
     cluster.crashNode("a");
-    var assignment = new VoterAssignment(List.of("a", "b", "d"), replaceVoter("c", "d"));
+    var assignment = new VoterAssignment(List.of("a", "b", "d"), cluster.replaceVoter("c", "d"));
     cluster.commitValues(5);
     cluster.network.setFilter(
         (senderName, receiverName, _, _) -> !senderName.equals("d") && !receiverName.equals("d"));
@@ -136,7 +135,7 @@ class MembershipTest extends ClusterTestBase {
     cluster.startNode("d");
     awaitCondition().until(cluster.getNode("d").replica::hasJoined);
     cluster.network.isolateNode(laggingName);
-    replaceVoter(oldName, "d");
+    cluster.replaceVoter(oldName, "d");
     cluster.crashNode(oldName);
     cluster.commitValues(5);
 
@@ -218,7 +217,7 @@ class MembershipTest extends ClusterTestBase {
     cluster.startNode("d");
     awaitCondition().until(cluster.getNode("d").replica::hasJoined);
     cluster.network.isolateNode("a");
-    LogPosition movePosition = replaceVoter("c", "d");
+    LogPosition movePosition = cluster.replaceVoter("c", "d");
     cluster.crashNode("c");
 
     // Only b and d have a snapshot after the change, and each loses it in turn.
@@ -256,25 +255,5 @@ class MembershipTest extends ClusterTestBase {
     assertThatThrownBy(leader.replica.replaceVoter(leader.name, followerNames.getLast())::join)
         .hasMessageContaining("Transfer the leadership");
     assertThat(leader.replica.getVoterNames()).isEqualTo(TestCluster.NODE_NAMES);
-  }
-
-  private LogPosition replaceVoter(String oldName, String newName) {
-    var position = new AtomicReference<LogPosition>();
-    awaitCondition()
-        .ignoreExceptions()
-        .until(
-            () -> {
-              TestNode leader = cluster.awaitLeader();
-              if (leader.name.equals(oldName)) {
-                leader.replica.getVoterNames().stream()
-                    .filter(leader.replica::isFollowerCurrent)
-                    .findFirst()
-                    .ifPresent(leader.replica::transferLeadership);
-                return false;
-              }
-              position.set(leader.replica.replaceVoter(oldName, newName).get());
-              return !leader.replica.getVoterNames().contains(oldName);
-            });
-    return position.get();
   }
 }

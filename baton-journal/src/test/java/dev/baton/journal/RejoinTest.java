@@ -24,7 +24,7 @@ class RejoinTest extends ClusterTestBase {
 
     cluster.startAllNodes();
 
-    awaitCondition().until(cluster.getNode("c").replica::hasJoined);
+    awaitCondition().until(cluster.getNode("c").replica::hasState);
     assertThat(cluster.hasLeader()).isFalse();
     assertThat(cluster.getNode("c").countStoredEvents()).isPositive();
     cluster.crashNode("a");

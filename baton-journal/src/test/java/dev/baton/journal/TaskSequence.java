@@ -34,7 +34,7 @@ final class TaskSequence {
     var event = HistoryEvent.newBuilder().setTimeMillis(value);
     event.getStepScheduledBuilder().setEffectKey("x".repeat(PAYLOAD_BYTES));
     ShardRecord shard =
-        ShardRecord.newBuilder().setLastInstance(instance).setTimeMillis(instance).build();
+        ShardRecord.newBuilder().setLastInstance(instance).setTimeMillis(value).build();
     var mutations = new ArrayList<Mutation>();
     mutations.add(
         new Mutation(
@@ -53,7 +53,10 @@ final class TaskSequence {
           new Mutation(
               Keyspace.INDEX, StateKeys.encodeArchiveKey(taskId), task.build().toByteArray()));
       mutations.add(
-          new Mutation(Keyspace.INDEX, encodeExpiryKey(finishedInstance), taskId.getBytes(UTF_8)));
+          new Mutation(
+              Keyspace.INDEX,
+              StateKeys.encodeExpiryKey(StateKeys.HISTORY_EXPIRY, value, finishedInstance),
+              taskId.getBytes(UTF_8)));
     }
     return mutations;
   }
@@ -64,8 +67,12 @@ final class TaskSequence {
     mutations.add(
         new Mutation(
             Keyspace.INDEX, LAST_EXPIRED_INSTANCE_KEY, Longs.toByteArray(lastFinishedInstance)));
+    store.scan(
+        Keyspace.INDEX,
+        new byte[] {StateKeys.HISTORY_EXPIRY},
+        new byte[] {StateKeys.HISTORY_EXPIRY + 1},
+        (key, _) -> mutations.add(new Mutation(Keyspace.INDEX, key, null)));
     for (long instance = 1; instance <= lastFinishedInstance; instance++) {
-      mutations.add(new Mutation(Keyspace.INDEX, encodeExpiryKey(instance), null));
       mutations.add(new Mutation(Keyspace.HISTORY, StateKeys.encodeEventKey(instance, 0), null));
     }
     return mutations;
@@ -106,10 +113,5 @@ final class TaskSequence {
 
   private static byte[] encodeHeaderKey(long instance) {
     return ByteBuffer.allocate(10).put((byte) 'T').putLong(instance).array();
-  }
-
-  private static byte[] encodeExpiryKey(long instance) {
-    return StateKeys.encodeExpiryKey(
-        StateKeys.HISTORY_EXPIRY, instance + LIVE_TASK_COUNT, instance);
   }
 }

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -170,10 +171,14 @@ final class TestCluster implements AutoCloseable {
 
   /** Commits values until the running nodes have deleted every log segment that they hold now. */
   void commitUntilLogIsTruncated() throws IOException {
+    commitUntilLogIsTruncated(nodes.keySet());
+  }
+
+  void commitUntilLogIsTruncated(Collection<String> names) throws IOException {
     // The last entry that a stopped node holds must not be the one at the snapshot.
     commitValues(1);
     var segments = new ArrayList<Path>();
-    for (String name : nodes.keySet()) {
+    for (String name : names) {
       segments.addAll(listFiles(name, ".segment"));
     }
     awaitCondition()
@@ -182,6 +187,24 @@ final class TestCluster implements AutoCloseable {
               commitValues(20);
               return segments.stream().noneMatch(Files::exists);
             });
+  }
+
+  /** Retries until the move has ended, and returns its position. */
+  LogPosition replaceVoter(String oldName, String newName) {
+    return awaitCondition()
+        .ignoreExceptions()
+        .until(() -> tryReplaceVoter(oldName, newName), Objects::nonNull);
+  }
+
+  LogPosition tryReplaceVoter(String oldName, String newName) {
+    TestNode leader = awaitLeader();
+    if (leader.name.equals(oldName)) {
+      leader.replica.getVoterNames().stream()
+          .filter(leader.replica::isFollowerCurrent)
+          .findFirst()
+          .ifPresent(leader.replica::transferLeadership);
+    }
+    return leader.replica.replaceVoter(oldName, newName).join();
   }
 
   /** Lists, in name order, the log and store files whose names contain {@code namePart}. */

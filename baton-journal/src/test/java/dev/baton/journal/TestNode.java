@@ -5,8 +5,10 @@ import static com.google.common.base.Preconditions.checkState;
 import dev.baton.core.port.Election;
 import dev.baton.core.port.StateStore;
 import dev.baton.core.rejoin.VoterAssignment;
+import dev.baton.journal.catchup.ReplicaStatus;
 import dev.baton.journal.transport.PeerTransport;
 import dev.baton.protocol.Command;
+import dev.baton.protocol.ExpireTasks;
 import dev.baton.protocol.LogEntry;
 import dev.baton.protocol.StartTask;
 import java.io.IOException;
@@ -49,12 +51,15 @@ final class TestNode implements ReplicaListener, AutoCloseable {
     var padding = StartTask.newBuilder().setTaskId("x".repeat(TaskSequence.PAYLOAD_BYTES));
     return LogEntry.newBuilder()
         .setSequence(value)
+        .setTimeMillis(value)
         .addCommands(Command.newBuilder().setStartTask(padding))
         .build();
   }
 
   static LogEntry createExpiryEntry() {
-    return LogEntry.newBuilder().setTimeMillis(1).build();
+    return LogEntry.newBuilder()
+        .addCommands(Command.newBuilder().setExpireTasks(ExpireTasks.getDefaultInstance()))
+        .build();
   }
 
   boolean isLeader() {
@@ -85,6 +90,10 @@ final class TestNode implements ReplicaListener, AutoCloseable {
     return TaskSequence.readValues(store);
   }
 
+  boolean isCopyingRecentHistories() {
+    return ((ReplicaStatus) replica).findStateIndex().isEmpty();
+  }
+
   long countStoredEvents() {
     return TaskSequence.countEvents(store);
   }
@@ -101,7 +110,7 @@ final class TestNode implements ReplicaListener, AutoCloseable {
     checkState(!failNextEntry.getAndSet(false), "Injected listener failure");
     store.write(
         index,
-        entry.getTimeMillis() == 0
+        entry.getCommands(0).hasStartTask()
             ? TaskSequence.appendValue(store, entry.getSequence())
             : TaskSequence.expireFinishedTasks(store));
     CompletableFuture<LogEntry> commit = proposals.remove(entry.getSequence());

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Every vote and acknowledgement that the replica may have forgotten is reflected in the term or
  * log of the peer that received it. The highest term and log position of all other voters, the
- * floor, therefore cover them. The peer with the highest position defines who the voters are.
+ * floor, therefore cover them. The peer with the highest position defines who the voters are,
+ * unless its log ends before the local committed index.
  *
  * <p>A voter whose removal is known to be committed is not asked. It cannot count a forgotten
  * acknowledgement, because it proposes nothing after the entry that removes it.
@@ -35,6 +36,7 @@ public final class RejoinProtocol {
   private final LongSupplier nonceGenerator;
   private final Set<String> knownNames = new LinkedHashSet<>();
   private final Map<String, PeerAnswer> answersByName = new LinkedHashMap<>();
+  private Map<String, Long> lastLocalIndexByVoter = Map.of();
   private Map<String, Long> lastDeletedIndexByVoter = Map.of();
   private int completedRoundCount;
   private long nonce;
@@ -67,6 +69,7 @@ public final class RejoinProtocol {
    */
   public void recordLocalVoters(Map<String, Long> lastIndexByVoter, long lastLogIndex) {
     knownNames.addAll(lastIndexByVoter.keySet());
+    lastLocalIndexByVoter = Map.copyOf(lastIndexByVoter);
     lastDeletedIndexByVoter =
         Map.copyOf(Maps.filterValues(lastIndexByVoter, index -> index > lastLogIndex));
   }
@@ -150,8 +153,16 @@ public final class RejoinProtocol {
     // A voter that was removed before a committed index may never answer again, although a peer
     // with an older snapshot still names it.
     long committedIndex = getCommittedIndex();
-    Collection<String> voterNames =
-        holder == null ? knownNames : holder.getValue().listVotersFrom(committedIndex);
+    Collection<String> voterNames;
+    if (holder == null) {
+      voterNames = knownNames;
+    } else if (floor.index() < localCommittedIndex) {
+      // The peers may be unable to catch up first, because a witness cannot supply a state.
+      voterNames =
+          Maps.filterValues(lastLocalIndexByVoter, index -> index >= committedIndex).keySet();
+    } else {
+      voterNames = holder.getValue().listVotersFrom(committedIndex);
+    }
     List<PeerAnswer> voterAnswers =
         voterNames.stream().map(answersByName::get).filter(Objects::nonNull).toList();
     if (voterNames.contains(nodeName)) {

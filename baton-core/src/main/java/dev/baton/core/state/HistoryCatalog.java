@@ -68,14 +68,17 @@ public final class HistoryCatalog {
 
   /** Returns a cursor that precedes every task that finishes after the reader's state. */
   public static byte[] getEndCursor(StateReader reader) {
-    return StateKeys.encodeExpiryKey(
-        StateKeys.HISTORY_EXPIRY, readShardRecord(reader).getTimeMillis(), 0);
+    return getCursorAt(readShardRecord(reader).getTimeMillis());
+  }
+
+  /** Returns a cursor that precedes every task that finishes at or after {@code timeMillis}. */
+  public static byte[] getCursorAt(long timeMillis) {
+    return StateKeys.encodeExpiryKey(StateKeys.HISTORY_EXPIRY, timeMillis, 0);
   }
 
   /** Returns the start of the cursor's millisecond, in which more tasks may yet finish. */
   public static byte[] roundCursorDown(byte[] cursor) {
-    return StateKeys.encodeExpiryKey(
-        StateKeys.HISTORY_EXPIRY, ByteBuffer.wrap(cursor).getLong(1), 0);
+    return getCursorAt(ByteBuffer.wrap(cursor).getLong(1));
   }
 
   /**

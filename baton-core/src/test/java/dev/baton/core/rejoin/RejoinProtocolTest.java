@@ -162,6 +162,18 @@ class RejoinProtocolTest {
   }
 
   @Test
+  void asksVotersOfLocalDiskIfEveryPeerIsBehindItsCommittedIndex() {
+    protocol.recordLocalVoters(Maps.toMap(List.of("a", "b", "d"), name -> 200L), 200);
+    protocol.recordLocalCommittedIndex(150);
+    protocol.recordAnswer("b", 1, createAnswer(2, LONG_OLD_LOG, VOTERS, true));
+    protocol.recordAnswer("c", 1, createAnswer(2, LONG_OLD_LOG, VOTERS, true));
+    assertThat(protocol.isAwaitingAnswers(1)).isTrue();
+
+    protocol.recordAnswer("d", 1, createAnswer(0, LogPosition.EMPTY, List.of(), false));
+    assertThat(protocol.isAwaitingAnswers(1)).isFalse();
+  }
+
+  @Test
   void ignoresLocalTombstoneBelowCommittedIndex() {
     protocol.recordLocalVoters(TOMBSTONE_VOTERS, LONG_OLD_LOG.index());
     var answer =

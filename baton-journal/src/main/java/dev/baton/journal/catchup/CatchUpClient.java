@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.Message;
-import dev.baton.journal.format.PositionRequest;
-import dev.baton.journal.format.PositionResponse;
 import dev.baton.journal.rpc.RpcMethod;
 import dev.baton.journal.rpc.ShardChannel;
 import dev.baton.journal.transport.Lane;
@@ -13,14 +11,16 @@ import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 
 /** Sends the requests of a replica that is catching up. Its waits end when the replica closes. */
 final class CatchUpClient {
-  private static final Duration POSITION_TIMEOUT = Duration.ofSeconds(2);
+
   private static final Duration BULK_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration CLOSE_POLL_INTERVAL = Duration.ofMillis(100);
+  private static final int RETRY_POLL_COUNT = 10;
 
   private final ShardChannel channel;
   private final BooleanSupplier closed;
@@ -30,13 +30,18 @@ final class CatchUpClient {
     this.closed = closed;
   }
 
-  CompletableFuture<PositionResponse> queryPosition(String peerName, long nonce) {
-    return channel.sendRequest(
-        peerName,
-        Lane.CONTROL,
-        RpcMethod.GET_POSITION,
-        PositionRequest.newBuilder().setNonce(nonce).build(),
-        POSITION_TIMEOUT);
+  /** Each timeout moves the calling thread to the end of the queue of {@code permits}. */
+  void acquirePermit(Semaphore permits) {
+    while (!Uninterruptibles.tryAcquireUninterruptibly(permits, CLOSE_POLL_INTERVAL)) {
+      checkOpen();
+    }
+  }
+
+  void delayRetry() {
+    for (int count = 0; count < RETRY_POLL_COUNT; count++) {
+      checkOpen();
+      Uninterruptibles.sleepUninterruptibly(CLOSE_POLL_INTERVAL);
+    }
   }
 
   <Q extends Message, R extends Message> CompletableFuture<R> sendBulkRequest(
@@ -45,7 +50,8 @@ final class CatchUpClient {
   }
 
   <R> R awaitResponse(CompletableFuture<R> response) throws CatchUpException {
-    while (!closed.getAsBoolean()) {
+    while (true) {
+      checkOpen();
       try {
         return requireNonNull(Uninterruptibles.getUninterruptibly(response, CLOSE_POLL_INTERVAL));
       } catch (ExecutionException e) {
@@ -54,6 +60,11 @@ final class CatchUpClient {
         // The transport enforces the request's own timeout.
       }
     }
-    throw new CancellationException("The replica is closed");
+  }
+
+  void checkOpen() {
+    if (closed.getAsBoolean()) {
+      throw new CancellationException("The replica has stopped");
+    }
   }
 }

@@ -19,6 +19,7 @@ import dev.baton.journal.format.ReadHistoryRequest;
 import dev.baton.journal.format.ReadHistoryResponse;
 import dev.baton.journal.format.ReadLogRequest;
 import dev.baton.journal.format.ReadLogResponse;
+import dev.baton.journal.format.SnapshotDescriptor;
 import dev.baton.journal.log.EntryLocation;
 import dev.baton.journal.log.RecordType;
 import dev.baton.journal.log.ShardLog;
@@ -33,8 +34,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 
 /** Serves peers that are catching up. It answers whether or not this replica has joined. */
 public final class CatchUpService {
@@ -49,24 +48,15 @@ public final class CatchUpService {
   private final ReplicaContext context;
   private final ShardLog log;
   private final StoreDirectory storeDirectory;
-  private final LongSupplier lastAppendedIndex;
-  private final Supplier<LogPosition> lastMovePosition;
+  private final ReplicaStatus replica;
 
-  /**
-   * Creates a service that answers once its handlers are registered.
-   *
-   * @param lastAppendedIndex the last index of the running Raft node, unsynced entries included
-   */
+  /** Creates a service that answers once its handlers are registered. */
   public CatchUpService(
-      ReplicaContext context,
-      StoreDirectory storeDirectory,
-      LongSupplier lastAppendedIndex,
-      Supplier<LogPosition> lastMovePosition) {
+      ReplicaContext context, StoreDirectory storeDirectory, ReplicaStatus replica) {
     this.context = context;
     this.log = context.log();
     this.storeDirectory = storeDirectory;
-    this.lastAppendedIndex = lastAppendedIndex;
-    this.lastMovePosition = lastMovePosition;
+    this.replica = replica;
   }
 
   public void registerHandlers(CheckpointExporter exporter) {
@@ -82,13 +72,20 @@ public final class CatchUpService {
 
   private PositionResponse getPosition(PositionRequest request) throws IOException {
     // A leader counts a forgotten acknowledgement even for an entry that it has not synced itself.
-    log.awaitEntry(lastAppendedIndex.getAsLong(), SYNC_TIMEOUT);
+    log.awaitEntry(replica.getLastAppendedIndex(), SYNC_TIMEOUT);
     boolean joined = log.hasJoined();
-    boolean historyComplete = storeDirectory.hasCompleteHistory();
-    LogPosition movePosition = lastMovePosition.get();
+    var response = PositionResponse.newBuilder();
+    replica
+        .findStateIndex()
+        .ifPresent(
+            index ->
+                response
+                    .setStateIndex(index)
+                    .setHistoryComplete(storeDirectory.hasCompleteHistory()));
+    LogPosition movePosition = replica.getLastMovePosition();
     synchronized (log) {
       LogPosition position = log.getLastPosition();
-      return PositionResponse.newBuilder()
+      return response
           .setNonce(request.getNonce())
           .setTerm(log.getTerm())
           .setLastLogTerm(position.term())
@@ -98,7 +95,6 @@ public final class CatchUpService {
           .setLastMoveTerm(movePosition.term())
           .setLastMoveIndex(movePosition.index())
           .setJoined(joined)
-          .setHistoryComplete(historyComplete)
           .build();
     }
   }
@@ -107,15 +103,30 @@ public final class CatchUpService {
     var response = ReadLogResponse.newBuilder();
     var locations = new LinkedHashMap<Long, EntryLocation>();
     var target = new LogPosition(request.getTargetTerm(), request.getTargetIndex());
+
     synchronized (log) {
       checkState(log.coversPosition(target), "The log no longer holds %s", target);
-      long previousTerm = log.getEntryTerm(request.getPreviousIndex());
-      if (previousTerm == ShardLog.UNKNOWN_TERM) {
-        return response.setCompacted(true).build();
+      LogPosition earliest = log.getEarliestPosition();
+      if (earliest.index() > request.getMaxPreviousIndex()) {
+        long appliedIndex = storeDirectory.getStore().getAppliedIndex();
+        // The receiver of a descriptor gives up its own state, which may be the last one.
+        checkState(
+            appliedIndex >= log.getSnapshot().getStoreAppliedIndex(),
+            "The replica has neither a state nor the requested entries");
+        return response
+            .setSnapshot(describeLatestSnapshot(appliedIndex))
+            .setTerm(log.getTerm())
+            .build();
       }
-      response.setPreviousTerm(previousTerm);
+      long previousIndex = Math.max(request.getPreviousIndex(), earliest.index());
+      response
+          .setPreviousIndex(previousIndex)
+          .setPreviousTerm(
+              previousIndex == earliest.index()
+                  ? earliest.term()
+                  : log.getEntryTerm(previousIndex));
       long sizeBytes = 0;
-      for (long index = request.getPreviousIndex() + 1;
+      for (long index = previousIndex + 1;
           index <= target.index() && sizeBytes < MAX_RESPONSE_BYTES;
           index++) {
         EntryLocation location = requireNonNull(log.findEntry(index));
@@ -132,6 +143,23 @@ public final class CatchUpService {
               .setPayload(log.readPayload(entry.getKey(), location)));
     }
     return response.build();
+  }
+
+  /**
+   * Extends the saved snapshot to the applied {@code index}, so that the receiver copies few
+   * entries.
+   */
+  private SnapshotDescriptor describeLatestSnapshot(long index) {
+    // An entry of an earlier term may be one that the applied entry has yet to replace on disk.
+    if (index <= log.getSnapshot().getIndex() || log.getEntryTerm(index) != log.getTerm()) {
+      return log.getSnapshot();
+    }
+    return SnapshotDescriptor.newBuilder()
+        .setIndex(index)
+        .setTerm(log.getEntryTerm(index))
+        .setStoreAppliedIndex(index)
+        .setConfiguration(log.getVoterHistory().getConfigurationAt(index))
+        .build();
   }
 
   private ReadHistoryResponse readHistories(ReadHistoryRequest request) {

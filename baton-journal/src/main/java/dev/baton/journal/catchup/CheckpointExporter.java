@@ -9,15 +9,19 @@ import dev.baton.journal.format.OpenCheckpointRequest;
 import dev.baton.journal.format.ReadChunkRequest;
 import dev.baton.journal.format.ReadChunkResponse;
 import dev.baton.journal.format.SnapshotDescriptor;
+import dev.baton.journal.log.EntryLocation;
+import dev.baton.journal.log.RecordType;
 import dev.baton.journal.log.ShardLog;
 import dev.baton.journal.store.RocksStateStore;
 import dev.baton.journal.store.StoreDirectory;
 import dev.baton.journal.store.StoreView;
+import dev.baton.protocol.LogEntry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 
 /** Holds the checkpoints that peers are reading from one shard's store. */
 public final class CheckpointExporter {
@@ -25,30 +29,13 @@ public final class CheckpointExporter {
 
   private final ShardLog log;
   private final StoreDirectory storeDirectory;
-  private final Runnable snapshotRefresher;
+  private final BooleanSupplier hasState;
   private final Map<Long, CheckpointReader> readersById = new ConcurrentHashMap<>();
-  private final LogReservation reservation = new LogReservation();
 
-  /**
-   * Creates an exporter without checkpoints.
-   *
-   * @param snapshotRefresher tries to save a new snapshot, so that the receiver need not also copy
-   *     the entries since the last one
-   */
-  public CheckpointExporter(
-      ShardLog log, StoreDirectory storeDirectory, Runnable snapshotRefresher) {
+  public CheckpointExporter(ShardLog log, StoreDirectory storeDirectory, BooleanSupplier hasState) {
     this.log = log;
     this.storeDirectory = storeDirectory;
-    this.snapshotRefresher = snapshotRefresher;
-  }
-
-  public boolean hasOpenCheckpoint() {
-    return !readersById.isEmpty();
-  }
-
-  /** Returns the growth of the log that receivers may still need, or 0. */
-  public long getReservedLogBytes() {
-    return reservation.getReservedBytes(System.nanoTime());
+    this.hasState = hasState;
   }
 
   /** Closes the checkpoints whose receivers have stopped reading. */
@@ -61,28 +48,28 @@ public final class CheckpointExporter {
         });
   }
 
-  CheckpointManifest openCheckpoint(OpenCheckpointRequest request) {
-    snapshotRefresher.run();
+  CheckpointManifest openCheckpoint(OpenCheckpointRequest request) throws IOException {
+    checkState(hasState.getAsBoolean(), "The replica of shard=%s has no state", log.getShard());
+    long firstEntryTimeMillis = readFirstEntryTimeMillis();
     // Read before the view is opened, so that the view is at or after the snapshot.
     SnapshotDescriptor snapshot = log.getSnapshot();
     RocksStateStore store = storeDirectory.getStore();
     StoreView view = store.openView();
     try {
-      long appliedIndex = view.getAppliedIndex();
-      long minAppliedIndex =
-          Math.max(request.getMinStoreAppliedIndex(), snapshot.getStoreAppliedIndex());
+      // Configuration entries do not advance the store's applied index.
+      long index = Math.max(view.getAppliedIndex(), snapshot.getIndex());
       checkState(
-          appliedIndex >= minAppliedIndex,
+          view.getAppliedIndex() >= snapshot.getStoreAppliedIndex()
+              && index >= request.getMinIndex(),
           "The store has appliedIndex=%s, expected at least %s",
-          appliedIndex,
-          minAppliedIndex);
+          view.getAppliedIndex(),
+          Math.max(request.getMinIndex(), snapshot.getStoreAppliedIndex()));
       long checkpointId = ThreadLocalRandom.current().nextLong();
       readersById.put(checkpointId, new CheckpointReader(view));
       return CheckpointManifest.newBuilder()
           .setCheckpointId(checkpointId)
-          .setTerm(log.getTerm())
-          .setSnapshot(snapshot)
-          .setStoreAppliedIndex(appliedIndex)
+          .setIndex(index)
+          .setFirstEntryTimeMillis(firstEntryTimeMillis)
           .build();
     } catch (RuntimeException e) {
       view.close();
@@ -95,15 +82,22 @@ public final class CheckpointExporter {
     if (reader == null) {
       throw new IOException("checkpointId=%d is not open".formatted(request.getCheckpointId()));
     }
-    ReadChunkResponse chunk = reader.readChunk(request.getChunkIndex());
-    reservation.recordChunk(
-        chunk.getSerializedSize(), reader.getOpenedAtNanos(), System.nanoTime());
-    return chunk;
+    return reader.readChunk(request.getChunkIndex());
   }
 
   Empty closeCheckpoint(CloseCheckpointRequest request) {
     closeReader(request.getCheckpointId());
     return Empty.getDefaultInstance();
+  }
+
+  private long readFirstEntryTimeMillis() throws IOException {
+    for (long index = log.getFirstIndex(); index <= log.getLastIndex(); index++) {
+      EntryLocation location = log.findEntry(index);
+      if (location != null && location.type() == RecordType.DATA) {
+        return LogEntry.parseFrom(log.readPayload(index, location)).getTimeMillis();
+      }
+    }
+    return Long.MAX_VALUE;
   }
 
   private void closeReader(long checkpointId) {

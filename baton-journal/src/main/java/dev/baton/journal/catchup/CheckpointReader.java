@@ -20,19 +20,15 @@ final class CheckpointReader implements AutoCloseable {
 
   private final StoreView view;
   private final Deque<KeyRange> remainingRanges = new ArrayDeque<>(KeyRange.listStateRanges());
-  private final long openedAtNanos = System.nanoTime();
+
   private long nextChunkIndex;
-  private volatile long lastUseNanos = openedAtNanos;
+  private volatile long lastUseNanos = System.nanoTime();
 
   CheckpointReader(StoreView view) {
     this.view = view;
     LongStream.of(HistoryCatalog.listLiveInstances(view))
         .mapToObj(KeyRange::forHistory)
         .forEach(remainingRanges::add);
-  }
-
-  long getOpenedAtNanos() {
-    return openedAtNanos;
   }
 
   Duration getIdleDuration() {

@@ -2,7 +2,7 @@ package dev.baton.journal.catchup;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.common.collect.Comparators;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.Mutation;
 import dev.baton.core.state.HistoryCatalog;
@@ -14,15 +14,17 @@ import dev.baton.journal.raft.ReplicaContext;
 import dev.baton.journal.rpc.RpcMethod;
 import dev.baton.journal.store.RocksStateStore;
 import dev.baton.journal.store.StoreView;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,13 +36,18 @@ import org.slf4j.LoggerFactory;
 public final class HistoryBackfill {
   private static final Logger logger = LoggerFactory.getLogger(HistoryBackfill.class);
   private static final int BATCH_TASK_COUNT = 1024;
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
-  private static final int RETRY_POLL_COUNT = 10;
+
+  /** In ascending order of precedence. */
+  private enum CopyResult {
+    COMPLETE,
+    MISSING_ON_ALL_PEERS,
+    PEER_UNAVAILABLE
+  }
 
   private final ReplicaContext context;
   private final RocksStateStore store;
   private final Semaphore downloadPermits;
-  private final BooleanSupplier stopped;
+
   private final CatchUpClient client;
 
   public HistoryBackfill(
@@ -51,8 +58,23 @@ public final class HistoryBackfill {
     this.context = context;
     this.store = store;
     this.downloadPermits = downloadPermits;
-    this.stopped = stopped;
+
     this.client = new CatchUpClient(context.channel(), stopped);
+  }
+
+  /**
+   * Copies the histories that finished within the log of the checkpoint's sender. Their only other
+   * copy may be those entries, which the replicas therefore retain until this method has returned.
+   */
+  public void copyRecentHistories() {
+    byte[] cursor = store.getRecentBackfillCursor();
+    if (cursor == null) {
+      return;
+    }
+    while (runPass(cursor, _ -> {}) == CopyResult.PEER_UNAVAILABLE) {
+      client.delayRetry();
+    }
+    store.finishRecentBackfill();
   }
 
   /**
@@ -62,18 +84,16 @@ public final class HistoryBackfill {
     if (store.getBackfillCursor() == null) {
       return;
     }
-    while (!runPass()) {
-      for (int count = 0; count < RETRY_POLL_COUNT; count++) {
-        checkRunning();
-        Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
-      }
+    while (runPass(requireNonNull(store.getBackfillCursor()), store::setBackfillCursor)
+        != CopyResult.COMPLETE) {
+      client.delayRetry();
     }
     // Runs last, because a history can expire while its copy is on the way.
     try (StoreView view = store.openView()) {
       HistoryCatalog.scanExpiredEvents(
           view,
           key -> {
-            checkRunning();
+            client.checkOpen();
             store.importValues(List.of(new Mutation(Keyspace.HISTORY, key, null)));
           });
     }
@@ -81,14 +101,12 @@ public final class HistoryBackfill {
     logger.info("The history of shard={} is complete", context.getShard());
   }
 
-  /**
-   * Returns whether every history was obtained. The stored cursor stops at the first that was not.
-   */
-  private boolean runPass() {
-    byte[] cursor = requireNonNull(store.getBackfillCursor());
-    boolean complete = true;
+  /** {@code progressListener} receives cursors up to the first history that was not obtained. */
+  private CopyResult runPass(byte[] startCursor, Consumer<byte[]> progressListener) {
+    byte[] cursor = startCursor;
+    CopyResult result = CopyResult.COMPLETE;
     while (true) {
-      checkRunning();
+      client.checkOpen();
       var cursors = new ArrayList<byte[]>();
       var missingHistories = new ArrayList<HistoryReference>();
       try (StoreView view = store.openView()) {
@@ -107,56 +125,52 @@ public final class HistoryBackfill {
               return cursors.size() < BATCH_TASK_COUNT;
             });
       }
-      complete &= copyFromPeers(missingHistories);
+      result = Comparators.max(result, copyFromPeers(missingHistories));
       if (cursors.size() < BATCH_TASK_COUNT) {
-        return complete;
+        return result;
       }
       cursor = cursors.getLast();
-      if (complete) {
-        store.setBackfillCursor(HistoryCatalog.roundCursorDown(cursor));
+      if (result == CopyResult.COMPLETE) {
+        progressListener.accept(HistoryCatalog.roundCursorDown(cursor));
       }
     }
   }
 
-  private boolean copyFromPeers(List<HistoryReference> histories) {
+  private CopyResult copyFromPeers(List<HistoryReference> histories) {
     var peerNames = new ArrayList<>(context.getPeerNames());
     Collections.shuffle(peerNames);
-    List<HistoryReference> missingHistories = histories;
+    var missingHistories = new LinkedHashSet<>(histories);
+    CopyResult failure = CopyResult.MISSING_ON_ALL_PEERS;
     for (String peerName : peerNames) {
-      missingHistories = copyFromPeer(peerName, missingHistories);
+      try {
+        copyFromPeer(peerName, missingHistories);
+      } catch (CatchUpException e) {
+        logger.debug(
+            "Cannot copy histories of shard={} from node={}", context.getShard(), peerName, e);
+        failure = CopyResult.PEER_UNAVAILABLE;
+      }
     }
-    return missingHistories.isEmpty();
+    return missingHistories.isEmpty() ? CopyResult.COMPLETE : failure;
   }
 
-  /** Returns those of {@code histories} that {@code peerName} did not supply. */
-  private List<HistoryReference> copyFromPeer(String peerName, List<HistoryReference> histories) {
-    var unansweredHistories = new ArrayDeque<>(histories);
-    var missingHistories = new ArrayList<HistoryReference>();
-    try {
-      while (!unansweredHistories.isEmpty()) {
-        for (CopiedHistory copy : requestHistories(peerName, unansweredHistories)) {
-          HistoryReference history = unansweredHistories.removeFirst();
-          if (copy.getEventsCount() == history.getEventCount()) {
-            importHistory(history.getInstance(), copy);
-          } else {
-            missingHistories.add(history);
-          }
+  /** Removes from {@code missingHistories} those that {@code peerName} supplies. */
+  private void copyFromPeer(String peerName, Set<HistoryReference> missingHistories)
+      throws CatchUpException {
+    var unansweredHistories = new ArrayDeque<>(missingHistories);
+    while (!unansweredHistories.isEmpty()) {
+      for (CopiedHistory copy : requestHistories(peerName, unansweredHistories)) {
+        HistoryReference history = unansweredHistories.removeFirst();
+        if (copy.getEventsCount() == history.getEventCount()) {
+          importHistory(history.getInstance(), copy);
+          missingHistories.remove(history);
         }
       }
-    } catch (CatchUpException e) {
-      logger.debug(
-          "Cannot copy histories of shard={} from node={}", context.getShard(), peerName, e);
-      missingHistories.addAll(unansweredHistories);
     }
-    return missingHistories;
   }
 
   private List<CopiedHistory> requestHistories(
       String peerName, Collection<HistoryReference> histories) throws CatchUpException {
-    // Each timeout moves this thread to the end of the queue, behind the checkpoint downloads.
-    while (!Uninterruptibles.tryAcquireUninterruptibly(downloadPermits, POLL_INTERVAL)) {
-      checkRunning();
-    }
+    client.acquirePermit(downloadPermits);
     try {
       ReadHistoryRequest request =
           ReadHistoryRequest.newBuilder().addAllHistories(histories).build();
@@ -178,11 +192,5 @@ public final class HistoryBackfill {
                         StateKeys.encodeEventKey(instance, sequence),
                         copy.getEvents(sequence).toByteArray()))
             .toList());
-  }
-
-  private void checkRunning() {
-    if (stopped.getAsBoolean()) {
-      throw new CancellationException("The replica has stopped");
-    }
   }
 }

@@ -2,6 +2,7 @@ package dev.baton.journal.catchup;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.ImmutableSet;
 import dev.baton.core.rejoin.LogPosition;
 import dev.baton.journal.format.CopiedEntry;
 import dev.baton.journal.format.ReadLogRequest;
@@ -9,40 +10,63 @@ import dev.baton.journal.format.ReadLogResponse;
 import dev.baton.journal.log.LogRecord;
 import dev.baton.journal.log.RecordType;
 import dev.baton.journal.log.ShardLog;
+import dev.baton.journal.raft.ReplicaContext;
 import dev.baton.journal.rpc.RpcMethod;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Extends the local log with a peer's entries, after its checkpoint if they have been compacted.
+ * Extends the local log with a peer's entries, after a snapshot descriptor if the peer has released
+ * them.
  */
-record LogCopier(ShardLog log, CatchUpClient client, CheckpointDownloader downloader) {
+record LogCopier(ReplicaContext context, CatchUpClient client) {
   private static final int BACKTRACK_FACTOR = 8;
 
   /**
-   * Copies until the synced log is at or after {@code target}. Local entries that conflict with a
-   * log at a later position are uncommitted, and are replaced.
+   * Copies until the synced log covers {@code target}, which is committed or after the end of the
+   * local log. Local entries that conflict with it are therefore uncommitted, and are replaced. The
+   * other peers are tried after {@code holderName}, which may be a witness that lacks the earlier
+   * entries.
    */
-  void copyLog(String peerName, LogPosition target) throws IOException {
-    long previousIndex = Math.min(log.getLastIndex(), target.index() - 1);
-    long backtrackCount = 1;
-    while (log.getLastPosition().isBefore(target)) {
-      previousIndex = Math.max(previousIndex, log.getSnapshot().getIndex());
-      if (previousIndex >= target.index()) {
-        throw new CatchUpException(
-            "node=%s has replaced the entry at %s".formatted(peerName, target));
+  void copyLog(String holderName, LogPosition target) throws IOException {
+    var failures = new ArrayList<CatchUpException>();
+    for (String peerName :
+        ImmutableSet.<String>builder().add(holderName).addAll(context.getPeerNames()).build()) {
+      try {
+        copyFromPeer(peerName, target);
+        return;
+      } catch (CatchUpException e) {
+        failures.add(e);
       }
+    }
+    throw failures.getFirst();
+  }
+
+  private void copyFromPeer(String peerName, LogPosition target) throws IOException {
+    ShardLog log = context.log();
+    long previousIndex = Math.min(log.getLastIndex(), target.index() - 1);
+    long maxPreviousIndex = previousIndex;
+    long backtrackCount = 1;
+    while (!log.coversPosition(target)) {
+      previousIndex = Math.max(previousIndex, log.getSnapshot().getIndex());
+      maxPreviousIndex = Math.max(maxPreviousIndex, previousIndex);
+
       ReadLogRequest request =
           ReadLogRequest.newBuilder()
               .setPreviousIndex(previousIndex)
+              .setMaxPreviousIndex(maxPreviousIndex)
               .setTargetIndex(target.index())
               .setTargetTerm(target.term())
               .build();
       ReadLogResponse response =
           client.awaitResponse(client.sendBulkRequest(peerName, RpcMethod.READ_LOG, request));
-      if (response.getCompacted()) {
-        downloader.installCheckpoint(peerName);
+      previousIndex = response.getPreviousIndex();
+      if (response.hasSnapshot()) {
+        // Invariant: the term is at least the one in which the snapshot's entries were committed,
+        // so every leader that this replica accepts holds them.
+        log.raiseTerm(response.getTerm());
+        log.saveSnapshot(response.getSnapshot());
       } else if (response.getPreviousTerm() == log.getEntryTerm(previousIndex)) {
         appendMissingEntries(previousIndex, response.getEntriesList());
         previousIndex += response.getEntriesCount();
@@ -52,6 +76,7 @@ record LogCopier(ShardLog log, CatchUpClient client, CheckpointDownloader downlo
             "The log of node=%s conflicts with the committed index=%s",
             peerName,
             previousIndex);
+        maxPreviousIndex = previousIndex - 1;
         backtrackCount *= BACKTRACK_FACTOR;
         previousIndex -= backtrackCount;
       }
@@ -60,6 +85,7 @@ record LogCopier(ShardLog log, CatchUpClient client, CheckpointDownloader downlo
 
   private void appendMissingEntries(long previousIndex, List<CopiedEntry> entries)
       throws IOException {
+    ShardLog log = context.log();
     var records = new ArrayList<LogRecord>();
     long index = previousIndex;
     for (CopiedEntry entry : entries) {

@@ -1,7 +1,5 @@
 package dev.baton.journal.catchup;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.baton.core.rejoin.LogPosition;
 import dev.baton.core.rejoin.PeerAnswer;
@@ -11,23 +9,17 @@ import dev.baton.core.rejoin.VoterAssignment;
 import dev.baton.journal.format.PositionResponse;
 import dev.baton.journal.log.ShardLog;
 import dev.baton.journal.raft.ReplicaContext;
-import dev.baton.journal.store.StoreDirectory;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Brings a replica's log and store to a state from which its Raft node may start. Methods block.
- */
+/** Brings a replica's log to a state from which its Raft node may start. Methods block. */
 public final class ReplicaRecovery {
   private static final Logger logger = LoggerFactory.getLogger(ReplicaRecovery.class);
   private static final Duration QUERY_RETRY_INTERVAL = Duration.ofMillis(200);
@@ -35,9 +27,9 @@ public final class ReplicaRecovery {
 
   private final ReplicaContext context;
   private final ShardLog log;
-  private final StoreDirectory storeDirectory;
+
   private final CatchUpClient client;
-  private final CheckpointDownloader downloader;
+
   private final LogCopier logCopier;
   private volatile VoterAssignment assignment;
   private long lastWarningNanos = System.nanoTime();
@@ -45,22 +37,18 @@ public final class ReplicaRecovery {
   /**
    * Creates the recovery of one replica.
    *
-   * @param downloadPermits limits the concurrent checkpoint downloads of all shards
    * @param closed once true, methods throw {@link CancellationException}
    */
   public ReplicaRecovery(
-      ReplicaContext context,
-      VoterAssignment assignment,
-      StoreDirectory storeDirectory,
-      Semaphore downloadPermits,
-      BooleanSupplier closed) {
+      ReplicaContext context, VoterAssignment assignment, BooleanSupplier closed) {
+
     this.context = context;
     this.assignment = assignment;
     this.log = context.log();
-    this.storeDirectory = storeDirectory;
+
     this.client = new CatchUpClient(context.channel(), closed);
-    this.downloader = new CheckpointDownloader(log, storeDirectory, client, downloadPermits);
-    this.logCopier = new LogCopier(log, client, downloader);
+
+    this.logCopier = new LogCopier(context, client);
   }
 
   /** Passes a newer assignment to {@link #joinGroup}. Safe for use by any thread. */
@@ -101,38 +89,16 @@ public final class ReplicaRecovery {
     }
   }
 
-  /** Copies the log or the state of {@code leaderName} up to its snapshot. */
+  /** Copies the log of {@code leaderName} up to its snapshot. */
   public void copySnapshot(String leaderName, LogPosition snapshotPosition) throws IOException {
     logCopier.copyLog(leaderName, snapshotPosition);
-    if (!log.coversPosition(snapshotPosition)) {
-      // The log ends with uncommitted entries of a later term than the snapshot's last entry.
-      downloader.installCheckpoint(leaderName);
-    }
-  }
-
-  /** Replaces the store with a peer's if it lacks writes that the log can no longer supply. */
-  public void repairStore() throws IOException {
-    long appliedIndex = storeDirectory.getStore().getAppliedIndex();
-    long expectedIndex = log.getSnapshot().getStoreAppliedIndex();
-    if (appliedIndex < expectedIndex) {
-      logger.warn(
-          "The store of shard={} has appliedIndex={}, expected at least {}",
-          log.getShard(),
-          appliedIndex,
-          expectedIndex);
-      List<String> peerNames = context.getPeerNames();
-      checkState(
-          !peerNames.isEmpty(), "shard=%s has no peer to repair its store from", log.getShard());
-      downloader.installCheckpoint(
-          peerNames.get(ThreadLocalRandom.current().nextInt(peerNames.size())));
-    }
   }
 
   private void queryPeers(RejoinProtocol protocol, RejoinAction.QueryPeers query) {
     var responses = new LinkedHashMap<String, CompletableFuture<PositionResponse>>();
     query
         .peerNames()
-        .forEach(name -> responses.put(name, client.queryPosition(name, query.nonce())));
+        .forEach(name -> responses.put(name, context.queryPosition(name, query.nonce())));
     var failures = new ArrayList<String>();
     responses.forEach(
         (peerName, response) -> {
@@ -161,6 +127,9 @@ public final class ReplicaRecovery {
   private void copyFloor(RejoinProtocol protocol, RejoinAction.CopyLog copy) throws IOException {
     try {
       logCopier.copyLog(copy.peerName(), copy.floor());
+      if (log.getLastPosition().isBefore(copy.floor())) {
+        throw new CatchUpException("The entry at %s has been replaced".formatted(copy.floor()));
+      }
     } catch (CatchUpException e) {
       protocol.recordCopyFailure();
       delayRetry("node=%s: %s".formatted(copy.peerName(), e.getMessage()));

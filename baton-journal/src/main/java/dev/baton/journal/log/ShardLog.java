@@ -32,6 +32,9 @@ public final class ShardLog {
   private final NavigableMap<Long, VoterConfiguration> configurationsByIndex = new TreeMap<>();
   private final AtomicLong corruptIndex = new AtomicLong();
   private long firstLocationIndex;
+  private long firstRequiredIndex;
+  // The snapshot after which the entries started. Later snapshots do not replace it.
+  private LogPosition startPosition = LogPosition.EMPTY;
   private long term;
   private String votedFor = "";
   private SnapshotDescriptor snapshot = SnapshotDescriptor.getDefaultInstance();
@@ -112,6 +115,16 @@ public final class ShardLog {
     }
     EntryLocation location = findEntry(index);
     return location == null ? UNKNOWN_TERM : location.term();
+  }
+
+  /** Returns the earliest position with a known term after which the log holds every entry. */
+  public synchronized LogPosition getEarliestPosition() {
+    if (locations.isEmpty() || firstLocationIndex > snapshot.getIndex()) {
+      return new LogPosition(snapshot.getTerm(), snapshot.getIndex());
+    }
+    return startPosition.index() == firstLocationIndex - 1
+        ? startPosition
+        : new LogPosition(locations.getFirst().term(), firstLocationIndex);
   }
 
   /**
@@ -207,6 +220,21 @@ public final class ShardLog {
     configurationsByIndex.headMap(firstRetainedIndex).clear();
   }
 
+  /** Sets the first index that the Raft node may still read. */
+  public synchronized void setFirstRequiredIndex(long index) {
+    firstRequiredIndex = index;
+  }
+
+  /** Returns whether the log holds several entries that the Raft node no longer reads. */
+  public synchronized boolean hasReleasableEntries() {
+    return getFirstIndex() + 1 < firstRequiredIndex;
+  }
+
+  /** Releases those entries before {@code endIndex} that the Raft node no longer reads. */
+  public synchronized void releaseEntries(long endIndex) {
+    truncatePrefix(Math.min(firstRequiredIndex, endIndex));
+  }
+
   public boolean hasCorruptEntry() {
     return corruptIndex.get() != 0;
   }
@@ -268,6 +296,7 @@ public final class ShardLog {
         removeEntriesFrom(record.index());
         if (locations.isEmpty()) {
           firstLocationIndex = record.index();
+          startPosition = new LogPosition(snapshot.getTerm(), snapshot.getIndex());
         }
         locations.add(
             new EntryLocation(record.type(), record.term(), position, record.getSizeBytes()));

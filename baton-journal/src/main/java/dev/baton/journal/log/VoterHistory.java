@@ -68,9 +68,13 @@ public record VoterHistory(
         && getVoterNames().size() > last.getVoterNamesCount();
   }
 
+  /** Returns the configuration at {@code index}, which must not precede the snapshot. */
+  public VoterConfiguration getConfigurationAt(long index) {
+    Map.Entry<Long, VoterConfiguration> entry = entriesByIndex.floorEntry(index);
+    return entry == null ? snapshot.getConfiguration() : entry.getValue();
+  }
+
   private VoterConfiguration getLastConfiguration() {
-    return entriesByIndex.isEmpty()
-        ? snapshot.getConfiguration()
-        : entriesByIndex.lastEntry().getValue();
+    return getConfigurationAt(Long.MAX_VALUE);
   }
 }

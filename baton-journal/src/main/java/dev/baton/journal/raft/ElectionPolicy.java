@@ -22,6 +22,9 @@ final class ElectionPolicy {
   /** The time that a candidate gets to finish its election. */
   static final int CANDIDATE_TIMEOUT_MILLIS = 800;
 
+  /** Exceeds the one-way delay between regions, so that a peer's pre-vote arrives first. */
+  static final long WITNESS_DELAY_MILLIS = 150;
+
   private static final long MIN_RETRY_MILLIS = 200;
 
   private final String nodeName;
@@ -68,6 +71,13 @@ final class ElectionPolicy {
   /** Postpones the next pre-vote, because this node supports a candidate or is not a follower. */
   synchronized void postponeCampaign() {
     backoffMillis = CANDIDATE_TIMEOUT_MILLIS;
+  }
+
+  /** Called before each tick of a witness, which could only hand the leadership over. */
+  synchronized void delayFirstCampaign() {
+    if (!isLeaderSuspected()) {
+      backoffMillis = Math.max(backoffMillis, WITNESS_DELAY_MILLIS);
+    }
   }
 
   synchronized void recordPreVoteRefusal(String peerName) {

@@ -30,6 +30,7 @@ record LogStorageAdapter(ShardLog log, StorageGuard guard) implements LogStorage
   // The library adds the snapshot's configuration itself.
   @Override
   public boolean init(LogStorageOptions options) {
+    log.setFirstRequiredIndex(0);
     log.getVoterHistory()
         .entriesByIndex()
         .forEach(
@@ -97,9 +98,10 @@ record LogStorageAdapter(ShardLog log, StorageGuard guard) implements LogStorage
     return guard.runOperation(() -> log.appendEntries(records)) ? entries.size() : 0;
   }
 
+  // LogRetention releases the entries later.
   @Override
   public boolean truncatePrefix(long firstRetainedIndex) {
-    return guard.runOperation(() -> log.truncatePrefix(firstRetainedIndex));
+    return guard.runOperation(() -> log.setFirstRequiredIndex(firstRetainedIndex));
   }
 
   @Override

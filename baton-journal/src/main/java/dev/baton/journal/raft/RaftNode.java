@@ -15,9 +15,11 @@ import dev.baton.core.rejoin.LogPosition;
 import dev.baton.journal.Replica;
 import dev.baton.journal.store.RocksStateStore;
 import dev.baton.protocol.LogEntry;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -83,7 +85,8 @@ public final class RaftNode implements Replica {
             context.nodeName(), context.voterNames(), context.channel()::getSilenceDuration);
     rpcClient = new TransportRpcClient(context, electionPolicy, electionExecutor);
     requestHandler =
-        new RaftRequestHandler(context, node, electionPolicy, electionExecutor, failureHandler);
+        new RaftRequestHandler(
+            context, node, electionPolicy, electionExecutor, this::hasState, failureHandler);
     stateMachine =
         new ListenerStateMachine(
             context,
@@ -94,14 +97,21 @@ public final class RaftNode implements Replica {
     readIndexBatcher = new ReadIndexBatcher(context, node, stateMachine);
   }
 
-  /** Loads {@code store} into the listener and initializes the library. Peers get no answer yet. */
-  public void start(RocksStateStore store) {
+  /**
+   * Passes {@code store} to the listener, before or after the start. The log must hold the entries
+   * that it lacks.
+   */
+  public void loadState(RocksStateStore store) throws IOException {
     stateMachine.loadState(store);
+  }
+
+  /** Initializes the library. Peers get no answer yet. */
+  public void start() {
     var storage =
         new StorageFactory(
             new LogStorageAdapter(context.log(), storageGuard),
             new MetaStorageAdapter(context.log(), storageGuard),
-            new SnapshotStorageAdapter(context.log(), store, storageGuard));
+            new SnapshotStorageAdapter(context.log(), stateMachine, storageGuard));
     var options = new LibraryOptions(node, context, stateMachine, storage);
     NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
     boolean initialized =
@@ -148,6 +158,11 @@ public final class RaftNode implements Replica {
   public void handleTick(long elapsedMillis) {
     readIndexBatcher.handleTick();
     rpcClient.handleTick();
+    if (stateMachine.isWitnessLeader()) {
+      endWitnessLeadership();
+    } else if (!hasState()) {
+      electionPolicy.delayFirstCampaign();
+    }
     if (node.getNodeState() != State.STATE_FOLLOWER) {
       electionPolicy.postponeCampaign();
     } else if (electionPolicy.advanceTime(elapsedMillis)) {
@@ -192,6 +207,11 @@ public final class RaftNode implements Replica {
   @Override
   public boolean hasJoined() {
     return node.getNodeState().isActive();
+  }
+
+  @Override
+  public boolean hasState() {
+    return stateMachine.hasState();
   }
 
   @Override
@@ -240,7 +260,23 @@ public final class RaftNode implements Replica {
 
   @Override
   public CompletableFuture<LogPosition> replaceVoter(String oldName, String newName) {
-    return new VoterReplacement(context, node, oldName, newName).startChange();
+    return new VoterReplacement(context, node, this::isFollowerCurrent, oldName, newName)
+        .startChange();
+  }
+
+  /** A witness with the longest log wins the election, and leads until a peer has that log. */
+  private void endWitnessLeadership() {
+    Optional<String> successorName =
+        context.getPeerNames().stream()
+            .filter(rpcClient::isFollowerCurrent)
+            .filter(name -> !context.log().getVoterHistory().isOutgoingVoter(name))
+            .findFirst();
+    if (successorName.isPresent() || hasState()) {
+      long term = stateMachine.takeWitnessLeaderTerm();
+      successorName.ifPresentOrElse(
+          this::transferLeadership,
+          () -> electionExecutor.execute(() -> terminateLeadership(term)));
+    }
   }
 
   private boolean isLeader() {

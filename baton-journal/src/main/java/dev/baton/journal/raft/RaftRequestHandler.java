@@ -20,6 +20,7 @@ import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.Message;
 import dev.baton.core.rejoin.LogPosition;
+import dev.baton.journal.format.FollowerStatus;
 import dev.baton.journal.format.SnapshotDescriptor;
 import dev.baton.journal.log.ShardLog;
 import dev.baton.journal.rpc.RpcMethod;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,7 @@ final class RaftRequestHandler {
   private final NodeImpl node;
   private final ElectionPolicy electionPolicy;
   private final Executor electionExecutor;
+  private final BooleanSupplier hasState;
   private final Consumer<Throwable> failureHandler;
   private final Executor appendExecutor =
       MoreExecutors.newSequentialExecutor(Thread::startVirtualThread);
@@ -55,12 +58,14 @@ final class RaftRequestHandler {
       NodeImpl node,
       ElectionPolicy electionPolicy,
       Executor electionExecutor,
+      BooleanSupplier hasState,
       Consumer<Throwable> failureHandler) {
     this.context = context;
     this.log = context.log();
     this.node = node;
     this.electionPolicy = electionPolicy;
     this.electionExecutor = electionExecutor;
+    this.hasState = hasState;
     this.failureHandler = failureHandler;
   }
 
@@ -114,6 +119,7 @@ final class RaftRequestHandler {
         "The AppendEntries queue of shard=%s is full",
         log.getShard());
     long previousIndex = request.getPrevLogIndex();
+    long lastIndex = previousIndex + request.getEntriesCount();
     LogPosition lastPosition = getLastEntryPosition(request);
     return collectResponse(
             AppendEntriesResponse.class,
@@ -123,7 +129,16 @@ final class RaftRequestHandler {
               return node.handleAppendEntriesRequest(removeCompactedEntries(request), done);
             })
         .thenApply(response -> requireSyncedEntries(lastPosition, response))
-        .thenApply(response -> skipConflictingEntries(previousIndex, response));
+        .thenApply(response -> skipConflictingEntries(previousIndex, response))
+        .thenApply(response -> FollowerStatuses.attachStatus(response, buildStatus(lastIndex)));
+  }
+
+  private FollowerStatus buildStatus(long lastRequestIndex) {
+    long snapshotIndex = log.getSnapshot().getIndex();
+    return FollowerStatus.newBuilder()
+        .setWitness(!hasState.getAsBoolean())
+        .setSnapshotIndex(snapshotIndex > lastRequestIndex ? snapshotIndex : 0)
+        .build();
   }
 
   /**

@@ -1,9 +1,15 @@
 package dev.baton.journal.raft;
 
 import dev.baton.journal.ReplicaListener;
+import dev.baton.journal.format.PositionRequest;
+import dev.baton.journal.format.PositionResponse;
 import dev.baton.journal.log.ShardLog;
+import dev.baton.journal.rpc.RpcMethod;
 import dev.baton.journal.rpc.ShardChannel;
+import dev.baton.journal.transport.Lane;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /**
@@ -20,6 +26,8 @@ public record ReplicaContext(
     ReplicaListener listener,
     Executor shardExecutor,
     Executor blockingExecutor) {
+  static final Duration POSITION_TIMEOUT = Duration.ofSeconds(2);
+
   public int getShard() {
     return log.getShard();
   }
@@ -28,6 +36,15 @@ public record ReplicaContext(
   public List<String> getCurrentVoterNames() {
     List<String> names = log.getVoterHistory().getVoterNames();
     return names.isEmpty() ? voterNames : names;
+  }
+
+  public CompletableFuture<PositionResponse> queryPosition(String peerName, long nonce) {
+    return channel.sendRequest(
+        peerName,
+        Lane.CONTROL,
+        RpcMethod.GET_POSITION,
+        PositionRequest.newBuilder().setNonce(nonce).build(),
+        POSITION_TIMEOUT);
   }
 
   /** Returns the current voters other than this node. */

@@ -13,7 +13,6 @@ import com.google.protobuf.Message;
 import dev.baton.journal.format.SnapshotDescriptor;
 import dev.baton.journal.format.VoterConfiguration;
 import dev.baton.journal.log.ShardLog;
-import dev.baton.journal.store.RocksStateStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
@@ -25,15 +24,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class SnapshotStorageAdapter implements SnapshotStorage {
   private static final String NO_FILES_MESSAGE = "The library does not handle snapshot files";
-  private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(30);
+  static final Duration SYNC_TIMEOUT = Duration.ofSeconds(30);
 
   private final ShardLog log;
-  private final RocksStateStore store;
+  private final ListenerStateMachine stateMachine;
   private final StorageGuard guard;
 
-  SnapshotStorageAdapter(ShardLog log, RocksStateStore store, StorageGuard guard) {
+  SnapshotStorageAdapter(ShardLog log, ListenerStateMachine stateMachine, StorageGuard guard) {
     this.log = log;
-    this.store = store;
+    this.stateMachine = stateMachine;
     this.guard = guard;
   }
 
@@ -75,8 +74,7 @@ final class SnapshotStorageAdapter implements SnapshotStorage {
   public void shutdown() {}
 
   private void saveSnapshot(SnapshotMeta metadata) throws IOException {
-    long storeAppliedIndex = store.getAppliedIndex();
-    store.flush();
+    long storeAppliedIndex = stateMachine.flushState();
     // An entry that two other replicas have committed can be applied before it is synced here.
     log.awaitEntry(metadata.getLastIncludedIndex(), SYNC_TIMEOUT);
     log.saveSnapshot(

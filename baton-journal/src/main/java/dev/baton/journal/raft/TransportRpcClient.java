@@ -1,6 +1,7 @@
 package dev.baton.journal.raft;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.alipay.sofa.jraft.ReplicatorGroup;
 import com.alipay.sofa.jraft.option.RpcOptions;
@@ -17,6 +18,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.util.Endpoint;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.Message;
+import dev.baton.journal.format.FollowerStatus;
 import dev.baton.journal.log.VoterHistory;
 import dev.baton.journal.rpc.RpcMethod;
 import dev.baton.journal.transport.Lane;
@@ -39,6 +41,8 @@ final class TransportRpcClient implements RpcClient {
   private final ElectionPolicy electionPolicy;
   private final Executor electionExecutor;
   private final Map<Endpoint, Peer> peers = new ConcurrentHashMap<>();
+
+  private volatile @Nullable ReplicatorGroup replicators;
 
   private final class Peer {
     final String name;
@@ -63,7 +67,10 @@ final class TransportRpcClient implements RpcClient {
     this.electionExecutor = electionExecutor;
   }
 
-  /** Returns whether {@code nodeName} has recently acknowledged every committed entry. */
+  /**
+   * Returns whether {@code nodeName} is no witness, and has recently acknowledged every committed
+   * entry.
+   */
   boolean isFollowerCurrent(String nodeName) {
     Peer peer = peers.get(PeerIds.toPeerId(nodeName).getEndpoint());
     return peer != null && peer.currentUntilNanos - System.nanoTime() > 0;
@@ -117,8 +124,9 @@ final class TransportRpcClient implements RpcClient {
         return CompletableFuture.completedFuture(prediction);
       }
     }
+    long committedIndex = request.getCommittedIndex();
     boolean reachesCommitIndex =
-        request.getPrevLogIndex() + request.getEntriesCount() >= request.getCommittedIndex();
+        request.getPrevLogIndex() + request.getEntriesCount() >= committedIndex;
     CompletableFuture<AppendEntriesResponse> future =
         heartbeat
             ? peer.heartbeats.sendHeartbeat(request)
@@ -138,11 +146,20 @@ final class TransportRpcClient implements RpcClient {
               !heartbeat || !response.getSuccess() || canConfirmReads(peer),
               "The heartbeats of node=%s do not count during a change of voters",
               peer.name);
-          if (reachesCommitIndex && response.getSuccess()) {
+          FollowerStatus status = FollowerStatuses.readStatus(response);
+          if (!heartbeat && status.getSnapshotIndex() > 0) {
+            skipEntries(peer, Math.min(status.getSnapshotIndex(), committedIndex));
+          }
+          if (reachesCommitIndex && response.getSuccess() && !status.getWitness()) {
             peer.currentUntilNanos = System.nanoTime() + MAX_CURRENT_FOLLOWER_LAG.toNanos();
           }
           return response;
         });
+  }
+
+  private void skipEntries(Peer peer, long index) {
+    peer.responseExecutor.execute(
+        () -> Replicators.skipEntries(requireNonNull(replicators), peer.name, index));
   }
 
   // During joint consensus the library confirms a read with a majority of the new voters alone,
@@ -192,7 +209,9 @@ final class TransportRpcClient implements RpcClient {
   public void closeConnection(Endpoint endpoint) {}
 
   @Override
-  public void registerConnectEventListener(ReplicatorGroup replicatorGroup) {}
+  public void registerConnectEventListener(ReplicatorGroup replicatorGroup) {
+    replicators = replicatorGroup;
+  }
 
   @Override
   public boolean init(RpcOptions options) {

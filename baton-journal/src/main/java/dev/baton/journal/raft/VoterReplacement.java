@@ -6,32 +6,30 @@ import com.alipay.sofa.jraft.Node;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.conf.Configuration;
 import dev.baton.core.rejoin.LogPosition;
-import dev.baton.journal.format.PositionRequest;
 import dev.baton.journal.format.PositionResponse;
-import dev.baton.journal.rpc.RpcMethod;
-import dev.baton.journal.transport.Lane;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /**
- * One attempt of a leader to replace a voter. The new replica has copied the state by itself, so it
+ * One attempt of a leader to replace a voter. The new replica has copied the log by itself, so it
  * needs no learner stage, and the library only has to send it the latest entries.
  */
-record VoterReplacement(ReplicaContext context, Node node, String oldName, String newName) {
-  private static final Duration POSITION_TIMEOUT = Duration.ofSeconds(2);
+record VoterReplacement(
+    ReplicaContext context,
+    Node node,
+    Predicate<String> isFollowerCurrent,
+    String oldName,
+    String newName) {
 
   CompletableFuture<LogPosition> startChange() {
     // A change that is already in the log must be able to finish even if the new node has failed.
-    CompletableFuture<Void> preconditions =
-        context.getCurrentVoterNames().contains(newName)
-            ? CompletableFuture.completedFuture(null)
-            : checkPreconditions();
-    return preconditions
+    boolean hasStarted = context.getCurrentVoterNames().contains(newName);
+    CompletableFuture<Void> start = CompletableFuture.completedFuture(null);
+    return (hasStarted ? start : start.thenCompose(_ -> checkPreconditions()))
         .thenComposeAsync(_ -> changeVoters(), context.blockingExecutor())
-        .thenCompose(_ -> checkOldVoterForgotten())
+        .thenCompose(_ -> checkOldVoterDispensable())
         // This leader is one of the voters that have a snapshot after the change.
         .thenApply(_ -> context.log().getSnapshot())
         .thenApply(snapshot -> new LogPosition(snapshot.getTerm(), snapshot.getIndex()));
@@ -39,10 +37,17 @@ record VoterReplacement(ReplicaContext context, Node node, String oldName, Strin
 
   /**
    * After a power loss, the voters wait for the old one unless one of their disks records its
-   * removal as committed. A majority keeps that record through the loss of a disk.
+   * removal as committed. A majority keeps that record through the loss of a disk. The same holds
+   * for the state.
    */
-  private CompletableFuture<Void> checkOldVoterForgotten() {
-    List<String> reachableNames = listReachableVoters();
+  private CompletableFuture<Void> checkOldVoterDispensable() {
+    var reachableNames = new ArrayList<>(listReachableVoters());
+    // The other shards of a dead server must not wait until this one's state is copied.
+    if (!isReachable(oldName)
+        && reachableNames.containsAll(listRemainingVoters())
+        && !newName.equals(context.nodeName())) {
+      reachableNames.remove(newName);
+    }
     checkState(
         2 * reachableNames.size() > listRemainingVoters().size(),
         "The reachable voters %s are no majority of shard=%s",
@@ -51,8 +56,10 @@ record VoterReplacement(ReplicaContext context, Node node, String oldName, Strin
     return checkVoters(
         reachableNames,
         answer ->
-            answer.containsLastIndexByVoter(newName) && !answer.containsLastIndexByVoter(oldName),
-        "has no snapshot after the change");
+            answer.hasStateIndex()
+                && answer.containsLastIndexByVoter(newName)
+                && !answer.containsLastIndexByVoter(oldName),
+        "is still copying the state, or has no snapshot after the change");
   }
 
   private List<String> listRemainingVoters() {
@@ -60,9 +67,12 @@ record VoterReplacement(ReplicaContext context, Node node, String oldName, Strin
   }
 
   private List<String> listReachableVoters() {
-    return listRemainingVoters().stream()
-        .filter(name -> context.channel().getSilenceDuration(name).compareTo(POSITION_TIMEOUT) < 0)
-        .toList();
+    return listRemainingVoters().stream().filter(this::isReachable).toList();
+  }
+
+  private boolean isReachable(String nodeName) {
+    return context.channel().getSilenceDuration(nodeName).compareTo(ReplicaContext.POSITION_TIMEOUT)
+        < 0;
   }
 
   /** Fails unless the answer of each of {@code voterNames} satisfies {@code condition}. */
@@ -85,6 +95,11 @@ record VoterReplacement(ReplicaContext context, Node node, String oldName, Strin
   }
 
   private CompletableFuture<Void> checkPreconditions() {
+    // The new voter may be a witness, so two of the old ones must have a current store.
+    checkState(
+        context.getPeerNames().stream().anyMatch(isFollowerCurrent),
+        "No follower of shard=%s is current",
+        context.getShard());
     return CompletableFuture.allOf(
         queryPosition(newName)
             .thenAccept(
@@ -102,14 +117,7 @@ record VoterReplacement(ReplicaContext context, Node node, String oldName, Strin
   }
 
   private CompletableFuture<PositionResponse> queryPosition(String nodeName) {
-    return context
-        .channel()
-        .sendRequest(
-            nodeName,
-            Lane.CONTROL,
-            RpcMethod.GET_POSITION,
-            PositionRequest.getDefaultInstance(),
-            POSITION_TIMEOUT);
+    return context.queryPosition(nodeName, /* nonce= */ 0);
   }
 
   private CompletableFuture<Void> changeVoters() {

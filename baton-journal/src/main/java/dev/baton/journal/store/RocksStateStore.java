@@ -35,6 +35,7 @@ import org.rocksdb.WriteBatch;
 public final class RocksStateStore implements StateStore, AutoCloseable {
   private static final byte[] APPLIED_INDEX_KEY = "applied_index".getBytes(UTF_8);
   private static final byte[] BACKFILL_CURSOR_KEY = "backfill_cursor".getBytes(UTF_8);
+  private static final byte[] RECENT_CURSOR_KEY = "recent_backfill_cursor".getBytes(UTF_8);
   private static final long INCOMPLETE_INDEX = -1;
 
   @FunctionalInterface
@@ -101,6 +102,11 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     return getValue(null, handles.getFirst(), BACKFILL_CURSOR_KEY);
   }
 
+  /** Returns the position after which histories are copied first, or null once they have been. */
+  public byte @Nullable [] getRecentBackfillCursor() {
+    return getValue(null, handles.getFirst(), RECENT_CURSOR_KEY);
+  }
+
   @Override
   public byte @Nullable [] get(Keyspace keyspace, byte[] key) {
     return getValue(null, getHandle(keyspace), key);
@@ -146,7 +152,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
    * Deletes everything but the history, of which this may be one of the last copies. The store is
    * incomplete until the next {@link #write}.
    */
-  public void startImport(byte[] backfillCursor) {
+  public void startImport(byte[] backfillCursor, byte[] recentBackfillCursor) {
     writeBatch(
         List.of(),
         batch -> {
@@ -158,6 +164,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
           }
           batch.put(APPLIED_INDEX_KEY, Longs.toByteArray(INCOMPLETE_INDEX));
           batch.put(BACKFILL_CURSOR_KEY, backfillCursor);
+          batch.put(RECENT_CURSOR_KEY, recentBackfillCursor);
         });
   }
 
@@ -168,6 +175,11 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
 
   public void setBackfillCursor(byte[] cursor) {
     writeBatch(List.of(), batch -> batch.put(BACKFILL_CURSOR_KEY, cursor));
+  }
+
+  public void finishRecentBackfill() {
+    flush();
+    writeBatch(List.of(), batch -> batch.delete(RECENT_CURSOR_KEY));
   }
 
   /** Records that no history is missing, after the copied histories have become durable. */

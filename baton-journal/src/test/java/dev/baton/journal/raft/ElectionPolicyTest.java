@@ -35,6 +35,21 @@ class ElectionPolicyTest {
   }
 
   @Test
+  void campaignsLaterAsWitness() {
+    ElectionPolicy policy = createPolicy("b");
+    policy.recordLeaderMessage("a");
+    long elapsedMillis = 0;
+
+    do {
+      policy.delayFirstCampaign();
+      elapsedMillis += 10;
+    } while (!policy.advanceTime(10));
+
+    assertThat(elapsedMillis - ElectionPolicy.SHARD_TIMEOUT_MILLIS)
+        .isBetween(ElectionPolicy.WITNESS_DELAY_MILLIS - 10, ElectionPolicy.WITNESS_DELAY_MILLIS);
+  }
+
+  @Test
   void waitsForSupportedCandidate() {
     ElectionPolicy policy = createPolicy("a");
     policy.postponeCampaign();

@@ -119,8 +119,13 @@ public final class NodeMonitor implements ClusterMonitor {
       read = host.getReplica().awaitReadIndex();
       catchUpReads.put(shard, read);
     }
-    return read.state() == Future.State.SUCCESS
-        ? null
-        : "The replica of shard=" + shard + " has not caught up with a leader.";
+    if (read.state() == Future.State.SUCCESS) {
+      return null;
+    }
+    return "The replica of shard="
+        + shard
+        + (host.getReplica().hasState()
+            ? " has not caught up with a leader."
+            : " is a witness that is copying its state.");
   }
 }

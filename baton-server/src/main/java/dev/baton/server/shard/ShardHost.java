@@ -144,7 +144,7 @@ public final class ShardHost {
   }
 
   void submitQuery(Query query, Consumer<QueryResult> callback) {
-    if (!replica.hasJoined()) {
+    if (!replica.hasState()) {
       callback.accept(buildUnavailableResult("has not caught up"));
     } else if (query.getAllowStale()) {
       thread.execute(() -> shard.submitQuery(query, callback));
