@@ -27,7 +27,7 @@ and resume at the time of its own old state. Sending values also means that the 
 
 Before this change, a task with missing events was reported as not found. Now the read fails and is retried on another replica.
 
-## Keeping truncation behind the copy
+## Keeping truncation behind the copy (until commit 8239217)
 
 - The sender saves a snapshot when it opens a checkpoint. Otherwise the receiver would also copy up to 4 GiB of entries that the checkpoint already covers.
 - Only four shards download at once, so each download is short.
@@ -39,7 +39,7 @@ One run at 1/24 of the peak's data, write rate and snapshot interval: three jour
 Each shard's checkpoint had about 11 MB, and writes continued at 2.3 MB/s. The empty node had joined every shard after 13.0 s and served reads on all after 15.7 s, with one download
 for each shard and no election. A linear extrapolation gives 6 minutes at full size, but on those same 2 cores for all three servers. This run does not show the target met.
 
-## The index is still copied first
+## Second version: the index is copied first
 
 Apply reads the index of finished tasks to recognize a repeated start. A replica that lacked one ID would start the task again and diverge.
 From the record layouts, the index is about 200 GB at peak with the default retentions, so a return from an empty disk then **misses the 5 minutes**.
@@ -51,11 +51,11 @@ The runs that met that target had a retention of one minute.
 | The leader writes the result of the lookup into the entry | Followers would need no index for starts, but expiry, signals and late outcomes read it too. A replica without it still could not lead. |
 | Copy only the changes since the local state | Helps an old disk but not an empty one. The changes must be derived from the expiry queues, and one omission is a silent divergence. |
 | Acknowledge entries during the copy, and apply them later | Restores the quorum at once, and is the best next step. It needs a Raft node that can win an election without a state machine, and hand over. |
-| **Copy it first, and make sure that the copy ends** | Chosen |
+| **Copy it first, and make sure that the copy ends** | Chosen at first, and replaced by the row above: see [witness.md](witness.md) |
 
 The copy did not always end. One shard's 8 GB takes about 10 minutes at a quarter of 50 MB/s, and the sender truncated the entries after the checkpoint within 140 s,
-so the receiver would have started again forever. `LogReservation` now postpones the sender's snapshots for twice the download time, and for at most 16 bytes of log
-for each byte sent. If the sender is not the leader, a second download from the leader can follow. This has unit tests, but has not run at that size.
+so the receiver would have started again forever. `LogReservation` postponed the sender's snapshots for twice the download time, and for at most 16 bytes of log
+for each byte sent. If the sender is not the leader, a second download from the leader can follow. It never ran at that size.
 
 One thread imported 3 million index records of 61 bytes in 5 to 8 s on a shared core.
 
