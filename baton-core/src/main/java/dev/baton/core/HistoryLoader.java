@@ -21,6 +21,7 @@ import java.util.function.Supplier;
  */
 final class HistoryLoader {
   private final Deque<Runnable> waitingLoads = new ArrayDeque<>();
+  private final Deque<Runnable> retries = new ArrayDeque<>();
   private final ShardEnvironment environment;
 
   HistoryLoader(ShardEnvironment environment) {
@@ -31,8 +32,12 @@ final class HistoryLoader {
     session.sendMessage(ServerMessage.newBuilder().setHistory(history).build());
   }
 
-  /** Adds the events to {@code history} and sends it. */
-  void loadHistory(ShardState state, WorkerSession session, TaskHistory.Builder history) {
+  /**
+   * Adds the events to {@code history} and sends it, or runs {@code retry} at a later tick if the
+   * read fails.
+   */
+  void loadHistory(
+      ShardState state, WorkerSession session, TaskHistory.Builder history, Runnable retry) {
     Supplier<QueryResult> read =
         QueryPlanner.prepareQuery(
             state,
@@ -44,14 +49,27 @@ final class HistoryLoader {
                 .build());
     waitingLoads.add(
         () -> {
-          TaskSnapshot task = read.get().getTask();
+          QueryResult result = read.get();
+          if (!result.hasTask()) {
+            // An empty history would tell the worker that it does not own the task.
+            environment.shardExecutor().execute(() -> retries.add(retry));
+            return;
+          }
+          TaskSnapshot task = result.getTask();
           history.setTypeVersion(task.getSummary().getTypeVersion());
           sendHistory(session, history.addAllEvents(task.getEventsList()));
         });
     startWaitingLoads();
   }
 
-  void startWaitingLoads() {
+  void tick() {
+    for (int count = retries.size(); count > 0; count--) {
+      retries.remove().run();
+    }
+    startWaitingLoads();
+  }
+
+  private void startWaitingLoads() {
     while (!waitingLoads.isEmpty()) {
       try {
         environment.readExecutor().execute(waitingLoads.element());

@@ -131,7 +131,7 @@ public final class Shard {
       leader.tick();
     }
     replica.outbox().sendReport(leader == null ? 0 : leader.getTerm());
-    historyLoader.startWaitingLoads();
+    historyLoader.tick();
   }
 
   /**
@@ -198,8 +198,7 @@ public final class Shard {
     }
   }
 
-  /** Handles {@code WorkerMessage.update}. */
-  public void submitUpdate(WorkerSession session, TaskUpdate update) {
+  private void submitUpdate(WorkerSession session, TaskUpdate update) {
     if (leader == null) {
       replica.environment().metrics().recordFencedUpdate();
     } else {
@@ -215,7 +214,10 @@ public final class Shard {
       HistoryLoader.sendHistory(session, history);
     } else {
       historyLoader.loadHistory(
-          requireNonNull(loaded).state(), session, history.setCrashEvidence(evidence));
+          requireNonNull(loaded).state(),
+          session,
+          history.setCrashEvidence(evidence),
+          () -> answerLoad(session, execution, isIsolated));
     }
   }
 }

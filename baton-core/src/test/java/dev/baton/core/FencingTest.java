@@ -26,7 +26,7 @@ class FencingTest extends ShardFixture {
   @Test
   void givesTheGatewayNoCallBeforeTheIntentIsCommitted() {
     startTask(TASK_ID);
-    shard.submitUpdate(worker, buildUpdate(TASK_ID, 0, buildEffect(PLAIN)));
+    submitUpdate(buildUpdate(TASK_ID, 0, buildEffect(PLAIN)));
 
     proposeCommands();
 
@@ -56,7 +56,7 @@ class FencingTest extends ShardFixture {
   @Test
   void slowCommitDoesNotExtendTheSendLease() {
     startTask(TASK_ID);
-    shard.submitUpdate(worker, buildUpdate(TASK_ID, 0, buildEffect(PLAIN)));
+    submitUpdate(buildUpdate(TASK_ID, 0, buildEffect(PLAIN)));
     proposeCommands();
 
     advanceClock(Duration.ofSeconds(1));
@@ -102,7 +102,7 @@ class FencingTest extends ShardFixture {
   @Test
   void transferRevokesAPermitThatIsStillInThePipeline() {
     startTask(TASK_ID);
-    shard.submitUpdate(worker, buildUpdate(TASK_ID, 0, buildEffect(PLAIN)));
+    submitUpdate(buildUpdate(TASK_ID, 0, buildEffect(PLAIN)));
 
     replaceWorker(1);
     settle();
@@ -143,8 +143,8 @@ class FencingTest extends ShardFixture {
     startTask(TASK_ID);
     TaskUpdate update = buildUpdate(TASK_ID, 0, buildEffect(PLAIN));
 
-    shard.submitUpdate(worker, update);
-    shard.submitUpdate(worker, update);
+    submitUpdate(update);
+    submitUpdate(update);
     settle();
 
     assertThat(gateway.calls).hasSize(1);
@@ -154,7 +154,7 @@ class FencingTest extends ShardFixture {
   @Test
   void reportForAnUncommittedPermitDoesNotClearALaterLeadersAttempt() {
     startTask(TASK_ID);
-    shard.submitUpdate(worker, buildUpdate(TASK_ID, 0, buildEffect(PLAIN)));
+    submitUpdate(buildUpdate(TASK_ID, 0, buildEffect(PLAIN)));
     proposeCommands();
     Shard isolatedShard = shard;
     takeOver();
@@ -178,7 +178,7 @@ class FencingTest extends ShardFixture {
     proposeCommands();
     assertThat(worker.notifications.getLast().hasSpeculative()).isTrue();
 
-    shard.submitUpdate(worker, buildUpdate(TASK_ID, 1, buildEffect(PLAIN).setName("email")));
+    submitUpdate(buildUpdate(TASK_ID, 1, buildEffect(PLAIN).setName("email")));
     proposeCommands();
     commitEntries();
 

@@ -36,6 +36,7 @@ import dev.baton.protocol.TaskSnapshot;
 import dev.baton.protocol.TaskSpecification;
 import dev.baton.protocol.TaskState;
 import dev.baton.protocol.TaskUpdate;
+import dev.baton.protocol.WorkerMessage;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -228,8 +229,12 @@ abstract class ShardFixture {
         .build();
   }
 
+  void submitUpdate(TaskUpdate update) {
+    shard.handleWorkerMessage(worker, WorkerMessage.newBuilder().setUpdate(update).build());
+  }
+
   void scheduleStep(String taskId, int stepIndex, StepDefinition.Builder step) {
-    shard.submitUpdate(worker, buildUpdate(taskId, stepIndex, step));
+    submitUpdate(buildUpdate(taskId, stepIndex, step));
     settle();
   }
 
@@ -241,8 +246,7 @@ abstract class ShardFixture {
   }
 
   void changeState(String taskId, int stepCount, TaskState state) {
-    shard.submitUpdate(
-        worker,
+    submitUpdate(
         TaskUpdate.newBuilder()
             .setExecution(worker.getExecution(taskId))
             .setFirstStepIndex(stepCount)

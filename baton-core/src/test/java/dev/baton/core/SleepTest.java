@@ -51,7 +51,7 @@ final class SleepTest extends ShardFixture {
 
   private void sleepForFiveSeconds(int stepIndex) {
     TaskUpdate update = buildUpdate(TASK_ID, stepIndex, buildSleep(Duration.ofSeconds(5)));
-    shard.submitUpdate(worker, update.toBuilder().setBlockedAtCompletedCount(1).build());
+    submitUpdate(update.toBuilder().setBlockedAtCompletedCount(1).build());
     settle();
   }
 }

@@ -5,13 +5,13 @@ import dev.baton.gateway.spi.Classification;
 import dev.baton.gateway.spi.ProviderReply;
 import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.AttemptStatus;
+import dev.baton.protocol.Limits;
 import io.netty.handler.codec.DateFormatter;
 import java.time.Duration;
 import java.time.Instant;
 
 /** Builds the results that the gateway reports to the core. */
 final class AttemptResults {
-  private static final Duration MAX_RETRY_AFTER = Duration.ofHours(1);
 
   /** Netty's date parser throws for a longer value. */
   private static final int MAX_RETRY_AFTER_LENGTH = 64;
@@ -55,6 +55,6 @@ final class AttemptResults {
       seconds =
           date == null ? 0 : date.toInstant().getEpochSecond() - Instant.now().getEpochSecond();
     }
-    return Duration.ofSeconds(Math.clamp(seconds, 0, MAX_RETRY_AFTER.toSeconds()));
+    return Duration.ofSeconds(Math.clamp(seconds, 0, Limits.MAX_RETRY_AFTER.toSeconds()));
   }
 }

@@ -12,10 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.List;
 import java.util.Map;
 import java.util.Properties;
-import java.util.TreeSet;
 
 /** The layout of a data directory, with the exclusive right to use it. */
 final class DataDirectory implements Closeable {
@@ -66,17 +64,6 @@ final class DataDirectory implements Closeable {
       directory.close();
       throw e;
     }
-  }
-
-  /**
-   * Records the voters of a new shard, and refuses a later change, which could split its quorum.
-   */
-  void bindVoters(int shard, List<String> voterNames) throws IOException {
-    Path directory = getShardDirectory(shard);
-    FileOperations.createDirectory(directory);
-    createOrVerifyProperties(
-        directory.resolve("voters.properties"),
-        Map.of("voters", String.join(",", new TreeSet<>(voterNames))));
   }
 
   Path getLogDirectory() {

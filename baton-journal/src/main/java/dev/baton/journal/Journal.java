@@ -18,27 +18,24 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URLEncoder;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** One server's shard replicas, with the log, memory budget and threads that they share. */
 public final class Journal implements AutoCloseable {
-  private static final Logger logger = LoggerFactory.getLogger(Journal.class);
-  private static final long TICK_INTERVAL_MILLIS = 20;
+
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(20);
   // A longer gap between ticks is a stall of this process, during which it could not hear a leader.
   private static final long MAX_TICK_GAP_MILLIS = 60;
-  private static final long MAINTENANCE_INTERVAL_MILLIS = 250;
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(250);
   private static final long MIN_SEGMENT_BYTES = 64L << 10;
   private static final long MAX_SEGMENT_BYTES = 32L << 20;
   // Few at a time, so that each download ends before its source truncates the entries after it.
@@ -82,11 +79,17 @@ public final class Journal implements AutoCloseable {
                 options.diskConfirmedCurrent()));
     storeResources = resources.register(new StoreResources());
 
-    blockingExecutor = Executors.newCachedThreadPool(createThreadFactory("journal-io-"));
+    blockingExecutor =
+        Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("journal-io-", 0).daemon().factory());
     resources.register(blockingExecutor::close);
     dispatcher = new RpcDispatcher(transport);
-    schedulePeriodicTask("journal-tick-", TICK_INTERVAL_MILLIS, this::handleTick);
-    schedulePeriodicTask("journal-maintenance-", MAINTENANCE_INTERVAL_MILLIS, this::runMaintenance);
+    resources
+        .register(new PeriodicTasks("journal-tick"))
+        .scheduleTask(TICK_INTERVAL, this::handleTick);
+    resources
+        .register(new PeriodicTasks("journal-maintenance"))
+        .scheduleTask(MAINTENANCE_INTERVAL, this::runMaintenance);
   }
 
   /**
@@ -205,23 +208,6 @@ public final class Journal implements AutoCloseable {
     }
   }
 
-  private void schedulePeriodicTask(String threadNamePrefix, long intervalMillis, Runnable task) {
-    ScheduledExecutorService scheduler =
-        Executors.newSingleThreadScheduledExecutor(createThreadFactory(threadNamePrefix));
-    resources.register(scheduler::close);
-    Runnable guardedTask =
-        () -> {
-          try {
-            task.run();
-          } catch (RuntimeException e) {
-            logger.error("A periodic task failed, and runs again in {} ms", intervalMillis, e);
-          }
-        };
-    var _ =
-        scheduler.scheduleWithFixedDelay(
-            guardedTask, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
-  }
-
   // The name does not depend on the data directory, so that the node's use of another directory
   // invalidates the marker for this one.
   private static Marker openMarker(JournalOptions options) throws IOException {
@@ -231,9 +217,5 @@ public final class Journal implements AutoCloseable {
                 URLEncoder.encode(options.nodeName(), UTF_8),
                 URLEncoder.encode(options.clusterName(), UTF_8));
     return new Marker(Files.createDirectories(options.markerDirectory()).resolve(fileName));
-  }
-
-  private static ThreadFactory createThreadFactory(String namePrefix) {
-    return Thread.ofPlatform().name(namePrefix, 0).daemon().factory();
   }
 }

@@ -1,7 +1,10 @@
 package dev.baton.protocol;
 
+import java.time.Duration;
+
 /** The limits of the public interface. */
 public final class Limits {
+  public static final int REGION_COUNT = 3;
   public static final int MAX_NAME_BYTES = 255;
   public static final int MAX_PAYLOAD_BYTES = 2 << 20;
   public static final int MAX_JSON_DEPTH = 128;
@@ -16,6 +19,9 @@ public final class Limits {
 
   /** The size of the largest {@link WorkerFrame} that a server accepts. */
   public static final int MAX_WORKER_FRAME_BYTES = 16 << 20;
+
+  /** The longest delay that a provider's Retry-After header can cause. */
+  public static final Duration MAX_RETRY_AFTER = Duration.ofHours(1);
 
   private Limits() {}
 }

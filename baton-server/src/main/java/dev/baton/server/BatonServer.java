@@ -10,6 +10,7 @@ import dev.baton.core.port.ShardSettings;
 import dev.baton.gateway.HttpEffectGateway;
 import dev.baton.journal.Journal;
 import dev.baton.journal.JournalOptions;
+import dev.baton.journal.PeriodicTasks;
 import dev.baton.journal.transport.NettyPeerTransport;
 import dev.baton.journal.transport.TransportConfig;
 import dev.baton.protocol.CallCounters;

@@ -167,7 +167,10 @@ final class ModelSession implements WorkerSession {
       TaskUpdate update = builder.setExecution(id).setFirstStepIndex(scheduledCount).build();
       scheduledCount += update.getStepsCount();
       hasSentUpdate = true;
-      toServer.send(() -> server.shard.submitUpdate(ModelSession.this, update));
+      toServer.send(
+          () ->
+              server.shard.handleWorkerMessage(
+                  ModelSession.this, WorkerMessage.newBuilder().setUpdate(update).build()));
     }
   }
 

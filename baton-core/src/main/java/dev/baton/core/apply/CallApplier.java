@@ -18,13 +18,13 @@ import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.ExpirePermits;
 import dev.baton.protocol.GatewayReport;
 import dev.baton.protocol.GrantPermit;
+import dev.baton.protocol.Limits;
 import dev.baton.protocol.OpenStepRecord;
 import dev.baton.protocol.ReportAttempt;
 import dev.baton.protocol.SendPolicy;
 import dev.baton.protocol.SetProviderPaused;
 import dev.baton.protocol.StepCompleted;
 import dev.baton.protocol.StepResult;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 
@@ -35,8 +35,6 @@ final class CallApplier {
    * are merged into one that no report can clear.
    */
   private static final int MAX_UNCERTAIN_ATTEMPT_COUNT = 16;
-
-  private static final long MAX_RETRY_AFTER_MILLIS = Duration.ofHours(1).toMillis();
 
   private final ShardState state;
   private final StepTransitions steps;
@@ -189,7 +187,7 @@ final class CallApplier {
     }
     record.setRetryAtMillis(
         state.getTimeMillis()
-            + Math.clamp(result.getRetryAfterMillis(), 0, MAX_RETRY_AFTER_MILLIS));
+            + Math.clamp(result.getRetryAfterMillis(), 0, Limits.MAX_RETRY_AFTER.toMillis()));
     steps.updateCall(step, record);
   }
 }

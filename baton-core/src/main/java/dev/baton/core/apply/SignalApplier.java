@@ -33,8 +33,8 @@ final class SignalApplier {
   }
 
   CommandResult applySignal(SignalTask signal) {
-    Task task = state.getTasks().findTask(signal.getTaskId());
-    if (task == null || task.isExpired()) {
+    Task task = state.getTasks().findRetainedTask(signal.getTaskId());
+    if (task == null) {
       return CommandResults.rejectUnknownTask(signal.getTaskId());
     }
     byte[] digestKey =

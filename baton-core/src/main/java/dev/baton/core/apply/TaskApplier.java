@@ -119,10 +119,8 @@ final class TaskApplier {
   }
 
   private CommandResult applyToTask(String taskId, Function<Task, CommandResult> applier) {
-    Task task = tasks.findTask(taskId);
-    return task == null || task.isExpired()
-        ? CommandResults.rejectUnknownTask(taskId)
-        : applier.apply(task);
+    Task task = tasks.findRetainedTask(taskId);
+    return task == null ? CommandResults.rejectUnknownTask(taskId) : applier.apply(task);
   }
 
   private CommandResult cancelTask(Task task, CancelRequested request) {

@@ -5,14 +5,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.baton.core.apply.CommandResults;
-import dev.baton.core.port.WorkerSession;
+import dev.baton.core.leader.TransferPlanner.Transfer;
 import dev.baton.core.state.OwnershipGroup;
 import dev.baton.core.state.OwnershipTable;
 import dev.baton.core.state.Task;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.GroupId;
-import dev.baton.protocol.GroupTransfer;
 import dev.baton.protocol.RetryTask;
 import dev.baton.protocol.TaskSpecification;
 import dev.baton.protocol.TaskType;
@@ -21,20 +20,16 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which worker owns each group. A takeover is one {@code TransferGroups} command, whatever
- * the number of tasks.
+ * Proposes the commands that change the owners and epochs of groups. A takeover is one {@code
+ * TransferGroups} command, whatever the number of tasks.
  */
 final class GroupAssigner {
   /** One group that has a live owner is moved in each interval, to pace the reloading of tasks. */
   private static final long REBALANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
-
-  private static final int REGION_COUNT = 3;
 
   private final LeaderContext context;
   private final OwnerNotifier owners;
@@ -120,6 +115,7 @@ final class GroupAssigner {
     }
     Collection<OwnershipGroup> groups = context.state().getOwnership().getGroups();
     owners.retainGroups(groups);
+    var planner = new TransferPlanner(context.settings().shard(), owners, workers);
     List<Transfer> transfers = new ArrayList<>();
     groups.stream()
         .collect(
@@ -129,74 +125,12 @@ final class GroupAssigner {
               if (type.getVersion() == 0) {
                 proposeVersionBinding(type, groupsOfType);
               } else {
-                transfers.addAll(
-                    planTransfers(groupsOfType, workers.findCandidates(type), mayRebalance));
+                transfers.addAll(planner.planTransfers(type, groupsOfType, mayRebalance));
               }
             });
     if (!transfers.isEmpty()) {
       proposeTransferCommand(transfers);
     }
-  }
-
-  private record Transfer(OwnershipGroup group, @Nullable WorkerSession owner) {
-    GroupTransfer buildMessage() {
-      GroupTransfer.Builder message =
-          GroupTransfer.newBuilder()
-              .setGroup(group.getRecord().getId())
-              .setExpectedEpoch(group.getEpoch());
-      if (owner != null) {
-        message
-            .getOwnerBuilder()
-            .setWorkerName(owner.getHello().getWorkerName())
-            .setRegion(owner.getHello().getRegion());
-      }
-      return message.build();
-    }
-  }
-
-  private List<Transfer> planTransfers(
-      List<OwnershipGroup> groups, List<WorkerSession> candidates, boolean mayRebalance) {
-    Multiset<WorkerSession> loads = HashMultiset.create();
-    groups.stream().map(owners::findOwner).filter(Objects::nonNull).forEach(loads::add);
-    List<Transfer> transfers = new ArrayList<>();
-    for (OwnershipGroup group : groups) {
-      WorkerSession owner = owners.findOwner(group);
-      WorkerSession target = selectLeastLoaded(candidates, loads);
-      boolean isTransferNeeded;
-      if (owner == null) {
-        isTransferNeeded =
-            target != null || (owners.findAssignment(group) == null && !group.isEmpty());
-      } else if (target == null || !workers.sessions().contains(owner)) {
-        isTransferNeeded = true;
-      } else {
-        isTransferNeeded =
-            mayRebalance
-                && transfers.isEmpty()
-                && (!candidates.contains(owner) || loads.count(owner) > loads.count(target) + 1);
-      }
-      if (isTransferNeeded) {
-        transfers.add(new Transfer(group, target));
-        if (target != null) {
-          loads.add(target);
-        }
-      }
-    }
-    return transfers;
-  }
-
-  /** Ties are broken from a different index in each shard, so that all workers get groups. */
-  private @Nullable WorkerSession selectLeastLoaded(
-      List<WorkerSession> candidates, Multiset<WorkerSession> loads) {
-    // The regions lead the shards in turn, so those of one region get adjacent ranges of workers.
-    int firstIndex = context.settings().shard() / REGION_COUNT * OwnershipTable.RANGES_PER_TYPE;
-    WorkerSession selected = null;
-    for (int offset = 0; offset < candidates.size(); offset++) {
-      WorkerSession candidate = candidates.get((firstIndex + offset) % candidates.size());
-      if (selected == null || loads.count(candidate) < loads.count(selected)) {
-        selected = candidate;
-      }
-    }
-    return selected;
   }
 
   private void proposeTransferCommand(List<Transfer> transfers) {

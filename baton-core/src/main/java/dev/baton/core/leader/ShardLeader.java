@@ -1,8 +1,6 @@
 package dev.baton.core.leader;
 
 import static dev.baton.protocol.ResultCode.RESULT_CODE_NOT_LEADER;
-import static dev.baton.protocol.ResultCode.RESULT_CODE_OVERLOADED;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.baton.core.apply.ApplyObserver;
 import dev.baton.core.apply.CommandResults;
@@ -33,11 +31,6 @@ public final class ShardLeader implements ApplyObserver {
   public static final CommandResult NOT_LEADER =
       CommandResults.buildRejection(RESULT_CODE_NOT_LEADER, "This server does not lead the shard.");
 
-  /** Starts are refused first, so that running tasks keep the log's capacity. */
-  private static final long MAX_QUEUED_BYTES_FOR_STARTS = 8 << 20;
-
-  private static final long MAX_QUEUED_BYTES = 32 << 20;
-
   private final LeaderContext context;
   private final StateMachine stateMachine;
   private final OwnerNotifier owners;
@@ -47,7 +40,7 @@ public final class ShardLeader implements ApplyObserver {
   private final UpdateProposer updates;
   private final LoadTracker loads = new LoadTracker();
   private final TimerScheduler timers;
-  private final StartAdmission admission;
+  private final CommandAdmission admission;
   private final InheritedPermits inheritedPermits;
 
   /** When the send leases of all earlier leaders have expired. */
@@ -86,7 +79,7 @@ public final class ShardLeader implements ApplyObserver {
     reconciliation = new ReconciliationScheduler(context, owners, dispatcher);
     updates = new UpdateProposer(context, owners, dispatcher, reconciliation, loads);
     loads.setWorkers(workers);
-    admission = replica.admission();
+    admission = new CommandAdmission(context, replica.admission());
     timers = new TimerScheduler(context, owners);
     inheritedPermits = new InheritedPermits(context, election);
     // This replica holds every entry that extended an earlier lease, and received each one after
@@ -146,16 +139,13 @@ public final class ShardLeader implements ApplyObserver {
     boolean revokesPermits = changesVersion || command.hasResolveEffect();
     if (context.lease().isReleased() || (revokesPermits && !mayChangeEpochs())) {
       callback.accept(NOT_LEADER);
-    } else if (proposals.getQueuedBytes()
-        > (command.hasStartTask() ? MAX_QUEUED_BYTES_FOR_STARTS : MAX_QUEUED_BYTES)) {
-      callback.accept(
-          CommandResults.buildRejection(
-              RESULT_CODE_OVERLOADED,
-              "The journal of shard=%d has queued_bytes=%d.",
-              context.settings().shard(),
-              proposals.getQueuedBytes()));
+      return;
+    }
+    CommandResult refusal = admission.findRefusal(command);
+    if (refusal != null) {
+      callback.accept(refusal);
     } else if (command.hasStartTask()) {
-      proposeStart(command, callback);
+      proposals.addCommand(assigner.selectVersion(command), callback);
     } else if (command.hasResolveEffect()) {
       dispatcher.proposeResolution(command, callback);
     } else if (changesVersion) {
@@ -163,20 +153,6 @@ public final class ShardLeader implements ApplyObserver {
     } else {
       inheritedPermits.confirmTerms(command.getGatewayReport().getOpenTermsList());
       proposals.addCommand(command, callback);
-    }
-  }
-
-  private void proposeStart(Command command, Consumer<CommandResult> callback) {
-    long delayNanos = context.proposals().getQueueingDelayNanos();
-    if (admission.tryAdmitStart(delayNanos, context.clock().getMillis())) {
-      context.proposals().addCommand(assigner.selectVersion(command), callback);
-    } else {
-      callback.accept(
-          CommandResults.buildRejection(
-              RESULT_CODE_OVERLOADED,
-              "The commits of shard=%d are delayed by %d ms, so it limits new tasks.",
-              context.settings().shard(),
-              NANOSECONDS.toMillis(delayNanos)));
     }
   }
 

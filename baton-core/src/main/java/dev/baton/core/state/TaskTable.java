@@ -91,6 +91,12 @@ public final class TaskTable {
     return value == null ? null : Task.parseArchivedTask(value);
   }
 
+  /** Returns the live or archived task with this ID, unless it has expired. */
+  public @Nullable Task findRetainedTask(String taskId) {
+    Task task = findTask(taskId);
+    return task == null || task.isExpired() ? null : task;
+  }
+
   public Task createTask(TaskHeader header, int typeVersion) {
     transaction.putValue(
         Keyspace.LIVE,

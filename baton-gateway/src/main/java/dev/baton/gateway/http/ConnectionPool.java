@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /** The connections to one endpoint, and whether the endpoint is reachable. */
 final class ConnectionPool {
-  private static final Logger LOG = LoggerFactory.getLogger(ConnectionPool.class);
+  private static final Logger logger = LoggerFactory.getLogger(ConnectionPool.class);
   private static final int MIN_PARALLEL_CONNECT_COUNT = 16;
   private static final int MAX_PARALLEL_CONNECT_COUNT = 256;
   private static final long RECONNECT_DELAY_NANOS = MILLISECONDS.toNanos(200);
@@ -136,14 +136,14 @@ final class ConnectionPool {
 
   private void markReachable() {
     if (!reachable) {
-      LOG.info("{} is reachable again", endpoint.url());
+      logger.info("{} is reachable again", endpoint.url());
       reachable = true;
     }
   }
 
   private void markUnreachable(String cause) {
     if (reachable) {
-      LOG.warn("{} is unreachable: {}", endpoint.url(), cause);
+      logger.warn("{} is unreachable: {}", endpoint.url(), cause);
       reachable = false;
       changeListener.run();
     }

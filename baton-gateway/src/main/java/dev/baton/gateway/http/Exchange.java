@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /** One request and the assembly of its reply. */
 final class Exchange {
-  private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
+  private static final Logger logger = LoggerFactory.getLogger(Exchange.class);
   private static final ImmutableSet<String> COMPRESSED_ENCODINGS =
       ImmutableSet.of("gzip", "x-gzip", "deflate", "br", "zstd");
 
@@ -139,7 +139,7 @@ final class Exchange {
       callback.accept(result);
     } catch (RuntimeException e) {
       // Propagating it would close the connection and lose the replies to the other calls on it.
-      LOG.error("The callback of a provider request failed", e);
+      logger.error("The callback of a provider request failed", e);
     }
   }
 

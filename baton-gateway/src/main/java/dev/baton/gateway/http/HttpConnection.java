@@ -14,7 +14,7 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
   static final String REQUEST_TIMEOUT = "request_timeout";
   static final String MALFORMED_RESPONSE = "malformed_response";
 
-  private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
+  private static final Logger logger = LoggerFactory.getLogger(HttpConnection.class);
 
   final Channel channel;
   final Endpoint endpoint;
@@ -102,7 +102,7 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
 
   @Override
   public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    LOG.debug("The connection to {} failed", endpoint.url(), cause);
+    logger.debug("The connection to {} failed", endpoint.url(), cause);
     abortConnection(CONNECTION_LOST);
   }
 }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.Comparators;
 import dev.baton.gateway.config.ProviderConfig;
 import dev.baton.journal.JournalOptions;
+import dev.baton.protocol.Limits;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +27,7 @@ public record ClusterConfig(
     List<NodeConfig> nodes,
     SecurityConfig security,
     Map<String, ProviderConfig> providers) {
-  private static final int REGION_COUNT = 3;
+
   private static final int MAX_SHARD_COUNT = 1024;
 
   public ClusterConfig {
@@ -89,9 +90,9 @@ public record ClusterConfig(
     NameChecks.checkUnique("nodes", "name", nodes, NodeConfig::name);
     List<String> regions = nodes.stream().map(NodeConfig::region).distinct().toList();
     checkArgument(
-        regions.size() == REGION_COUNT,
+        regions.size() == Limits.REGION_COUNT,
         "nodes must be in exactly %s regions, but are in %s",
-        REGION_COUNT,
+        Limits.REGION_COUNT,
         regions);
     for (int index = 0; index < nodes.size(); index++) {
       NodeConfig node = nodes.get(index);

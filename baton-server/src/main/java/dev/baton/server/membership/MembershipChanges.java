@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
+import dev.baton.protocol.Limits;
 import dev.baton.protocol.Member;
 import dev.baton.protocol.MemberState;
 import dev.baton.protocol.Membership;
@@ -14,7 +15,6 @@ import dev.baton.server.config.NodeConfig;
  * reason if it is not allowed.
  */
 public final class MembershipChanges {
-  private static final int REGION_COUNT = 3;
 
   private MembershipChanges() {}
 
@@ -90,11 +90,11 @@ public final class MembershipChanges {
     Membership changed =
         replaceMember(membership, member, member.toBuilder().setState(state).build());
     checkArgument(
-        new Placement(changed).listActiveRegions().size() >= REGION_COUNT,
+        new Placement(changed).listActiveRegions().size() >= Limits.REGION_COUNT,
         "node=%s is the last active server of region=%s, and durability (P1) needs a replica of every shard in each of %s regions. First add a server in that region or in a new one.",
         nodeName,
         member.getRegion(),
-        REGION_COUNT);
+        Limits.REGION_COUNT);
     return changed;
   }
 

@@ -1,12 +1,10 @@
 package dev.baton.server.worker;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static dev.baton.server.config.NameChecks.checkName;
 
-import com.google.common.base.CharMatcher;
-import com.google.common.base.Utf8;
 import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.Hello;
-import dev.baton.protocol.Limits;
 import dev.baton.protocol.TaskType;
 
 /** Checks a worker's {@link Hello}, whose values reach the journal, logs and other servers. */
@@ -33,15 +31,5 @@ final class HelloValidator {
       checkName("task_types.name", type.getName());
       checkArgument(type.getVersion() >= 1, "task_types.version must be at least 1");
     }
-  }
-
-  private static void checkName(String field, String value) {
-    checkArgument(
-        !value.isEmpty()
-            && Utf8.encodedLength(value) <= Limits.MAX_NAME_BYTES
-            && CharMatcher.javaIsoControl().matchesNoneOf(value),
-        "%s must have 1 to %s bytes and no control character",
-        field,
-        Limits.MAX_NAME_BYTES);
   }
 }

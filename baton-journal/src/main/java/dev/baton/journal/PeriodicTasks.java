@@ -1,4 +1,4 @@
-package dev.baton.server;
+package dev.baton.journal;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -10,18 +10,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs periodic tasks on one thread. A task that throws is logged and runs again. */
-final class PeriodicTasks implements Closeable {
+public final class PeriodicTasks implements Closeable {
   private static final Logger logger = LoggerFactory.getLogger(PeriodicTasks.class);
 
   private final ScheduledExecutorService scheduler;
 
-  PeriodicTasks(String threadName) {
+  public PeriodicTasks(String threadName) {
     scheduler =
         Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name(threadName).daemon().factory());
   }
 
-  void scheduleTask(Duration interval, Runnable task) {
+  public void scheduleTask(Duration interval, Runnable task) {
     Runnable guardedTask =
         () -> {
           try {
