@@ -9,9 +9,8 @@ import dev.baton.harness.record.Event;
 import dev.baton.harness.record.Event.HarnessLagged;
 import dev.baton.harness.record.EventIndex;
 import dev.baton.harness.record.LagMonitor;
-import dev.baton.harness.record.Recording;
-import java.io.IOException;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -24,12 +23,14 @@ public final class HistoryChecker {
    *
    * @param runEvents the events that concern no task
    * @param quorumLosses the periods in which the faults left no majority
+   * @param overdueCallDescriber reads from the event index, which must still be open
    */
   public record Result(
       Findings findings,
       Measurements measurements,
       List<Event> runEvents,
-      RangeSet<Long> quorumLosses) {
+      RangeSet<Long> quorumLosses,
+      Function<OverdueCall, TaskExample> overdueCallDescriber) {
     public <T extends Event> Stream<T> streamRunEvents(Class<T> type) {
       return runEvents.stream().filter(type::isInstance).map(type::cast);
     }
@@ -64,10 +65,8 @@ public final class HistoryChecker {
     measurer = new TaskMeasurer(run, timeline, exposureRules);
   }
 
-  public static Result checkRun(RunDescription run, List<Recording> recordings) throws IOException {
-    try (var index = new EventIndex(recordings)) {
-      return new HistoryChecker(run, index).checkAllTasks();
-    }
+  public static Result checkRun(RunDescription run, EventIndex index) {
+    return new HistoryChecker(run, index).checkAllTasks();
   }
 
   private Result checkAllTasks() {
@@ -76,7 +75,13 @@ public final class HistoryChecker {
         IntStream.range(0, index.getTaskCount())
             .parallel()
             .collect(
-                () -> new Result(new Findings(), new Measurements(run), runEvents, quorumLosses),
+                () ->
+                    new Result(
+                        new Findings(),
+                        new Measurements(run),
+                        runEvents,
+                        quorumLosses,
+                        this::describeOverdueCall),
                 this::checkTask,
                 Result::addAll);
     TaskMeasurer.measureEvents(runEvents, result.measurements());
@@ -91,6 +96,16 @@ public final class HistoryChecker {
     var task = new TaskHistory(events, run);
     checks.forEach(check -> check.checkTask(task, result.findings()));
     measurer.measureTask(task, result.measurements());
+  }
+
+  private TaskExample describeOverdueCall(OverdueCall call) {
+    var task = new TaskHistory(index.readEvents(call.id().taskIndex()), run);
+    return task.createExample(
+        "%s was overdue from %s until %s"
+            .formatted(
+                task.plan.getStepName(call.id().stepIndex()),
+                task.formatTime(call.startNanos()),
+                task.formatTime(call.endNanos())));
   }
 
   /** Extends each stall by its own length, in which the process works off the waiting requests. */

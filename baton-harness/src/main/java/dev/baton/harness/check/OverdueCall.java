@@ -1,5 +1,6 @@
 package dev.baton.harness.check;
 
+import dev.baton.harness.workload.CallId;
 import dev.baton.harness.workload.TaskPlan;
 import dev.baton.harness.workload.TaskPlan.StepKind;
 
@@ -8,7 +9,8 @@ import dev.baton.harness.workload.TaskPlan.StepKind;
  *
  * @param regionIndex the region that sent it in the end, if one did
  */
-public record OverdueCall(long startNanos, long endNanos, int regionIndex, Trigger trigger) {
+public record OverdueCall(
+    CallId id, long startNanos, long endNanos, int regionIndex, Trigger trigger) {
   /** What made a call ready. */
   public enum Trigger {
     START,

@@ -13,6 +13,7 @@ import dev.baton.harness.record.Event.StatusRead;
 import dev.baton.harness.record.Event.TaskOrigin;
 import dev.baton.harness.record.Event.WriteAttempted;
 import dev.baton.harness.record.Event.WriteKind;
+import dev.baton.harness.workload.CallId;
 import java.util.List;
 
 /** Adds one task's latencies, overdue periods and exposed calls to the measurements. */
@@ -71,6 +72,7 @@ record TaskMeasurer(RunDescription run, FaultTimeline timeline, ExposureRules ex
       TaskHistory task, CallHistory call, long sentNanos, Measurements measurements) {
     measurements.overdueCalls.add(
         new OverdueCall(
+            new CallId(task.planned.taskIndex(), call.stepIndex),
             call.readyNanos + OVERDUE_AFTER_NANOS,
             sentNanos,
             call.arrivals.isEmpty() ? Event.UNKNOWN_REGION : call.arrivals.getFirst().regionIndex(),

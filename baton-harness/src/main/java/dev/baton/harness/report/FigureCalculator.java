@@ -89,6 +89,7 @@ final class FigureCalculator {
             .map(this::computeSignalBurst)
             .orElse(null),
         measurements.listMostDelayedTasks(),
+        stallFinder.listLastOverdueCalls().stream().map(result.overdueCallDescriber()).toList(),
         computeSamples());
   }
 

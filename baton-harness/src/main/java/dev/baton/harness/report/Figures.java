@@ -31,6 +31,7 @@ public record Figures(
     List<ProcessUsage> processes,
     @Nullable SignalBurst signalBurst,
     List<TaskExample> mostDelayedTasks,
+    List<TaskExample> lastTasksOfStalls,
     List<Sample> samples) {
 
   /** A distribution of latencies. */

@@ -11,6 +11,7 @@ import dev.baton.harness.check.Rule;
 import dev.baton.harness.check.RunDescription;
 import dev.baton.harness.check.TaskExample;
 import dev.baton.harness.check.ViolationGroup;
+import dev.baton.harness.record.EventIndex;
 import dev.baton.harness.record.Recording;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -57,7 +58,13 @@ public record Report(
   public static Report createWithFigures(
       RunDescription run, List<Recording> recordings, Set<Rule> applicableRules)
       throws IOException {
-    HistoryChecker.Result result = HistoryChecker.checkRun(run, recordings);
+    try (var index = new EventIndex(recordings)) {
+      return summarizeResult(run, HistoryChecker.checkRun(run, index), applicableRules);
+    }
+  }
+
+  private static Report summarizeResult(
+      RunDescription run, HistoryChecker.Result result, Set<Rule> applicableRules) {
     Findings findings = result.findings();
     Figures figures = new FigureCalculator(run, result).computeFigures();
     List<String> failures = Verdict.listFailures(run, result, figures, applicableRules);

@@ -11,12 +11,14 @@ import dev.baton.harness.check.OverdueCall;
 import dev.baton.harness.check.RunDescription;
 import dev.baton.harness.report.Figures.Stall;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongToIntFunction;
+import java.util.stream.Stream;
 
 /** Finds the stalls: the periods in which over 0.1% of the live tasks have an overdue call. */
 final class StallFinder {
@@ -53,6 +55,17 @@ final class StallFinder {
         .toList();
   }
 
+  /** Lists, for each stall, the overdue call that arrived last. */
+  List<OverdueCall> listLastOverdueCalls() {
+    return findStalls(run.measurementStartNanos(), run.measurementEndNanos()).stream()
+        .flatMap(
+            period ->
+                streamOverdueCalls(period)
+                    .max(Comparator.comparingLong(OverdueCall::endNanos))
+                    .stream())
+        .toList();
+  }
+
   int getLiveTaskCount(long timeNanos) {
     return liveTaskCounts.applyAsInt(timeNanos);
   }
@@ -68,16 +81,21 @@ final class StallFinder {
   private Stall describeStall(Range<Long> period) {
     long startNanos = period.lowerEndpoint();
     long endNanos = period.upperEndpoint();
-    List<OverdueCall> calls =
-        overdueCalls.stream()
-            .filter(call -> call.startNanos() < endNanos && call.endNanos() > startNanos)
-            .toList();
+    List<OverdueCall> calls = streamOverdueCalls(period).toList();
     return new Stall(
         computeSeconds(run.measurementStartNanos(), startNanos),
         computeSeconds(run.measurementStartNanos(), endNanos),
         findPeakOverdueCount(startNanos, endNanos),
         countCalls(calls, call -> run.getRegionName(call.regionIndex())),
         countCalls(calls, call -> call.trigger().name().toLowerCase(Locale.ROOT)));
+  }
+
+  private Stream<OverdueCall> streamOverdueCalls(Range<Long> period) {
+    return overdueCalls.stream()
+        .filter(
+            call ->
+                call.startNanos() < period.upperEndpoint()
+                    && call.endNanos() > period.lowerEndpoint());
   }
 
   private static Map<String, Long> countCalls(

@@ -22,6 +22,9 @@ final class TextReport {
     Figures figures = report.figures();
     if (figures != null) {
       new FigureFormatter(figures, output.text).appendFigures();
+      if (!report.passed()) {
+        output.appendExamples("The last overdue task of a stall is ", figures.lastTasksOfStalls());
+      }
     }
     output.appendHarnessHealth(report.harness());
     output.appendVerdict(report);
@@ -74,10 +77,7 @@ final class TextReport {
 
   private void appendVerdict(Report report) {
     for (RuleResult result : report.rules()) {
-      for (TaskExample example : result.examples()) {
-        appendLine("Violation of %s by %s".formatted(result.promise(), example.message()));
-        example.history().forEach(line -> appendLine("    " + line));
-      }
+      appendExamples("Violation of %s by ".formatted(result.promise()), result.examples());
     }
     report.rules().forEach(this::appendViolationGroups);
     report.failures().forEach(failure -> appendLine("Failure: " + failure));
@@ -94,6 +94,13 @@ final class TextReport {
                 formatNumber(figures.total().callDelay().p99Millis(), 0),
                 formatNumber(figures.total().cpuMicrosPerCall(), 0),
                 formatNumber(figures.total().callsPerSecond(), 0)));
+  }
+
+  private void appendExamples(String prefix, List<TaskExample> examples) {
+    for (TaskExample example : examples) {
+      appendLine(prefix + example.message());
+      example.history().forEach(line -> appendLine("    " + line));
+    }
   }
 
   private void appendViolationGroups(RuleResult result) {

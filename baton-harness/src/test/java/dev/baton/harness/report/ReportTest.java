@@ -106,6 +106,18 @@ class ReportTest {
   }
 
   @Test
+  void describesLastOverdueTaskOfEachStall() throws IOException {
+    history.runDelayedTask(10.2, 13);
+    history.runDelayedTask(11.5, 13.2);
+    history.runDelayedTask(18, 20);
+
+    assertThat(computeFigures().lastTasksOfStalls())
+        .satisfiesExactly(
+            first -> assertThat(first.message()).startsWith("trip-1:"),
+            second -> assertThat(second.message()).startsWith("trip-2:"));
+  }
+
+  @Test
   void printsHistoryOfEffectListedWithoutFault() throws IOException {
     history.startTask(1, CALL).sendCall(0, 1.2, 2).listEffect(0, 3).readCompletedStatus(11);
 
