@@ -15,5 +15,5 @@ The first attempt had 1,000-byte payloads and filled the machine's 24 GiB of dis
 within 120 s. The cause was not found. The harness's packet forwarder is a suspect: it has four threads, and already used 2.15 cores with 30 workers.
 
 **Still open.** Does 90,000 calls/s hold on nine servers of eight cores? That needs over 72 cores, so only several machines can answer it. They would also
-show whether separate disks remove the slow syncs of the full-size runs. The harness cannot do that yet: its network is one machine's namespaces,
-and its checker compares times from one monotonic clock.
+show whether separate disks remove the slow syncs of the full-size runs. And do memory, disk use and call delay stay level for 15 minutes on two regions,
+and for 30 minutes on a lossy network? One machine's disk cannot hold three replicas for that long.

@@ -1,7 +1,6 @@
 package dev.baton.harness.distributed;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static com.google.common.base.Preconditions.checkState;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.baton.harness.check.Times;
@@ -68,7 +67,7 @@ public final class LoadRunner {
       var system = new BatonSystem(layout);
       LoadGenerator load = createGenerator(scope.register(system.createClient()), scope);
       for (HostId host : layout.listHosts()) {
-        checkState(
+        checkArgument(
             Polling.waitUntil(POLL_INTERVAL, startNanos, () -> system.isServerReady(host)),
             "The server at %s was not ready by --start-time=%s",
             layout.getServerUrl(host),
