@@ -87,6 +87,28 @@ class ReconciliationTest extends ShardFixture {
   }
 
   @Test
+  void resendsTheFormerLeadersLastCallsAtOnceAndItsOlderOnesGradually() {
+    int groupSize = 50;
+    for (int index = 0; index < 2 * groupSize; index++) {
+      advanceClock(Duration.ofSeconds(index == groupSize ? 1 : 0));
+      startTask("trip-" + index);
+      scheduleStep("trip-" + index, 0, buildEffect(DEDUPLICATING));
+    }
+    var lastCalls =
+        gateway.calls.stream().skip(groupSize).map(call -> call.call().effectKey()).toList();
+    gateway.calls.clear();
+
+    takeOver();
+    assertThat(gateway.calls)
+        .extracting(call -> call.call().effectKey())
+        .containsAll(lastCalls)
+        .hasSizeLessThan(2 * groupSize);
+
+    runFor(Duration.ofSeconds(3));
+    assertThat(gateway.calls).hasSize(2 * groupSize);
+  }
+
+  @Test
   void doesNotResendAfterTheKeyRetention() {
     startEffect(DEDUPLICATING);
 

@@ -38,12 +38,16 @@ final class ReconciliationScheduler {
   private static final int MAX_ACTIONS_PER_QUEUE_AND_TICK = 64;
   private static final long MAX_QUERY_ROUND_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
+  /** The former leader may not have sent the calls of this last period of its term. */
+  private static final long UNSENT_PERIOD_MILLIS = 300;
+
   private final WaitingCalls waitingCalls = new WaitingCalls();
   private final LeaderContext context;
   private final OwnerNotifier owners;
   private final CallDispatcher dispatcher;
   private final SplittableRandom jitter;
   private final long lastInheritedEntryMillis;
+  private final long startedAtNanos;
   private long nextQueryRoundNanos;
 
   ReconciliationScheduler(LeaderContext context, OwnerNotifier owners, CallDispatcher dispatcher) {
@@ -52,7 +56,8 @@ final class ReconciliationScheduler {
     this.dispatcher = dispatcher;
     jitter = new SplittableRandom(context.settings().shard());
     lastInheritedEntryMillis = context.state().getTimeMillis();
-    nextQueryRoundNanos = context.getNanos();
+    startedAtNanos = context.getNanos();
+    nextQueryRoundNanos = startedAtNanos;
     for (OpenStep step : context.state().getSteps().getCalls()) {
       if (!step.hasOpenPermit()) {
         scheduleCall(step);
@@ -91,7 +96,8 @@ final class ReconciliationScheduler {
       if (policy != null && !context.state().isProviderPaused(provider)) {
         for (Action action : Action.values()) {
           if (action != Action.QUERY || isQueryRoundDue) {
-            drainQueue(provider, policy, action);
+            drainQueue(
+                provider, policy, action, isQueryRoundDue ? computeInheritedQuota(nowNanos) : 0);
           }
         }
       }
@@ -104,9 +110,7 @@ final class ReconciliationScheduler {
     if (action == null) {
       // Only a late report, a webhook, an operator or a new configuration can settle the effect.
       delayTicket(ticket, CONFIGURATION_RECHECK_MILLIS);
-    } else if (action != Action.SEND
-        && ticket.queryCount == 0
-        && ticket.step.getRecord().getScheduledAtMillis() <= lastInheritedEntryMillis) {
+    } else if (action != Action.SEND && ticket.queryCount == 0 && isInherited(ticket.step)) {
       // The former leader's last calls are the ones that it never sent. The provider is already
       // working on the others.
       waitingCalls.enqueueNewestFirst(ticket, action);
@@ -128,7 +132,11 @@ final class ReconciliationScheduler {
       return Action.RESEND;
     }
     return switch (policy.strategy()) {
-      case AUTO -> Action.QUERY_OR_RESEND;
+      // A query would only delay a call that was probably never sent.
+      case AUTO ->
+          isInherited(step) && !wasSentByFormerLeader(step)
+              ? Action.RESEND
+              : Action.QUERY_OR_RESEND;
       case QUERY -> Action.QUERY;
       case RESEND -> Action.RESEND;
     };
@@ -139,10 +147,32 @@ final class ReconciliationScheduler {
         CallDispatcher.buildSendPolicy(policy), context.clock().getLatestMillis());
   }
 
-  private void drainQueue(String provider, ProviderPolicy policy, Action action) {
+  /**
+   * Returns how many calls that a former leader has sent are reconciled in one round. It grows over
+   * the first seconds of a term, in which the CPU is needed for calls that no provider has yet.
+   */
+  private double computeInheritedQuota(long nowNanos) {
+    return 1 + Math.floor(Math.pow((nowNanos - startedAtNanos) / 1e9, 2));
+  }
+
+  private boolean isInherited(OpenStep step) {
+    return step.getRecord().getScheduledAtMillis() <= lastInheritedEntryMillis;
+  }
+
+  private boolean wasSentByFormerLeader(OpenStep step) {
+    return step.mayHaveApplied()
+        && step.getRecord().getScheduledAtMillis()
+            < lastInheritedEntryMillis - UNSENT_PERIOD_MILLIS;
+  }
+
+  private void drainQueue(
+      String provider, ProviderPolicy policy, Action action, double inheritedQuota) {
     for (int count = 0; count < MAX_ACTIONS_PER_QUEUE_AND_TICK; count++) {
       Ticket ticket = waitingCalls.findFirstTicket(provider, action);
-      if (ticket == null) {
+      if (ticket == null
+          || (action != Action.QUERY
+              && count >= inheritedQuota
+              && wasSentByFormerLeader(ticket.step))) {
         return;
       }
       boolean hasLeftQueue =
