@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.baton.protocol.json.JsonCodec;
 import dev.baton.sdk.connection.ConnectionPool;
 import dev.baton.sdk.runtime.RuntimeSettings;
 import dev.baton.sdk.runtime.TaskRegistry;
@@ -128,7 +127,7 @@ public final class BatonWorker implements AutoCloseable {
     /** Returns at once. The worker connects, and reconnects, in the background. */
     public BatonWorker start() {
       checkState(!registry.getTaskTypes().isEmpty(), "No task type is registered");
-      JsonCodec.PAYLOAD.warmUp();
+      WorkerWarmUp.runSampleTask();
       return new BatonWorker(this);
     }
   }

@@ -18,7 +18,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.protocol.Limits;
 import java.io.IOException;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,17 +61,6 @@ public final class JsonCodec {
             .disable(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS)
             .disable(SerializationFeature.WRITE_DURATIONS_AS_TIMESTAMPS)
             .build();
-  }
-
-  private record WarmUpValue(List<String> names) {}
-
-  /**
-   * Loads Jackson's classes, which takes seconds on a busy machine. A new worker would otherwise do
-   * that while the tasks that it has just been assigned are waiting.
-   */
-  public void warmUp() {
-    ByteString json = writeValue(new WarmUpValue(List.of("")));
-    readValue(writeValue(readTree(json)), WarmUpValue.class);
   }
 
   /** Parses exactly one JSON value. */
