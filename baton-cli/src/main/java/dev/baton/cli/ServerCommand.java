@@ -19,6 +19,7 @@ import picocli.CommandLine.Option;
       "The same command serves the first start, a restart, and an empty or old disk."
     })
 final class ServerCommand implements Callable<Integer> {
+  /** A server's virtual threads are the Raft library's. */
   private static final int CORES_PER_CARRIER = 12;
 
   @Option(
@@ -61,7 +62,7 @@ final class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    limitCarrierThreads();
+    CarrierThreads.limitCount(CORES_PER_CARRIER);
     var configWatcher = new ConfigWatcher(configFile, nodeName);
     var options =
         new ServerOptions(nodeName, dataDirectory, selectMarkerDirectory(), diskConfirmedCurrent);
@@ -74,16 +75,6 @@ final class ServerCommand implements Callable<Integer> {
         });
     configWatcher.watchFiles(server::reloadConfig);
     return ExitCode.OK;
-  }
-
-  /**
-   * A server's virtual threads are the Raft library's. They run briefly and wake each other, which
-   * costs a system call whenever another carrier thread is idle.
-   */
-  private static void limitCarrierThreads() {
-    int carrierCount = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_CARRIER);
-    System.getProperties()
-        .putIfAbsent("jdk.virtualThreadScheduler.parallelism", Integer.toString(carrierCount));
   }
 
   /** Without memory-backed storage no marker is reused, so each start asks the peers. */

@@ -14,6 +14,8 @@ import picocli.CommandLine.Option;
     name = "worker",
     description = "Runs a worker for the built-in plan task type. SIGTERM drains it.")
 final class WorkerCommand implements Callable<Integer> {
+  private static final int CORES_PER_CARRIER = 3;
+
   @Mixin private ConnectionOptions connection;
 
   @Option(
@@ -25,6 +27,7 @@ final class WorkerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
+    CarrierThreads.limitCount(CORES_PER_CARRIER);
     BatonWorker worker =
         BatonWorker.builder(connection.createEndpoint(), region)
             .registerTaskType(Plan.TASK_TYPE, PlanTask.VERSION, JsonPayload.class, new PlanTask())
