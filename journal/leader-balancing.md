@@ -35,3 +35,18 @@ admits no more calls, waits for the open ones, and commits an empty command behi
 
 `host-pause` with seed 2 took 12.5 s. Region c failed 15 s after b had resumed, so b was still held down, and a kept 20 of the 24 shards. Its connection to one
 provider was then too small for them. After a failure, shards now go to any ready survivor. Ordinary balancing still waits for stability.
+
+## A successor that has just started
+
+At peak, a restarted server got eight shards in four seconds, one a second from each survivor. Its worker and its leader code were still interpreted.
+
+| Return of region a, 200-byte payloads, one run each | Stall | Peak overdue tasks |
+|---|---|---|
+| Two shards a second | 9.9 s | 12,339 |
+| `RampUpPacer`: 8 s after the first shard, then 4, 3 and so on, 25 s in all | None | |
+
+The delay is proportional to a shard's open calls, so a lightly loaded cluster balances as fast as before. A signal from the successor, such as its backlog, was not built:
+it appears only once a shard is already late.
+
+At light load the first handover loaded 310 classes in the server and 220 in the worker, one after the other. The worker now runs a sample plan before it connects.
+That was not measured by itself. A server has no such warm-up, because it would need a simulated provider.
