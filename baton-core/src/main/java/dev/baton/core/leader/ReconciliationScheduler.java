@@ -8,7 +8,6 @@ import dev.baton.core.leader.WaitingCalls.Action;
 import dev.baton.core.leader.WaitingCalls.Ticket;
 import dev.baton.core.port.EffectGateway;
 import dev.baton.core.port.ProviderPolicy;
-import dev.baton.core.port.ReconciliationStrategy;
 import dev.baton.core.port.StatusQueryResult;
 import dev.baton.core.state.OpenStep;
 import dev.baton.protocol.Command;
@@ -18,7 +17,6 @@ import dev.baton.protocol.ReportStatusQuery;
 import dev.baton.protocol.StepResult;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Drives every call without an open attempt to an outcome, with further attempts where they are
@@ -26,28 +24,19 @@ import org.jspecify.annotations.Nullable;
  * provider.
  */
 final class ReconciliationScheduler {
-  private static final long INITIAL_BACKOFF_MILLIS = 100;
-  private static final int MAX_BACKOFF_EXPONENT = 10;
-
-  // The backoff is capped at a tenth of the step's age, within these bounds.
-  private static final long MIN_BACKOFF_CAP_MILLIS = 3_000;
-  private static final long MAX_BACKOFF_CAP_MILLIS = 60_000;
-
   private static final long TRANSFER_RECHECK_MILLIS = 20;
   private static final long CONFIGURATION_RECHECK_MILLIS = 10_000;
   private static final int MAX_ACTIONS_PER_QUEUE_AND_TICK = 64;
   private static final long MAX_QUERY_ROUND_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
-
-  /** The former leader may not have sent the calls of this last period of its term. */
-  private static final long UNSENT_PERIOD_MILLIS = 300;
 
   private final WaitingCalls waitingCalls = new WaitingCalls();
   private final LeaderContext context;
   private final OwnerNotifier owners;
   private final CallDispatcher dispatcher;
   private final SplittableRandom jitter;
-  private final long lastInheritedEntryMillis;
-  private final long startedAtNanos;
+  private final RetryBackoff backoff;
+  private final InheritedCalls inheritedCalls;
+  private final ActionSelector selector;
   private long nextQueryRoundNanos;
 
   ReconciliationScheduler(LeaderContext context, OwnerNotifier owners, CallDispatcher dispatcher) {
@@ -55,9 +44,10 @@ final class ReconciliationScheduler {
     this.owners = owners;
     this.dispatcher = dispatcher;
     jitter = new SplittableRandom(context.settings().shard());
-    lastInheritedEntryMillis = context.state().getTimeMillis();
-    startedAtNanos = context.getNanos();
-    nextQueryRoundNanos = startedAtNanos;
+    backoff = new RetryBackoff(jitter);
+    nextQueryRoundNanos = context.getNanos();
+    inheritedCalls = new InheritedCalls(context.state().getTimeMillis(), nextQueryRoundNanos);
+    selector = new ActionSelector(context.clock(), inheritedCalls);
     for (OpenStep step : context.state().getSteps().getCalls()) {
       if (!step.hasOpenPermit()) {
         scheduleCall(step);
@@ -97,7 +87,10 @@ final class ReconciliationScheduler {
         for (Action action : Action.values()) {
           if (action != Action.QUERY || isQueryRoundDue) {
             drainQueue(
-                provider, policy, action, isQueryRoundDue ? computeInheritedQuota(nowNanos) : 0);
+                provider,
+                policy,
+                action,
+                isQueryRoundDue ? inheritedCalls.computeQuota(nowNanos) : 0);
           }
         }
       }
@@ -106,63 +99,19 @@ final class ReconciliationScheduler {
 
   private void enqueueAction(Ticket ticket) {
     ProviderPolicy policy = context.getGateway().getPolicy(ticket.step.getRecord().getProvider());
-    Action action = policy == null ? null : selectAction(ticket.step, policy);
+    Action action = policy == null ? null : selector.selectAction(ticket.step, policy);
     if (action == null) {
       // Only a late report, a webhook, an operator or a new configuration can settle the effect.
       delayTicket(ticket, CONFIGURATION_RECHECK_MILLIS);
-    } else if (action != Action.SEND && ticket.queryCount == 0 && isInherited(ticket.step)) {
+    } else if (action != Action.SEND
+        && ticket.queryCount == 0
+        && inheritedCalls.isInherited(ticket.step)) {
       // The former leader's last calls are the ones that it never sent. The provider is already
       // working on the others.
       waitingCalls.enqueueNewestFirst(ticket, action);
     } else {
       waitingCalls.enqueueTicket(ticket, action);
     }
-  }
-
-  private @Nullable Action selectAction(OpenStep step, ProviderPolicy policy) {
-    if (!step.mayHaveApplied()) {
-      return Action.SEND;
-    }
-    if (!allowsAttempt(step, policy)) {
-      boolean isSameEndpoint =
-          policy.endpointFingerprint() == step.getRecord().getPolicy().getEndpointFingerprint();
-      return policy.hasStatusQuery() && isSameEndpoint ? Action.QUERY : null;
-    }
-    if (!policy.hasStatusQuery()) {
-      return Action.RESEND;
-    }
-    return switch (policy.strategy()) {
-      // A query would only delay a call that was probably never sent.
-      case AUTO ->
-          isInherited(step) && !wasSentByFormerLeader(step)
-              ? Action.RESEND
-              : Action.QUERY_OR_RESEND;
-      case QUERY -> Action.QUERY;
-      case RESEND -> Action.RESEND;
-    };
-  }
-
-  private boolean allowsAttempt(OpenStep step, ProviderPolicy policy) {
-    return step.allowsAttempt(
-        CallDispatcher.buildSendPolicy(policy), context.clock().getLatestMillis());
-  }
-
-  /**
-   * Returns how many calls that a former leader has sent are reconciled in one round. It grows over
-   * the first seconds of a term, in which the CPU is needed for calls that no provider has yet.
-   */
-  private double computeInheritedQuota(long nowNanos) {
-    return 1 + Math.floor(Math.pow((nowNanos - startedAtNanos) / 1e9, 2));
-  }
-
-  private boolean isInherited(OpenStep step) {
-    return step.getRecord().getScheduledAtMillis() <= lastInheritedEntryMillis;
-  }
-
-  private boolean wasSentByFormerLeader(OpenStep step) {
-    return step.mayHaveApplied()
-        && step.getRecord().getScheduledAtMillis()
-            < lastInheritedEntryMillis - UNSENT_PERIOD_MILLIS;
   }
 
   private void drainQueue(
@@ -172,7 +121,7 @@ final class ReconciliationScheduler {
       if (ticket == null
           || (action != Action.QUERY
               && count >= inheritedQuota
-              && wasSentByFormerLeader(ticket.step))) {
+              && inheritedCalls.wasSentByFormerLeader(ticket.step))) {
         return;
       }
       boolean hasLeftQueue =
@@ -193,7 +142,7 @@ final class ReconciliationScheduler {
     OpenStep step = ticket.step;
     OpenStepRecord record = step.getRecord();
     Assignment assignment = owners.findAssignment(step.getTask().getGroup());
-    if (assignment == null || !allowsAttempt(step, policy)) {
+    if (assignment == null || !selector.allowsAttempt(step, policy)) {
       delayTicket(ticket, TRANSFER_RECHECK_MILLIS);
       return true;
     }
@@ -270,9 +219,9 @@ final class ReconciliationScheduler {
           .proposals()
           .addCommand(
               Command.newBuilder().setReportStatusQuery(report).build(), unused -> backOff(ticket));
-    } else if (needsResend(result, policy)
+    } else if (ActionSelector.needsResend(result, policy)
         && waitingCalls.isCurrent(ticket)
-        && allowsAttempt(ticket.step, policy)) {
+        && selector.allowsAttempt(ticket.step, policy)) {
       // Deduplication permits this resend. "Not found" alone does not, as the attempt may yet
       // arrive.
       waitingCalls.enqueueTicket(ticket, Action.RESEND);
@@ -281,33 +230,10 @@ final class ReconciliationScheduler {
     }
   }
 
-  private static boolean needsResend(StatusQueryResult result, ProviderPolicy policy) {
-    return result instanceof StatusQueryResult.NotFound
-        || (result instanceof StatusQueryResult.Inconclusive
-            && policy.strategy() == ReconciliationStrategy.AUTO);
-  }
-
   private void backOff(Ticket ticket) {
-    if (!waitingCalls.isCurrent(ticket)) {
-      return;
+    if (waitingCalls.isCurrent(ticket)) {
+      delayTicket(ticket, backoff.computeDelayMillis(ticket, context.clock().getMillis()));
     }
-    OpenStepRecord record = ticket.step.getRecord();
-    long nowMillis = context.clock().getMillis();
-    int failureCount = record.getAttemptCount() + ticket.queryCount;
-    long delayMillis = 0;
-    if (failureCount > 0) {
-      long capMillis =
-          Math.clamp(
-              (nowMillis - record.getScheduledAtMillis()) / 10,
-              MIN_BACKOFF_CAP_MILLIS,
-              MAX_BACKOFF_CAP_MILLIS);
-      long backoffMillis =
-          Math.min(
-              INITIAL_BACKOFF_MILLIS << Math.min(failureCount - 1, MAX_BACKOFF_EXPONENT),
-              capMillis);
-      delayMillis = jitter.nextLong(backoffMillis / 2, backoffMillis);
-    }
-    delayTicket(ticket, Math.max(delayMillis, record.getRetryAtMillis() - nowMillis));
   }
 
   private void delayTicket(Ticket ticket, long delayMillis) {

@@ -1,0 +1,45 @@
+package dev.baton.core.leader;
+
+import dev.baton.core.leader.WaitingCalls.Action;
+import dev.baton.core.port.ProviderPolicy;
+import dev.baton.core.port.ReconciliationStrategy;
+import dev.baton.core.port.StatusQueryResult;
+import dev.baton.core.state.OpenStep;
+import org.jspecify.annotations.Nullable;
+
+/** Decides from a provider's policy whether a waiting call is sent, resent or queried. */
+record ActionSelector(ShardClock clock, InheritedCalls inheritedCalls) {
+  /** Returns null if neither an attempt nor a status query is permitted. */
+  @Nullable Action selectAction(OpenStep step, ProviderPolicy policy) {
+    if (!step.mayHaveApplied()) {
+      return Action.SEND;
+    }
+    if (!allowsAttempt(step, policy)) {
+      boolean isSameEndpoint =
+          policy.endpointFingerprint() == step.getRecord().getPolicy().getEndpointFingerprint();
+      return policy.hasStatusQuery() && isSameEndpoint ? Action.QUERY : null;
+    }
+    if (!policy.hasStatusQuery()) {
+      return Action.RESEND;
+    }
+    return switch (policy.strategy()) {
+      // A query would only delay a call that was probably never sent.
+      case AUTO ->
+          inheritedCalls.isInherited(step) && !inheritedCalls.wasSentByFormerLeader(step)
+              ? Action.RESEND
+              : Action.QUERY_OR_RESEND;
+      case QUERY -> Action.QUERY;
+      case RESEND -> Action.RESEND;
+    };
+  }
+
+  boolean allowsAttempt(OpenStep step, ProviderPolicy policy) {
+    return step.allowsAttempt(CallDispatcher.buildSendPolicy(policy), clock.getLatestMillis());
+  }
+
+  static boolean needsResend(StatusQueryResult result, ProviderPolicy policy) {
+    return result instanceof StatusQueryResult.NotFound
+        || (result instanceof StatusQueryResult.Inconclusive
+            && policy.strategy() == ReconciliationStrategy.AUTO);
+  }
+}

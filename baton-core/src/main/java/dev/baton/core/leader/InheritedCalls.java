@@ -1,0 +1,30 @@
+package dev.baton.core.leader;
+
+import dev.baton.core.state.OpenStep;
+
+/**
+ * Recognizes and paces the calls that were scheduled before this term, which began at {@code
+ * startedAtNanos}.
+ */
+record InheritedCalls(long lastInheritedEntryMillis, long startedAtNanos) {
+  /** The former leader may not have sent the calls of this last period of its term. */
+  private static final long UNSENT_PERIOD_MILLIS = 300;
+
+  /**
+   * Returns how many calls that a former leader has sent are reconciled in one round. It grows over
+   * the first seconds of a term, in which the CPU is needed for calls that no provider has yet.
+   */
+  double computeQuota(long nowNanos) {
+    return 1 + Math.floor(Math.pow((nowNanos - startedAtNanos) / 1e9, 2));
+  }
+
+  boolean isInherited(OpenStep step) {
+    return step.getRecord().getScheduledAtMillis() <= lastInheritedEntryMillis;
+  }
+
+  boolean wasSentByFormerLeader(OpenStep step) {
+    return step.mayHaveApplied()
+        && step.getRecord().getScheduledAtMillis()
+            < lastInheritedEntryMillis - UNSENT_PERIOD_MILLIS;
+  }
+}

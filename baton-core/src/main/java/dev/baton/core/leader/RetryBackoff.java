@@ -1,0 +1,34 @@
+package dev.baton.core.leader;
+
+import dev.baton.core.leader.WaitingCalls.Ticket;
+import dev.baton.protocol.OpenStepRecord;
+import java.util.SplittableRandom;
+
+/** The exponential delay before a call's next attempt or status query. */
+record RetryBackoff(SplittableRandom jitter) {
+  private static final long INITIAL_BACKOFF_MILLIS = 100;
+  private static final int MAX_BACKOFF_EXPONENT = 10;
+
+  // The backoff is capped at a tenth of the step's age, within these bounds.
+  private static final long MIN_BACKOFF_CAP_MILLIS = 3_000;
+  private static final long MAX_BACKOFF_CAP_MILLIS = 60_000;
+
+  long computeDelayMillis(Ticket ticket, long nowMillis) {
+    OpenStepRecord record = ticket.step.getRecord();
+    int failureCount = record.getAttemptCount() + ticket.queryCount;
+    long delayMillis = 0;
+    if (failureCount > 0) {
+      long capMillis =
+          Math.clamp(
+              (nowMillis - record.getScheduledAtMillis()) / 10,
+              MIN_BACKOFF_CAP_MILLIS,
+              MAX_BACKOFF_CAP_MILLIS);
+      long backoffMillis =
+          Math.min(
+              INITIAL_BACKOFF_MILLIS << Math.min(failureCount - 1, MAX_BACKOFF_EXPONENT),
+              capMillis);
+      delayMillis = jitter.nextLong(backoffMillis / 2, backoffMillis);
+    }
+    return Math.max(delayMillis, record.getRetryAtMillis() - nowMillis);
+  }
+}
