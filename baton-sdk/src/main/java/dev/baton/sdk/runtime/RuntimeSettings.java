@@ -12,9 +12,7 @@ public record RuntimeSettings(
   /** The cache leaves half of the heap for the collector and for errors of its estimate. */
   public static final RuntimeSettings DEFAULT =
       new RuntimeSettings(
-          Math.min(Runtime.getRuntime().maxMemory() / 2, 2L << 30),
-          Duration.ofMinutes(1),
-          Duration.ofMinutes(10));
+          Runtime.getRuntime().maxMemory() / 2, Duration.ofMinutes(1), Duration.ofMinutes(10));
 
   public RuntimeSettings {
     checkArgument(cacheLimitBytes >= 0, "cacheLimitBytes=%s is negative", cacheLimitBytes);
