@@ -118,11 +118,15 @@ public final class ShardState {
     }
   }
 
-  /** Writes the changes of all applied entries to the store. Must be called between entries. */
+  /**
+   * Writes the changes of all applied entries to the store. Must be called between entries. After a
+   * failure they remain unsaved.
+   */
   public void saveChanges() {
     if (unsavedIndex != 0) {
       transaction.putValue(Keyspace.LIVE, StateKeys.encodeShardKey(), record.build().toByteArray());
-      transaction.commitMutations(unsavedIndex, tasks.takeUnsavedChanges());
+      transaction.commitMutations(unsavedIndex, tasks.listUnsavedChanges());
+      tasks.markChangesSaved();
       unsavedIndex = 0;
       unsavedEventBytes = 0;
       savedAtMillis = getTimeMillis();

@@ -146,10 +146,10 @@ public final class TaskTable {
   }
 
   /**
-   * Returns the events and the progress of the tasks that have changed since the last call. They
-   * are in key order, in which the store inserts them fastest.
+   * Returns the events and the progress of the tasks that have unsaved changes. They are in key
+   * order, in which the store inserts them fastest.
    */
-  List<Mutation> takeUnsavedChanges() {
+  List<Mutation> listUnsavedChanges() {
     List<Mutation> mutations = new ArrayList<>();
     unsavedTasks.sort(Comparator.comparingLong(Task::getInstance));
     for (Task task : unsavedTasks) {
@@ -166,12 +166,17 @@ public final class TaskTable {
                 StateKeys.encodeTaskKey(task.getInstance(), StateKeys.PROGRESS_PART),
                 task.encodeProgress()));
       }
+    }
+    return mutations;
+  }
+
+  void markChangesSaved() {
+    for (Task task : unsavedTasks) {
       task.unsavedEvents = List.of();
       task.isUnsaved = false;
     }
     unsavedTasks.clear();
     unsavedArchivedTasks.clear();
-    return mutations;
   }
 
   /** Removes the timer of the task's timeout, if there is one. */
