@@ -16,10 +16,15 @@ import java.util.function.Supplier;
 
 /** The event loops that serve the HTTP API and the worker protocol on the node's address. */
 final class HttpListener implements Closeable {
-  private static final int MAX_THREAD_COUNT = 8;
+  private static final int MAX_THREAD_COUNT = 16;
 
+  /**
+   * A connection stays on one event loop, and a few can carry the clients of two regions. A
+   * saturated loop would also delay the tasks of the workers that share it.
+   */
   private final int threadCount =
-      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREAD_COUNT);
+      Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, MAX_THREAD_COUNT);
+
   private final Vertx vertx =
       Vertx.builder()
           .with(
