@@ -44,7 +44,7 @@ record RecoveryCheck(FaultTimeline timeline, ExposureRules exposureRules) implem
   }
 
   private void checkProgress(TaskHistory task, StatusSummary status, Findings findings) {
-    int nextStepIndex = Long.numberOfTrailingZeros(~status.completedMask());
+    int nextStepIndex = findNextStepIndex(task, status);
     boolean stuck =
         status.state() == State.RUNNING
             && status.unresolvedMask() == 0
@@ -67,6 +67,19 @@ record RecoveryCheck(FaultTimeline timeline, ExposureRules exposureRules) implem
           Rule.TASK_PROGRESSES,
           ViolationGroup.createSingle(late ? "call delayed by over 120 s" : "failed task"));
     }
+  }
+
+  /**
+   * Returns the first step that was incomplete when the final read was sent. A slow reply can show
+   * calls that arrived later.
+   */
+  private static int findNextStepIndex(TaskHistory task, StatusSummary status) {
+    return task.calls.stream()
+        .filter(
+            call ->
+                !call.arrivals.isEmpty() && call.getFirstArrivalNanos() > task.getFinalReadNanos())
+        .mapToInt(call -> call.stepIndex)
+        .reduce(Long.numberOfTrailingZeros(~status.completedMask()), Math::min);
   }
 
   private ViolationGroup classifyIdleTask(TaskHistory task, int nextStepIndex) {

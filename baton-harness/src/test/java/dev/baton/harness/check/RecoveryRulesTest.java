@@ -14,6 +14,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.harness.record.Event.Disposition;
 import dev.baton.harness.record.Event.Ending;
+import dev.baton.harness.record.Event.WriteKind;
+import dev.baton.harness.record.ReplyCode;
 import dev.baton.harness.report.Report;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -63,6 +65,27 @@ class RecoveryRulesTest {
     history
         .startTask(0, CALL)
         .sendCall(0, 0.2, 1)
+        .readFinalStatus(30, RUNNING, createStep(0, SUCCEEDED));
+
+    assertThat(history.findViolatedRules(directory)).containsExactly(Rule.TASK_PROGRESSES);
+  }
+
+  @Test
+  void acceptsTimelyCallThatArrivesDuringFinalRead() throws IOException {
+    history
+        .startTask(10, SIGNAL, CALL)
+        .sendWrite(WriteKind.SIGNAL, 0, 29.8, REGION_B, ReplyCode.CREATED)
+        .sendCall(1, 30.01, 30.02)
+        .readFinalStatus(30, RUNNING, createStep(0, SUCCEEDED), createStep(1, SUCCEEDED));
+
+    assertThat(history.findViolatedRules(directory)).isEmpty();
+  }
+
+  @Test
+  void reportsLateCallThatArrivesDuringFinalRead() throws IOException {
+    history
+        .startTask(10, CALL)
+        .sendCall(0, 30.01, 30.02)
         .readFinalStatus(30, RUNNING, createStep(0, SUCCEEDED));
 
     assertThat(history.findViolatedRules(directory)).containsExactly(Rule.TASK_PROGRESSES);
