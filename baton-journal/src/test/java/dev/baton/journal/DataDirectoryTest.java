@@ -31,9 +31,9 @@ class DataDirectoryTest {
 
   @Test
   void refusesNewerFormat() throws IOException {
-    Files.writeString(root.resolve("identity.properties"), "format_version=3\n");
+    Files.writeString(root.resolve("identity.properties"), "format_version=99\n");
 
-    assertRefusedWithoutChange("zimlo", "a1", 24, "format_version=3, expected 2");
+    assertRefusedWithoutChange("zimlo", "a1", 24, "format_version=99, expected 3");
   }
 
   @Test

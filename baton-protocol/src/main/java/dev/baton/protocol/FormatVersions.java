@@ -2,9 +2,9 @@ package dev.baton.protocol;
 
 /** The format versions that this release reads and writes. */
 public final class FormatVersions {
-  public static final int LOG_ENTRY = 1;
-  public static final int STORED_STATE = 1;
-  public static final int WORKER_PROTOCOL = 1;
+  public static final int LOG_ENTRY = 2;
+  public static final int STORED_STATE = 2;
+  public static final int WORKER_PROTOCOL = 2;
 
   private FormatVersions() {}
 }
