@@ -29,6 +29,7 @@ final class FaultInjector {
     START_ELECTION,
     HAND_OVER,
     RELOAD_STATE,
+    BECOME_WITNESS,
     SHIFT_WALL_CLOCK
   }
 
@@ -95,6 +96,14 @@ final class FaultInjector {
               raft -> {
                 raft.stepDown();
                 server.reloadState();
+              });
+      case BECOME_WITNESS ->
+          server.runOnRaft(
+              raft -> {
+                raft.actAsWitness(durationMillis);
+                if (scheduler.drawBoolean(0.5)) {
+                  raft.startElection();
+                }
               });
       case SHIFT_WALL_CLOCK ->
           machine.shiftWallClock(cluster.hasClockFaults ? scheduler.drawInt(-600_000, 600_000) : 0);

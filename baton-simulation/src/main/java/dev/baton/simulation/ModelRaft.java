@@ -37,7 +37,9 @@ final class ModelRaft implements ReplicatedLog {
   private final Disk disk;
   private final int id;
   private Role role = Role.FOLLOWER;
+  private int committedIndex;
   private int appliedIndex;
+  private boolean isWitness;
   private long lastRemovalTerm;
   private long electionDeadlineMillis;
   private long lastForeignEntryNanos;
@@ -48,7 +50,8 @@ final class ModelRaft implements ReplicatedLog {
     this.committedLog = cluster.committedLog;
     this.disk = disk;
     id = process.id;
-    appliedIndex = (int) disk.flushedState.getAppliedIndex();
+    committedIndex = (int) disk.flushedState.getAppliedIndex();
+    appliedIndex = committedIndex;
     lastForeignEntryNanos = process.getNanos();
     resetElectionTimeout();
     process.thread.repeat(HEARTBEAT_INTERVAL_MILLIS, this::handleTimer);
@@ -91,7 +94,7 @@ final class ModelRaft implements ReplicatedLog {
     Voters expected = new Voters(change.oldIds(), change.oldIds());
     if (role == Role.LEADER
         && disk.getVoters().equals(expected)
-        && disk.getVotersAt(appliedIndex).equals(expected)) {
+        && disk.getVotersAt(committedIndex).equals(expected)) {
       for (int voter : change.newIds()) {
         if (!change.oldIds().contains(voter)) {
           matchIndexes[voter] = 0;
@@ -99,6 +102,21 @@ final class ModelRaft implements ReplicatedLog {
       }
       appendAsLeader(null, change);
     }
+  }
+
+  /** Passes no entry to the shard for {@code durationMillis}, as during a download. */
+  void actAsWitness(int durationMillis) {
+    stepDown();
+    isWitness = true;
+    process.thread.schedule(
+        durationMillis,
+        () -> {
+          if (isWitness && role == Role.LEADER) {
+            stepDown();
+          }
+          isWitness = false;
+          applyEntries();
+        });
   }
 
   void transferLeadership(int successor) {
@@ -179,7 +197,7 @@ final class ModelRaft implements ReplicatedLog {
   private void sendEntries(int peer) {
     int previousIndex = nextIndexes[peer] - 1;
     long previousTerm = disk.getTermAt(previousIndex);
-    int commitIndex = appliedIndex;
+    int commitIndex = committedIndex;
     List<RaftEntry> entries =
         List.copyOf(
             disk.log.subList(
@@ -194,7 +212,7 @@ final class ModelRaft implements ReplicatedLog {
     stepDown();
     resetElectionTimeout();
     if (previousIndex > disk.log.size() || disk.getTermAt(previousIndex) != previousTerm) {
-      int nextIndex = appliedIndex + 1;
+      int nextIndex = committedIndex + 1;
       sendMessage(leader, raft -> raft.nextIndexes[id] = Math.min(nextIndex, raft.nextIndexes[id]));
       return;
     }
@@ -206,7 +224,7 @@ final class ModelRaft implements ReplicatedLog {
     syncLog(
         () -> {
           sendMessage(leader, raft -> raft.handleAcknowledgement(id, matchIndex));
-          applyEntries(Math.min(commitIndex, matchIndex));
+          commitEntries(Math.min(commitIndex, matchIndex));
         });
   }
 
@@ -235,12 +253,14 @@ final class ModelRaft implements ReplicatedLog {
             .max()
             .orElse(0);
     if (disk.getTermAt(quorumIndex) == disk.term) {
-      applyEntries(quorumIndex);
-      if (voters.isJoint() && voters.equals(disk.getVotersAt(appliedIndex))) {
+      commitEntries(quorumIndex);
+      if (voters.isJoint() && voters.equals(disk.getVotersAt(committedIndex))) {
         appendAsLeader(null, voters.finishReplacement());
-      } else if (!disk.getVotersAt(appliedIndex).listIds().contains(id)
+      } else if (!disk.getVotersAt(committedIndex).listIds().contains(id)
           && !voters.listIds().contains(id)) {
         scheduleStepDown();
+      } else if (isWitness && voter != id && matchIndex == disk.log.size()) {
+        transferLeadership(voter);
       }
     }
   }
@@ -254,18 +274,27 @@ final class ModelRaft implements ReplicatedLog {
     }
   }
 
-  private void applyEntries(int commitIndex) {
-    while (appliedIndex < commitIndex) {
-      RaftEntry entry = disk.log.get(appliedIndex++);
-      committedLog.recordCommit(appliedIndex, entry);
-      if (entry.payload() != null) {
-        process.shard.applyEntry(appliedIndex, entry.term(), entry.payload());
-      } else if (role == Role.LEADER
+  private void commitEntries(int commitIndex) {
+    while (committedIndex < commitIndex) {
+      RaftEntry entry = disk.log.get(committedIndex++);
+      committedLog.recordCommit(committedIndex, entry);
+      applyEntries();
+      if (!isWitness
+          && role == Role.LEADER
           && entry.voters().newIds().contains(id)
           && entry.term() == disk.term
-          && disk.getTermAt(appliedIndex - 1) != disk.term) {
+          && disk.getTermAt(committedIndex - 1) != disk.term) {
         process.shard.startLeading(
             this, new Election(disk.term, lastForeignEntryNanos, /* areAllVotersAlive= */ false));
+      }
+    }
+  }
+
+  private void applyEntries() {
+    while (!isWitness && appliedIndex < committedIndex) {
+      RaftEntry entry = disk.log.get(appliedIndex++);
+      if (entry.payload() != null) {
+        process.shard.applyEntry(appliedIndex, entry.term(), entry.payload());
       }
     }
   }
