@@ -38,8 +38,9 @@ public final class Journal implements AutoCloseable {
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(250);
   private static final long MIN_SEGMENT_BYTES = 64L << 10;
   private static final long MAX_SEGMENT_BYTES = 32L << 20;
-  // Few at a time, so that each download ends before its source truncates the entries after it.
+  // Few at a time, because the log retains every entry since the start of the oldest download.
   private static final int MAX_DOWNLOAD_COUNT = 4;
+  private static final int PROCESSORS_PER_UPLOAD = 8;
 
   private final JournalOptions options;
   private final Closer resources;
@@ -50,6 +51,10 @@ public final class Journal implements AutoCloseable {
 
   private final ExecutorService blockingExecutor;
   private final Semaphore downloadPermits = new Semaphore(MAX_DOWNLOAD_COUNT, true);
+  // A server that supplies a returning one already carries that server's load.
+  private final Semaphore uploadPermits =
+      new Semaphore(
+          Math.ceilDiv(Runtime.getRuntime().availableProcessors(), PROCESSORS_PER_UPLOAD), true);
   private final Map<Integer, SupervisedReplica> replicas = new ConcurrentHashMap<>();
   private long lastTickMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   private long deletablePosition;
@@ -145,7 +150,7 @@ public final class Journal implements AutoCloseable {
             storeResources,
             downloadPermits);
     replicas.put(shard, replica);
-    replica.start();
+    replica.start(uploadPermits);
     return replica;
   }
 

@@ -74,8 +74,8 @@ final class SupervisedReplica implements Replica, ReplicaStatus {
             .unstarted(this::superviseNode);
   }
 
-  void start() {
-    new CatchUpService(context, storeDirectory, this).registerHandlers(exporter);
+  void start(Semaphore uploadPermits) {
+    new CatchUpService(context, storeDirectory, this).registerHandlers(exporter, uploadPermits);
     supervisorThread.start();
   }
 

@@ -11,10 +11,45 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class ReplicationTest extends ClusterTestBase {
+  @Test
+  void resendsNoEntriesWhileFollowerCannotApplyThem() {
+    TestNode leader = cluster.awaitLeader();
+    List<String> followerNames = TestCluster.getOtherNames(leader.name);
+    cluster.crashNode(followerNames.getFirst());
+    TestNode follower = cluster.getNode(followerNames.getLast());
+    int entryBytes = 1 << 20;
+    var requestCount = new AtomicInteger();
+    var applyPermit = new Semaphore(0);
+    follower.shardExecutor.execute(applyPermit::acquireUninterruptibly);
+    try {
+      // The follower holds about 40 unapplied entries of this size.
+      for (int value = 100; value < 138; value++) {
+        assertThat(leader.proposeEntry(TestNode.createEntry(value, entryBytes)))
+            .succeedsWithin(TIMEOUT);
+      }
+      for (int value = 138; value < 146; value++) {
+        var _ = leader.proposeEntry(TestNode.createEntry(value, entryBytes));
+      }
+      cluster.network.setFilter(
+          (_, _, lane, _) -> lane != Lane.REPLICATION || requestCount.incrementAndGet() > 0);
+      awaitCondition().until(() -> requestCount.get() >= 30);
+      long receivedBytes = cluster.network.getReceivedRequestBytes(follower.name);
+
+      awaitCondition().until(() -> requestCount.get() >= 45);
+
+      assertThat(cluster.network.getReceivedRequestBytes(follower.name))
+          .isLessThan(receivedBytes + entryBytes);
+    } finally {
+      applyPermit.release();
+    }
+    awaitCondition().until(() -> follower.getLocalValues().contains(145L));
+  }
+
   @Test
   void deliversProposedObjectToLeader() {
     LogEntry entry = TestNode.createEntry(1000);

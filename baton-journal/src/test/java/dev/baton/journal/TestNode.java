@@ -33,7 +33,7 @@ final class TestNode implements ReplicaListener, AutoCloseable {
   FaultySegmentStore disk;
 
   final Journal journal;
-  private final ExecutorService shardExecutor = Executors.newSingleThreadExecutor();
+  final ExecutorService shardExecutor = Executors.newSingleThreadExecutor();
   private final Map<Long, CompletableFuture<LogEntry>> proposals = new HashMap<>();
   private volatile StateStore store;
   private volatile long leaderTerm;
@@ -48,7 +48,11 @@ final class TestNode implements ReplicaListener, AutoCloseable {
   }
 
   static LogEntry createEntry(long value) {
-    var padding = StartTask.newBuilder().setTaskId("x".repeat(TaskSequence.PAYLOAD_BYTES));
+    return createEntry(value, TaskSequence.PAYLOAD_BYTES);
+  }
+
+  static LogEntry createEntry(long value, int sizeBytes) {
+    var padding = StartTask.newBuilder().setTaskId("x".repeat(sizeBytes));
     return LogEntry.newBuilder()
         .setSequence(value)
         .setTimeMillis(value)

@@ -26,6 +26,7 @@ import dev.baton.journal.log.ShardLog;
 import dev.baton.journal.raft.ReplicaContext;
 import dev.baton.journal.rpc.RpcMethod;
 import dev.baton.journal.store.StoreDirectory;
+import dev.baton.journal.store.StoreView;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -34,6 +35,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 
 /** Serves peers that are catching up. It answers whether or not this replica has joined. */
 public final class CatchUpService {
@@ -59,14 +61,18 @@ public final class CatchUpService {
     this.replica = replica;
   }
 
-  public void registerHandlers(CheckpointExporter exporter) {
+  /** {@code readPermits} limits the concurrent reads of chunks and histories of all shards. */
+  public void registerHandlers(CheckpointExporter exporter, Semaphore readPermits) {
     Executor executor = context.blockingExecutor();
     setHandler(RpcMethod.GET_POSITION, executor, this::getPosition);
     setHandler(RpcMethod.READ_LOG, executor, this::readLog);
-    setHandler(RpcMethod.READ_HISTORY, executor, this::readHistories);
+    setHandler(
+        RpcMethod.READ_HISTORY, executor, limitConcurrency(readPermits, this::readHistories));
     setHandler(RpcMethod.OPEN_CHECKPOINT, executor, exporter::openCheckpoint);
     setHandler(
-        RpcMethod.READ_CHUNK, MoreExecutors.newSequentialExecutor(executor), exporter::readChunk);
+        RpcMethod.READ_CHUNK,
+        MoreExecutors.newSequentialExecutor(executor),
+        limitConcurrency(readPermits, exporter::readChunk));
     setHandler(RpcMethod.CLOSE_CHECKPOINT, executor, exporter::closeCheckpoint);
   }
 
@@ -140,7 +146,8 @@ public final class CatchUpService {
           CopiedEntry.newBuilder()
               .setTerm(location.term())
               .setConfiguration(location.type() == RecordType.CONFIGURATION)
-              .setPayload(log.readPayload(entry.getKey(), location)));
+              .setPayload(
+                  UnsafeByteOperations.unsafeWrap(log.readPayload(entry.getKey(), location))));
     }
     return response.build();
   }
@@ -165,25 +172,26 @@ public final class CatchUpService {
   private ReadHistoryResponse readHistories(ReadHistoryRequest request) {
     var response = ReadHistoryResponse.newBuilder();
     long sizeBytes = 0;
-    for (int index = 0;
-        index < request.getHistoriesCount() && sizeBytes < MAX_RESPONSE_BYTES;
-        index++) {
-      CopiedHistory history = readHistory(request.getHistories(index));
-      response.addHistories(history);
-      sizeBytes += history.getSerializedSize();
+    // A view does not fill the block cache.
+    try (StoreView view = storeDirectory.getStore().openView()) {
+      for (int index = 0;
+          index < request.getHistoriesCount() && sizeBytes < MAX_RESPONSE_BYTES;
+          index++) {
+        CopiedHistory history = readHistory(view, request.getHistories(index));
+        response.addHistories(history);
+        sizeBytes += history.getSerializedSize();
+      }
     }
     return response.build();
   }
 
-  private CopiedHistory readHistory(HistoryReference reference) {
+  private static CopiedHistory readHistory(StoreView view, HistoryReference reference) {
     var events = new ArrayList<ByteString>();
-    storeDirectory
-        .getStore()
-        .scan(
-            Keyspace.HISTORY,
-            StateKeys.encodeEventKey(reference.getInstance(), 0),
-            StateKeys.encodeEventKey(reference.getInstance(), reference.getEventCount()),
-            (_, event) -> events.add(UnsafeByteOperations.unsafeWrap(event)));
+    view.scan(
+        Keyspace.HISTORY,
+        StateKeys.encodeEventKey(reference.getInstance(), 0),
+        StateKeys.encodeEventKey(reference.getInstance(), reference.getEventCount()),
+        (_, event) -> events.add(UnsafeByteOperations.unsafeWrap(event)));
     return events.size() == reference.getEventCount()
         ? CopiedHistory.newBuilder().addAllEvents(events).build()
         : CopiedHistory.getDefaultInstance();
@@ -197,6 +205,18 @@ public final class CatchUpService {
             method,
             (_, request) ->
                 CompletableFuture.supplyAsync(() -> callHandler(handler, request), executor));
+  }
+
+  private static <Q, R> BlockingHandler<Q, R> limitConcurrency(
+      Semaphore permits, BlockingHandler<Q, R> handler) {
+    return request -> {
+      permits.acquireUninterruptibly();
+      try {
+        return handler.handleRequest(request);
+      } finally {
+        permits.release();
+      }
+    };
   }
 
   private static <Q, R> R callHandler(BlockingHandler<Q, R> handler, Q request) {

@@ -7,6 +7,7 @@ import dev.baton.core.rejoin.LogPosition;
 import dev.baton.journal.format.SnapshotDescriptor;
 import dev.baton.journal.format.VoterConfiguration;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -142,7 +143,7 @@ public final class ShardLog {
   }
 
   /** Reads an entry. A failure is remembered for {@link #discardCorruptEntries}. */
-  public ByteString readPayload(long index, EntryLocation location) throws IOException {
+  public ByteBuffer readPayload(long index, EntryLocation location) throws IOException {
     try {
       return sharedLog.readPayload(location);
     } catch (IOException e) {

@@ -1,6 +1,5 @@
 package dev.baton.journal.log;
 
-import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -120,7 +119,7 @@ public final class SharedLog implements Closeable {
     }
   }
 
-  ByteString readPayload(EntryLocation location) throws IOException {
+  ByteBuffer readPayload(EntryLocation location) throws IOException {
     Long segment = segments.floor(location.position());
     if (segment == null) {
       throw new IOException("No segment holds position=" + location.position());
@@ -131,7 +130,7 @@ public final class SharedLog implements Closeable {
     if (record == null) {
       throw new IOException("Checksum mismatch at position=" + location.position());
     }
-    return record.payload();
+    return buffer.position(location.sizeBytes() - record.payload().size()).slice();
   }
 
   // Must precede the first write, which moves the marker's sync point into this log.

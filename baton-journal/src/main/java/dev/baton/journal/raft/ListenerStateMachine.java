@@ -11,7 +11,6 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
-import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.core.port.Election;
 import dev.baton.core.rejoin.LogPosition;
@@ -152,7 +151,7 @@ final class ListenerStateMachine extends StateMachineAdapter {
             data.remaining(),
             iterator.done() instanceof Proposal proposal
                 ? proposal::entry
-                : () -> parseEntry(UnsafeByteOperations.unsafeWrap(data)));
+                : () -> parseEntry(data));
       }
     }
   }
@@ -242,8 +241,8 @@ final class ListenerStateMachine extends StateMachineAdapter {
       checkRunning();
       EntryLocation location = requireNonNull(log.findEntry(index));
       if (location.type() == RecordType.DATA) {
-        ByteString payload = log.readPayload(index, location);
-        deliverEntry(index, location.term(), payload.size(), () -> parseEntry(payload));
+        ByteBuffer payload = log.readPayload(index, location);
+        deliverEntry(index, location.term(), payload.remaining(), () -> parseEntry(payload));
       }
     }
     return lastPosition.index();
@@ -268,8 +267,8 @@ final class ListenerStateMachine extends StateMachineAdapter {
     }
   }
 
-  private static LogEntry parseEntry(ByteString payload) {
-    return Messages.parseWithoutCopy(LogEntry.parser(), payload);
+  private static LogEntry parseEntry(ByteBuffer payload) {
+    return Messages.parseWithoutCopy(LogEntry.parser(), UnsafeByteOperations.unsafeWrap(payload));
   }
 
   private void endLeadership() {

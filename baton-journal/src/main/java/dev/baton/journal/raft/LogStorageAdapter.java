@@ -11,7 +11,6 @@ import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.google.common.base.Suppliers;
-import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.journal.format.VoterConfiguration;
 import dev.baton.journal.log.EntryLocation;
@@ -68,8 +67,7 @@ record LogStorageAdapter(ShardLog log, StorageGuard guard) implements LogStorage
     }
     // The library fetches an entry for its term at every heartbeat, so the payload is read on
     // demand.
-    Supplier<ByteBuffer> data =
-        Suppliers.memoize(() -> ByteBuffer.wrap(readPayload(index, location).toByteArray()));
+    Supplier<ByteBuffer> data = Suppliers.memoize(() -> readPayload(index, location));
     var entry =
         new LogEntry(EntryType.ENTRY_TYPE_DATA) {
           @Override
@@ -139,8 +137,8 @@ record LogStorageAdapter(ShardLog log, StorageGuard guard) implements LogStorage
     return entry;
   }
 
-  private ByteString readPayload(long index, EntryLocation location) {
-    var payload = new AtomicReference<>(ByteString.EMPTY);
+  private ByteBuffer readPayload(long index, EntryLocation location) {
+    var payload = new AtomicReference<ByteBuffer>();
     boolean read = guard.runOnPlatformThread(() -> payload.set(log.readPayload(index, location)));
     checkState(read, "Cannot read index=%s of shard=%s", index, log.getShard());
     return requireNonNull(payload.get());

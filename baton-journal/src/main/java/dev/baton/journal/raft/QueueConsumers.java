@@ -1,5 +1,6 @@
 package dev.baton.journal.raft;
 
+import static dev.baton.journal.raft.LibraryInternals.readField;
 import static java.util.Objects.requireNonNull;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
@@ -7,7 +8,6 @@ import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.lmax.disruptor.EventProcessor;
 import java.time.Duration;
-import org.apache.commons.lang3.reflect.FieldUtils;
 
 /**
  * Moves the consumers of a node's four queues from platform threads to virtual threads, where a
@@ -42,13 +42,5 @@ final class QueueConsumers {
 
   private static Object readOnlyElement(Object owner, String fieldName) {
     return requireNonNull(Iterables.getOnlyElement((Iterable<?>) readField(owner, fieldName)));
-  }
-
-  private static Object readField(Object owner, String fieldName) {
-    try {
-      return FieldUtils.readField(owner, fieldName, /* forceAccess= */ true);
-    } catch (IllegalAccessException e) {
-      throw new LinkageError("Cannot read field=" + fieldName + " of " + owner.getClass(), e);
-    }
   }
 }

@@ -17,6 +17,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowResponse;
 import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
+import com.alipay.sofa.jraft.storage.LogManager;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.Message;
 import dev.baton.core.rejoin.LogPosition;
@@ -120,6 +121,7 @@ final class RaftRequestHandler {
         log.getShard());
     long previousIndex = request.getPrevLogIndex();
     long lastIndex = previousIndex + request.getEntriesCount();
+    boolean isProbe = request.getEntriesCount() == 0 && request.hasData();
     LogPosition lastPosition = getLastEntryPosition(request);
     return collectResponse(
             AppendEntriesResponse.class,
@@ -129,8 +131,22 @@ final class RaftRequestHandler {
               return node.handleAppendEntriesRequest(removeCompactedEntries(request), done);
             })
         .thenApply(response -> requireSyncedEntries(lastPosition, response))
+        .thenApply(response -> isProbe ? requireCapacity(response) : response)
         .thenApply(response -> skipConflictingEntries(previousIndex, response))
         .thenApply(response -> FollowerStatuses.attachStatus(response, buildStatus(lastIndex)));
+  }
+
+  /**
+   * The library accepts a probe while it refuses entries because apply lags. The leader would then
+   * read and send a full window of entries, only to repeat that after the refusal.
+   */
+  private AppendEntriesResponse requireCapacity(AppendEntriesResponse probeResponse) {
+    var logManager = (LogManager) LibraryInternals.readField(node, "logManager");
+    checkState(
+        !probeResponse.getSuccess() || logManager.hasAvailableCapacityToAppendEntries(1),
+        "shard=%s has too many unapplied entries",
+        log.getShard());
+    return probeResponse;
   }
 
   private FollowerStatus buildStatus(long lastRequestIndex) {

@@ -1,9 +1,11 @@
 package dev.baton.journal.raft;
 
+import static dev.baton.journal.raft.LibraryInternals.invokeMethod;
+import static dev.baton.journal.raft.LibraryInternals.readField;
+import static dev.baton.journal.raft.LibraryInternals.writeField;
+
 import com.alipay.sofa.jraft.ReplicatorGroup;
 import com.alipay.sofa.jraft.util.ThreadId;
-import java.lang.reflect.Method;
-import org.apache.commons.lang3.reflect.FieldUtils;
 
 /**
  * Moves a leader's replicator forward. The library moves it only backward, and would send every
@@ -23,26 +25,14 @@ final class Replicators {
     if (lock == null || replicator == null) {
       return;
     }
-    try {
-      if ((long) FieldUtils.readField(replicator, NEXT_INDEX_FIELD, /* forceAccess= */ true)
-          > index) {
-        lock.unlock();
-        return;
-      }
-      // The library's own steps after a rejection. They are safe for any index: responses to
-      // earlier requests are ignored, and the follower checks the probe, which releases the lock.
-      invokeMethod(replicator, "resetInflights");
-      FieldUtils.writeField(replicator, NEXT_INDEX_FIELD, index + 1, /* forceAccess= */ true);
-      invokeMethod(replicator, "sendProbeRequest");
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("Cannot move the replicator of node=" + peerName, e);
+    if ((long) readField(replicator, NEXT_INDEX_FIELD) > index) {
+      lock.unlock();
+      return;
     }
-  }
-
-  private static void invokeMethod(Object replicator, String methodName)
-      throws ReflectiveOperationException {
-    Method method = replicator.getClass().getDeclaredMethod(methodName);
-    method.setAccessible(true);
-    method.invoke(replicator);
+    // The library's own steps after a rejection. They are safe for any index: responses to
+    // earlier requests are ignored, and the follower checks the probe, which releases the lock.
+    invokeMethod(replicator, "resetInflights");
+    writeField(replicator, NEXT_INDEX_FIELD, index + 1);
+    invokeMethod(replicator, "sendProbeRequest");
   }
 }

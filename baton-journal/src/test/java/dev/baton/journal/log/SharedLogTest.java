@@ -278,7 +278,8 @@ class SharedLogTest {
       ShardLog log = sharedLog.getShardLog(shard);
       var entries = new ArrayList<String>();
       for (long index = log.getSnapshot().getIndex() + 1; index <= log.getLastIndex(); index++) {
-        entries.add(log.readPayload(index, log.findEntry(index)).toStringUtf8());
+        entries.add(
+            ByteString.copyFrom(log.readPayload(index, log.findEntry(index))).toStringUtf8());
       }
       states.add(
           new ShardState(log.getTerm(), log.getVotedFor(), log.getSnapshot().getIndex(), entries));
