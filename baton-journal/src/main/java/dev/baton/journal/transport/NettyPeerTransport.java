@@ -157,7 +157,7 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
     protected void initChannel(Channel channel) {
       TransportConfig.Tls tls = config.tls();
       if (tls != null) {
-        channel.pipeline().addLast(tls.serverContext().get().newHandler(channel.alloc()));
+        WriteSlicer.installTls(channel, tls.serverContext().get().newHandler(channel.alloc()));
       }
       channel.pipeline().addLast(new ReadTimeoutHandler(INBOUND_IDLE_TIMEOUT_SECONDS));
       Frame.installFraming(channel.pipeline());

@@ -198,9 +198,8 @@ final class OutboundConnection {
         if (tls != null) {
           var sslContext = tls.clientContext().get();
           String host = address.getHostString();
-          newChannel
-              .pipeline()
-              .addLast(sslContext.newHandler(newChannel.alloc(), host, address.getPort()));
+          WriteSlicer.installTls(
+              newChannel, sslContext.newHandler(newChannel.alloc(), host, address.getPort()));
         }
         Frame.installFraming(newChannel.pipeline());
         newChannel.pipeline().addLast(new ReplyHandler());
