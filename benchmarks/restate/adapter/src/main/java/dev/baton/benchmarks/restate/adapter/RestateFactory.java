@@ -7,6 +7,7 @@ import dev.baton.harness.cluster.SystemUnderTest;
 import dev.baton.harness.record.Recording;
 import dev.baton.harness.report.Report;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.List;
 
