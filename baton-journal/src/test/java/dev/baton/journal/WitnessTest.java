@@ -49,6 +49,32 @@ class WitnessTest extends ClusterTestBase {
   }
 
   @Test
+  void waitsForOnlyCurrentStateInsteadOfUsingOlderOne() throws IOException {
+    cluster.crashNode("b");
+    cluster.commitUntilLogIsTruncated();
+    cluster.crashNode("c");
+    // Node b answers the rejoin queries of c, but obtains none of the entries that it lacks.
+    cluster.network.setFilter(
+        (senderName, receiverName, _, serviceId) ->
+            (senderName.equals("b") || receiverName.equals("b"))
+                ? serviceId == RpcMethod.GET_POSITION.serviceId()
+                : serviceId != RpcMethod.OPEN_CHECKPOINT.serviceId());
+    cluster.startNode("b");
+    startWithEmptyDisk("c");
+
+    cluster.crashNode("a");
+    cluster.network.clearFilter();
+
+    awaitCondition().during(TestCluster.ELECTION_WINDOW).until(() -> !cluster.hasLeader());
+    for (String name : List.of("b", "c")) {
+      assertThat(cluster.getNode(name).readValues()).failsWithin(TIMEOUT);
+      assertThat(cluster.getNode(name).leaderTerms).isEmpty();
+    }
+    cluster.startNode("a");
+    cluster.assertNoLossOnAnyNode();
+  }
+
+  @Test
   void retainsEntriesUntilSecondStoreHoldsThem() throws IOException {
     restartWithEmptyDisk("c");
     cluster.assertNoLoss("b");

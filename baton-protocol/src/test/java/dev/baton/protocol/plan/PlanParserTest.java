@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.baton.protocol.InputBodies;
+import dev.baton.protocol.ProviderRequest;
+import dev.baton.protocol.StepDefinition;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -22,14 +25,20 @@ class PlanParserTest {
       strings = {"{\"a\": 19.90, \"b\":[1e3]}", "[]", "19.90", "7", "true", "null", "\"é\\n${x}\""})
   void preservesBodyBytes(String body) {
     for (String suffix : List.of("", " ", ",\"method\":\"PUT\"")) {
-      Plan plan =
-          parsePlan(
-              """
+      String input =
+          """
           {"steps":[{"name":"é","effect":{"provider":"card","path":"/c","body": %s%s}}]}
           """
-                  .formatted(body, suffix));
+              .formatted(body, suffix);
 
-      assertThat(plan.listRequests().getFirst().request().getBody().toStringUtf8()).isEqualTo(body);
+      ProviderRequest request = parsePlan(input).listRequests().getFirst().request();
+
+      assertThat(request.getBody().toStringUtf8()).isEqualTo(body);
+      StepDefinition journaled =
+          StepDefinition.newBuilder().setRequest(request.toBuilder().clearBody()).build();
+      StepDefinition restored =
+          InputBodies.restoreBody(journaled, () -> ByteString.copyFromUtf8(input));
+      assertThat(restored.getRequest().getBody().toStringUtf8()).isEqualTo(body);
     }
   }
 
