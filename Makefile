@@ -1,9 +1,9 @@
-.PHONY: test test-faults test-faults-short test-examples install-sdk format dist clean
+.PHONY: test test-faults test-faults-short test-examples compile-benchmarks install-sdk format dist clean
 
 # Starts from a clean tree, because the linter only sees the files that are compiled.
 test: clean
 	bin/maven --activate-profiles lint spotless:check verify
-	$(MAKE) test-examples
+	$(MAKE) test-examples compile-benchmarks
 	$(MAKE) test-faults-short
 
 # Exit code 3 means that nothing failed, but that the machine has no namespaces for some scenarios.
@@ -21,6 +21,13 @@ test-examples: install-sdk
 	bin/maven --quiet --file examples/booking test
 	examples/extract-tutorial
 	bin/maven --quiet --file target/tutorial test
+
+# The benchmarks are outside the Maven build, so an API change would break them unnoticed.
+compile-benchmarks:
+	bin/baton --version
+	find benchmarks/features/src benchmarks/restate/adapter/src -name '*.java' \
+		-exec "$$(bin/find-jdk)/bin/javac" -proc:none -cp 'baton-cli/target/lib/*' \
+		-sourcepath baton-testkit/src/main/java -d target/benchmarks {} +
 
 install-sdk:
 	bin/maven --quiet --projects baton-testkit --also-make -Dmaven.test.skip install
