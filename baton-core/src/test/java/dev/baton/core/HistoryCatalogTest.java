@@ -1,5 +1,6 @@
 package dev.baton.core;
 
+import static dev.baton.core.RecordingGateway.PLAIN;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_NO_QUORUM;
 import static dev.baton.protocol.TaskState.TASK_STATE_COMPLETED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +10,9 @@ import dev.baton.core.port.Mutation;
 import dev.baton.core.state.HistoryCatalog;
 import dev.baton.core.state.HistoryCatalog.FinishedHistory;
 import dev.baton.core.state.StateKeys;
+import dev.baton.protocol.AttemptStatus;
+import dev.baton.protocol.Command;
+import dev.baton.protocol.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -48,6 +52,36 @@ class HistoryCatalogTest extends ShardFixture {
     writeEvent(StateKeys.encodeEventKey(4, 0), new byte[0]); // A task that is yet to start.
 
     assertThat(listExpiredEventKeys()).containsExactly(expiredKey);
+  }
+
+  @Test
+  void findsFinishedTaskWhoseConflictWasAcknowledged() {
+    RecordingGateway.Call call = startEffect(PLAIN);
+    executeCommand(buildResolution(Outcome.OUTCOME_NOT_APPLIED));
+    changeState(TASK_ID, 1, TASK_STATE_COMPLETED);
+    assertThat(listConflictedInstances()).isEmpty();
+
+    call.completeWith(AttemptStatus.ATTEMPT_STATUS_SUCCEEDED);
+    settle();
+    Command.Builder acknowledgement = buildResolution(Outcome.OUTCOME_UNSPECIFIED);
+    acknowledgement.getResolveEffectBuilder().setAcknowledgeConflict(true);
+    executeCommand(acknowledgement);
+
+    assertThat(listConflictedInstances()).containsExactly(1L);
+  }
+
+  private List<Long> listConflictedInstances() {
+    shard.saveState();
+    List<Long> instances = new ArrayList<>();
+    store.scan(
+        Keyspace.INDEX,
+        new byte[0],
+        new byte[] {(byte) 0xff},
+        (key, value) -> {
+          HistoryCatalog.findConflictedInstance(key, value).ifPresent(instances::add);
+          return true;
+        });
+    return instances;
   }
 
   private void finishTask(String taskId) {

@@ -42,6 +42,26 @@ class HistoryBackfillTest extends ClusterTestBase {
   }
 
   @Test
+  void copiesConflictOfTaskThatFinishedBeforeOutage() throws IOException {
+    cluster.commitValues(TaskSequence.LIVE_TASK_COUNT + 10);
+    cluster.commitUntilLogIsTruncated();
+    cluster.crashNode("c");
+    cluster.commitValues(5);
+    assertThat(cluster.awaitLeader().proposeEntry(TestNode.createConflictEntry()))
+        .succeedsWithin(TIMEOUT);
+    cluster.commitUntilLogIsTruncated();
+    long expectedEventCount = cluster.awaitLeader().countStoredEvents();
+
+    cluster.startNode("c");
+
+    cluster.assertNoLoss("c");
+    awaitCondition()
+        .untilAsserted(
+            () ->
+                assertThat(cluster.getNode("c").countStoredEvents()).isEqualTo(expectedEventCount));
+  }
+
+  @Test
   void deletesHistoriesThatExpiredDuringOutage() throws IOException {
     cluster.crashNode("c");
     cluster.commitUntilLogIsTruncated();

@@ -10,6 +10,7 @@ import dev.baton.core.port.Mutation;
 import dev.baton.core.port.StateReader;
 import dev.baton.core.state.StateKeys;
 import dev.baton.protocol.ArchivedTask;
+import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.ShardRecord;
 import java.nio.ByteBuffer;
@@ -59,6 +60,23 @@ final class TaskSequence {
               taskId.getBytes(UTF_8)));
     }
     return mutations;
+  }
+
+  /** Appends a conflict to the history of the first task, which must have finished. */
+  static List<Mutation> appendConflict() {
+    var event = HistoryEvent.newBuilder();
+    event.getEffectConflictedBuilder().setStepIndex(0);
+    var task = ArchivedTask.newBuilder();
+    task.getHeaderBuilder().setInstance(1);
+    task.getProgressBuilder().setEventCount(2).setConflictCount(1);
+    return List.of(
+        new Mutation(
+            Keyspace.INDEX,
+            StateKeys.encodeSavedOutcomeKey(1, 0),
+            EffectSummary.newBuilder().setReason("late_success").build().toByteArray()),
+        new Mutation(Keyspace.HISTORY, StateKeys.encodeEventKey(1, 1), event.build().toByteArray()),
+        new Mutation(
+            Keyspace.INDEX, StateKeys.encodeArchiveKey("task-1"), task.build().toByteArray()));
   }
 
   static List<Mutation> expireFinishedTasks(StateReader store) {

@@ -10,6 +10,7 @@ import dev.baton.journal.transport.PeerTransport;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.ExpireTasks;
 import dev.baton.protocol.LogEntry;
+import dev.baton.protocol.ResolveEffect;
 import dev.baton.protocol.StartTask;
 import java.io.IOException;
 import java.util.HashMap;
@@ -66,6 +67,12 @@ final class TestNode implements ReplicaListener, AutoCloseable {
         .build();
   }
 
+  static LogEntry createConflictEntry() {
+    return LogEntry.newBuilder()
+        .addCommands(Command.newBuilder().setResolveEffect(ResolveEffect.getDefaultInstance()))
+        .build();
+  }
+
   boolean isLeader() {
     return leaderTerm != 0;
   }
@@ -116,7 +123,9 @@ final class TestNode implements ReplicaListener, AutoCloseable {
         index,
         entry.getCommands(0).hasStartTask()
             ? TaskSequence.appendValue(store, entry.getSequence())
-            : TaskSequence.expireFinishedTasks(store));
+            : entry.getCommands(0).hasResolveEffect()
+                ? TaskSequence.appendConflict()
+                : TaskSequence.expireFinishedTasks(store));
     CompletableFuture<LogEntry> commit = proposals.remove(entry.getSequence());
     if (commit != null) {
       commit.complete(entry);

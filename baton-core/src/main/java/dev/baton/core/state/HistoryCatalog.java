@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.StateReader;
+import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.ShardRecord;
 import java.nio.ByteBuffer;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -37,6 +39,17 @@ public final class HistoryCatalog {
           }
         });
     return instances.build().toArray();
+  }
+
+  /**
+   * Returns the task instance if a record of {@link Keyspace#INDEX} shows that it has had a
+   * conflict. A conflict extends a finished history without moving its cursor.
+   */
+  public static OptionalLong findConflictedInstance(byte[] key, byte[] value) {
+    return StateKeys.isSavedOutcomeKey(key)
+            && !StoredValues.parseValue(EffectSummary.parser(), value).getReason().isEmpty()
+        ? OptionalLong.of(ByteBuffer.wrap(key).getLong(1))
+        : OptionalLong.empty();
   }
 
   /** Passes to {@code visitor} the keys of the events whose expiry this replica has missed. */

@@ -120,6 +120,10 @@ public final class StateKeys {
     return encodeNumberedKey(ATTACHMENT, instance, SAVED_OUTCOME_PART, stepIndex);
   }
 
+  static boolean isSavedOutcomeKey(byte[] indexKey) {
+    return indexKey[0] == ATTACHMENT && indexKey[TASK_PART_OFFSET] == SAVED_OUTCOME_PART;
+  }
+
   public static byte[] encodeProvisionalDeclineKey(OpenStep step) {
     return encodeNumberedKey(
         ATTACHMENT, step.getTask().getInstance(), PROVISIONAL_DECLINE_PART, step.getIndex());

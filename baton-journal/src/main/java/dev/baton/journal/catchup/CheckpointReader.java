@@ -14,7 +14,10 @@ import java.util.Deque;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 
-/** Reads a checkpoint in chunks: a view of the store without the histories of finished tasks. */
+/**
+ * Reads a checkpoint in chunks: a view of the store without the histories of finished tasks, unless
+ * they have had a conflict.
+ */
 final class CheckpointReader implements AutoCloseable {
   private static final int CHUNK_BYTES = 512 << 10;
 
@@ -26,9 +29,7 @@ final class CheckpointReader implements AutoCloseable {
 
   CheckpointReader(StoreView view) {
     this.view = view;
-    LongStream.of(HistoryCatalog.listLiveInstances(view))
-        .mapToObj(KeyRange::forHistory)
-        .forEach(remainingRanges::add);
+    LongStream.of(HistoryCatalog.listLiveInstances(view)).forEach(this::includeHistory);
   }
 
   Duration getIdleDuration() {
@@ -53,6 +54,9 @@ final class CheckpointReader implements AutoCloseable {
           range.fromKey().toByteArray(),
           range.toKey().toByteArray(),
           (key, value) -> {
+            if (keyspace == Keyspace.INDEX) {
+              HistoryCatalog.findConflictedInstance(key, value).ifPresent(this::includeHistory);
+            }
             chunk
                 .addKeys(UnsafeByteOperations.unsafeWrap(key))
                 .addValues(UnsafeByteOperations.unsafeWrap(value));
@@ -69,5 +73,12 @@ final class CheckpointReader implements AutoCloseable {
   @Override
   public void close() {
     view.close();
+  }
+
+  private void includeHistory(long instance) {
+    KeyRange range = KeyRange.forHistory(instance);
+    if (!range.equals(remainingRanges.peekLast())) {
+      remainingRanges.add(range);
+    }
   }
 }
