@@ -63,3 +63,19 @@ One thread imported 3 million index records of 61 bytes in 5 to 8 s on a shared 
 
 All shards count the same shared log, so at peak all 24 flushed at the same instant. That was suspected of stalls of 4 to 6 s, which had another cause, and the gain of this change is unmeasured.
 Each shard's intervals now have their own offset. The log then holds two intervals all the time, where it held between one and two.
+
+## Work that the senders wasted
+
+At peak, a returning server took CPU time from the two that carried the load. These causes were found in the library's source. Their gain at peak is unmeasured.
+
+| Waste | Change | In a test without the change |
+|---|---|---|
+| A follower with 40 MiB of unapplied entries refuses entries but accepts probes. So the leader read and sent a full window after each pause of 100 ms. | The follower refuses the probe too. | 12.6 MB arrived in about 15 requests, all to be refused (`ReplicationTest`) |
+| The library never moves a replicator forward. It sent the log of the whole outage to a replica that had rejoined at a later snapshot. | The follower reports its snapshot, and the leader skips to it. | All 495 KB of the missed entries arrived (`WitnessTest`) |
+| Each entry that was read from the log was copied once more. | The read buffer is passed on. | |
+| Four downloads could occupy four cores of one sender, and history reads filled its block cache. | One reader for every eight processors, through a view | |
+
+## Conflicts of tasks that finished earlier
+
+A conflict extends a finished history without changing its finish time, so the backfill missed one that was recorded during the replica's outage. That replica could never read the task.
+A checkpoint now carries the history of every task that has had a conflict. The sender finds those in the index records that it sends anyway.

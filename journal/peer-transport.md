@@ -45,3 +45,26 @@ A relay is used only after the target has answered a probe through it, so a dead
 
 Two transports in one process on loopback, without TLS, carried 3,000 requests/s of 20 KB (60 MB/s) at 105, 65 and 56 µs of CPU a request for both ends, in three
 consecutive 4 s runs from a cold start. Requests of 100 bytes then cost 36 µs. The machine had two shared cores, so these are orders of magnitude.
+
+## Elections during a burst of large entries
+
+With TLS and only the first compiler tier, a task with 28 parallel replies of 2 MiB caused elections that did not end. The logs showed control connections without input for 1.5 and 5 s.
+Lanes have their own connections but share event loops, and Netty's TLS handler encrypts a connection's whole queue, up to 32 MiB, in one flush. Each new leader then sent the entries again.
+
+- **Rejected by reasoning: an event loop for the control lane.** The replication connections would still time out behind one another and resend, and it adds wake-ups on small machines.
+- **Chosen: encrypt and decrypt at most 128 KiB of a connection between two polls** (`WriteSlicer`). Connections without TLS are unchanged.
+
+These are all runs of `benchmarks/features/run --groups replay --shapes 28x2097152 --repeats 1` with `-XX:TieredStopAtLevel=1 -XX:+UseSerialGC`, in order. They shared two cores with other work,
+and were stopped after 130 s.
+
+| Slices | Load average | Result | New terms after the start, handovers included |
+|---|---|---|---|
+| No | 7 to 10 | Timed out | 249 |
+| Yes | 17 to 33 | Timed out | 91 |
+| Yes | 0 to 4 | Finished in 78 s, with a replay of 5.5 s | Not counted |
+| No | 4 to 6 | Timed out | 259 |
+| Yes | 8 to 10 | Timed out | 179, in bursts |
+| Yes | 4 to 5 | Finished in 82 s, with a replay of 5.8 s | 20, of which 12 were handovers |
+
+In the last run one server lost its eight shards during a garbage collection of 933 ms. The bursts of the run before it also moved all shards of one server at a time,
+which suggests the same cause, but that run had no safepoint log.

@@ -108,7 +108,7 @@ Each ran on two cores at `7052516`.
 
 | Finding | Evidence |
 |---|---|
-| On CPU-starved servers, 28 parallel replies of 2 MiB start elections that do not end. | The first failed run had 789 elections in under four minutes, and terms up to 56. In the second, peer I/O was the busiest thread of each server. The likely cause is TLS without AES intrinsics, with each new leader sending the large entries again. That is unconfirmed, and no earlier commit was compared. |
+| On CPU-starved servers, 28 parallel replies of 2 MiB start elections that do not end. | The first failed run had 789 elections in under four minutes, and terms up to 56. In the second, peer I/O was the busiest thread of each server. The likely cause is TLS without AES intrinsics, with each new leader sending the large entries again. [peer-transport.md](peer-transport.md) has the cause that was found later, and the runs since. |
 | `e1c24f8` changed the log's checksum without a new format version. An older data directory is accepted, although its log no longer passes the checksums. No such format was released. | With the earlier fixture, the servers start and `DataFixtureTest` fails with `NO_QUORUM`. The loss of the log follows from the code. |
 | A bulk resolution can get 429 after its outcomes were saved, because a reply over 8 KiB needs buffer memory. P5 now says so. | A temporary test with a budget of 8 KiB got 429 after one command had been submitted. |
 

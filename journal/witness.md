@@ -41,3 +41,18 @@ The price is disk space: the log grows for as long as one replica is down and an
 
 The target of a move receives no entries until it is a voter, so its log would be useless after a long download. It therefore becomes a voter first. The source keeps its store,
 and serves it, until the target has its state. A dead source has nothing to keep, so that move ends at once and the server's other shards do not wait.
+
+## Measurement
+
+One shard, three journals in one process with an in-memory network, on 2 shared cores. Index records have 130 bytes. Each cell is the range of three starts with an empty disk.
+
+| Index records | Votes after, at commit 8239217 | Votes after, as a witness | Serves reads after |
+|---|---|---|---|
+| 1,000 | 95 to 155 ms | 90 to 144 ms | 0.19 to 0.25 s |
+| 1,000,000 | 1.8 to 3.4 s | 29 to 56 ms | 1.1 to 1.8 s |
+| 5,000,000 | 7.6 to 12.5 s | 47 to 53 ms | 7.9 to 8.4 s |
+
+The first row ran in a cold JVM. No run had an index of the full size, or timed a takeover through a witness.
+
+The simulation has witnesses that skip entries, win elections, hand over and replay. Its log is never truncated, so only `WitnessTest` covers the rules for releasing entries.
+The first and third rule above, and the retention of entries during a download, were each removed, and the corresponding test failed.
