@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -32,13 +33,25 @@ public final class InitialMembership {
     Iterable<String> leaderNames =
         Iterables.limit(Iterables.cycle(interleaveRegions(regions, nodes.size())), shardCount);
     Multiset<String> replicaCounts = HashMultiset.create(leaderNames);
+    // By region: the shards that each other server could lead after its loss. Without this
+    // tie-break,
+    // followers can alternate so that only half of the survivors can take over.
+    Map<List<String>, Multiset<String>> takeoverCountsByRegion = new HashMap<>();
     for (String leaderName : leaderNames) {
+      Multiset<String> takeoverCounts =
+          takeoverCountsByRegion.computeIfAbsent(
+              Iterables.find(regions, names -> names.contains(leaderName)),
+              _ -> HashMultiset.create(leaderNames));
       ShardAssignment.Builder assignment = proposal.addShardsBuilder().addReplicaNames(leaderName);
       for (List<String> regionNodeNames : regions) {
         if (!regionNodeNames.contains(leaderName)) {
           String name =
-              Collections.min(regionNodeNames, Comparator.comparingInt(replicaCounts::count));
+              Collections.min(
+                  regionNodeNames,
+                  Comparator.comparingInt(replicaCounts::count)
+                      .thenComparingInt(takeoverCounts::count));
           replicaCounts.add(name);
+          takeoverCounts.add(name);
           assignment.addReplicaNames(name);
         }
       }

@@ -33,6 +33,31 @@ class InitialMembershipTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"2,24", "4,24", "10,60"})
+  void spreadsFollowersOfEachRegionOverAllOtherServers(int serverCount, int shardCount) {
+    var placement =
+        new Placement(
+            InitialMembership.createProposal(
+                TestNodes.createNodes(serverCount, serverCount, serverCount), shardCount));
+
+    for (String region : placement.listActiveRegions()) {
+      assertEven(
+          placement.listActiveNames().stream()
+              .filter(name -> !placement.getRegion(name).equals(region))
+              .mapToInt(
+                  name ->
+                      (int)
+                          placement.listShards(name).stream()
+                              .filter(
+                                  shard ->
+                                      placement
+                                          .getRegion(placement.getPreferredLeader(shard))
+                                          .equals(region))
+                              .count()));
+    }
+  }
+
   @Test
   void ignoresOrderOfNodes() {
     var placement =
