@@ -1,4 +1,4 @@
-# The cost of 30 servers and 300 workers with almost no load. It needs 32 cores and 64 GiB of memory.
+# The cost of 30 servers and 300 workers with almost no load. Run it with `baton distributed-test`.
 extends: base/small.yaml
 warm_up: 90s
 duration: 60s
