@@ -159,9 +159,12 @@ final class HandoverPlanner {
             && leaderCount > getLeaderCount(successorName) + 1
             // The skew that a move causes ends with the move.
             && placement.get().listMovingShards().isEmpty();
-    return (isToPreferredLeader(handover) || reducesSkew)
-        && isHealthy(successorName)
-        && hasWorkers(successorName);
+    // During an outage the survivors have no capacity to spare for an exchange of shards.
+    boolean isReturnDue =
+        isToPreferredLeader(handover)
+            && (leaderCount > getLeaderCount(successorName)
+                || trackers.keySet().stream().allMatch(this::isHealthy));
+    return (isReturnDue || reducesSkew) && isHealthy(successorName) && hasWorkers(successorName);
   }
 
   /** Returns whether the shard's preferred leader is elsewhere and only has to become stable. */

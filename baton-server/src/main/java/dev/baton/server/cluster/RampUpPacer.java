@@ -37,7 +37,11 @@ final class RampUpPacer {
     Stage stage = requireNonNull(stages.get(successorName));
     long callsPerShard =
         source.getCallCounters().getOpenCallCount() / Math.max(1, source.getLeaderTermsCount());
-    long delayNanos = callsPerShard * DELAY_NANOS_PER_OPEN_CALL / Math.max(1, stage.leaderCount());
+    long delayNanos =
+        Math.round(
+            callsPerShard
+                * DELAY_NANOS_PER_OPEN_CALL
+                / Math.sqrt(Math.max(1, stage.leaderCount())));
     return nowNanos - stage.startNanos()
         >= (stage.leaderCount() == 0 ? 0 : delayNanos) + delayNanos * sourceRank / 4;
   }

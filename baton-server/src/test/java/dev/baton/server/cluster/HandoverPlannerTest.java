@@ -207,6 +207,17 @@ class HandoverPlannerTest {
   }
 
   @Test
+  void exchangesNoShardsBetweenBalancedSurvivors() {
+    startCluster(1, "a");
+    liveNodes.remove("c1");
+    Collections.fill(leaderNames.subList(0, SHARD_COUNT / 2), "b1");
+
+    runForSeconds(60);
+
+    assertThat(handoverCount).isZero();
+  }
+
+  @Test
   void skipsLaggingFollower() {
     startCluster(1, "a");
     laggingNodeNames.add("b1");
