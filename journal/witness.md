@@ -54,5 +54,13 @@ One shard, three journals in one process with an in-memory network, on 2 shared 
 
 The first row ran in a cold JVM. No run had an index of the full size, or timed a takeover through a witness.
 
+Three scenarios ran once each at commit 90e287f, on 2 cores that other work also used, with load averages of 11 to 43. **All three failed on time limits**, and no earlier commit was compared.
+
+| Scenario | Failure | Observed |
+|---|---|---|
+| `empty-disk` | Calls were late until 24 s after the return (limit 10 s) | No violation. All 24 shards voted 4 s after the server had started, and had their state 7 s later. The crash of another region was then survived. |
+| `replace-server` | Takeovers of 14 to 34 s, the first before any move | No violation. All 12 replicas were rebuilt. |
+| `grow-and-shrink` | The moves had not ended with the load, so no record was checked | 66 moves ended. The cluster had refused 6,101 starts before the first. |
+
 The simulation has witnesses that skip entries, win elections, hand over and replay. Its log is never truncated, so only `WitnessTest` covers the rules for releasing entries.
 The first and third rule above, and the retention of entries during a download, were each removed, and the corresponding test failed.
