@@ -52,6 +52,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
   private final StoreResources resources;
   private final Consumer<StoreException> failureHandler;
   private final RocksDB database;
+  private final BlobCollectionPolicy blobCollection = new BlobCollectionPolicy();
   private final List<ColumnFamilyHandle> handles = new ArrayList<>();
   private final Map<Keyspace, ColumnFamilyHandle> handlesByKeyspace = new EnumMap<>(Keyspace.class);
   // Use of a closed native handle crashes the process, so closing excludes every operation.
@@ -196,6 +197,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
           try (var options = new FlushOptions().setWaitForFlush(true)) {
             database.flush(options, handles);
           }
+          blobCollection.updateOptions(database, getHandle(Keyspace.HISTORY));
         });
   }
 

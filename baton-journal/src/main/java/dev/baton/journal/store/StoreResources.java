@@ -144,7 +144,6 @@ public final class StoreResources implements Closeable {
           createFamilyOptions(createTableConfig())
               .setEnableBlobFiles(true)
               .setMinBlobSize(MIN_BLOB_BYTES)
-              .setEnableBlobGarbageCollection(true)
               .setBlobGarbageCollectionAgeCutoff(0.05);
     };
   }
