@@ -102,7 +102,7 @@ final class HandoverPlanner {
       filter =
           handover ->
               improvesBalance(handover, leaderShards.size())
-                  && requireNonNull(trackers.get(handover.successorName())).isStable(nowNanos)
+                  && acceptsShards(handover.successorName(), nowNanos)
                   && !wouldMoveAgain(handover)
                   && isRampUpDue(handover, nowNanos);
     } else {
@@ -131,9 +131,10 @@ final class HandoverPlanner {
             .toList();
     trackers.keySet().retainAll(peerNames);
     for (String name : peerNames) {
-      StabilityTracker tracker = trackers.computeIfAbsent(name, _ -> new StabilityTracker());
-      tracker.recordHealth(isHealthy(name), nowNanos);
-      rampUp.recordStatus(name, statuses.apply(name), tracker.isStable(nowNanos), nowNanos);
+      trackers
+          .computeIfAbsent(name, _ -> new StabilityTracker())
+          .recordHealth(isHealthy(name), nowNanos);
+      rampUp.recordStatus(name, statuses.apply(name), acceptsShards(name, nowNanos), nowNanos);
     }
   }
 
@@ -174,6 +175,13 @@ final class HandoverPlanner {
         && isHealthy(preferredName)
         && hasWorkers(preferredName)
         && isFollowerCurrent.test(handover.shard(), preferredName);
+  }
+
+  private boolean acceptsShards(String name, long nowNanos) {
+    return requireNonNull(trackers.get(name)).isStable(nowNanos)
+        || (isHealthy(name)
+            && getLeaderCount(name) == 0
+            && RampUpPacer.needsWarmUp(statuses.apply(nodeName), statuses.apply(name)));
   }
 
   private boolean isRampUpDue(Handover handover, long nowNanos) {

@@ -14,11 +14,21 @@ import java.util.Map;
  */
 final class RampUpPacer {
   private static final long DELAY_NANOS_PER_OPEN_CALL = MILLISECONDS.toNanos(6);
+  private static final int HIGH_LOAD_OPEN_CALLS_PER_SHARD = 200;
 
   /** Since when a stable server has led {@code leaderCount} shards. */
   private record Stage(int leaderCount, long startNanos) {}
 
   private final Map<String, Stage> stages = new HashMap<>();
+
+  /**
+   * Returns whether {@code successor} gets one shard before it is stable. It has run no call yet,
+   * and another failure would give it half of a high load at once.
+   */
+  static boolean needsWarmUp(NodeStatus source, NodeStatus successor) {
+    return successor.getCallCounters().getCallCount() == 0
+        && countOpenCallsPerShard(source) >= HIGH_LOAD_OPEN_CALLS_PER_SHARD;
+  }
 
   void recordStatus(String name, NodeStatus status, boolean isStable, long nowNanos) {
     Stage stage = stages.get(name);
@@ -35,14 +45,17 @@ final class RampUpPacer {
    */
   boolean allowsHandover(NodeStatus source, int sourceRank, String successorName, long nowNanos) {
     Stage stage = requireNonNull(stages.get(successorName));
-    long callsPerShard =
-        source.getCallCounters().getOpenCallCount() / Math.max(1, source.getLeaderTermsCount());
+
     long delayNanos =
         Math.round(
-            callsPerShard
+            countOpenCallsPerShard(source)
                 * DELAY_NANOS_PER_OPEN_CALL
                 / Math.sqrt(Math.max(1, stage.leaderCount())));
     return nowNanos - stage.startNanos()
         >= (stage.leaderCount() == 0 ? 0 : delayNanos) + delayNanos * sourceRank / 4;
+  }
+
+  private static long countOpenCallsPerShard(NodeStatus status) {
+    return status.getCallCounters().getOpenCallCount() / Math.max(1, status.getLeaderTermsCount());
   }
 }

@@ -200,7 +200,9 @@ class HandoverPlannerTest {
     liveNodes.values().forEach(status -> status.getCallCountersBuilder().setOpenCallCount(15_000));
     liveNodes.get("c1").setReady(true);
 
-    runForSeconds(12);
+    runForSeconds(1);
+    assertThat(listShards("c1")).hasSize(1);
+    runForSeconds(11);
     assertThat(listShards("c1")).hasSize(1);
     runForSeconds(35);
     assertThat(listLeaderCounts()).containsOnly(8);
