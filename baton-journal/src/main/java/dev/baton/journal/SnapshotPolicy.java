@@ -29,6 +29,11 @@ record SnapshotPolicy(long intervalBytes, int shardCount, long syncedPosition) {
         || hasCompletedInterval(log.getShard(), lastIndex, entryCount, INTERVAL_ENTRY_COUNT);
   }
 
+  /** Returns whether an ordinary interval has passed since the log ended at {@code position}. */
+  boolean isFlushDue(int shard, long position) {
+    return hasCompletedInterval(shard, syncedPosition, syncedPosition - position, intervalBytes);
+  }
+
   /**
    * Returns whether a counter at {@code position}, which has grown by {@code growth} since the last
    * snapshot, has passed the end of another interval. Each shard's intervals have their own offset,

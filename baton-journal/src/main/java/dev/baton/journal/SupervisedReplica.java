@@ -52,6 +52,7 @@ final class SupervisedReplica implements Replica, ReplicaStatus {
   private volatile CompletableFuture<Throwable> stopReason = new CompletableFuture<>();
   private volatile @Nullable RaftNode runningNode;
   private volatile boolean hasRecentHistories;
+  private long lastFlushPosition;
 
   SupervisedReplica(
       ReplicaContext context,
@@ -115,6 +116,14 @@ final class SupervisedReplica implements Replica, ReplicaStatus {
     retention.releaseEntries(findStateIndex().orElse(0));
     if (policy.isSnapshotDue(context.log(), node.getLastAppliedIndex(), hasLaggingPeer())) {
       var _ = node.saveSnapshot();
+      lastFlushPosition = policy.syncedPosition();
+    } else if (hasLaggingPeer()
+        && node.hasState()
+        && policy.isFlushDue(context.getShard(), lastFlushPosition)) {
+      // Snapshots are rare while a peer lags, and only flushes lead to the removal of expired
+      // payloads.
+      lastFlushPosition = policy.syncedPosition();
+      storeDirectory.getStore().startFlush();
     }
   }
 
