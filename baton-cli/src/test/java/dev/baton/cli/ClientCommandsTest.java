@@ -102,6 +102,19 @@ class ClientCommandsTest {
   }
 
   @Test
+  void textStatusFetchesPayloadsOnlyForACompletedTask() {
+    addReply(200, "{'state':'running'}");
+    addReply(200, "{'state':'completed'}");
+    addReply(200, "{'state':'completed','result':'ticket-7'}");
+
+    assertThat(runClient("task status a").output()).contains("running");
+    assertThat(runClient("task status b").output()).contains("ticket-7");
+    assertThat(requests)
+        .map(request -> request.contains("include_payloads=false"))
+        .containsExactly(true, true, false);
+  }
+
+  @Test
   void waitFailsUnlessTheTaskCompletes() {
     List.of("running", "failed", "failed")
         .forEach(state -> addReply(200, "{'state':'" + state + "'}"));

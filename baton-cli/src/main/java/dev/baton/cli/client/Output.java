@@ -6,19 +6,30 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
+import com.google.common.escape.CharEscaper;
+import com.google.common.escape.Escaper;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Prints API documents as JSON, or as text for a terminal. */
 public final class Output {
   private static final int COLUMN_GAP = 2;
 
   /** Control characters, and those that reorder bidirectional text. */
-  private static final Pattern UNSAFE_CHARACTER =
-      Pattern.compile("[\\p{Cc}\\x{202A}-\\x{202E}\\x{2066}-\\x{2069}]");
+  private static final Escaper UNSAFE_CHARACTER_ESCAPER =
+      new CharEscaper() {
+        @Override
+        protected char @Nullable [] escape(char character) {
+          boolean isUnsafe =
+              Character.isISOControl(character)
+                  || (character >= 0x202A && character <= 0x202E)
+                  || (character >= 0x2066 && character <= 0x2069);
+          return isUnsafe ? "\\u%04x".formatted((int) character).toCharArray() : null;
+        }
+      };
 
   private final PrintWriter standardOutput;
   private final PrintWriter errorOutput;
@@ -32,10 +43,11 @@ public final class Output {
 
   /** Keeps users' text from being interpreted by the terminal. */
   public static String escapeText(String text) {
-    return UNSAFE_CHARACTER
-        .matcher(text)
-        .replaceAll(
-            match -> Matcher.quoteReplacement("\\u%04x".formatted((int) match.group().charAt(0))));
+    return UNSAFE_CHARACTER_ESCAPER.escape(text);
+  }
+
+  boolean printsJson() {
+    return printsJson;
   }
 
   /** Prints {@code document} on one line under --json, and otherwise calls {@code printText}. */
@@ -113,8 +125,9 @@ public final class Output {
         event
             .propertyStream()
             .filter(field -> !leadingNames.contains(field.getKey()))
-            .filter(field -> !formatValue(field.getValue()).isEmpty())
-            .map(field -> field.getKey() + "=" + formatValue(field.getValue()))
+            .map(field -> Map.entry(field.getKey(), formatValue(field.getValue())))
+            .filter(field -> !field.getValue().isEmpty())
+            .map(field -> field.getKey() + "=" + field.getValue())
             .collect(joining(" "));
     printLine(
         "%3d  %-24s  %-17s  %s"

@@ -1,6 +1,7 @@
 package dev.baton.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,7 +69,7 @@ public final class TaskCommand {
   void showStatus(@Mixin ClientOptions options, @Parameters(paramLabel = "ID") String id)
       throws InterruptedException {
     try (ApiClient client = options.openClient()) {
-      printStatus(options.createOutput(), client.getJson(ApiPath.of("/v1/tasks/{id}", id)));
+      printStatus(options.createOutput(), client, id);
     }
   }
 
@@ -77,15 +78,12 @@ public final class TaskCommand {
       description = "Waits until a task finishes or needs an operator. Exits 0 if it completed.")
   int waitForTask(@Mixin ClientOptions options, @Parameters(paramLabel = "ID") String id)
       throws InterruptedException {
-    ApiPath path = ApiPath.of("/v1/tasks/{id}", id);
-    ApiPath pollPath = path.withQuery("include_payloads", false);
+    ApiPath pollPath = ApiPath.of("/v1/tasks/{id}", id).withQuery("include_payloads", false);
     try (ApiClient client = options.openClient()) {
       while (ACTIVE_STATES.contains(client.getJson(pollPath).path("state").asText())) {
         Thread.sleep(POLL_INTERVAL);
       }
-      JsonNode status = client.getJson(path);
-      printStatus(options.createOutput(), status);
-      return status.path("state").asText().equals("completed")
+      return printStatus(options.createOutput(), client, id).equals("completed")
           ? ExitCodes.SUCCESS
           : ExitCodes.FAILURE;
     }
@@ -223,12 +221,21 @@ public final class TaskCommand {
         "Saved the request to %s task %s".formatted(action, id));
   }
 
-  private static void printStatus(Output output, JsonNode status) {
+  /** Returns the task's state. The text format shows no payload but a completed task's result. */
+  @CanIgnoreReturnValue
+  private static String printStatus(Output output, ApiClient client, String id)
+      throws InterruptedException {
+    ApiPath path = ApiPath.of("/v1/tasks/{id}", id);
+    JsonNode firstReply = client.getJson(path.withQuery("include_payloads", output.printsJson()));
+    String state = firstReply.path("state").asText();
+    JsonNode status =
+        !output.printsJson() && state.equals("completed") ? client.getJson(path) : firstReply;
     output.printDocument(
         status,
         () -> {
           output.printFields(status, STATUS_FIELDS);
           output.printSection(status.path("steps"), STEP_COLUMNS);
         });
+    return state;
   }
 }
