@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.baton.harness.check.FaultEvent;
 import dev.baton.harness.check.FaultImpact;
 import dev.baton.harness.network.HostId;
+import dev.baton.harness.network.Topology;
 import dev.baton.harness.system.Polling;
 import java.io.IOException;
 import java.time.Duration;
@@ -71,6 +72,29 @@ public record FaultExecution(
     return createEvents(injectionStartNanos, injectedNanos, healNanos);
   }
 
+  /**
+   * Runs a drawn fault on time, in the first region from the drawn one on that meets its {@code
+   * after_metric}. A delay would make it overlap the next drawn fault.
+   */
+  public List<FaultEvent> runInEligibleRegion() throws IOException, InterruptedException {
+    sleepUntil(startNanos + fault.at().toNanos());
+    for (int offset = 0; offset < Topology.REGIONS.size(); offset++) {
+      var rotated =
+          new FaultContext(
+              context.cluster(), context.load(), context.target(), context.regionOffset() + offset);
+      var candidate = new FaultExecution(fault, rotated, startNanos, endNanos, listener);
+      if (fault.afterMetric() == null || candidate.hasReached(fault.afterMetric())) {
+        return candidate.call();
+      }
+    }
+    return call();
+  }
+
+  private boolean hasReached(ScheduledFault.MetricThreshold threshold) throws InterruptedException {
+    return context.cluster().sumMetric(context.listTargetHosts(), threshold.series())
+        >= threshold.atLeast();
+  }
+
   private List<FaultEvent> createEvents(
       long injectionStartNanos, long injectedNanos, long healNanos) {
     Set<String> regions =
@@ -103,12 +127,9 @@ public record FaultExecution(
   }
 
   private void awaitMetric(ScheduledFault.MetricThreshold threshold) throws InterruptedException {
-    Polling.Condition isReached =
-        () ->
-            context.cluster().sumMetric(context.listTargetHosts(), threshold.series())
-                >= threshold.atLeast();
+
     checkState(
-        Polling.waitUntil(METRIC_POLL_INTERVAL, endNanos, isReached),
+        Polling.waitUntil(METRIC_POLL_INTERVAL, endNanos, () -> hasReached(threshold)),
         "The %s was not injected: %s stayed below %s",
         describeFault(),
         threshold.series(),

@@ -101,9 +101,10 @@ final class ScenarioRunner {
     var executions = new ArrayList<ListenableFuture<List<FaultEvent>>>();
     for (ScheduledFault fault : scenario.listAllFaults()) {
       var context = new FaultContext(cluster, load, fault.target(), regionOffset);
-      executions.add(
-          executor.submit(
-              new FaultExecution(fault, context, startNanos, endNanos, progress::printEvent)));
+      var execution =
+          new FaultExecution(fault, context, startNanos, endNanos, progress::printEvent);
+      boolean isDrawn = !scenario.faults().contains(fault);
+      executions.add(executor.submit(isDrawn ? execution::runInEligibleRegion : execution));
     }
     return monitor.waitUntilDone(Futures.allAsList(executions)).stream()
         .flatMap(List::stream)
