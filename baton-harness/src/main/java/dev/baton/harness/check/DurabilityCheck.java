@@ -47,7 +47,9 @@ final class DurabilityCheck implements TaskCheck {
     for (WriteAttempted write : task.writes) {
       ReplyCode code = write.code();
       boolean isDecision = write.kind() == WriteKind.OPERATOR_DECISION;
-      findings.countIf(Counter.OVERLOAD_REFUSALS, code == ReplyCode.OVERLOADED);
+      findings.countIf(
+          Counter.OVERLOAD_REFUSALS,
+          code == ReplyCode.OVERLOADED && task.isAfterWarmUp(write.sentNanos()));
       findings.countIf(Counter.OPERATOR_DECISIONS, isDecision && code.isSuccess());
       findings.countIf(
           Counter.UNEXPECTED_REPLIES,

@@ -86,6 +86,10 @@ final class TaskHistory {
     return writeAcknowledgedNanos[stepIndex];
   }
 
+  boolean isAfterWarmUp(long timeNanos) {
+    return timeNanos >= run.measurementStartNanos();
+  }
+
   /** Returns when the final status was requested; later progress is not judged. */
   long getFinalReadNanos() {
     return finalStatus == null ? run.measurementEndNanos() : finalStatus.read().sentNanos();
