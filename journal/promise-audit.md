@@ -2,7 +2,7 @@
 
 **Problem.** The tests and the history checker share their authors' assumptions. The audit compared the product with P1 to P7 and the
 documented API, using a client, providers and a checker that share no code with the repository and are not kept in it. It covers the
-commits `eab64b8` to `c71ec5f`. A [second audit](#second-audit) covers later changes.
+commits `eab64b8` to `c71ec5f`. A [second](#second-audit) and a [third audit](#third-audit) cover later changes.
 
 ## Findings
 
@@ -121,3 +121,75 @@ Each ran on two cores at `7052516`.
 | `14d081b`, `a0ead71` | 24 shards, provider cuts, pauses with queued permits, and more limits | Stricter. This reverses the first two changes of `19619c9`, and tests the send lease. A provider is slow for 5 s instead of 3 s before each pause, now in `worker-pause` too, so more calls are exempt from the time limit. |
 | `2c226b9`, `0a89b51` | A request's timeout excludes the load generator's lag, and final reads back off | The rules are unchanged. |
 | `555de48`, `8f0ac9c` | Stalls are listed, and the volatile disk is cached until a power loss remounts it | As strict. |
+
+## Third audit
+
+It covers `fe6a76f` to `6f3b65f`, and was done by a model that wrote none of the product's code. No run violated P1 to P5 or P7.
+**Two of nine runs failed, on P6.**
+
+### Findings
+
+Each has a test that failed. Reading found the first three, and a recorded run the fourth.
+
+| Promise | Defect | Fix |
+|---|---|---|
+| P1 | The backfill missed a conflict that was recorded during a replica's outage, for a task that had finished before it. That replica could never read the task. | `42b2db2` |
+| P1 | A listing saves the unsaved changes first. If that write failed they were dropped, and a later write could record their entries as applied before the replica stopped. | `a8bd016` |
+| P6 | Bodies became ranges of the input without a new format version. A live plan in an older data directory was suspended at its next body. | `cfd7bd1` |
+| P6 | An expired lease counted as a worker's crash. A server without a local worker sent plans of 600 KB over links of 2 MB/s, the leases of two workers expired 16 times, and five correct tasks were suspended. | Open |
+
+Reading found no defect in the witness's elections and reads, the rules for releasing entries, the determinism of write-behind, the
+ranges of bodies, or the pacing of handovers and reconciliation. Not read: the gateway's, console's and CLI's changes, and most of the harness's.
+
+### Recorded runs
+
+The first audit's client, providers and checker were extended. Three servers with 12 shards and two workers ran on four cores, with round trips of 40 to 80 ms.
+Each connection between regions carried 2 MB/s, and 60 plans of 600 KB stayed live, so that a replica remained a witness for seconds.
+The runs check everything in the first audit's table. They also compare each body with the plan's source: byte for byte at the provider and in history exports, and as JSON in events.
+The bodies included scalars, whitespace, escapes, non-ASCII text and compensations, and some starts had a byte order mark.
+
+| Seed | Commit | Faults | Tasks | Requests | Provider calls | Resent bodies compared | Result |
+|---|---|---|---|---|---|---|---|
+| 9111 | `6f3b65f` | 24 | 707 | 16,752 | 3,988 | 784 | No violation |
+| 9112 | `6f3b65f` | 23 | 625 | 15,687 | 3,453 | 621 | **Five tasks suspended** |
+
+| Second fault, after an empty disk | Runs | Shards with a witness then, of 12 | Writes acknowledged in the next 6 s |
+|---|---|---|---|
+| Another server is killed | 1 | 12 | 38 |
+| Another server loses its disk | 2 | 12, 12 | 57, 59 |
+| The same, after the third was isolated for 4 s, so that only the witness holds the last entries | 2 | 9, 10 | 42, 55 |
+| All servers restart without markers | 1 | 12 | |
+
+The checker caught 15 of 16 edits of a rehearsal's record. The other removed a large plan from a listing, where it ignores those, and was caught when repeated on an ordinary task.
+
+### Scenarios
+
+These use the project's harness and checker. Each of `scenarios/audit/` ran at `6f3b65f`, on four cores at 300 calls/s unless stated. Their time limit is P6's two minutes.
+
+| Scenario | Longest takeover, s | Result |
+|---|---|---|
+| `stale-workers` | 2.4 | Passed |
+| `secure-typed-tasks` | 2.2 | Passed |
+| `random-mix` | 3.1 | Passed |
+| `successive-witnesses` | 6.9 | Passed |
+| `witness-power-loss` | 20.8 after the restart | Passed |
+| `repeated-power-loss` | 22.2 after the restart | Passed |
+| `witness-under-load`: 6,000 calls/s, 1.2 million calls, three cores a region | 35.3 | **Failed** |
+
+In the last, 24 and then 20 of 24 shards had a witness when the second region failed. The run failed for two reasons.
+
+- **One of 10,942 listed effects need not have been listed.** By the logs, region a handed a shard to b while a call of 9 s was open, b was isolated, and a led again.
+  It listed the call 1 s after the reply, and saved the right outcome 1.7 s later without an operator. The delay of its own report is unexplained, although the server was overloaded. This is open.
+- The file had inherited a minimum of 28,500 calls/s, which its load cannot reach. It now requires the same 95% of its load, 5,700. The run had 5,760.
+
+The takeovers beside a witness took 18 and 35 s, against 1.6 and 3.1 s without one. One server then leads every shard and sends every checkpoint. A witness protects data, and adds no capacity.
+
+Not run: membership changes and peak load.
+
+### Changes to fault tests
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `4c85d6b` | Idle time is judged at the step that was next when the final read was sent | As strict. The limit is unchanged, and a late call still fails. |
+| `a4bdeb7` | A drawn provider cut moves to a region that leads shards, instead of waiting. With seed 3 it had overlapped another region's cut, and failed with a takeover of 11.4 s. | The scenario specifies one fault at a time, so the test was wrong. **Less coverage:** no scenario has that overlap now, and its 11.4 s were not explained. |
+| `f485f15` | Only refusals after the warm-up satisfy `overload_refused` | Stricter. |
