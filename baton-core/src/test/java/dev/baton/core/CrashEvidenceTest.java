@@ -61,6 +61,16 @@ class CrashEvidenceTest extends ShardFixture {
   }
 
   @Test
+  void workersThatReconnectAfterALostLeaseHaveNotCrashed() {
+    for (int expiryIndex = 0; expiryIndex < 6; expiryIndex++) {
+      workerCount %= 2;
+      crashWorker();
+      assertThat(loadTask()).isEqualTo(CRASH_EVIDENCE_SUSPECTED);
+      assertThat(loadTaskInIsolation()).isEqualTo(CRASH_EVIDENCE_NONE);
+    }
+  }
+
+  @Test
   void updateClearsTheEvidence() {
     scheduleStep(TASK_ID, 0, buildSleep(Duration.ZERO));
     crashWorker();

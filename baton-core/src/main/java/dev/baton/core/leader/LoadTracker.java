@@ -4,6 +4,7 @@ import dev.baton.core.port.WorkerSession;
 import dev.baton.core.state.Task;
 import dev.baton.protocol.CrashEvidence;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -17,7 +18,7 @@ final class LoadTracker {
   private static final int CONFIRMING_CRASH_COUNT = 2;
 
   private record UnansweredLoad(
-      String workerName, boolean isIsolated, boolean isSuspected, int isolatedCrashCount) {}
+      String workerName, boolean isIsolated, boolean isSuspected, Set<String> lostWorkerNames) {}
 
   private final Map<Task, UnansweredLoad> loads = new HashMap<>();
   private Set<String> liveWorkerNames = Set.of();
@@ -32,18 +33,22 @@ final class LoadTracker {
   CrashEvidence recordLoad(Task task, WorkerSession session, boolean isIsolated) {
     UnansweredLoad previous = loads.get(task);
     boolean isSuspected = false;
-    int isolatedCrashCount = 0;
+    Set<String> lostWorkerNames = new HashSet<>();
     if (previous != null) {
       boolean isWorkerLost = !liveWorkerNames.contains(previous.workerName());
       isSuspected = previous.isSuspected() || isWorkerLost;
-      isolatedCrashCount =
-          previous.isolatedCrashCount() + (isWorkerLost && previous.isIsolated() ? 1 : 0);
+      lostWorkerNames.addAll(previous.lostWorkerNames());
+      if (previous.isIsolated()) {
+        lostWorkerNames.add(previous.workerName());
+      }
+      // A name identifies a process, so a worker that has returned was only paused or cut off.
+      lostWorkerNames.removeIf(liveWorkerNames::contains);
     }
     loads.put(
         task,
         new UnansweredLoad(
-            session.getHello().getWorkerName(), isIsolated, isSuspected, isolatedCrashCount));
-    if (isolatedCrashCount >= CONFIRMING_CRASH_COUNT) {
+            session.getHello().getWorkerName(), isIsolated, isSuspected, lostWorkerNames));
+    if (lostWorkerNames.size() >= CONFIRMING_CRASH_COUNT) {
       return CrashEvidence.CRASH_EVIDENCE_CONFIRMED;
     }
     return isSuspected && !isIsolated
