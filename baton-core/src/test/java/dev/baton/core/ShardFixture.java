@@ -91,6 +91,10 @@ abstract class ShardFixture {
                 new ShardMetrics() {}));
     shard.loadState(store);
     replaceWorker(1);
+    startNextTerm();
+  }
+
+  void startNextTerm() {
     shard.startLeading(
         (unusedTerm, entry) -> proposedEntries.add(entry),
         new Election(++term, nowNanos, areAllVotersAlive));

@@ -74,6 +74,28 @@ class TakeoverTest extends ShardFixture {
   }
 
   @Test
+  void keepsItsOwnOpenCallPendingWhenItLeadsAgain() {
+    startEffect(RecordingGateway.PLAIN);
+
+    startNextTerm();
+    runFor(Duration.ofSeconds(1));
+
+    assertThat(listEffects(false)).isEmpty();
+  }
+
+  @Test
+  void listsAFailedLeadersCallBeforeAnImmediateHandover() {
+    startEffect(RecordingGateway.PLAIN);
+    electLeader();
+    advanceClock(Duration.ofSeconds(1));
+
+    assertThat(shard.prepareHandover(() -> {})).isTrue();
+    settle();
+
+    assertThat(listEffects(false)).hasSize(1);
+  }
+
+  @Test
   void keepsTheCallsOfALiveFormerLeaderPendingWhileItConfirmsThem() {
     startEffect(RecordingGateway.PLAIN);
     GatewayReport confirmation = GatewayReport.newBuilder().addOpenTerms(term).build();

@@ -12,6 +12,7 @@ import dev.baton.protocol.GatewayReport;
 import dev.baton.protocol.ReportAttempt;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 
 /**
  * Delivers to the current leader the results of calls that this server sent in an earlier term. Its
@@ -72,6 +73,10 @@ public final class ResultOutbox {
             shard,
             Command.newBuilder().setGatewayReport(report).build(),
             result -> environment.shardExecutor().execute(() -> completeReport(report, result)));
+  }
+
+  List<Long> listOpenTerms() {
+    return List.copyOf(openTerms.elementSet());
   }
 
   void openCall(long term) {

@@ -82,6 +82,7 @@ public final class ShardLeader implements ApplyObserver {
     admission = new CommandAdmission(context, replica.admission());
     timers = new TimerScheduler(context, owners);
     inheritedPermits = new InheritedPermits(context, election);
+    inheritedPermits.confirmTerms(replica.outbox().listOpenTerms());
     // This replica holds every entry that extended an earlier lease, and received each one after
     // its proposal. The wait can therefore count from the last receipt, and overlap the election.
     long releasedTerm = state.getRecord().getReleasedTerm();
@@ -179,6 +180,8 @@ public final class ShardLeader implements ApplyObserver {
     if (context.lease().isReleased() || !mayChangeEpochs()) {
       return false;
     }
+    // The successor would wait for a failed leader to confirm its permits.
+    inheritedPermits.proposeExpiries();
     context.lease().release();
     context
         .proposals()
