@@ -16,3 +16,6 @@ that discards the compiled method, so the hot paths fell back to slower tiers at
 | No traps | 18, 26, 34, 29, 30 | 1.95 s |
 
 [peak-load-payloads.md](peak-load-payloads.md) has the alternating runs with 1,000 bytes.
+
+**Cost.** Without faults, a region uses 5.55 cores with these options and 4.96 without, at 30,000 calls/s with 500-byte payloads, one run each. HotSpot has no limit for
+untaken branches alone, so null checks and type checks lose their traps too.

@@ -50,3 +50,8 @@ it appears only once a shard is already late.
 
 At light load the first handover loaded 310 classes in the server and 220 in the worker, one after the other. The worker now runs a sample plan before it connects.
 That was not measured by itself. A server has no such warm-up, because it would need a simulated provider.
+
+With full-size payloads the last handovers still caused three stalls of 70 to 150 ms, so the delay now falls with the square root of the shard count. That was not measured alone.
+
+**The cost of waiting.** In twelve faults a minute apart, a restarted region had no shard yet at the next fault in five of six cases. It then got twelve at once on cold JVMs,
+and the takeovers took 35 to 94 s. It now gets its first shard as soon as it is ready, without the hold-down. That scenario has not been repeated since.

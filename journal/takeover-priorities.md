@@ -21,9 +21,22 @@ It delays the resolution of those calls by up to 3.5 s. The resolution time stay
 
 Lowering the priority of RocksDB's compaction threads was rejected untested: they hold the database's mutex at times, and the shard threads need it.
 
-## Two delays at any load
+## Three delays at any load
 
 - **A refused handover counted twice.** A shard refuses one until the former send lease has expired. The planner counted each attempt, took the survivors as balanced,
   and moved the last shard a second later. It now counts shards.
 - **Unsent calls waited for a status query.** With `auto`, the calls of the former leader's last 300 ms are now resent at once. They had waited up to 500 ms for a
   query budget, which a new rate coordinator grants only after 2.6 s.
+- **A handover before the first tick** left the failed leader's permits open, and the successor waited 2 s for that leader to confirm them. Two of six light runs took
+  3.4 and 3.7 s instead of 1.8 s, and one of them had handed over a shard 4 ms after its election. The permits now expire before the handover.
+
+## With full-size payloads
+
+| Finding | Change | Evidence |
+|---|---|---|
+| `zimlo.yaml` never recovered from its first crash. A survivor's tasks exceeded the worker's cache limit of 2 GiB, by its own estimate. | The limit is half of the heap | The next runs took 2.2 and 2.0 s. Evictions were not counted, so the cause is inferred. |
+| The failed region's clients all move to one survivor. Two of their six connections shared an event loop, which was 94% busy. | Seven event loops instead of four | At a lower load the loops use 22% of a server's CPU instead of 20%. The gain was not measured alone. |
+| Workers pause for 140 to 300 ms. | `MaxGCPauseMillis=80` with `G1ReservePercent=25` | Rejected. The pauses were no shorter, their sum rose from 5 to 13 s, and the takeover from 4 to 18 s. |
+
+**What remains is capacity.** Two regions run at 6.5 to 7.5 of their 8 cores, so a second fault, a catch-up or a slow host turns a takeover of 2 s into tens of seconds.
+The profile is flat: no function has 5%, and apply is bound by cache misses. A worker that falls behind also causes no refusal of starts, because only the servers' own delays do.

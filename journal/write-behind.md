@@ -37,3 +37,10 @@ The machine's own speed varies more than that. Within ten minutes, nearly the sa
 - **A finished task's last events.** Reads found its archive record among the unsaved changes, and then missed its events in the store. Such a task now stays on the heap until the write.
 - **Expiry** scans the store, so replicas with different unsaved changes would diverge. An entry with an expiry saves first. The simulation compares replicas with a state that saves every entry.
 - **A stopped replica** must not save into a store that is importing a checkpoint. `GuardedStore` refuses that.
+
+## Blob files
+
+- **Garbage collection without garbage.** Compactions used up to 1.3 cores in `zimlo.yaml`. RocksDB relocates the oldest 5% of the blob files whatever they hold, so with the default
+  retention it would rewrite retained payloads all day. `BlobCollectionPolicy` enables that only above 20% garbage. A test shows the rewrite and its absence; the CPU gain was not measured.
+- **`long-outage` failed** with a disk growth of 13% against 10%. While a peer lags, snapshots are four times as rare, and a smaller log had made them rarer still. Expired payloads leave the disk
+  only after several flushes. Stores now flush at the ordinary interval in an outage too: 2 to 4% growth, and a peak of 76 MiB instead of 98.
