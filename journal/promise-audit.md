@@ -124,8 +124,8 @@ Each ran on two cores at `7052516`.
 
 ## Third audit
 
-It covers `fe6a76f` to `6f3b65f`, and was done by a model that wrote none of the product's code. No run violated P1 to P5 or P7.
-**Two of nine runs failed, on P6.**
+It covers `fe6a76f` to `ecfc015`, and was done by a model that wrote none of the product's code. Nine runs were made at `6f3b65f`, and again after two fixes at `ecfc015`.
+None had a duplicate effect, a lost write or a read that went back. **Two runs failed each time, and two defects are [open](#open-defects).** The checker reports one of them as a violation of P5.
 
 ### Findings
 
@@ -136,14 +136,14 @@ Each has a test that failed. Reading found the first three, and a recorded run t
 | P1 | The backfill missed a conflict that was recorded during a replica's outage, for a task that had finished before it. That replica could never read the task. | `42b2db2` |
 | P1 | A listing saves the unsaved changes first. If that write failed they were dropped, and a later write could record their entries as applied before the replica stopped. | `a8bd016` |
 | P6 | Bodies became ranges of the input without a new format version. A live plan in an older data directory was suspended at its next body. | `cfd7bd1` |
-| P6 | An expired lease counted as a worker's crash. A server without a local worker sent plans of 600 KB over links of 2 MB/s, the leases of two workers expired 16 times, and five correct tasks were suspended. | Open |
+| P6 | An expired lease counted as a worker's crash. A server without a local worker sent plans of 600 KB over links of 2 MB/s, the leases of two workers expired 16 times, and five correct tasks were suspended. | `a2c04d7`. The leases still expire on such a link. |
 
 Reading found no defect in the witness's elections and reads, the rules for releasing entries, the determinism of write-behind, the
 ranges of bodies, or the pacing of handovers and reconciliation. Not read: the gateway's, console's and CLI's changes, and most of the harness's.
 
 ### Recorded runs
 
-The first audit's client, providers and checker were extended. Three servers with 12 shards and two workers ran on four cores, with round trips of 40 to 80 ms.
+The first audit's client, providers and checker were extended. Three servers with 12 shards and two workers ran on four cores at three starts a second, with round trips of 40 to 80 ms.
 Each connection between regions carried 2 MB/s, and 60 plans of 600 KB stayed live, so that a replica remained a witness for seconds.
 The runs check everything in the first audit's table. They also compare each body with the plan's source: byte for byte at the provider and in history exports, and as JSON in events.
 The bodies included scalars, whitespace, escapes, non-ASCII text and compensations, and some starts had a byte order mark.
@@ -152,37 +152,49 @@ The bodies included scalars, whitespace, escapes, non-ASCII text and compensatio
 |---|---|---|---|---|---|---|---|
 | 9111 | `6f3b65f` | 24 | 707 | 16,752 | 3,988 | 784 | No violation |
 | 9112 | `6f3b65f` | 23 | 625 | 15,687 | 3,453 | 621 | **Five tasks suspended** |
+| 9111 | `ecfc015` | 24 | 707 | 16,923 | 3,817 | 683 | No violation |
+| 9112 | `ecfc015` | 23 | 645 | 15,785 | 3,508 | 677 | No violation |
 
 | Second fault, after an empty disk | Runs | Shards with a witness then, of 12 | Writes acknowledged in the next 6 s |
 |---|---|---|---|
-| Another server is killed | 1 | 12 | 38 |
-| Another server loses its disk | 2 | 12, 12 | 57, 59 |
-| The same, after the third was isolated for 4 s, so that only the witness holds the last entries | 2 | 9, 10 | 42, 55 |
-| All servers restart without markers | 1 | 12 | |
+| Another server is killed | 2 | 12 | 38 to 51 |
+| Another server loses its disk | 4 | 12 | 41 to 67 |
+| The same, after the third was isolated for 4 s, so that only the witness holds the last entries | 4 | 9 to 11 | 38 to 65 |
+| All servers restart without markers | 2 | 12 | |
 
 The checker caught 15 of 16 edits of a rehearsal's record. The other removed a large plan from a listing, where it ignores those, and was caught when repeated on an ordinary task.
 
 ### Scenarios
 
-These use the project's harness and checker. Each of `scenarios/audit/` ran at `6f3b65f`, on four cores at 300 calls/s unless stated. Their time limit is P6's two minutes.
+These use the project's harness and checker. Each of `scenarios/audit/` ran once at each commit, on four cores at 300 calls/s unless stated.
+Their time limit is P6's two minutes. The cells give the longest takeover, which after a power loss counts from the restart.
 
-| Scenario | Longest takeover, s | Result |
+| Scenario | `6f3b65f` | `ecfc015` |
 |---|---|---|
-| `stale-workers` | 2.4 | Passed |
-| `secure-typed-tasks` | 2.2 | Passed |
-| `random-mix` | 3.1 | Passed |
-| `successive-witnesses` | 6.9 | Passed |
-| `witness-power-loss` | 20.8 after the restart | Passed |
-| `repeated-power-loss` | 22.2 after the restart | Passed |
-| `witness-under-load`: 6,000 calls/s, 1.2 million calls, three cores a region | 35.3 | **Failed** |
+| `stale-workers` | 2.4 s | 2.6 s |
+| `secure-typed-tasks` | 2.2 s | 4.2 s |
+| `random-mix` | 3.1 s | 3.0 s |
+| `successive-witnesses` | 6.9 s | 4.8 s |
+| `repeated-power-loss` | 22.2 s | 16.3 s |
+| `witness-power-loss` | 20.8 s | 19.1 s. **Failed:** one unnecessary listing |
+| `witness-under-load`: 6,000 calls/s, 1.2 million calls, three cores a region | 35.3 s. **Failed:** one unnecessary listing | **Failed:** two calls flagged under P5 |
 
-In the last, 24 and then 20 of 24 shards had a witness when the second region failed. The run failed for two reasons.
+In the first run of `witness-under-load`, a server that led again listed its own open call for 1.7 s, which `ecfc015` fixes. That run also missed an inherited minimum of
+28,500 calls/s, which its load cannot reach. The file now requires the same 95% of its load, 5,700. The run had 5,760.
 
-- **One of 10,942 listed effects need not have been listed.** By the logs, region a handed a shard to b while a call of 9 s was open, b was isolated, and a led again.
-  It listed the call 1 s after the reply, and saved the right outcome 1.7 s later without an operator. The delay of its own report is unexplained, although the server was overloaded. This is open.
-- The file had inherited a minimum of 28,500 calls/s, which its load cannot reach. It now requires the same 95% of its load, 5,700. The run had 5,760.
+In that run 24 and then 20 of 24 shards had a witness when the second region failed. Those takeovers took 18 and 35 s, against 1.6 and 3.1 s without a witness.
+One server then leads every shard and sends every checkpoint. A witness protects data, and adds no capacity.
 
-The takeovers beside a witness took 18 and 35 s, against 1.6 and 3.1 s without one. One server then leads every shard and sends every checkpoint. A witness protects data, and adds no capacity.
+### Open defects
+
+The checker was not changed for either. Their causes are inferred from the logs and the code, because the runs' journals were not kept.
+
+- **A sleep can end early, by about one commit latency.** Two calls of one task arrived from region b 26 ms after its isolation, and 5 ms after their sleep should have ended.
+  The checker allows a timer 2 ms, so it reports that the isolated region admitted them. But a permit takes a round trip of at least 40 ms, and acknowledgements in flight arrive for 20 to 30 ms after a cut.
+  So the audit's judgement is that the timer fired early and P5 held. A follower's log time lags by the commit latency. The sleep began under c, which led with that lag, and ended under b, which had kept an earlier, higher offset.
+  A temporary test of `ShardClock` with a latency of 90 ms showed a jump of 76 ms. The first run has a similar gap of 12 ms after the same change of leader, without an isolation.
+- **A live server's call can be listed briefly.** Region c handed a shard to b with a call open, and b crashed 0.2 s after the reply. The next leader expired all inherited permits, including those of c.
+  The right outcome was visible 0.8 s after the call was seen as unresolved, without an operator.
 
 Not run: membership changes and peak load.
 
