@@ -78,7 +78,7 @@ public final class Shard {
       return;
     }
     stopLeading();
-    replica.clock().observeEntry(entry.getTimeMillis());
+    replica.clock().observeEntry(entry);
     requireNonNull(loaded).followerStateMachine().applyEntry(index, term, entry);
   }
 

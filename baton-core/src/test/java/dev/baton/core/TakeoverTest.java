@@ -96,6 +96,41 @@ class TakeoverTest extends ShardFixture {
   }
 
   @Test
+  void waitsForTheGatewayOfAnEarlierTermWhenItsSuccessorFails() {
+    startEffect(RecordingGateway.PLAIN);
+    assertThat(shard.prepareHandover(() -> {})).isTrue();
+    settle();
+    takeOver();
+
+    takeOver();
+
+    assertThat(listEffects(false)).isEmpty();
+    runFor(Duration.ofSeconds(2));
+    assertThat(listEffects(false)).hasSize(1);
+  }
+
+  @Test
+  void continuesTheLogTimeOfALeaderWhoseClockWasBehind() {
+    startTask("earlier");
+    shard.stopLeading();
+    long otherLeaderMillis = committedEntries.getLast().getTimeMillis() + 900;
+    advanceClock(Duration.ofSeconds(1));
+    term++;
+    commitEntry(
+        committedEntries.getLast().toBuilder()
+            .clearCommands()
+            .setSequence(1)
+            .setTimeMillis(otherLeaderMillis)
+            .build());
+
+    startNextTerm();
+    startTask(TASK_ID);
+
+    assertThat(committedEntries.getLast().getTimeMillis())
+        .isBetween(otherLeaderMillis, otherLeaderMillis + 1);
+  }
+
+  @Test
   void keepsTheCallsOfALiveFormerLeaderPendingWhileItConfirmsThem() {
     startEffect(RecordingGateway.PLAIN);
     GatewayReport confirmation = GatewayReport.newBuilder().addOpenTerms(term).build();

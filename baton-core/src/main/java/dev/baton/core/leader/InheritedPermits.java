@@ -32,9 +32,12 @@ final class InheritedPermits {
     }
     ShardRecordOrBuilder record = context.state().getRecord();
     boolean isPlannedHandover = record.getReleasedTerm() == record.getLastTerm();
-    if (isPlannedHandover || election.areAllVotersAlive()) {
-      confirmTerms(List.copyOf(deadlineNanosByTerm.keySet()));
-    }
+    boolean isLastLeaderAlive = isPlannedHandover || election.areAllVotersAlive();
+    // An earlier term is still open only because its gateway kept confirming it.
+    confirmTerms(
+        deadlineNanosByTerm.keySet().stream()
+            .filter(term -> isLastLeaderAlive || term != record.getLastTerm())
+            .toList());
   }
 
   void confirmTerms(List<Long> terms) {

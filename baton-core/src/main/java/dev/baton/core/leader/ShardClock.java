@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.state.ShardState;
+import dev.baton.protocol.LogEntry;
 
 /**
  * The source of a shard's log time. It follows the time in applied entries on the monotonic clock,
@@ -36,12 +37,16 @@ public final class ShardClock {
    * Takes note of another leader's entry. A replay of old entries does not synchronize the clock,
    * because their offsets do not stay the same over time.
    */
-  public void observeEntry(long entryTimeMillis) {
+  public void observeEntry(LogEntry entry) {
+    long entryTimeMillis = entry.getTimeMillis();
     long monotonicMillis = getMonotonicMillis();
     long entryOffsetMillis = entryTimeMillis - monotonicMillis;
     if (isSynchronized) {
-      // An entry can only be late, so the highest offset is the most accurate.
-      offsetMillis = Math.max(offsetMillis - takeSlewMillis(), entryOffsetMillis);
+      // An entry can only be late, so the highest offset of a term is the most accurate. A new
+      // leader's clock is behind by such a delay, and its timers must not fire early here.
+      long maxDecreaseMillis =
+          entry.getSequence() == 1 ? MAX_OFFSET_DIFFERENCE_MILLIS : takeSlewMillis();
+      offsetMillis = Math.max(offsetMillis - maxDecreaseMillis, entryOffsetMillis);
     } else if (Math.abs(entryOffsetMillis - candidateOffsetMillis) > MAX_OFFSET_DIFFERENCE_MILLIS) {
       candidateOffsetMillis = entryOffsetMillis;
       candidateObservedAtMillis = monotonicMillis;
