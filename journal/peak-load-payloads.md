@@ -2,7 +2,7 @@
 
 **Problem.** The runs of [peak-load.md](peak-load.md) had 150-byte requests and replies. With 1,000 bytes,
 three regions write 400 to 800 MB/s to their shared disk, and two regions have almost no idle CPU.
-The problem is not solved. [Performance](../docs/performance.md) describes the machine.
+The first loss of a region now takes seconds; a second one soon after a restart does not. [Performance](../docs/performance.md) describes the machine.
 
 ## Attempts
 
@@ -96,10 +96,48 @@ isolation in the 20 s before the starts stopped.** The four reports show no dupl
   quorum needed it: the fifth run completed under 1,000 calls/s for about 15 s.
 - The clients lagged 13% to 21% of the time in the first three reports.
 - Each run logged at most two log writes of over 500 ms. The fourth and sixth runs directly followed a killed run.
+- The records of the runs that violated P6 were not kept. In two, 185 and 3 violations were listings of calls that were not exposed.
+  The last run stalled before its fault with half of the cores idle, for an unknown reason.
+
+## After write-behind
+
+Single runs, with [write-behind](write-behind.md). None violated P1 to P5. Call delay and CPU are from before the first fault.
+
+| Commit | Scenario | Takeover s | Call delay p50/p99 ms | CPU µs | Starts in 15 s | Memory GiB | Result |
+|---|---|---|---|---|---|---|---|
+| `2b149c4` | `peak-takeover`, a | 3.52 | 144/595 | 553 | 99.995% | 6.0, 7.1 | Passed |
+| `2b149c4` | `peak-takeover`, c | 7.89 | 158/493 | 506 | 99.996% | 6.9, 5.4 | Passed |
+| `2b149c4` | `peak-secure` | 35.6 | 76/230 | 611 | 99.88% | 6.0, 5.3 | Failed: 26,605 calls/s |
+| `2b149c4` | `peak-typed-tasks` | 61.6 | 494/1,282 | 739 | 94.5% | 7.7, 8.0 | Failed: 22,736 calls/s, 2,023 violations of P6 |
+| `2b149c4` | `peak-storm` | 14.7 | 84/356 | 550 | 99.98% | 6.8, 5.1 | Passed: 130,147 signalled tasks in 14.5 s |
+| `2b149c4` | `zimlo` | 308, one stall from the crash to the end | 77/360 | 549 | 83.8% | 13.9, 7.9 | Failed: 26,720 violations of P6 |
+| `a73a9e8` | `zimlo`, first 90 s | 15.6; the first stall ended at 2.17 | 84/486 | 580 | 99.998% | 6.0, 6.4 | Passed; the second stall was 20 ms, during thread dumps |
+| `a73a9e8` | `peak-secure` | 3.27 | 110/449 | 593 | 99.999% | 6.4, 4.9 | Passed |
+| `9ab6497` | `zimlo` | Crash 2.02, return 78.4, isolation 59.1 | 109/641 | 599 | 95.5% | 9.9, 8.0 | Passed; free disk space fell to 1 GiB |
+| `9ab6497` | `peak-empty-disk` | Crash 2.32, return 89.5, isolation 14.8 | 113/265 | 483 | 99.998% | 8.1, 7.1 | Failed its limits of 0 and 3 s |
+| `9f11776` | `peak-successive-faults`, 700 bytes | Median 34.5, worst 93.6 | 80/287 | 569 | 99.63% | 10.1, 7.9 | Failed its takeover limits |
+
+**One survivor fell behind with idle cores.** In `peak-secure` at `2b149c4`, region b sent 92% of the late calls, while both survivors used
+7 cores. At `a73a9e8`, one HTTP event loop of b ran 82% of the time and waited for a core 12%, often parsing starts; no other thread of b exceeded
+40%. `adfb199` therefore added event loops. But the long stalls had already gone at `a73a9e8`, whose changes include a larger worker cache,
+so their cause is not established. Of the P6 violations in `zimlo`, 87% were idle tasks that made a call after their final read.
+
+**An empty disk is refilled in a minute.** After the restart, the last shard had joined as a [witness](witness.md) at 5.7 s, had its state at
+41.9 s and its history at 58.6 s. The return's 89.5 s is the end of the last of three stalls of 70 to 150 ms, during the handovers.
+
+**A restarted region was slow at the next fault.** The twelve faults (`retention: 30s`, a 35 s preload, `duration: 700s`) took:
+
+| Fault | Takeovers s, in order |
+|---|---|
+| Crash | 2.05, 21.7, 33.6, 7.9, 10.1, 12.4; the second and third began during the previous stall |
+| Isolation, 50 s after a restart | 81.7, 93.6, 56.6, 47.0, 54.0, 35.4; the last ended with the load |
+
+Before five isolations the restarted region led no shard, and before the sixth it led one. It then led 12 within 2 s, and sent 61% to 94% of
+the late calls. In `zimlo` its worker was still idle 135 s after the restart. Code that had not been compiled yet is the probable cause.
+The host took 1.3 to 2.9 cores during the first isolation.
 
 ## Open
 
-- A region's return at this load stalls tasks, and a second fault 30 s later is not survived within 20 s.
-- Run 4 and five later runs violated P6. Their records were not kept, so it is unknown whether the tasks were late or stuck.
-  In two of them, 185 and 3 of the violations are listings of calls that were neither exposed nor had a lost reply.
-- The last run stalled before its fault with half of the cores idle. The cause is unknown.
+- Typed tasks saturated the survivors at 7.7 cores, and their workers paused for 1.3 to 1.4 s of the first 6 s.
+- A worker's collections pause it for up to 190 ms even without a fault, and it exceeds its 4 GiB target in every run.
+- `zimlo` nearly fills the 79 GiB disk, which may explain its late starts.

@@ -61,3 +61,16 @@ At `52510bc` Baton needs 866 µs a call at 10,000 calls/s and Restate 1,625 µs,
 Our timeout of 160 s was too short, and lost the reports of six of Restate's eight runs on 8 cores a region. There is therefore no
 takeover time for Restate under load, and no CPU figure at a second high rate. Its highest sustained rate lies between 10,000 and 14,000
 calls/s, or slightly above on an uncontended host. Why it completed no calls after a region's return at 5,000 calls/s is open.
+
+- Restate completed about 14,000 calls/s with 2,000 to 3,000 tasks overdue, while the cores waited 120 s for the host. Offered 18,000, it
+  completed under 9,000. With 6 partitions at 10,000 it had up to 522 overdue, with 208 s of waiting.
+- At 5,000 calls/s Baton took over in 1.55 to 1.72 s. Restate was completing no calls 28 to 36 s after the return in all three runs.
+- Baton completed 29,116 of 30,000 and 35,660 of 38,000 calls/s without a stall, but 1.7% and 3.9% of the starts were late or refused.
+- The worst of six takeovers at 300 calls/s were 1.84 s and 4.95 s, with 0 and 411 duplicates.
+
+## Fourth measurement
+
+At `1bc08d5`, with a timeout of 230 s, every run gave a report. Baton now acknowledges every start at 30,000 calls/s, but **its CPU per call
+did not improve**: 844 against 866 µs at 10,000 calls/s, and 599 against 548 µs at 30,000, on another machine. The ratio to Restate is 51%.
+
+Restate stalled for 7 s at 10,000 calls/s, which it had sustained before. Host contention may be the cause, so the summary keeps its better run.
