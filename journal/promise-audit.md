@@ -124,8 +124,9 @@ Each ran on two cores at `7052516`.
 
 ## Third audit
 
-It covers `fe6a76f` to `ecfc015`, and was done by a model that wrote none of the product's code. Nine runs were made at `6f3b65f`, and again after two fixes at `ecfc015`.
-None had a duplicate effect, a lost write or a read that went back. **Two runs failed each time, and two defects are [open](#open-defects).** The checker reports one of them as a violation of P5.
+It covers `fe6a76f` to `0f1d208`, and was done by a model that wrote none of the product's code. The same nine runs were made at three commits, with fixes between them.
+None had a duplicate effect, a lost write or a read that went back. Two runs failed at each of the first two commits.
+**At `0f1d208` no run violated a promise, and one failed on [throughput](#open-defect).**
 
 ### Findings
 
@@ -154,13 +155,17 @@ The bodies included scalars, whitespace, escapes, non-ASCII text and compensatio
 | 9112 | `6f3b65f` | 23 | 625 | 15,687 | 3,453 | 621 | **Five tasks suspended** |
 | 9111 | `ecfc015` | 24 | 707 | 16,923 | 3,817 | 683 | No violation |
 | 9112 | `ecfc015` | 23 | 645 | 15,785 | 3,508 | 677 | No violation |
+| 9111 | `0f1d208` | 22 | 602 | 14,883 | 3,313 | 620 | No violation |
+| 9112 | `0f1d208` | 13 | 547 | 13,968 | 2,956 | 505 | No violation |
+
+A run starts no fault after 240 s. At `0f1d208` that omitted a second disk loss from seed 9111, and the series of short cuts from seed 9112.
 
 | Second fault, after an empty disk | Runs | Shards with a witness then, of 12 | Writes acknowledged in the next 6 s |
 |---|---|---|---|
-| Another server is killed | 2 | 12 | 38 to 51 |
-| Another server loses its disk | 4 | 12 | 41 to 67 |
-| The same, after the third was isolated for 4 s, so that only the witness holds the last entries | 4 | 9 to 11 | 38 to 65 |
-| All servers restart without markers | 2 | 12 | |
+| Another server is killed | 3 | 12 | 38 to 62 |
+| Another server loses its disk | 5 | 12 | 41 to 67 |
+| The same, after the third was isolated for 4 s, so that only the witness holds the last entries | 6 | 9 to 12 | 38 to 65 |
+| All servers restart without markers | 3 | 12 | |
 
 The checker caught 15 of 16 edits of a rehearsal's record. The other removed a large plan from a listing, where it ignores those, and was caught when repeated on an ordinary task.
 
@@ -169,15 +174,15 @@ The checker caught 15 of 16 edits of a rehearsal's record. The other removed a l
 These use the project's harness and checker. Each of `scenarios/audit/` ran once at each commit, on four cores at 300 calls/s unless stated.
 Their time limit is P6's two minutes. The cells give the longest takeover, which after a power loss counts from the restart.
 
-| Scenario | `6f3b65f` | `ecfc015` |
-|---|---|---|
-| `stale-workers` | 2.4 s | 2.6 s |
-| `secure-typed-tasks` | 2.2 s | 4.2 s |
-| `random-mix` | 3.1 s | 3.0 s |
-| `successive-witnesses` | 6.9 s | 4.8 s |
-| `repeated-power-loss` | 22.2 s | 16.3 s |
-| `witness-power-loss` | 20.8 s | 19.1 s. **Failed:** one unnecessary listing |
-| `witness-under-load`: 6,000 calls/s, 1.2 million calls, three cores a region | 35.3 s. **Failed:** one unnecessary listing | **Failed:** two calls flagged under P5 |
+| Scenario | `6f3b65f` | `ecfc015` | `0f1d208` |
+|---|---|---|---|
+| `stale-workers` | 2.4 s | 2.6 s | 2.6 s |
+| `secure-typed-tasks` | 2.2 s | 4.2 s | 15.5 s |
+| `random-mix` | 3.1 s | 3.0 s | 2.7 s |
+| `successive-witnesses` | 6.9 s | 4.8 s | 8.9 s |
+| `repeated-power-loss` | 22.2 s | 16.3 s | 26.1 s |
+| `witness-power-loss` | 20.8 s | 19.1 s. **Failed:** one unnecessary listing | 20.3 s |
+| `witness-under-load`: 6,000 calls/s, 1.2 million calls, three cores a region | 35.3 s. **Failed:** one unnecessary listing | **Failed:** two calls flagged under P5 | 75.9 s. **Failed:** 4,493 calls/s |
 
 In the first run of `witness-under-load`, a server that led again listed its own open call for 1.7 s, which `ecfc015` fixes. That run also missed an inherited minimum of
 28,500 calls/s, which its load cannot reach. The file now requires the same 95% of its load, 5,700. The run had 5,760.
@@ -185,16 +190,23 @@ In the first run of `witness-under-load`, a server that led again listed its own
 In that run 24 and then 20 of 24 shards had a witness when the second region failed. Those takeovers took 18 and 35 s, against 1.6 and 3.1 s without a witness.
 One server then leads every shard and sends every checkpoint. A witness protects data, and adds no capacity.
 
-### Open defects
+### Failures at `ecfc015`
 
-The checker was not changed for either. Their causes are inferred from the logs and the code, because the runs' journals were not kept.
+`0f1d208` fixes both, with tests in `TakeoverTest`. The checker was not changed for either. Their causes are inferred from the logs and the code, because the runs' journals were not kept.
 
-- **A sleep can end early, by about one commit latency.** Two calls of one task arrived from region b 26 ms after its isolation, and 5 ms after their sleep should have ended.
+- **A sleep could end early, by about one commit latency.** Two calls of one task arrived from region b 26 ms after its isolation, and 5 ms after their sleep should have ended.
   The checker allows a timer 2 ms, so it reports that the isolated region admitted them. But a permit takes a round trip of at least 40 ms, and acknowledgements in flight arrive for 20 to 30 ms after a cut.
   So the audit's judgement is that the timer fired early and P5 held. A follower's log time lags by the commit latency. The sleep began under c, which led with that lag, and ended under b, which had kept an earlier, higher offset.
   A temporary test of `ShardClock` with a latency of 90 ms showed a jump of 76 ms. The first run has a similar gap of 12 ms after the same change of leader, without an isolation.
-- **A live server's call can be listed briefly.** Region c handed a shard to b with a call open, and b crashed 0.2 s after the reply. The next leader expired all inherited permits, including those of c.
+- **A live server's call could be listed briefly.** Region c handed a shard to b with a call open, and b crashed 0.2 s after the reply. The next leader expired all inherited permits, including those of c.
   The right outcome was visible 0.8 s after the call was seen as unresolved, without an operator.
+
+### Open defect
+
+**An overloaded leader can stop sending calls altogether.** In the last run of `witness-under-load`, region a led all 24 shards on three cores, a minute after its own restart, while c was a witness and b was isolated.
+Providers completed no call for about 20 s, although a kept its terms and tasks kept finishing. Calls resumed 6 s after b returned.
+The likely cause is unconfirmed: the send lease counts 600 ms from an entry's proposal, so it is never valid while commits take longer than that.
+The run was already slower before any fault, with 61 s of preload and warm-up against 49 and 51 s. One run does not show whether `0f1d208` contributed.
 
 Not run: membership changes and peak load.
 
