@@ -136,6 +136,11 @@ Before five isolations the restarted region led no shard, and before the sixth i
 the late calls. In `zimlo` its worker was still idle 135 s after the restart. Code that had not been compiled yet is the probable cause.
 The host took 1.3 to 2.9 cores during the first isolation.
 
+## A comparison with the baseline that gave no result
+
+Six alternating runs of `peak-takeover`, at `48967e9` and `a4bdeb7`, all reached a timeout of 360 s before their reports. The machine's cores
+waited 1,530 to 3,117 s a run for the host, and both commits completed only about 15,000 calls/s.
+
 ## Open
 
 - Typed tasks saturated the survivors at 7.7 cores, and their workers paused for 1.3 to 1.4 s of the first 6 s.
