@@ -145,4 +145,5 @@ waited 1,530 to 3,117 s a run for the host, and both commits completed only abou
 
 - Typed tasks saturated the survivors at 7.7 cores, and their workers paused for 1.3 to 1.4 s of the first 6 s.
 - A worker's collections pause it for up to 190 ms even without a fault, and it exceeds its 4 GiB target in every run.
-- `zimlo` nearly fills the 79 GiB disk, which may explain its late starts.
+- `zimlo` nearly filled the 79 GiB disk at `9ab6497`, which may explain its late starts. At `5888247` it used about 2 GiB more and failed
+  with a full disk 74 s after the restart, without a report. The restarted region had led no shard by then.
