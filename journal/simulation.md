@@ -54,4 +54,4 @@ A first version of that fault found nothing in 700 seeds: it cut the leader's wh
 After that fix, seeds -100,000 to 19,999 passed at `e1c24f8`, with 464,856 replica moves. Seed -34067 was briefly a test of its own, but a change to the
 timing of sleeps gave it another schedule, without the move back. The two directed tests in [rejoin.md](rejoin.md) cover the case.
 
-With witnesses in the model and the state written behind apply, seeds -50,000 to 49,999 passed at `90e287f`: 2.6 billion events, 977,503 elections and 234,137 replica moves.
+With witnesses in the model and the state written behind apply, seeds -50,000 to 49,999 passed at `90e287f` and at `0f1d208`, each time with 2.6 billion events and 234,000 replica moves.

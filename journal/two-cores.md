@@ -111,3 +111,9 @@ The bottleneck is code from the first compiler tier, which is 63% of all CPU tim
 | Entry interval of at most 0, 16 or 33 ms instead of 67 | No better; without pacing, the p99 was about twice as long |
 | A young generation of 16 or 256 MiB | 16 was slower, and 256 paused workers for over a second |
 | More inlining | A lower delay in two runs, but five times the compilation time |
+
+## The suite with witnesses
+
+At `0f1d208`, 38 of 39 passed. `corrupt-log` missed its 10 s limit after the return by 10 ms, and had passed in five runs of earlier commits. Each survivor sent one call after a sleep
+over a second late, 8 and 10 s after the return and before any handover. The restarting JVMs share four cores with the survivors, which is the likely cause. `0f1d208` also lets a change
+of leader delay a timer by one commit latency, which may have contributed.
