@@ -114,10 +114,11 @@ final class SupervisedReplica implements Replica, ReplicaStatus {
       return;
     }
     retention.releaseEntries(findStateIndex().orElse(0));
-    if (policy.isSnapshotDue(context.log(), node.getLastAppliedIndex(), hasLaggingPeer())) {
+    boolean hasLaggingPeer = hasLaggingPeer();
+    if (policy.isSnapshotDue(context.log(), node.getLastAppliedIndex(), hasLaggingPeer)) {
       var _ = node.saveSnapshot();
       lastFlushPosition = policy.syncedPosition();
-    } else if (hasLaggingPeer()
+    } else if (hasLaggingPeer
         && node.hasState()
         && policy.isFlushDue(context.getShard(), lastFlushPosition)) {
       // Snapshots are rare while a peer lags, and only flushes lead to the removal of expired

@@ -81,16 +81,13 @@ final class ReconciliationScheduler {
     if (isQueryRoundDue) {
       nextQueryRoundNanos = nowNanos + jitter.nextLong(MAX_QUERY_ROUND_INTERVAL_NANOS);
     }
+    double inheritedQuota = isQueryRoundDue ? inheritedCalls.computeQuota(nowNanos) : 0;
     for (String provider : waitingCalls.getProviders()) {
       ProviderPolicy policy = context.getGateway().getPolicy(provider);
       if (policy != null && !context.state().isProviderPaused(provider)) {
         for (Action action : Action.values()) {
           if (action != Action.QUERY || isQueryRoundDue) {
-            drainQueue(
-                provider,
-                policy,
-                action,
-                isQueryRoundDue ? inheritedCalls.computeQuota(nowNanos) : 0);
+            drainQueue(provider, policy, action, inheritedQuota);
           }
         }
       }
