@@ -9,7 +9,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.StepRules;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -30,9 +29,9 @@ final class JsonCursor {
   }
 
   private final JsonParser parser;
-  private final byte[] source;
+  private final ByteString source;
 
-  JsonCursor(JsonParser parser, byte[] source) {
+  JsonCursor(JsonParser parser, ByteString source) {
     this.parser = parser;
     this.source = source;
   }
@@ -64,8 +63,11 @@ final class JsonCursor {
 
   String readString() throws IOException {
     checkArgument(parser.hasToken(JsonToken.VALUE_STRING), "expected a string");
-    String text = parser.getText();
-    // Throws for an unpaired surrogate, which Protobuf would replace with a question mark.
+    return checkText(parser.getText());
+  }
+
+  /** Throws for an unpaired surrogate, which Protobuf would replace with a question mark. */
+  static String checkText(String text) {
     var unused = Utf8.encodedLength(text);
     return text;
   }
@@ -81,7 +83,7 @@ final class JsonCursor {
     return parser.getBooleanValue();
   }
 
-  Duration readMillis() throws IOException {
+  long readMillis() throws IOException {
     long maxMillis = StepRules.MAX_DURATION.toMillis();
     checkArgument(
         parser.hasToken(JsonToken.VALUE_NUMBER_INT)
@@ -90,7 +92,7 @@ final class JsonCursor {
             && parser.getLongValue() <= maxMillis,
         "expected an integer from 0 to %s",
         maxMillis);
-    return Duration.ofMillis(parser.getLongValue());
+    return parser.getLongValue();
   }
 
   /** Returns the offset of the value in the document. */
@@ -98,11 +100,11 @@ final class JsonCursor {
     return (int) parser.currentTokenLocation().getByteOffset();
   }
 
-  /** Returns a copy of the value's source bytes, which does not retain the whole document. */
+  /** Returns the value's source bytes, which retain the whole document. */
   ByteString readRawValue() throws IOException {
     int startOffset = getValueOffset();
     parser.skipChildren().finishToken();
     int endOffset = (int) parser.currentLocation().getByteOffset();
-    return ByteString.copyFrom(source, startOffset, endOffset - startOffset);
+    return source.substring(startOffset, endOffset);
   }
 }

@@ -1,6 +1,10 @@
 package dev.baton.protocol.plan;
 
+import dev.baton.protocol.PlanStage;
+import dev.baton.protocol.PlanStep;
 import dev.baton.protocol.ProviderRequest;
+import dev.baton.protocol.StepDefinition;
+import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepRules;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +17,7 @@ import java.util.Set;
  * @param referencedStepNames the steps whose results later requests use
  */
 public record Plan(
-    boolean continueOnDecline, List<List<PlanStep>> stages, Set<String> referencedStepNames) {
+    boolean continueOnDecline, List<PlanStage> stages, Set<String> referencedStepNames) {
   /** The name of the task type. */
   public static final String TASK_TYPE = "plan";
 
@@ -23,15 +27,20 @@ public record Plan(
   /** Lists the requests of all effects, queries and compensations, for validation. */
   public List<PlannedRequest> listRequests() {
     List<PlannedRequest> requests = new ArrayList<>();
-    for (List<PlanStep> stage : stages) {
-      for (PlanStep step : stage) {
-        if (step instanceof PlanStep.Call call) {
+    for (PlanStage stage : stages) {
+      for (PlanStep step : stage.getStepsList()) {
+        StepDefinition definition = step.getDefinition();
+        if (definition.hasRequest()) {
           requests.add(
-              new PlannedRequest(call.name(), call.request().createSample(), call.isEffect()));
-          if (call.compensation() != null) {
-            String name = StepRules.deriveCompensationName(call.name(), 1);
-            requests.add(new PlannedRequest(name, call.compensation().createSample(), true));
-          }
+              new PlannedRequest(
+                  definition.getName(),
+                  RequestTemplate.ofCall(step).createSample(),
+                  definition.getKind() == StepKind.STEP_KIND_EFFECT));
+        }
+        if (step.hasCompensation()) {
+          String name = StepRules.deriveCompensationName(definition.getName(), 1);
+          requests.add(
+              new PlannedRequest(name, RequestTemplate.ofCompensation(step).createSample(), true));
         }
       }
     }

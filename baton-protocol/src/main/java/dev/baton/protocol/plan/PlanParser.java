@@ -6,7 +6,12 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.Limits;
+import dev.baton.protocol.PlanStage;
+import dev.baton.protocol.PlanStep;
+import dev.baton.protocol.RequestValues;
+import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepRules;
+import dev.baton.protocol.ValueReference;
 import dev.baton.protocol.json.InvalidJsonException;
 import dev.baton.protocol.json.JsonCodec;
 import java.io.IOException;
@@ -16,12 +21,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 
-/** Parses and validates the input of a {@code plan} task. Bodies keep their source bytes. */
+/** Parses and validates the input of a {@code plan} task. Bodies share the input's memory. */
 public final class PlanParser {
   private static final String PARALLEL_FIELD = "parallel";
 
   private final JsonCursor cursor;
-  private final List<List<PlanStep>> stages = new ArrayList<>();
+  private final List<PlanStage> stages = new ArrayList<>();
   private final Set<String> stepNames = new HashSet<>();
   private final Set<String> stepNamesWithValue = new HashSet<>();
   private final Set<String> referencedStepNames = new HashSet<>();
@@ -38,11 +43,11 @@ public final class PlanParser {
    * @throws InvalidPlanException if the plan is malformed or exceeds a limit
    */
   public static Plan parsePlan(ByteString input) {
-    byte[] source = input.toByteArray();
-    try (JsonParser parser = JsonCodec.PAYLOAD.createParser(source)) {
+
+    try (JsonParser parser = JsonCodec.PAYLOAD.createParser(input.toByteArray())) {
       try {
         parser.nextToken();
-        Plan plan = new PlanParser(new JsonCursor(parser, source)).readPlan();
+        Plan plan = new PlanParser(new JsonCursor(parser, input)).readPlan();
         checkArgument(parser.nextToken() == null, "unexpected content after the plan");
         return plan;
       } catch (IllegalArgumentException e) {
@@ -74,24 +79,24 @@ public final class PlanParser {
     }
   }
 
-  private List<PlanStep> readStage() throws IOException {
-    List<PlanStep> members = new ArrayList<>();
+  private PlanStage readStage() throws IOException {
+    PlanStage.Builder stage = PlanStage.newBuilder();
     var step = new StepParser(cursor);
     Set<String> fieldNames =
         cursor.readObject(
             fieldName -> {
               if (fieldName.equals(PARALLEL_FIELD)) {
-                cursor.readArray(() -> members.add(readParallelMember()));
+                cursor.readArray(() -> stage.addSteps(readParallelMember()));
               } else {
                 step.readField(fieldName);
               }
             });
     if (!fieldNames.contains(PARALLEL_FIELD)) {
-      return List.of(registerStep(step.buildStep(fieldNames)));
+      return stage.addSteps(registerStep(step.buildStep(fieldNames))).build();
     }
     checkArgument(fieldNames.size() == 1, "\"parallel\" must be the only field of its object");
-    checkArgument(!members.isEmpty(), "\"parallel\" requires at least one step");
-    return List.copyOf(members);
+    checkArgument(stage.getStepsCount() > 0, "\"parallel\" requires at least one step");
+    return stage.build();
   }
 
   private PlanStep readParallelMember() throws IOException {
@@ -100,15 +105,14 @@ public final class PlanParser {
   }
 
   private PlanStep registerStep(PlanStep step) {
-    registerName(step.name());
-    if (step instanceof PlanStep.Call call) {
-      registerReferences(call.request(), stepNamesWithValue::contains);
-      if (call.compensation() != null) {
-        registerName(StepRules.deriveCompensationName(call.name(), 1));
-        registerReferences(
-            call.compensation(),
-            name -> name.equals(call.name()) || stepNamesWithValue.contains(name));
-      }
+    String stepName = step.getDefinition().getName();
+    registerName(stepName);
+    registerReferences(step.getRequestValues(), stepNamesWithValue::contains);
+    if (step.hasCompensation()) {
+      registerName(StepRules.deriveCompensationName(stepName, 1));
+      registerReferences(
+          step.getCompensationValues(),
+          name -> name.equals(stepName) || stepNamesWithValue.contains(name));
     }
     return step;
   }
@@ -121,23 +125,22 @@ public final class PlanParser {
         Limits.MAX_STEP_COUNT);
   }
 
-  private void registerReferences(RequestTemplate template, Predicate<String> hasValue) {
+  private void registerReferences(RequestValues values, Predicate<String> hasValue) {
     for (ValueReference reference :
-        Iterables.concat(template.pathValues().values(), template.bodyValues().values())) {
+        Iterables.concat(values.getPathValuesList(), values.getBodyValuesList())) {
       checkArgument(
-          hasValue.test(reference.stepName()),
+          hasValue.test(reference.getStepName()),
           "step \"%s\" is not an earlier signal, query or awaited effect",
-          reference.stepName());
-      referencedStepNames.add(reference.stepName());
+          reference.getStepName());
+      referencedStepNames.add(reference.getStepName());
     }
   }
 
-  private void addStage(List<PlanStep> stage) {
+  private void addStage(PlanStage stage) {
     stages.add(stage);
-    for (PlanStep step : stage) {
-      if (step instanceof PlanStep.Signal
-          || (step instanceof PlanStep.Call call && call.awaitOutcome())) {
-        stepNamesWithValue.add(step.name());
+    for (PlanStep step : stage.getStepsList()) {
+      if (step.getDefinition().getKind() != StepKind.STEP_KIND_SLEEP && !step.getDetached()) {
+        stepNamesWithValue.add(step.getDefinition().getName());
       }
     }
   }

@@ -3,27 +3,22 @@ package dev.baton.protocol.plan;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.core.JsonPointer;
-import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Interner;
-import com.google.common.collect.Interners;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.Header;
 import dev.baton.protocol.ProviderRequest;
+import dev.baton.protocol.RequestValues;
+import dev.baton.protocol.ValueReference;
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 
 /** Parses one {@code effect}, {@code query} or {@code compensation} object. */
 final class RequestParser {
-  /** A worker holds the remaining requests of all its tasks, and most of their text is equal. */
-  private static final Interner<String> STRINGS = Interners.newWeakInterner();
 
   private final JsonCursor cursor;
   private final ProviderRequest.Builder request = ProviderRequest.newBuilder();
-  private final Map<String, ValueReference> pathValues = new LinkedHashMap<>();
-  private final Map<JsonPointer, ValueReference> bodyValues = new LinkedHashMap<>();
+  private final RequestValues.Builder values = RequestValues.newBuilder();
 
   private RequestParser(JsonCursor cursor) {
     this.cursor = cursor;
@@ -43,34 +38,34 @@ final class RequestParser {
       checkArgument(fields.contains("content_type"), "\"text_body\" requires \"content_type\"");
     }
     checkArgument(
-        bodyValues.isEmpty() || fields.contains("body"), "\"body_values\" requires \"body\"");
-    for (String name : pathValues.keySet()) {
+        values.getBodyValuesCount() == 0 || fields.contains("body"),
+        "\"body_values\" requires \"body\"");
+    for (ValueReference reference : values.getPathValuesList()) {
+      String name = reference.getTarget();
       checkArgument(
           request.getPath().contains("{" + name + "}"), "the path has no placeholder {%s}", name);
     }
-    var template =
-        new RequestTemplate(
-            request.build(), ImmutableMap.copyOf(pathValues), ImmutableMap.copyOf(bodyValues));
+    var template = new RequestTemplate(request.build(), values.build());
     template.createSample(); // Throws if a value has no valid location.
     return template;
   }
 
   private void readField(String fieldName) throws IOException {
     switch (fieldName) {
-      case "provider" -> request.setProvider(STRINGS.intern(cursor.readName()));
-      case "method" -> request.setMethod(STRINGS.intern(cursor.readName()));
-      case "path" -> request.setPath(STRINGS.intern(cursor.readString()));
+      case "provider" -> request.setProvider(cursor.readName());
+      case "method" -> request.setMethod(cursor.readName());
+      case "path" -> request.setPath(cursor.readString());
       case "headers" ->
           cursor.readObject(
               name ->
                   request.addHeaders(
                       Header.newBuilder().setName(name).setValue(cursor.readString())));
-      case "content_type" -> request.setContentType(STRINGS.intern(cursor.readString()));
+      case "content_type" -> request.setContentType(cursor.readString());
       case "body" -> readBody();
       case "text_body" -> request.setBody(ByteString.copyFromUtf8(cursor.readString()));
-      case "path_values" -> cursor.readObject(name -> pathValues.put(name, readReference()));
+      case "path_values" -> cursor.readObject(name -> values.addPathValues(readReference(name)));
       case "body_values" ->
-          cursor.readObject(target -> bodyValues.put(JsonPointer.compile(target), readReference()));
+          cursor.readObject(target -> values.addBodyValues(readReference(checkPointer(target))));
       default ->
           throw JsonCursor.rejectField(
               fieldName,
@@ -84,7 +79,7 @@ final class RequestParser {
     request.getBodyInInputBuilder().setOffset(offset).setLength(request.getBody().size());
   }
 
-  private ValueReference readReference() throws IOException {
+  private ValueReference readReference(String target) throws IOException {
     Map<String, String> fields = new HashMap<>();
     cursor.readObject(
         name -> {
@@ -95,6 +90,14 @@ final class RequestParser {
         });
     String stepName = fields.get("step");
     checkArgument(stepName != null, "\"step\" is required");
-    return new ValueReference(stepName, JsonPointer.compile(fields.getOrDefault("pointer", "")));
+    return ValueReference.newBuilder()
+        .setTarget(JsonCursor.checkText(target))
+        .setStepName(stepName)
+        .setPointer(checkPointer(fields.getOrDefault("pointer", "")))
+        .build();
+  }
+
+  private static String checkPointer(String pointer) {
+    return JsonPointer.compile(pointer).toString();
   }
 }

@@ -7,24 +7,31 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import com.google.common.collect.Maps;
 import dev.baton.protocol.PathTemplate;
+import dev.baton.protocol.PlanStep;
 import dev.baton.protocol.ProviderRequest;
+import dev.baton.protocol.RequestValues;
+import dev.baton.protocol.ValueReference;
 import dev.baton.protocol.json.JsonCodec;
 import java.util.Map;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A request into which values of earlier steps are inserted. References are declared beside the
  * body, not inside it, so that no text in a body has a special meaning.
- *
- * @param pathValues by placeholder name
- * @param bodyValues by the location in the body that receives the value
  */
-public record RequestTemplate(
-    ProviderRequest request,
-    Map<String, ValueReference> pathValues,
-    Map<JsonPointer, ValueReference> bodyValues) {
+public record RequestTemplate(ProviderRequest request, RequestValues values) {
   private static final JsonNode SAMPLE_VALUE = TextNode.valueOf("value");
+
+  public static RequestTemplate ofCall(PlanStep step) {
+    return new RequestTemplate(step.getDefinition().getRequest(), step.getRequestValues());
+  }
+
+  public static RequestTemplate ofCompensation(PlanStep step) {
+    return new RequestTemplate(step.getCompensation(), step.getCompensationValues());
+  }
 
   /**
    * Returns the request with the values that {@code resolver} supplies.
@@ -32,17 +39,23 @@ public record RequestTemplate(
    * @throws IllegalArgumentException if a value cannot be inserted at its location
    */
   public ProviderRequest resolveRequest(Function<ValueReference, JsonNode> resolver) {
-    if (pathValues.isEmpty() && bodyValues.isEmpty()) {
+    if (values.getPathValuesCount() == 0 && values.getBodyValuesCount() == 0) {
       return request;
     }
     ProviderRequest.Builder resolved = request.toBuilder();
-    if (!pathValues.isEmpty()) {
+    if (values.getPathValuesCount() > 0) {
+      Map<String, ValueReference> referencesByName =
+          Maps.uniqueIndex(values.getPathValuesList(), ValueReference::getTarget);
       resolved.setPath(
-          PathTemplate.expandPath(request.getPath(), name -> resolvePathValue(name, resolver)));
+          PathTemplate.expandPath(
+              request.getPath(),
+              name -> resolvePathValue(name, referencesByName.get(name), resolver)));
     }
-    if (!bodyValues.isEmpty()) {
+    if (values.getBodyValuesCount() > 0) {
       JsonNode body = JsonCodec.PAYLOAD.readTree(request.getBody());
-      bodyValues.forEach((target, reference) -> setValue(body, target, resolver.apply(reference)));
+      for (ValueReference reference : values.getBodyValuesList()) {
+        setValue(body, JsonPointer.compile(reference.getTarget()), resolver.apply(reference));
+      }
       resolved.clearBodyInInput().setBody(JsonCodec.PAYLOAD.writeValue(body));
     }
     return resolved.build();
@@ -52,8 +65,10 @@ public record RequestTemplate(
     return resolveRequest(reference -> SAMPLE_VALUE);
   }
 
-  private String resolvePathValue(String name, Function<ValueReference, JsonNode> resolver) {
-    ValueReference reference = pathValues.get(name);
+  private static String resolvePathValue(
+      String name,
+      @Nullable ValueReference reference,
+      Function<ValueReference, JsonNode> resolver) {
     checkArgument(reference != null, "path_values has no entry for {%s}", name);
     JsonNode value = resolver.apply(reference);
     checkArgument(

@@ -1,13 +1,13 @@
 package dev.baton.protocol.plan;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Objects.requireNonNull;
 
+import dev.baton.protocol.PlanStep;
+import dev.baton.protocol.StepDefinition;
+import dev.baton.protocol.StepKind;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** Collects the fields of one step, which may come in any order. */
 final class StepParser {
@@ -19,12 +19,8 @@ final class StepParser {
           "sleep_ms", Set.of("name", "sleep_ms"));
 
   private final JsonCursor cursor;
-  private @Nullable String name;
-  private @Nullable RequestTemplate request;
-  private @Nullable RequestTemplate compensation;
-  private @Nullable String signalName;
-  private @Nullable Duration duration;
-  private boolean awaitOutcome = true;
+  private final PlanStep.Builder step = PlanStep.newBuilder();
+  private final StepDefinition.Builder definition = StepDefinition.newBuilder();
 
   StepParser(JsonCursor cursor) {
     this.cursor = cursor;
@@ -32,13 +28,19 @@ final class StepParser {
 
   void readField(String fieldName) throws IOException {
     switch (fieldName) {
-      case "name" -> name = cursor.readName();
-      case "effect" -> request = RequestParser.parseRequest(cursor, "POST");
-      case "query" -> request = RequestParser.parseRequest(cursor, "GET");
-      case "compensation" -> compensation = RequestParser.parseRequest(cursor, "POST");
-      case "signal" -> signalName = cursor.readName();
-      case "sleep_ms", "timeout_ms" -> duration = cursor.readMillis();
-      case "await_outcome" -> awaitOutcome = cursor.readBoolean();
+      case "name" -> definition.setName(cursor.readName());
+      case "effect" -> readCall(StepKind.STEP_KIND_EFFECT, "POST");
+      case "query" -> readCall(StepKind.STEP_KIND_QUERY, "GET");
+      case "compensation" -> {
+        RequestTemplate template = RequestParser.parseRequest(cursor, "POST");
+        step.setCompensation(template.request()).setCompensationValues(template.values());
+      }
+      case "signal" ->
+          definition.setKind(StepKind.STEP_KIND_SIGNAL).setSignalName(cursor.readName());
+      case "sleep_ms" ->
+          definition.setKind(StepKind.STEP_KIND_SLEEP).setDurationMillis(cursor.readMillis());
+      case "timeout_ms" -> definition.setDurationMillis(cursor.readMillis());
+      case "await_outcome" -> step.setDetached(!cursor.readBoolean());
       default ->
           throw JsonCursor.rejectField(
               fieldName,
@@ -47,18 +49,18 @@ final class StepParser {
   }
 
   PlanStep buildStep(Set<String> fieldNames) {
-    String kind = findKind(fieldNames);
-    checkArgument(name != null, "\"name\" is required");
-    if (request != null) {
-      return new PlanStep.Call(
-          name, kind.equals("effect"), request, compensation, duration, awaitOutcome);
-    }
-    return signalName != null
-        ? new PlanStep.Signal(name, signalName, duration)
-        : new PlanStep.Sleep(name, requireNonNull(duration));
+    checkFieldNames(fieldNames);
+    checkArgument(fieldNames.contains("name"), "\"name\" is required");
+    return step.setDefinition(definition).build();
   }
 
-  private static String findKind(Set<String> fieldNames) {
+  private void readCall(StepKind kind, String defaultMethod) throws IOException {
+    RequestTemplate template = RequestParser.parseRequest(cursor, defaultMethod);
+    definition.setKind(kind).setRequest(template.request());
+    step.setRequestValues(template.values());
+  }
+
+  private static void checkFieldNames(Set<String> fieldNames) {
     for (String kind : fieldNames) {
       Set<String> allowedNames = FIELDS_BY_KIND.get(kind);
       if (allowedNames != null) {
@@ -69,7 +71,7 @@ final class StepParser {
               kind,
               fieldName);
         }
-        return kind;
+        return;
       }
     }
     throw new IllegalArgumentException(

@@ -5,9 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import dev.baton.protocol.PlanStep;
 import dev.baton.protocol.ProviderRequest;
+import dev.baton.protocol.StepKind;
 import dev.baton.testsupport.Mutants;
 import java.io.IOException;
 import java.util.List;
@@ -70,17 +71,19 @@ class PlanParserFuzzTest {
                 stage ->
                     stage.has("parallel") ? stage.get("parallel").valueStream() : Stream.of(stage))
             .toList();
-    assertThat(Iterables.concat(plan.stages()))
+    assertThat(plan.stages().stream().flatMap(stage -> stage.getStepsList().stream()))
         .zipSatisfy(expectedSteps, PlanParserFuzzTest::assertStepMatches);
     assertThat(plan.listRequests())
         .allSatisfy(planned -> assertThat(planned.request().getProvider()).isNotEmpty());
   }
 
   private static void assertStepMatches(PlanStep step, JsonNode expected) {
-    assertThat(step.name()).isEqualTo(expected.get("name").textValue());
-    if (step instanceof PlanStep.Call call) {
-      JsonNode expectedRequest = expected.get(call.isEffect() ? "effect" : "query");
-      ProviderRequest request = call.request().request();
+    assertThat(step.getDefinition().getName()).isEqualTo(expected.get("name").textValue());
+    if (step.getDefinition().hasRequest()) {
+      JsonNode expectedRequest =
+          expected.get(
+              step.getDefinition().getKind() == StepKind.STEP_KIND_EFFECT ? "effect" : "query");
+      ProviderRequest request = step.getDefinition().getRequest();
       // The bytes are what is journaled and sent.
       assertThat(request.getPathBytes().toStringUtf8())
           .isEqualTo(expectedRequest.get("path").textValue());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.InputBodies;
+import dev.baton.protocol.PlanStage;
 import dev.baton.protocol.ProviderRequest;
 import dev.baton.protocol.StepDefinition;
 import java.util.List;
@@ -58,7 +59,7 @@ class PlanParserTest {
         """);
 
     assertThat(plan.continueOnDecline()).isTrue();
-    assertThat(plan.stages()).extracting(List::size).containsExactly(2, 1, 1);
+    assertThat(plan.stages()).extracting(PlanStage::getStepsCount).containsExactly(2, 1, 1);
     assertThat(plan.listRequests())
         .extracting(
             planned ->

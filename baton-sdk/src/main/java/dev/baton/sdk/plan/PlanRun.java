@@ -4,11 +4,15 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.baton.protocol.Messages;
+import dev.baton.protocol.PlanStage;
+import dev.baton.protocol.PlanStep;
+import dev.baton.protocol.StepDefinition;
+import dev.baton.protocol.ValueReference;
 import dev.baton.protocol.json.JsonCodec;
 import dev.baton.protocol.plan.Plan;
-import dev.baton.protocol.plan.PlanStep;
 import dev.baton.protocol.plan.RequestTemplate;
-import dev.baton.protocol.plan.ValueReference;
 import dev.baton.sdk.EffectDeclinedException;
 import dev.baton.sdk.EffectNotAppliedException;
 import dev.baton.sdk.EffectRequest;
@@ -16,6 +20,7 @@ import dev.baton.sdk.JsonPayload;
 import dev.baton.sdk.StepFuture;
 import dev.baton.sdk.TaskContext;
 import dev.baton.sdk.TaskFailedException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,12 +32,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One execution of a plan. It retains only later stages and results that requests refer to. */
 final class PlanRun {
-  private static final int STEP_OVERHEAD_BYTES = 400;
 
   private final TaskContext context;
   private final boolean continueOnDecline;
   private final Set<String> referencedStepNames;
-  private final Queue<List<PlanStep>> remainingStages;
+
+  /** Serialized, so that each is one object for the collector and none retains the input. */
+  private final Queue<byte[]> remainingStages;
+
   private final Map<String, StepFuture<JsonPayload>> referencedSteps = new HashMap<>();
   private final List<String> declinedStepNames = new ArrayList<>();
   private long retainedBytes;
@@ -44,9 +51,10 @@ final class PlanRun {
     this.context = context;
     continueOnDecline = plan.continueOnDecline();
     referencedStepNames = plan.referencedStepNames();
-    remainingStages = new ArrayDeque<>(plan.stages());
-    for (List<PlanStep> stage : remainingStages) {
-      retainedBytes += estimateBytes(stage);
+    remainingStages = new ArrayDeque<>(plan.stages().size());
+    for (PlanStage stage : plan.stages()) {
+      remainingStages.add(stage.toByteArray());
+      retainedBytes += stage.getSerializedSize();
     }
   }
 
@@ -61,45 +69,62 @@ final class PlanRun {
     return declinedStepNames;
   }
 
-  private List<StartedStep> startStage(List<PlanStep> stage) {
-    retainedBytes -= estimateBytes(stage);
-    List<StartedStep> awaitedSteps = new ArrayList<>(stage.size());
-    for (PlanStep step : stage) {
+  private List<StartedStep> startStage(byte[] serializedStage) {
+    PlanStage stage =
+        Messages.parseWithoutCopy(
+            PlanStage.parser(), UnsafeByteOperations.unsafeWrap(serializedStage));
+    List<StartedStep> awaitedSteps = new ArrayList<>(stage.getStepsCount());
+    boolean hasCompensation = false;
+    for (PlanStep step : stage.getStepsList()) {
+      hasCompensation |= step.hasCompensation();
       StepFuture<?> future = startStep(step);
-      if (step instanceof PlanStep.Call call && !call.awaitOutcome()) {
+      if (step.getDetached()) {
         future.detach();
       } else {
-        boolean hasCompensation = step instanceof PlanStep.Call call && call.compensation() != null;
         awaitedSteps.add(
-            new StartedStep(future, hasCompensation || referencedStepNames.contains(step.name())));
+            new StartedStep(
+                future,
+                step.hasCompensation() || referencedStepNames.contains(future.getStepName())));
       }
+    }
+    // The body of a compensation shares the memory of its stage.
+    if (!hasCompensation) {
+      retainedBytes -= serializedStage.length;
     }
     return awaitedSteps;
   }
 
   private StepFuture<?> startStep(PlanStep step) {
-    return switch (step) {
-      case PlanStep.Sleep sleep -> context.startSleep(sleep.name(), sleep.duration());
-      case PlanStep.Signal signal ->
+    StepDefinition definition = step.getDefinition();
+    String name = definition.getName();
+    Duration duration =
+        definition.hasDurationMillis() ? Duration.ofMillis(definition.getDurationMillis()) : null;
+    return switch (definition.getKind()) {
+      case STEP_KIND_SLEEP -> context.startSleep(name, requireNonNull(duration));
+      case STEP_KIND_SIGNAL ->
           retainIfReferenced(
               context.startSignalWait(
-                  signal.name(), signal.signalName(), JsonPayload.class, signal.timeout()));
-      case PlanStep.Call call -> retainIfReferenced(startCall(call));
+                  name, definition.getSignalName(), JsonPayload.class, duration));
+      case STEP_KIND_EFFECT ->
+          retainIfReferenced(context.startEffect(name, createCall(step, duration)));
+      case STEP_KIND_QUERY ->
+          retainIfReferenced(context.startQuery(name, createCall(step, duration)));
+      default ->
+          throw new IllegalStateException("A plan has no step of kind=" + definition.getKind());
     };
   }
 
-  private StepFuture<JsonPayload> startCall(PlanStep.Call call) {
-    String name = call.name();
-    EffectRequest<JsonPayload> request = createRequest(name, call.request());
-    if (call.timeout() != null) {
-      request = request.withTimeout(call.timeout());
+  private EffectRequest<JsonPayload> createCall(PlanStep step, @Nullable Duration timeout) {
+    String name = step.getDefinition().getName();
+    EffectRequest<JsonPayload> request = createRequest(name, RequestTemplate.ofCall(step));
+    if (timeout != null) {
+      request = request.withTimeout(timeout);
     }
-    RequestTemplate compensation = call.compensation();
-    if (compensation != null) {
+    if (step.hasCompensation()) {
+      RequestTemplate compensation = RequestTemplate.ofCompensation(step);
       request = request.withCompensation(reply -> createRequest(name, compensation));
-      retainedBytes += estimateBytes(compensation);
     }
-    return call.isEffect() ? context.startEffect(name, request) : context.startQuery(name, request);
+    return request;
   }
 
   private StepFuture<JsonPayload> retainIfReferenced(StepFuture<JsonPayload> future) {
@@ -132,28 +157,13 @@ final class PlanRun {
   }
 
   private JsonNode resolveValue(ValueReference reference) {
-    JsonPayload result = requireNonNull(referencedSteps.get(reference.stepName())).get();
-    JsonNode value = JsonCodec.PAYLOAD.readTree(result.bytes()).at(reference.pointer());
+    JsonPayload result = requireNonNull(referencedSteps.get(reference.getStepName())).get();
+    JsonNode value = JsonCodec.PAYLOAD.readTree(result.bytes()).at(reference.getPointer());
     checkArgument(
         !value.isMissingNode(),
         "the result of step \"%s\" has no value at \"%s\"",
-        reference.stepName(),
-        reference.pointer());
+        reference.getStepName(),
+        reference.getPointer());
     return value;
-  }
-
-  private static long estimateBytes(List<PlanStep> stage) {
-    long byteCount = 0;
-    for (PlanStep step : stage) {
-      byteCount += STEP_OVERHEAD_BYTES;
-      if (step instanceof PlanStep.Call call) {
-        byteCount += estimateBytes(call.request()) + estimateBytes(call.compensation());
-      }
-    }
-    return byteCount;
-  }
-
-  private static long estimateBytes(@Nullable RequestTemplate template) {
-    return template == null ? 0 : template.request().getSerializedSize();
   }
 }
