@@ -20,6 +20,7 @@ import dev.baton.sdk.JsonPayload;
 import dev.baton.sdk.StepFuture;
 import dev.baton.sdk.TaskContext;
 import dev.baton.sdk.TaskFailedException;
+import dev.baton.sdk.runtime.ResumableCode;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -31,7 +32,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of a plan. It retains only later stages and results that requests refer to. */
-final class PlanRun {
+final class PlanRun implements ResumableCode {
 
   private final TaskContext context;
   private final boolean continueOnDecline;
@@ -42,6 +43,10 @@ final class PlanRun {
 
   private final Map<String, StepFuture<JsonPayload>> referencedSteps = new HashMap<>();
   private final List<String> declinedStepNames = new ArrayList<>();
+
+  /** Of the current stage. Between calls of {@link #runUntilWait}, the first is being awaited. */
+  private final Queue<StartedStep> awaitedSteps = new ArrayDeque<>(1);
+
   private long retainedBytes;
 
   /** A scheduled step; {@code isRetained} if a reference or compensation keeps its result. */
@@ -58,22 +63,31 @@ final class PlanRun {
     }
   }
 
-  /** Returns the names of the steps after whose decline the plan continued. */
-  List<String> runStages() {
-    while (!remainingStages.isEmpty()) {
-      for (StartedStep step : startStage(remainingStages.remove())) {
-        context.reportRetainedBytes(retainedBytes);
-        awaitStep(step);
-      }
+  @Override
+  public @Nullable StepFuture<?> runUntilWait() {
+    if (!awaitedSteps.isEmpty()) {
+      handleResult(awaitedSteps.remove());
     }
-    return declinedStepNames;
+    while (awaitedSteps.isEmpty()) {
+      if (remainingStages.isEmpty()) {
+        return null;
+      }
+      startStage(remainingStages.remove());
+    }
+    context.reportRetainedBytes(retainedBytes);
+    return awaitedSteps.element().future();
   }
 
-  private List<StartedStep> startStage(byte[] serializedStage) {
+  @Override
+  public PlanTask.Result getResult() {
+    return new PlanTask.Result(declinedStepNames);
+  }
+
+  private void startStage(byte[] serializedStage) {
     PlanStage stage =
         Messages.parseWithoutCopy(
             PlanStage.parser(), UnsafeByteOperations.unsafeWrap(serializedStage));
-    List<StartedStep> awaitedSteps = new ArrayList<>(stage.getStepsCount());
+
     boolean hasCompensation = false;
     for (PlanStep step : stage.getStepsList()) {
       hasCompensation |= step.hasCompensation();
@@ -91,7 +105,6 @@ final class PlanRun {
     if (!hasCompensation) {
       retainedBytes -= serializedStage.length;
     }
-    return awaitedSteps;
   }
 
   private StepFuture<?> startStep(PlanStep step) {
@@ -134,7 +147,7 @@ final class PlanRun {
     return future;
   }
 
-  private void awaitStep(StartedStep step) {
+  private void handleResult(StartedStep step) {
     try {
       if (step.future().get() instanceof JsonPayload value && step.isRetained()) {
         retainedBytes += value.bytes().size();

@@ -5,17 +5,18 @@ import dev.baton.protocol.plan.PlanParser;
 import dev.baton.sdk.JsonPayload;
 import dev.baton.sdk.TaskContext;
 import dev.baton.sdk.TaskDefinition;
+import dev.baton.sdk.runtime.ResumableCode;
 import java.util.List;
 
 /** Runs the steps that the task's input lists. */
-public final class PlanTask implements TaskDefinition<JsonPayload, PlanTask.Result> {
+public final class PlanTask implements TaskDefinition<JsonPayload, ResumableCode> {
   public static final int VERSION = 1;
 
   /** The result of a completed plan. */
   public record Result(@JsonProperty("declined_steps") List<String> declinedSteps) {}
 
   @Override
-  public Result run(TaskContext context, JsonPayload input) {
-    return new Result(new PlanRun(context, PlanParser.parsePlan(input.bytes())).runStages());
+  public ResumableCode run(TaskContext context, JsonPayload input) {
+    return new PlanRun(context, PlanParser.parsePlan(input.bytes()));
   }
 }

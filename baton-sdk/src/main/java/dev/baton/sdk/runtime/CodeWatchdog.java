@@ -1,7 +1,5 @@
 package dev.baton.sdk.runtime;
 
-import static java.util.Objects.requireNonNull;
-
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.stream.Collectors;
@@ -30,10 +28,10 @@ final class CodeWatchdog {
     int occupiedCarrierCount = 0;
     for (Execution execution : activity.runningExecutions) {
       int tickCount = execution.countRunningTick();
-      if (tickCount < OCCUPIED_TICK_COUNT) {
+      Thread thread = execution.getThread();
+      if (tickCount < OCCUPIED_TICK_COUNT || thread == null) {
         continue;
       }
-      Thread thread = requireNonNull(execution.getThread());
       if (thread.getState() == Thread.State.RUNNABLE) {
         occupiedCarrierCount++;
       }

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -34,6 +35,7 @@ final class Execution {
   private static final int MAX_UNWIND_COUNT = 100;
 
   private static final Duration END_POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final ThreadFactory THREAD_FACTORY = Thread.ofVirtual().factory();
 
   private final ExecutionId id;
   private final long initialHistoryBytes;
@@ -46,7 +48,11 @@ final class Execution {
   private final AtomicInteger runningTickCount = new AtomicInteger(-1);
 
   private @Nullable List<TaskNotification> notificationsDuringLoad = new ArrayList<>();
-  private @Nullable Thread thread;
+
+  /** Null before the start, and while {@link #continuation} waits. */
+  private volatile @Nullable Thread thread;
+
+  private @Nullable Runnable continuation;
   private volatile @Nullable BooleanSupplier resumeCondition;
   private volatile boolean ended;
   private volatile long idleSinceNanos;
@@ -86,7 +92,7 @@ final class Execution {
     return idleSinceNanos;
   }
 
-  synchronized @Nullable Thread getThread() {
+  @Nullable Thread getThread() {
     return thread;
   }
 
@@ -105,17 +111,8 @@ final class Execution {
       }
     }
     notificationsDuringLoad = null;
-    activity.runningExecutions.add(this);
-    thread =
-        Thread.startVirtualThread(
-            () -> {
-              runningTickCount.set(0);
-              try {
-                code.accept(history);
-              } finally {
-                activity.runningExecutions.remove(this);
-              }
-            });
+    continuation = () -> code.accept(history);
+    resumeThread(markRunning());
     return true;
   }
 
@@ -136,7 +133,7 @@ final class Execution {
       }
     }
     // Outside the monitor, which the thread enters as soon as it resumes.
-    LockSupport.unpark(resumedThread);
+    resumeThread(resumedThread);
     return true;
   }
 
@@ -144,8 +141,11 @@ final class Execution {
     addRetainedBytes(-retainedBytes);
     ended = true;
     activity.isolationQueue.releaseExecution(this);
-    if (resumeCondition != null) {
-      LockSupport.unpark(markRunning());
+    if (continuation != null) {
+      continuation = null;
+      resumeCondition = null;
+    } else if (resumeCondition != null) {
+      resumeThread(markRunning());
     }
   }
 
@@ -189,15 +189,22 @@ final class Execution {
 
   /** Blocks until {@code condition}, which depends only on step results, is true. */
   void awaitSteps(BooleanSupplier condition) {
-    synchronized (this) {
-      checkNotEnded();
-      if (condition.getAsBoolean()) {
-        return;
-      }
-      updates.flushAsBlocked(steps.getStepCount(), steps.getCompletedCount());
-      markBlocked(condition);
+    if (blockUnless(condition)) {
+      parkUntilResumed();
     }
-    parkUntilResumed();
+  }
+
+  /**
+   * Returns false if {@code condition} is true. Otherwise the calling thread must end, and {@code
+   * continuation} runs on a new thread when the condition has become true.
+   */
+  synchronized boolean releaseThreadUntil(BooleanSupplier condition, Runnable continuation) {
+    if (!blockUnless(condition)) {
+      return false;
+    }
+    this.continuation = continuation;
+    thread = null;
+    return true;
   }
 
   /** Sends the buffered steps, and blocks until every known result is committed. */
@@ -254,6 +261,16 @@ final class Execution {
     return runningTickCount.updateAndGet(count -> count < 0 ? count : count + 1);
   }
 
+  private synchronized boolean blockUnless(BooleanSupplier condition) {
+    checkNotEnded();
+    if (condition.getAsBoolean()) {
+      return false;
+    }
+    updates.flushAsBlocked(steps.getStepCount(), steps.getCompletedCount());
+    markBlocked(condition);
+    return true;
+  }
+
   private void markBlocked(BooleanSupplier condition) {
     resumeCondition = condition;
     idleSinceNanos = System.nanoTime();
@@ -262,11 +279,36 @@ final class Execution {
     activity.runningExecutions.remove(this);
   }
 
-  /** Returns the thread, which the caller must unpark. */
+  /** Returns the thread, which the caller must pass to {@link #resumeThread}. */
   private @Nullable Thread markRunning() {
     activity.runningExecutions.add(this);
     resumeCondition = null;
+    Runnable code = continuation;
+    if (code != null) {
+      continuation = null;
+      thread = THREAD_FACTORY.newThread(() -> runCode(code));
+    }
     return thread;
+  }
+
+  private static void resumeThread(@Nullable Thread thread) {
+    if (thread != null && thread.getState() == Thread.State.NEW) {
+      thread.start();
+    } else {
+      LockSupport.unpark(thread);
+    }
+  }
+
+  private void runCode(Runnable code) {
+    runningTickCount.set(0);
+    try {
+      code.run();
+    } finally {
+      // The successor of a released thread may already be running.
+      if (Thread.currentThread().equals(thread)) {
+        activity.runningExecutions.remove(this);
+      }
+    }
   }
 
   /** Parks outside the monitor, which would pin the carrier thread before Java 24. */

@@ -101,11 +101,15 @@ final class StepScheduler {
   }
 
   void awaitCondition(BooleanSupplier condition) {
-    checkCaller();
-    if (!condition.getAsBoolean()) {
-      requireReplayComplete("waited for an earlier step");
+    if (isWaitRequired(condition)) {
       execution.awaitSteps(condition);
     }
+  }
+
+  /** See {@link Execution#releaseThreadUntil}. */
+  boolean releaseThreadUntilCompleted(Step step, Runnable continuation) {
+    BooleanSupplier condition = step::isCompleted;
+    return isWaitRequired(condition) && execution.releaseThreadUntil(condition, continuation);
   }
 
   /** Suspends the task if a recorded step remains; {@code action} is what the code did instead. */
@@ -140,6 +144,15 @@ final class StepScheduler {
         runningLocalStepName == null,
         "Local step \"%s\" must not use the TaskContext",
         runningLocalStepName);
+  }
+
+  private boolean isWaitRequired(BooleanSupplier condition) {
+    checkCaller();
+    if (condition.getAsBoolean()) {
+      return false;
+    }
+    requireReplayComplete("waited for an earlier step");
+    return true;
   }
 
   /** Returns null if the step is new. */

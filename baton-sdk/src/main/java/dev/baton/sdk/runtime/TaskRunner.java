@@ -3,12 +3,14 @@ package dev.baton.sdk.runtime;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.TaskState;
+import dev.baton.sdk.StepFuture;
 import dev.baton.sdk.TaskCancelledException;
-import dev.baton.sdk.TaskDefinition;
 import dev.baton.sdk.TaskFailedException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a task's code on the execution's thread, and reports how it ended. */
 final class TaskRunner {
@@ -25,22 +27,37 @@ final class TaskRunner {
   }
 
   void runTask(TaskRegistry registry, InstantSource clock) {
+    // No variable holds the input, so it is collected once the code has parsed it.
+    runAndReport(
+        () ->
+            registry
+                .getDefinition(history.getTaskType())
+                .run(new ReplayingContext(scheduler, history, compensations, clock), takeInput()));
+  }
+
+  private void runAndReport(Supplier<?> code) {
     try {
-      StateChanged ending = runCode(registry.getDefinition(history.getTaskType()), clock);
-      scheduler.requireReplayComplete("finished");
-      execution.finish(ending);
+      StateChanged ending = runCode(code);
+      if (ending != null) {
+        scheduler.requireReplayComplete("finished");
+        execution.finish(ending);
+      }
     } catch (Throwable e) {
       Suspensions.suspendTask(execution, "Task code threw " + e, e);
     }
   }
 
-  private StateChanged runCode(TaskDefinition<ByteString, ?> definition, InstantSource clock) {
+  /** Returns null if the code has released this thread. */
+  private @Nullable StateChanged runCode(Supplier<?> code) {
     Object result;
     try {
-      // No variable holds the input, so it is collected once the code has parsed it.
-      result =
-          definition.run(
-              new ReplayingContext(scheduler, history, compensations, clock), takeInput());
+      result = code.get();
+      if (result instanceof ResumableCode resumable) {
+        if (runUntilReleased(resumable)) {
+          return null;
+        }
+        result = resumable.getResult();
+      }
     } catch (TaskFailedException e) {
       return compensateTask(TaskState.TASK_STATE_FAILED, String.valueOf(e.getMessage()));
     } catch (TaskCancelledException e) {
@@ -55,6 +72,17 @@ final class TaskRunner {
         .setState(TaskState.TASK_STATE_COMPLETED)
         .setResult(Payloads.encodeValue(result))
         .build();
+  }
+
+  /** Returns false if {@code code} has finished instead. */
+  private boolean runUntilReleased(ResumableCode code) {
+    Runnable continuation = () -> runAndReport(() -> code);
+    for (StepFuture<?> future; (future = code.runUntilWait()) != null; ) {
+      if (scheduler.releaseThreadUntilCompleted(((ScheduledStep<?>) future).step(), continuation)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private ByteString takeInput() {
