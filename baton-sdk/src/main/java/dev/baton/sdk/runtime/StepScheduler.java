@@ -9,10 +9,8 @@ import dev.baton.protocol.StepResult;
 import dev.baton.sdk.EffectRequest;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -30,7 +28,7 @@ final class StepScheduler {
   private final Execution execution;
   private final RecordedHistory history;
   private final Duration deploymentTimeout;
-  private final Set<String> usedStepNames = new HashSet<>();
+  private final StepNameSet usedStepNames = new StepNameSet();
   private @Nullable String runningLocalStepName;
 
   StepScheduler(Execution execution, RecordedHistory history, Duration deploymentTimeout) {
@@ -159,7 +157,7 @@ final class StepScheduler {
   private @Nullable Step matchRecordedStep(StepDefinition definition) {
     checkCaller();
     String name = definition.getName();
-    checkArgument(usedStepNames.add(name), "Step name \"%s\" is used twice in this task", name);
+    checkArgument(usedStepNames.addName(name), "Step name \"%s\" is used twice in this task", name);
     if (history.getNextStepName() == null) {
       return null;
     }
