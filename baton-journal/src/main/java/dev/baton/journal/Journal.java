@@ -3,6 +3,7 @@ package dev.baton.journal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.io.Closer;
 import dev.baton.core.rejoin.VoterAssignment;
 import dev.baton.journal.file.FileOperations;
@@ -10,6 +11,8 @@ import dev.baton.journal.log.FileSegmentStore;
 import dev.baton.journal.log.Marker;
 import dev.baton.journal.log.SegmentStore;
 import dev.baton.journal.log.SharedLog;
+import dev.baton.journal.log.SnapshotPolicy;
+import dev.baton.journal.raft.BacklogScheduler;
 import dev.baton.journal.raft.ReplicaContext;
 import dev.baton.journal.rpc.RpcDispatcher;
 import dev.baton.journal.store.StoreResources;
@@ -41,6 +44,9 @@ public final class Journal implements AutoCloseable {
   // Few at a time, because the log retains every entry since the start of the oldest download.
   private static final int MAX_DOWNLOAD_COUNT = 4;
   private static final int PROCESSORS_PER_UPLOAD = 8;
+  // About 200 MB/s in all, which bounds the processor time that the senders need.
+  private static final int MAX_LOG_COPY_COUNT = 2;
+  private static final int MAX_APPLIED_BACKLOG_COUNT = 3;
 
   private final JournalOptions options;
   private final Closer resources;
@@ -55,6 +61,14 @@ public final class Journal implements AutoCloseable {
   private final Semaphore uploadPermits =
       new Semaphore(
           Math.ceilDiv(Runtime.getRuntime().availableProcessors(), PROCESSORS_PER_UPLOAD), true);
+
+  @VisibleForTesting
+  final BacklogScheduler copyScheduler = new BacklogScheduler(MAX_LOG_COPY_COUNT, System::nanoTime);
+
+  @VisibleForTesting
+  final BacklogScheduler applyScheduler =
+      new BacklogScheduler(MAX_APPLIED_BACKLOG_COUNT, System::nanoTime);
+
   private final Map<Integer, SupervisedReplica> replicas = new ConcurrentHashMap<>();
   private long lastTickMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   private long deletablePosition;
@@ -141,7 +155,9 @@ public final class Journal implements AutoCloseable {
             dispatcher.openChannel(shard),
             listener,
             shardExecutor,
-            blockingExecutor);
+            blockingExecutor,
+            copyScheduler,
+            applyScheduler);
     var replica =
         new SupervisedReplica(
             context,

@@ -11,6 +11,7 @@ import dev.baton.journal.catchup.HistoryBackfill;
 import dev.baton.journal.catchup.LogRetention;
 import dev.baton.journal.catchup.ReplicaRecovery;
 import dev.baton.journal.catchup.ReplicaStatus;
+import dev.baton.journal.log.SnapshotPolicy;
 import dev.baton.journal.raft.RaftNode;
 import dev.baton.journal.raft.ReplicaContext;
 import dev.baton.journal.raft.SnapshotRequiredException;
@@ -39,7 +40,6 @@ final class SupervisedReplica implements Replica, ReplicaStatus {
   private static final Logger logger = LoggerFactory.getLogger(SupervisedReplica.class);
   private static final Duration MIN_RESTART_DELAY = Duration.ofMillis(250);
   private static final Duration MAX_RESTART_DELAY = Duration.ofSeconds(4);
-  private static final Duration MAX_PEER_SILENCE = Duration.ofSeconds(1);
 
   private final ReplicaContext context;
   private final StoreDirectory storeDirectory;
@@ -52,7 +52,6 @@ final class SupervisedReplica implements Replica, ReplicaStatus {
   private volatile CompletableFuture<Throwable> stopReason = new CompletableFuture<>();
   private volatile @Nullable RaftNode runningNode;
   private volatile boolean hasRecentHistories;
-  private long lastFlushPosition;
 
   SupervisedReplica(
       ReplicaContext context,
@@ -113,18 +112,9 @@ final class SupervisedReplica implements Replica, ReplicaStatus {
     if (node == null) {
       return;
     }
-    retention.releaseEntries(findStateIndex().orElse(0));
-    boolean hasLaggingPeer = hasLaggingPeer();
-    if (policy.isSnapshotDue(context.log(), node.getLastAppliedIndex(), hasLaggingPeer)) {
-      var _ = node.saveSnapshot();
-      lastFlushPosition = policy.syncedPosition();
-    } else if (hasLaggingPeer
-        && node.hasState()
-        && policy.isFlushDue(context.getShard(), lastFlushPosition)) {
-      // Snapshots are rare while a peer lags, and only flushes lead to the removal of expired
-      // payloads.
-      lastFlushPosition = policy.syncedPosition();
-      storeDirectory.getStore().startFlush();
+    retention.releaseEntries(node, findStateIndex().orElse(0), policy);
+    if (policy.isSnapshotDue(context.log(), node.getLastAppliedIndex())) {
+      node.saveSnapshot();
     }
   }
 
@@ -290,17 +280,6 @@ final class SupervisedReplica implements Replica, ReplicaStatus {
   public long getLastAppendedIndex() {
     RaftNode node = runningNode;
     return node == null ? 0 : node.getLastLogIndex();
-  }
-
-  private boolean hasLaggingPeer() {
-    return context.getPeerNames().stream().anyMatch(this::isPeerLagging);
-  }
-
-  // A follower cannot see its peers' progress, but keeps entries for a silent one in case it leads.
-  private boolean isPeerLagging(String peerName) {
-    return context.nodeName().equals(getLeaderName())
-        ? !isFollowerCurrent(peerName)
-        : context.channel().getSilenceDuration(peerName).compareTo(MAX_PEER_SILENCE) > 0;
   }
 
   private boolean isClosed() {

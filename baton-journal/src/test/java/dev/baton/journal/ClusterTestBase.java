@@ -21,9 +21,13 @@ abstract class ClusterTestBase {
 
   @BeforeEach
   void startCluster() throws IOException {
-    cluster = new TestCluster(root);
+    cluster = new TestCluster(root, getSnapshotIntervalBytes());
     cluster.commitValues(5);
     cluster.assertNoLossOnAnyNode();
+  }
+
+  long getSnapshotIntervalBytes() {
+    return TestCluster.SNAPSHOT_INTERVAL_BYTES;
   }
 
   @AfterEach

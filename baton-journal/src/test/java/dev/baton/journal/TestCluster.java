@@ -41,11 +41,17 @@ final class TestCluster implements AutoCloseable {
   final InMemoryNetwork network = new InMemoryNetwork();
 
   private final Path root;
+  private final long snapshotIntervalBytes;
   private final Map<String, TestNode> nodes = new ConcurrentHashMap<>();
   private final List<Long> acknowledgedValues = new CopyOnWriteArrayList<>();
   private final AtomicLong lastValue = new AtomicLong();
 
   TestCluster(Path root) throws IOException {
+    this(root, SNAPSHOT_INTERVAL_BYTES);
+  }
+
+  TestCluster(Path root, long snapshotIntervalBytes) throws IOException {
+    this.snapshotIntervalBytes = snapshotIntervalBytes;
     this.root = root;
     startAllNodes();
     awaitCondition()
@@ -140,12 +146,16 @@ final class TestCluster implements AutoCloseable {
 
   /** Proposes new values, and completes when each is acknowledged or its outcome is unknown. */
   CompletableFuture<Void> proposeValues(TestNode leader, int valueCount) {
+    return proposeValues(leader, valueCount, TaskSequence.PAYLOAD_BYTES);
+  }
+
+  private CompletableFuture<Void> proposeValues(TestNode leader, int valueCount, int entryBytes) {
     var outcomes = new CompletableFuture<?>[valueCount];
     Arrays.setAll(
         outcomes,
         _ ->
             leader
-                .proposeEntry(TestNode.createEntry(lastValue.incrementAndGet()))
+                .proposeEntry(TestNode.createEntry(lastValue.incrementAndGet(), entryBytes))
                 .handle(
                     (entry, failure) ->
                         failure == null && acknowledgedValues.add(entry.getSequence())));
@@ -154,12 +164,18 @@ final class TestCluster implements AutoCloseable {
 
   /** Returns once {@code valueCount} more values are acknowledged. */
   void commitValues(int valueCount) {
+    commitValues(valueCount, TaskSequence.PAYLOAD_BYTES);
+  }
+
+  void commitValues(int valueCount, int entryBytes) {
     int expectedCount = getAcknowledgedCount() + valueCount;
     awaitCondition()
         .until(
             () -> {
               proposeValues(
-                      awaitLeader(), Math.clamp(expectedCount - getAcknowledgedCount(), 0, 200))
+                      awaitLeader(),
+                      Math.clamp(expectedCount - getAcknowledgedCount(), 0, 200),
+                      entryBytes)
                   .get();
               return getAcknowledgedCount() >= expectedCount;
             });
@@ -264,7 +280,7 @@ final class TestCluster implements AutoCloseable {
             getDataDirectory(name),
             getMarkerDirectory(name),
             diskConfirmedCurrent,
-            SNAPSHOT_INTERVAL_BYTES);
+            snapshotIntervalBytes);
     nodes.put(name, new TestNode(options, network.createTransport(name), assignment));
     network.reconnectNode(name);
   }

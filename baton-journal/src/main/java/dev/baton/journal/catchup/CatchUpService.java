@@ -1,7 +1,6 @@
 package dev.baton.journal.catchup;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.ByteString;
@@ -31,7 +30,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -80,7 +78,9 @@ public final class CatchUpService {
     // A leader counts a forgotten acknowledgement even for an entry that it has not synced itself.
     log.awaitEntry(replica.getLastAppendedIndex(), SYNC_TIMEOUT);
     boolean joined = log.hasJoined();
-    var response = PositionResponse.newBuilder();
+    var response =
+        PositionResponse.newBuilder()
+            .setLeading(context.nodeName().equals(replica.getLeaderName()));
     replica
         .findStateIndex()
         .ifPresent(
@@ -107,7 +107,7 @@ public final class CatchUpService {
 
   private ReadLogResponse readLog(ReadLogRequest request) throws IOException {
     var response = ReadLogResponse.newBuilder();
-    var locations = new LinkedHashMap<Long, EntryLocation>();
+    Map<Long, EntryLocation> locations;
     var target = new LogPosition(request.getTargetTerm(), request.getTargetIndex());
 
     synchronized (log) {
@@ -131,14 +131,8 @@ public final class CatchUpService {
               previousIndex == earliest.index()
                   ? earliest.term()
                   : log.getEntryTerm(previousIndex));
-      long sizeBytes = 0;
-      for (long index = previousIndex + 1;
-          index <= target.index() && sizeBytes < MAX_RESPONSE_BYTES;
-          index++) {
-        EntryLocation location = requireNonNull(log.findEntry(index));
-        locations.put(index, location);
-        sizeBytes += location.sizeBytes();
-      }
+      long lastIndex = request.hasLastIndex() ? request.getLastIndex() : target.index();
+      locations = log.listEntries(previousIndex + 1, MAX_RESPONSE_BYTES).headMap(lastIndex, true);
     }
     for (Map.Entry<Long, EntryLocation> entry : locations.entrySet()) {
       EntryLocation location = entry.getValue();

@@ -5,13 +5,12 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.collect.ImmutableSet;
 import dev.baton.core.rejoin.LogPosition;
 import dev.baton.journal.format.CopiedEntry;
-import dev.baton.journal.format.ReadLogRequest;
 import dev.baton.journal.format.ReadLogResponse;
 import dev.baton.journal.log.LogRecord;
 import dev.baton.journal.log.RecordType;
 import dev.baton.journal.log.ShardLog;
+import dev.baton.journal.raft.BacklogScheduler;
 import dev.baton.journal.raft.ReplicaContext;
-import dev.baton.journal.rpc.RpcMethod;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,8 +32,8 @@ record LogCopier(ReplicaContext context, CatchUpClient client) {
     var failures = new ArrayList<CatchUpException>();
     for (String peerName :
         ImmutableSet.<String>builder().add(holderName).addAll(context.getPeerNames()).build()) {
-      try {
-        copyFromPeer(peerName, target);
+      try (var admission = new CopyAdmission(context, client)) {
+        copyFromPeer(peerName, target, admission);
         return;
       } catch (CatchUpException e) {
         failures.add(e);
@@ -43,24 +42,17 @@ record LogCopier(ReplicaContext context, CatchUpClient client) {
     throw failures.getFirst();
   }
 
-  private void copyFromPeer(String peerName, LogPosition target) throws IOException {
+  private void copyFromPeer(String peerName, LogPosition target, CopyAdmission admission)
+      throws IOException {
     ShardLog log = context.log();
+    var reader = new RemoteLogReader(client, peerName, target);
     long previousIndex = Math.min(log.getLastIndex(), target.index() - 1);
     long maxPreviousIndex = previousIndex;
     long backtrackCount = 1;
     while (!log.coversPosition(target)) {
       previousIndex = Math.max(previousIndex, log.getSnapshot().getIndex());
       maxPreviousIndex = Math.max(maxPreviousIndex, previousIndex);
-
-      ReadLogRequest request =
-          ReadLogRequest.newBuilder()
-              .setPreviousIndex(previousIndex)
-              .setMaxPreviousIndex(maxPreviousIndex)
-              .setTargetIndex(target.index())
-              .setTargetTerm(target.term())
-              .build();
-      ReadLogResponse response =
-          client.awaitResponse(client.sendBulkRequest(peerName, RpcMethod.READ_LOG, request));
+      ReadLogResponse response = reader.readEntries(previousIndex, maxPreviousIndex);
       previousIndex = response.getPreviousIndex();
       if (response.hasSnapshot()) {
         // Invariant: the term is at least the one in which the snapshot's entries were committed,
@@ -70,6 +62,13 @@ record LogCopier(ReplicaContext context, CatchUpClient client) {
       } else if (response.getPreviousTerm() == log.getEntryTerm(previousIndex)) {
         appendMissingEntries(previousIndex, response.getEntriesList());
         previousIndex += response.getEntriesCount();
+        if (response.getEntriesCount() > 0) {
+          long entryBytes = response.getSerializedSize() / response.getEntriesCount();
+          if ((target.index() - previousIndex) * entryBytes > BacklogScheduler.MIN_BACKLOG_BYTES) {
+            admission.awaitAdmission();
+          }
+          reader.prefetchEntries(previousIndex, entryBytes);
+        }
       } else {
         checkState(
             previousIndex > log.getSnapshot().getIndex(),

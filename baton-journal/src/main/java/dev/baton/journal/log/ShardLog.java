@@ -110,6 +110,21 @@ public final class ShardLog {
         : locations.get((int) (index - firstLocationIndex));
   }
 
+  /** Returns the entries from {@code firstIndex} on, until their size reaches {@code maxBytes}. */
+  public synchronized NavigableMap<Long, EntryLocation> listEntries(
+      long firstIndex, long maxBytes) {
+    var entries = new TreeMap<Long, EntryLocation>();
+    long sizeBytes = 0;
+    EntryLocation location;
+    for (long index = firstIndex;
+        sizeBytes < maxBytes && (location = findEntry(index)) != null;
+        index++) {
+      entries.put(index, location);
+      sizeBytes += location.sizeBytes();
+    }
+    return entries;
+  }
+
   public synchronized long getEntryTerm(long index) {
     if (index == snapshot.getIndex()) {
       return snapshot.getTerm();
@@ -136,9 +151,9 @@ public final class ShardLog {
         || getEntryTerm(position.index()) == position.term();
   }
 
-  /** Returns the growth of the shared log since the snapshot's entry, or else the first entry. */
-  public synchronized long getBytesSinceSnapshot() {
-    EntryLocation location = findEntry(Math.max(snapshot.getIndex(), getFirstIndex()));
+  /** Returns the growth of the shared log since the first entry at or after {@code index}. */
+  synchronized long getBytesSince(long index) {
+    EntryLocation location = findEntry(Math.max(index, getFirstIndex()));
     return location == null ? 0 : sharedLog.getSyncedPosition() - location.position();
   }
 
@@ -224,11 +239,6 @@ public final class ShardLog {
   /** Sets the first index that the Raft node may still read. */
   public synchronized void setFirstRequiredIndex(long index) {
     firstRequiredIndex = index;
-  }
-
-  /** Returns whether the log holds several entries that the Raft node no longer reads. */
-  public synchronized boolean hasReleasableEntries() {
-    return getFirstIndex() + 1 < firstRequiredIndex;
   }
 
   /** Releases those entries before {@code endIndex} that the Raft node no longer reads. */

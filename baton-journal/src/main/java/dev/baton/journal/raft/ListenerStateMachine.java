@@ -44,6 +44,7 @@ final class ListenerStateMachine extends StateMachineAdapter {
 
   private final ReplicaContext context;
   private final ReplicaListener listener;
+  private final ApplyProgress applyProgress;
   private final LongFunction<Election> electionDescriber;
   private final LongConsumer leadershipTerminator;
   private final Consumer<Throwable> failureHandler;
@@ -60,11 +61,13 @@ final class ListenerStateMachine extends StateMachineAdapter {
 
   ListenerStateMachine(
       ReplicaContext context,
+      ApplyProgress applyProgress,
       LongFunction<Election> electionDescriber,
       LongConsumer leadershipTerminator,
       Consumer<Throwable> failureHandler) {
     this.context = context;
     this.listener = context.listener();
+    this.applyProgress = applyProgress;
     this.electionDescriber = electionDescriber;
     this.leadershipTerminator = leadershipTerminator;
     this.failureHandler = failureHandler;
@@ -153,6 +156,7 @@ final class ListenerStateMachine extends StateMachineAdapter {
                 ? proposal::entry
                 : () -> parseEntry(data));
       }
+      applyProgress.setAppliedIndex(index);
     }
   }
 

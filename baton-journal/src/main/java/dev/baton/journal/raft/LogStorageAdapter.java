@@ -1,8 +1,5 @@
 package dev.baton.journal.raft;
 
-import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
-
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
@@ -20,12 +17,12 @@ import dev.baton.journal.log.ShardLog;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the library's entries in the {@link ShardLog}. */
-record LogStorageAdapter(ShardLog log, StorageGuard guard) implements LogStorage {
+record LogStorageAdapter(ShardLog log, StorageGuard guard, EntryPrefetcher prefetcher)
+    implements LogStorage {
   // The library adds the snapshot's configuration itself.
   @Override
   public boolean init(LogStorageOptions options) {
@@ -67,7 +64,7 @@ record LogStorageAdapter(ShardLog log, StorageGuard guard) implements LogStorage
     }
     // The library fetches an entry for its term at every heartbeat, so the payload is read on
     // demand.
-    Supplier<ByteBuffer> data = Suppliers.memoize(() -> readPayload(index, location));
+    Supplier<ByteBuffer> data = Suppliers.memoize(() -> prefetcher.readPayload(index, location));
     var entry =
         new LogEntry(EntryType.ENTRY_TYPE_DATA) {
           @Override
@@ -135,12 +132,5 @@ record LogStorageAdapter(ShardLog log, StorageGuard guard) implements LogStorage
     entry.setPeers(PeerIds.toPeerIds(voters.getVoterNamesList()));
     entry.setOldPeers(PeerIds.toPeerIds(voters.getOldVoterNamesList()));
     return entry;
-  }
-
-  private ByteBuffer readPayload(long index, EntryLocation location) {
-    var payload = new AtomicReference<ByteBuffer>();
-    boolean read = guard.runOnPlatformThread(() -> payload.set(log.readPayload(index, location)));
-    checkState(read, "Cannot read index=%s of shard=%s", index, log.getShard());
-    return requireNonNull(payload.get());
   }
 }

@@ -1,6 +1,7 @@
 package dev.baton.journal.raft;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.Status;
@@ -20,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -66,6 +68,7 @@ public final class RaftNode implements Replica {
   private final ListenerStateMachine stateMachine;
   private final ReadIndexBatcher readIndexBatcher;
   private final AtomicLong lastTerminatedTerm = new AtomicLong();
+  private volatile @Nullable PrefixTruncator prefixTruncator;
 
   /**
    * Creates a node that has not started.
@@ -84,12 +87,20 @@ public final class RaftNode implements Replica {
         new ElectionPolicy(
             context.nodeName(), context.voterNames(), context.channel()::getSilenceDuration);
     rpcClient = new TransportRpcClient(context, electionPolicy, electionExecutor);
+    var applyProgress = new ApplyProgress(context.log().getSnapshot().getIndex());
     requestHandler =
         new RaftRequestHandler(
-            context, node, electionPolicy, electionExecutor, this::hasState, failureHandler);
+            context,
+            node,
+            electionPolicy,
+            electionExecutor,
+            new BacklogThrottle(context, applyProgress),
+            this::hasState,
+            failureHandler);
     stateMachine =
         new ListenerStateMachine(
             context,
+            applyProgress,
             term ->
                 new Election(term, requestHandler.getLastForeignEntryNanos(), areAllVotersAlive()),
             this::terminateLeadership,
@@ -109,7 +120,10 @@ public final class RaftNode implements Replica {
   public void start() {
     var storage =
         new StorageFactory(
-            new LogStorageAdapter(context.log(), storageGuard),
+            new LogStorageAdapter(
+                context.log(),
+                storageGuard,
+                new EntryPrefetcher(context.log(), storageGuard, context.blockingExecutor())),
             new MetaStorageAdapter(context.log(), storageGuard),
             new SnapshotStorageAdapter(context.log(), stateMachine, storageGuard));
     var options = new LibraryOptions(node, context, stateMachine, storage);
@@ -119,6 +133,7 @@ public final class RaftNode implements Replica {
             .where(ElectionTimerFactory.STARTING_NODE_TIMER, electionTimer)
             .call(() -> node.init(options));
     checkState(initialized, "Cannot initialize the Raft node of shard=%s", context.getShard());
+    prefixTruncator = new PrefixTruncator(node, context.log().getSnapshot().getIndex());
     QueueConsumers.moveToVirtualThreads(node);
   }
 
@@ -184,11 +199,23 @@ public final class RaftNode implements Replica {
     }
   }
 
-  /** Saves a snapshot in the background, then releases the entries up to the previous snapshot. */
-  public CompletableFuture<Status> saveSnapshot() {
-    var status = new CompletableFuture<Status>();
-    node.snapshot(status::complete);
-    return status;
+  /** Saves a snapshot in the background. */
+  public void saveSnapshot() {
+    node.snapshot(_ -> {});
+  }
+
+  /**
+   * If this node leads, returns the index after which it would resume sending to {@code peerName}.
+   */
+  public OptionalLong findReplicatorIndex(String peerName) {
+    return node.isLeader(false)
+        ? OptionalLong.of(rpcClient.getReplicatorIndex(peerName))
+        : OptionalLong.empty();
+  }
+
+  /** Lets the log release the entries up to {@code index}, which the snapshot must cover. */
+  public void releaseEntries(long index) {
+    requireNonNull(prefixTruncator).truncatePrefix(index);
   }
 
   @Override
@@ -230,11 +257,7 @@ public final class RaftNode implements Replica {
   }
 
   private boolean areAllVotersAlive() {
-    return context.getPeerNames().stream()
-        .allMatch(
-            name ->
-                context.channel().getSilenceDuration(name).toMillis()
-                    < ElectionPolicy.SERVER_TIMEOUT_MILLIS);
+    return context.getPeerNames().stream().allMatch(context::isServerAlive);
   }
 
   @Override

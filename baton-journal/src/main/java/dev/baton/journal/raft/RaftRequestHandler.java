@@ -46,6 +46,7 @@ final class RaftRequestHandler {
   private final NodeImpl node;
   private final ElectionPolicy electionPolicy;
   private final Executor electionExecutor;
+  private final BacklogThrottle backlogThrottle;
   private final BooleanSupplier hasState;
   private final Consumer<Throwable> failureHandler;
   private final Executor appendExecutor =
@@ -59,6 +60,7 @@ final class RaftRequestHandler {
       NodeImpl node,
       ElectionPolicy electionPolicy,
       Executor electionExecutor,
+      BacklogThrottle backlogThrottle,
       BooleanSupplier hasState,
       Consumer<Throwable> failureHandler) {
     this.context = context;
@@ -66,13 +68,17 @@ final class RaftRequestHandler {
     this.node = node;
     this.electionPolicy = electionPolicy;
     this.electionExecutor = electionExecutor;
+    this.backlogThrottle = backlogThrottle;
     this.hasState = hasState;
     this.failureHandler = failureHandler;
   }
 
   void registerHandlers() {
     ShardChannel channel = context.channel();
-    channel.setHandler(RpcMethod.APPEND_ENTRIES, this::handleAppendEntries);
+    channel.setHandler(
+        RpcMethod.APPEND_ENTRIES,
+        (senderName, request) ->
+            backlogThrottle.handleRequest(request, () -> handleAppendEntries(senderName, request)));
     channel.setHandler(RpcMethod.INSTALL_SNAPSHOT, this::handleInstallSnapshot);
     channel.setHandler(RpcMethod.READ_INDEX, (_, request) -> handleReadIndex(request));
     channel.setHandler(
@@ -133,7 +139,10 @@ final class RaftRequestHandler {
         .thenApply(response -> requireSyncedEntries(lastPosition, response))
         .thenApply(response -> isProbe ? requireCapacity(response) : response)
         .thenApply(response -> skipConflictingEntries(previousIndex, response))
-        .thenApply(response -> FollowerStatuses.attachStatus(response, buildStatus(lastIndex)));
+        .thenApply(
+            response ->
+                FollowerStatuses.attachStatus(
+                    response, buildStatus(lastIndex, isProbe && response.getSuccess())));
   }
 
   /**
@@ -149,12 +158,17 @@ final class RaftRequestHandler {
     return probeResponse;
   }
 
-  private FollowerStatus buildStatus(long lastRequestIndex) {
+  private FollowerStatus buildStatus(long lastRequestIndex, boolean isSuccessfulProbe) {
     long snapshotIndex = log.getSnapshot().getIndex();
-    return FollowerStatus.newBuilder()
-        .setWitness(!hasState.getAsBoolean())
-        .setSnapshotIndex(snapshotIndex > lastRequestIndex ? snapshotIndex : 0)
-        .build();
+    FollowerStatus.Builder status =
+        FollowerStatus.newBuilder()
+            .setWitness(!hasState.getAsBoolean())
+            .setSnapshotIndex(snapshotIndex > lastRequestIndex ? snapshotIndex : 0);
+    if (isSuccessfulProbe && log.getLastIndex() > lastRequestIndex) {
+      LogPosition position = log.getLastPosition();
+      status.setLastLogTerm(position.term()).setLastLogIndex(position.index());
+    }
+    return status.build();
   }
 
   /**

@@ -17,6 +17,8 @@ import java.util.concurrent.Executor;
  *
  * @param voterNames the voters when the replica was started; the first is the preferred leader
  * @param blockingExecutor a pool for tasks that wait for the disk
+ * @param copyScheduler admits the copies of a peer's log, which precede the join
+ * @param applyScheduler admits the replicas that have joined and are far behind
  */
 public record ReplicaContext(
     String nodeName,
@@ -25,11 +27,27 @@ public record ReplicaContext(
     ShardChannel channel,
     ReplicaListener listener,
     Executor shardExecutor,
-    Executor blockingExecutor) {
+    Executor blockingExecutor,
+    BacklogScheduler copyScheduler,
+    BacklogScheduler applyScheduler) {
   static final Duration POSITION_TIMEOUT = Duration.ofSeconds(2);
 
   public int getShard() {
     return log.getShard();
+  }
+
+  public BacklogScheduler.Candidate getBacklogCandidate() {
+    return new BacklogScheduler.Candidate(
+        getShard(), shardExecutor, voterNames.getFirst().equals(nodeName));
+  }
+
+  /**
+   * Returns whether the local entries after {@code index} and up to {@code endIndex} are a backlog.
+   */
+  boolean isBacklog(long index, long endIndex) {
+    return index < endIndex
+        && index + log.listEntries(index + 1, BacklogScheduler.MIN_BACKLOG_BYTES).size()
+            < Math.min(endIndex, log.getLastIndex());
   }
 
   /** Returns every node that may be a voter now, according to the log. */
@@ -45,6 +63,11 @@ public record ReplicaContext(
         RpcMethod.GET_POSITION,
         PositionRequest.newBuilder().setNonce(nonce).build(),
         POSITION_TIMEOUT);
+  }
+
+  /** Returns whether the server {@code peerName} has been heard within the election timeout. */
+  public boolean isServerAlive(String peerName) {
+    return channel.getSilenceDuration(peerName).toMillis() < ElectionPolicy.SERVER_TIMEOUT_MILLIS;
   }
 
   /** Returns the current voters other than this node. */

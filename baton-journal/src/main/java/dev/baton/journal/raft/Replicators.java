@@ -9,7 +9,7 @@ import com.alipay.sofa.jraft.util.ThreadId;
 
 /**
  * Moves a leader's replicator forward. The library moves it only backward, and would send every
- * entry since an outage to a follower that has skipped them. It has no setting for this.
+ * entry since an outage to a follower that has copied or skipped them. It has no setting for this.
  */
 final class Replicators {
   private static final String NEXT_INDEX_FIELD = "nextIndex";

@@ -46,6 +46,7 @@ final class TransportRpcClient implements RpcClient {
 
   private final class Peer {
     final String name;
+    final BacklogClassifier backlogClassifier;
     final Executor responseExecutor =
         MoreExecutors.newSequentialExecutor(Thread::startVirtualThread);
     final ProbePredictor probePredictor = new ProbePredictor();
@@ -53,10 +54,12 @@ final class TransportRpcClient implements RpcClient {
         new HeartbeatCoalescer(
             System::nanoTime,
             request -> sendControlRequest(this, RpcMethod.APPEND_ENTRIES, request));
+    volatile long lastHeartbeatIndex;
     volatile long currentUntilNanos = System.nanoTime();
 
     Peer(Endpoint endpoint) {
       name = PeerIds.toNodeName(endpoint);
+      backlogClassifier = new BacklogClassifier(context, name);
     }
   }
 
@@ -74,6 +77,12 @@ final class TransportRpcClient implements RpcClient {
   boolean isFollowerCurrent(String nodeName) {
     Peer peer = peers.get(PeerIds.toPeerId(nodeName).getEndpoint());
     return peer != null && peer.currentUntilNanos - System.nanoTime() > 0;
+  }
+
+  /** Returns the index after which the replicator of {@code nodeName} would resume, or 0. */
+  long getReplicatorIndex(String nodeName) {
+    Peer peer = peers.get(PeerIds.toPeerId(nodeName).getEndpoint());
+    return peer == null ? 0 : peer.lastHeartbeatIndex;
   }
 
   void handleTick() {
@@ -115,6 +124,9 @@ final class TransportRpcClient implements RpcClient {
     // A heartbeat refers only to acknowledged entries, so it may overtake those in flight. A probe,
     // which has empty data, may not.
     boolean heartbeat = request.getEntriesCount() == 0 && !request.hasData();
+    if (heartbeat) {
+      peer.lastHeartbeatIndex = request.getPrevLogIndex();
+    }
     // The library would take a predicted success of a node that is being added as its catch-up.
     if (request.getEntriesCount() == 0
         && !heartbeat
@@ -138,7 +150,7 @@ final class TransportRpcClient implements RpcClient {
                             peer.name,
                             Lane.REPLICATION,
                             RpcMethod.APPEND_ENTRIES,
-                            request,
+                            peer.backlogClassifier.classifyRequest(request),
                             REPLICATION_TIMEOUT));
     return future.thenApply(
         response -> {
@@ -147,14 +159,23 @@ final class TransportRpcClient implements RpcClient {
               "The heartbeats of node=%s do not count during a change of voters",
               peer.name);
           FollowerStatus status = FollowerStatuses.readStatus(response);
-          if (!heartbeat && status.getSnapshotIndex() > 0) {
-            skipEntries(peer, Math.min(status.getSnapshotIndex(), committedIndex));
+          long matchIndex = heartbeat ? 0 : getMatchIndex(status);
+          if (matchIndex > 0) {
+            skipEntries(peer, Math.min(matchIndex, committedIndex));
           }
           if (reachesCommitIndex && response.getSuccess() && !status.getWitness()) {
             peer.currentUntilNanos = System.nanoTime() + MAX_CURRENT_FOLLOWER_LAG.toNanos();
           }
           return response;
         });
+  }
+
+  /** Returns an index after the request up to which the follower needs no entry, or 0. */
+  private long getMatchIndex(FollowerStatus status) {
+    long lastIndex = status.getLastLogIndex();
+    return lastIndex > 0 && context.log().getEntryTerm(lastIndex) == status.getLastLogTerm()
+        ? lastIndex
+        : status.getSnapshotIndex();
   }
 
   private void skipEntries(Peer peer, long index) {

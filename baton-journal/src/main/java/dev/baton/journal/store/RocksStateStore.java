@@ -201,16 +201,6 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
         });
   }
 
-  /** Starts a flush in the background. */
-  public void startFlush() {
-    runOperation(
-        () -> {
-          try (var options = new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
-            database.flush(options, handles);
-          }
-        });
-  }
-
   /** Returns a view of the current contents that later writes do not change. */
   public StoreView openView() {
     var snapshot = new AtomicReference<Snapshot>();

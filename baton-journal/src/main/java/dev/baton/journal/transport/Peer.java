@@ -12,7 +12,7 @@ final class Peer {
   static final long NEVER_NANOS = System.nanoTime() - Duration.ofDays(1).toNanos();
 
   /** TCP's default send buffer caps one connection near 50 MB/s at a round trip of 60 ms. */
-  private static final int REPLICATION_CONNECTION_COUNT = 4;
+  private static final int PARALLEL_CONNECTION_COUNT = 4;
 
   private static final long MAX_SILENCE_NANOS = Duration.ofMillis(300).toNanos();
 
@@ -27,7 +27,8 @@ final class Peer {
     this.address = address;
     var builder = ImmutableListMultimap.<Lane, OutboundConnection>builder();
     for (Lane lane : Lane.values()) {
-      int connectionCount = lane == Lane.REPLICATION ? REPLICATION_CONNECTION_COUNT : 1;
+      int connectionCount =
+          lane == Lane.REPLICATION || lane == Lane.BULK ? PARALLEL_CONNECTION_COUNT : 1;
       for (int i = 0; i < connectionCount; i++) {
         builder.put(lane, new OutboundConnection(config, name, address, lane, eventLoops.next()));
       }

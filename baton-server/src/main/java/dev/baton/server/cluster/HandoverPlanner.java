@@ -88,7 +88,7 @@ final class HandoverPlanner {
       filter =
           handover ->
               nowNanos - lastHandoverNanos >= DRAIN_INTERVAL_NANOS
-                  && statuses.apply(handover.successorName()).getReady();
+                  && isReady(handover.successorName());
     } else if (nowNanos - providersReachedAtNanos >= PROVIDER_OUTAGE_DELAY_NANOS) {
       filter = handover -> reachesMoreProviders(handover.successorName());
     } else if (trackers.values().stream()
@@ -111,7 +111,7 @@ final class HandoverPlanner {
     Optional<Handover> selected =
         streamHandovers(leaderShards)
             .filter(filter)
-            .filter(handover -> isFollowerCurrent.test(handover.shard(), handover.successorName()))
+            .filter(handover -> hasCaughtUp(handover.shard(), handover.successorName()))
             .min(
                 Comparator.comparing((Handover handover) -> !hasWorkers(handover.successorName()))
                     .thenComparing(handover -> !isToPreferredLeader(handover))
@@ -164,7 +164,7 @@ final class HandoverPlanner {
     boolean isReturnDue =
         isToPreferredLeader(handover)
             && (leaderCount > getLeaderCount(successorName)
-                || trackers.keySet().stream().allMatch(this::isHealthy));
+                || trackers.keySet().stream().allMatch(name -> isReady(name) && isHealthy(name)));
     return (isReturnDue || reducesSkew) && isHealthy(successorName) && hasWorkers(successorName);
   }
 
@@ -174,7 +174,20 @@ final class HandoverPlanner {
     return !isToPreferredLeader(handover)
         && isHealthy(preferredName)
         && hasWorkers(preferredName)
-        && isFollowerCurrent.test(handover.shard(), preferredName);
+        && (isCatchingUp(preferredName) || hasCaughtUp(handover.shard(), preferredName));
+  }
+
+  private boolean hasCaughtUp(int shard, String name) {
+    return (isReady(name) || statuses.apply(name).getCaughtUpShardsList().contains(shard))
+        && isFollowerCurrent.test(shard, name);
+  }
+
+  private boolean isReady(String name) {
+    return statuses.apply(name).getReady();
+  }
+
+  private boolean isCatchingUp(String name) {
+    return statuses.apply(name).getCaughtUpShardsCount() > 0;
   }
 
   private boolean acceptsShards(String name, long nowNanos) {
@@ -210,9 +223,12 @@ final class HandoverPlanner {
             .size();
   }
 
-  /** Returns whether {@code name} is ready and reaches every provider that this server reaches. */
+  /**
+   * Returns whether {@code name} can lead some shard and reaches every provider that this server
+   * reaches.
+   */
   private boolean isHealthy(String name) {
-    return statuses.apply(name).getReady()
+    return (isReady(name) || isCatchingUp(name))
         && getUnreachableProviders(nodeName).containsAll(getUnreachableProviders(name));
   }
 

@@ -68,6 +68,9 @@ public final class NodeMonitor implements ClusterMonitor {
       }
     }
     notReadyReason = updateReadiness(placement);
+    if (notReadyReason != null && !draining) {
+      status.addAllCaughtUpShards(listCaughtUpShards(placement));
+    }
     exchange.publishStatus(
         Lists.transform(placement.listMembers(), Member::getName),
         status
@@ -76,6 +79,14 @@ public final class NodeMonitor implements ClusterMonitor {
             .setReady(findNotReadyReason() == null)
             .setDraining(draining)
             .build());
+  }
+
+  private List<Integer> listCaughtUpShards(Placement placement) {
+    return catchUpReads.entrySet().stream()
+        .filter(entry -> entry.getValue().state() == Future.State.SUCCESS)
+        .map(Map.Entry::getKey)
+        .filter(shard -> placement.getReplicaNames(shard).contains(directory.getLocalNodeName()))
+        .toList();
   }
 
   /** Returns why the server is not ready, or null. */

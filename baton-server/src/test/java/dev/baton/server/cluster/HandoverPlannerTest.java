@@ -230,6 +230,24 @@ class HandoverPlannerTest {
   }
 
   @Test
+  void returnsCaughtUpShardsBeforeServerIsReady() {
+    startCluster(1, "a");
+    runForSeconds(60);
+    List<Integer> caughtUpShards = listShards("c1").subList(0, 3);
+    liveNodes.get("c1").setReady(false);
+    Collections.replaceAll(leaderNames, "c1", "a1");
+    runForSeconds(30);
+    assertThat(listShards("c1")).isEmpty();
+
+    liveNodes.get("c1").addAllCaughtUpShards(caughtUpShards);
+    handoverCount = 0;
+    runForSeconds(30);
+
+    assertThat(listShards("c1")).isEqualTo(caughtUpShards);
+    assertThat(handoverCount).isEqualTo(caughtUpShards.size());
+  }
+
+  @Test
   void skipsServerWithoutWorkers() {
     startCluster(1, "a");
     Hello worker = Hello.newBuilder().addTaskTypes(TaskType.newBuilder().setName("plan")).build();

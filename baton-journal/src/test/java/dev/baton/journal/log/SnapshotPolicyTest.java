@@ -1,4 +1,4 @@
-package dev.baton.journal;
+package dev.baton.journal.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,37 +1,34 @@
-package dev.baton.journal;
-
-import dev.baton.journal.log.ShardLog;
+package dev.baton.journal.log;
 
 /**
- * Decides when a shard saves a snapshot. A snapshot releases the entries up to the previous one, so
- * the log holds about two intervals.
+ * Decides when a shard saves a snapshot, and how much log it retains for a peer that is behind.
  *
  * @param syncedPosition the current end of the shared log, in bytes
  */
-record SnapshotPolicy(long intervalBytes, int shardCount, long syncedPosition) {
+public record SnapshotPolicy(long intervalBytes, int shardCount, long syncedPosition) {
   // Bounds the index in memory and the replay at start when entries are small.
   private static final long INTERVAL_ENTRY_COUNT = 20_000;
   // Entries are cheaper to send than a checkpoint, but the disk use must level off.
-  private static final int LAGGING_PEER_INTERVAL_COUNT = 3;
+  private static final int MAX_RETAINED_INTERVAL_COUNT = 8;
 
   /** Returns whether the shard of {@code log} saves a snapshot now. */
-  boolean isSnapshotDue(ShardLog log, long appliedIndex, boolean hasLaggingPeer) {
+  public boolean isSnapshotDue(ShardLog log, long appliedIndex) {
     // Until a snapshot records a change as committed, a rejoining peer waits for the old voter too.
     if (log.getVoterHistory().hasRemovedVoter(appliedIndex)) {
       return true;
     }
-    int extraIntervalCount = hasLaggingPeer ? LAGGING_PEER_INTERVAL_COUNT : 0;
-    long growthBytes = log.getBytesSinceSnapshot() - extraIntervalCount * intervalBytes;
+    long snapshotIndex = log.getSnapshot().getIndex();
+    long growthBytes = log.getBytesSince(snapshotIndex);
     long lastIndex = log.getLastIndex();
-    long entryCount =
-        lastIndex - log.getSnapshot().getIndex() - extraIntervalCount * INTERVAL_ENTRY_COUNT;
+    long entryCount = lastIndex - snapshotIndex;
     return hasCompletedInterval(log.getShard(), syncedPosition, growthBytes, intervalBytes)
         || hasCompletedInterval(log.getShard(), lastIndex, entryCount, INTERVAL_ENTRY_COUNT);
   }
 
-  /** Returns whether an ordinary interval has passed since the log ended at {@code position}. */
-  boolean isFlushDue(int shard, long position) {
-    return hasCompletedInterval(shard, syncedPosition, syncedPosition - position, intervalBytes);
+  /** Returns whether a peer that lacks the entries from {@code index} on needs a checkpoint. */
+  public boolean exceedsRetentionLimit(ShardLog log, long index) {
+    return log.getBytesSince(index) > MAX_RETAINED_INTERVAL_COUNT * intervalBytes
+        || log.getLastIndex() - index > MAX_RETAINED_INTERVAL_COUNT * INTERVAL_ENTRY_COUNT;
   }
 
   /**
