@@ -33,9 +33,18 @@ final class WorkerWarmUp {
       """
       {"steps": [{"name": "call", "effect": {"provider": "none", "path": "/", "body": {}}}]}""";
 
+  private static boolean hasRun;
+
   private WorkerWarmUp() {}
 
-  static void runSampleTask() {
+  static synchronized void runSampleTaskOnce() {
+    if (!hasRun) {
+      runSampleTask();
+      hasRun = true;
+    }
+  }
+
+  private static void runSampleTask() {
     TaskRegistry registry =
         TaskRegistry.EMPTY.withTaskType(
             Plan.TASK_TYPE, PlanTask.VERSION, JsonPayload.class, new PlanTask());

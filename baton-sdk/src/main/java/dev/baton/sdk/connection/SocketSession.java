@@ -2,22 +2,16 @@ package dev.baton.sdk.connection;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.baton.protocol.Hello;
-import dev.baton.protocol.ServerFrame;
 import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.Welcome;
 import dev.baton.protocol.WorkerFrame;
 import dev.baton.protocol.WorkerMessage;
 import dev.baton.sdk.runtime.RuntimeSession;
 import dev.baton.sdk.runtime.TaskRuntime;
-import java.io.UncheckedIOException;
 import java.net.http.WebSocket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutionException;
@@ -40,7 +34,7 @@ final class SocketSession implements WebSocket.Listener, AutoCloseable {
   private final Outbox outbox = new Outbox();
   private final RuntimeSession runtimeSession;
   private final Consumer<Welcome> welcomeListener;
-  private final List<ByteString> messageParts = new ArrayList<>();
+  private final FrameAssembler frames = new FrameAssembler();
   private volatile long receivedAtNanos = System.nanoTime();
   private volatile Duration idleTimeout = WELCOME_TIMEOUT;
   private volatile @Nullable String closeCause;
@@ -76,16 +70,10 @@ final class SocketSession implements WebSocket.Listener, AutoCloseable {
 
   @Override
   public @Nullable CompletionStage<?> onBinary(WebSocket socket, ByteBuffer data, boolean last) {
-    messageParts.add(ByteString.copyFrom(data));
+    frames.addPart(data);
     if (last) {
-      try {
-        ServerFrame.parseFrom(ByteString.copyFrom(messageParts))
-            .getMessagesList()
-            .forEach(this::handleMessage);
-      } catch (InvalidProtocolBufferException e) {
-        throw new UncheckedIOException(e); // Reported to onError.
-      }
-      messageParts.clear();
+      // An exception is reported to onError.
+      frames.takeFrame().getMessagesList().forEach(this::handleMessage);
     }
     receivedAtNanos = System.nanoTime();
     socket.request(1);

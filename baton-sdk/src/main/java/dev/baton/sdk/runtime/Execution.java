@@ -100,19 +100,23 @@ final class Execution {
    * Runs {@code code} on a new virtual thread. Returns false, and does not, if the execution has
    * ended or {@code loaded} is older than a notification that was received during the load.
    */
-  synchronized boolean start(TaskHistory loaded, Consumer<RecordedHistory> code) {
-    if (ended) {
-      return false;
-    }
-    var history = new RecordedHistory(loaded, steps);
-    for (TaskNotification notification : requireNonNull(notificationsDuringLoad)) {
-      if (!steps.applyNotification(notification)) {
+  boolean start(TaskHistory loaded, Consumer<RecordedHistory> code) {
+    Thread firstThread;
+    synchronized (this) {
+      if (ended) {
         return false;
       }
+      var history = new RecordedHistory(loaded, steps);
+      for (TaskNotification notification : requireNonNull(notificationsDuringLoad)) {
+        if (!steps.applyNotification(notification)) {
+          return false;
+        }
+      }
+      notificationsDuringLoad = null;
+      continuation = () -> code.accept(history);
+      firstThread = markRunning();
     }
-    notificationsDuringLoad = null;
-    continuation = () -> code.accept(history);
-    resumeThread(markRunning());
+    resumeThread(firstThread);
     return true;
   }
 
@@ -132,7 +136,6 @@ final class Execution {
         }
       }
     }
-    // Outside the monitor, which the thread enters as soon as it resumes.
     resumeThread(resumedThread);
     return true;
   }
@@ -291,6 +294,7 @@ final class Execution {
     return thread;
   }
 
+  /** Best called outside the monitor, which the thread enters as soon as it runs. */
   private static void resumeThread(@Nullable Thread thread) {
     if (thread != null && thread.getState() == Thread.State.NEW) {
       thread.start();

@@ -23,8 +23,12 @@ final class StepComparison {
     if (!recorded.getSignalName().equals(requested.getSignalName())) {
       return "signal name";
     }
-    return findDifference(
-        recorded.getRequest(), requested.getRequest().toBuilder().clearBodyInInput().build());
+    ProviderRequest recordedRequest = recorded.getRequest();
+    ProviderRequest request = requested.getRequest();
+    String difference = findDifference(removeBody(recordedRequest), removeBody(request));
+    return difference != null || isSameBody(recordedRequest.getBody(), request.getBody())
+        ? difference
+        : "request body";
   }
 
   private static @Nullable String findDifference(
@@ -33,15 +37,21 @@ final class StepComparison {
       return null;
     }
     for (var field : ProviderRequest.getDescriptor().getFields()) {
-      boolean isEquivalent =
-          recorded.getField(field).equals(requested.getField(field))
-              || (field.getNumber() == ProviderRequest.BODY_FIELD_NUMBER
-                  && isSameJson(recorded.getBody(), requested.getBody()));
-      if (!isEquivalent) {
+      if (!recorded.getField(field).equals(requested.getField(field))) {
         return "request " + field.getName();
       }
     }
     return null;
+  }
+
+  private static ProviderRequest removeBody(ProviderRequest request) {
+    return request.toBuilder().clearBody().clearBodyInInput().build();
+  }
+
+  private static boolean isSameBody(ByteString recorded, ByteString requested) {
+    // Buffers are compared by a JVM intrinsic, which is fast even in a worker's first replays.
+    return recorded.asReadOnlyByteBuffer().equals(requested.asReadOnlyByteBuffer())
+        || isSameJson(recorded, requested);
   }
 
   /** The order of a map's or a bean's properties may differ between JVMs. */
