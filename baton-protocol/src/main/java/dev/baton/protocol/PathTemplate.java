@@ -42,6 +42,9 @@ public final class PathTemplate {
 
   /** Replaces the placeholders, from left to right, with their percent-encoded values. */
   public static String expandPath(String template, UnaryOperator<String> valueByName) {
+    if (template.indexOf('{') < 0) {
+      return template;
+    }
     return PLACEHOLDER
         .matcher(template)
         .replaceAll(

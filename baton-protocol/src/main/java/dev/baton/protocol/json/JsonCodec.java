@@ -13,11 +13,13 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.protocol.Limits;
 import java.io.IOException;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,14 +46,16 @@ public final class JsonCodec {
             .streamWriteConstraints(
                 StreamWriteConstraints.builder().maxNestingDepth(maxDepth).build())
             // The default pool is thread-local, which would retain buffers for every virtual
-            // thread.
-            .recyclerPool(JsonRecyclerPools.sharedBoundedPool())
+            // thread. This one takes no lock, and grows only to the number of concurrent users.
+            .recyclerPool(JsonRecyclerPools.sharedConcurrentDequePool())
             .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
             .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
             .build();
     mapper =
         JsonMapper.builder(factory)
             .addModule(new JavaTimeModule())
+            .addModule(
+                new SimpleModule().addDeserializer(Instant.class, new UtcInstantDeserializer()))
             .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
@@ -70,7 +74,8 @@ public final class JsonCodec {
 
   /** Maps exactly one JSON value to {@code type}, ignoring properties that the type lacks. */
   public <T> T readValue(ByteString json, Class<T> type) {
-    try (JsonParser parser = new ExactNumberParser(createParser(json.toByteArray()))) {
+    try (JsonParser parser =
+        new ExactNumberParser(new CodeInterningParser(createParser(json.toByteArray())))) {
       return mapper.readValue(parser, type);
     } catch (IOException e) {
       throw new InvalidJsonException(e);
