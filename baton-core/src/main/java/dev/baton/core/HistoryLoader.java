@@ -1,31 +1,36 @@
 package dev.baton.core;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.port.WorkerSession;
-import dev.baton.core.query.QueryPlanner;
+import dev.baton.core.state.HistoryReader;
 import dev.baton.core.state.ShardState;
-import dev.baton.protocol.GetTask;
-import dev.baton.protocol.Query;
-import dev.baton.protocol.QueryResult;
+import dev.baton.core.state.Task;
 import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.TaskHistory;
-import dev.baton.protocol.TaskSnapshot;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.function.Supplier;
 
 /**
  * Sends task histories to their owners. A load cannot be refused, so it waits here while the read
  * executor is full. Workers bound the number of their outstanding loads.
  */
 final class HistoryLoader {
+  private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(10).toNanos();
+  private static final long MAX_BACKOFF_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final Deque<Runnable> waitingLoads = new ArrayDeque<>();
   private final Deque<Runnable> retries = new ArrayDeque<>();
   private final ShardEnvironment environment;
+  private long backoffNanos = MIN_BACKOFF_NANOS;
+  private long retriedAtNanos;
 
   HistoryLoader(ShardEnvironment environment) {
     this.environment = environment;
+    retriedAtNanos = environment.monotonicClock().getNanos();
   }
 
   static void sendHistory(WorkerSession session, TaskHistory.Builder history) {
@@ -33,38 +38,40 @@ final class HistoryLoader {
   }
 
   /**
-   * Adds the events to {@code history} and sends it, or runs {@code retry} at a later tick if the
+   * Adds the events to {@code history} and sends it, or runs {@code retry} after a backoff if the
    * read fails.
    */
   void loadHistory(
       ShardState state, WorkerSession session, TaskHistory.Builder history, Runnable retry) {
-    Supplier<QueryResult> read =
-        QueryPlanner.prepareQuery(
-            state,
-            Query.newBuilder()
-                .setGetTask(
-                    GetTask.newBuilder()
-                        .setOmitInputBodies(true)
-                        .setTaskId(history.getExecution().getTaskId()))
-                .build());
+    Task task = requireNonNull(state.getTasks().findLiveTask(history.getExecution().getTaskId()));
+    history.setTypeVersion(task.getProgress().getTypeVersion());
+    var reader = new HistoryReader(state.getStore(), task);
     waitingLoads.add(
         () -> {
-          QueryResult result = read.get();
-          if (!result.hasTask()) {
+          try {
+            history.addAllEvents(reader.readSerializedEvents(0, reader.getEventCount()));
+          } catch (RuntimeException e) {
             // An empty history would tell the worker that it does not own the task.
             environment.shardExecutor().execute(() -> retries.add(retry));
             return;
           }
-          TaskSnapshot task = result.getTask();
-          history.setTypeVersion(task.getSummary().getTypeVersion());
-          sendHistory(session, history.addAllEvents(task.getEventsList()));
+          sendHistory(session, history);
         });
     startWaitingLoads();
   }
 
   void tick() {
-    for (int count = retries.size(); count > 0; count--) {
-      retries.remove().run();
+    long nowNanos = environment.monotonicClock().getNanos();
+    if (retries.isEmpty()) {
+      if (nowNanos - retriedAtNanos > MAX_BACKOFF_NANOS) {
+        backoffNanos = MIN_BACKOFF_NANOS;
+      }
+    } else if (nowNanos - retriedAtNanos >= backoffNanos) {
+      retriedAtNanos = nowNanos;
+      backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
+      for (int count = retries.size(); count > 0; count--) {
+        retries.remove().run();
+      }
     }
     startWaitingLoads();
   }

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class HistoryLoadTest extends ShardFixture {
   @Test
-  void retriesFailedReadInsteadOfSendingEmptyHistory() {
+  void retriesFailedReadWithBackoffInsteadOfSendingEmptyHistory() {
     startTask(TASK_ID);
     takeOver();
     List<Mutation> events = new ArrayList<>();
@@ -27,7 +27,9 @@ class HistoryLoadTest extends ShardFixture {
 
     shard.handleWorkerMessage(
         worker, WorkerMessage.newBuilder().setLoad(worker.getExecution(TASK_ID)).build());
+    readCount = 0;
     runFor(Duration.ofMillis(100));
+    assertThat(readCount).isBetween(1, 4);
     assertThat(worker.histories).isEmpty();
 
     store.write(store.getAppliedIndex(), events);

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.GetTask;
 import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.Limits;
 import dev.baton.protocol.Query;
 import dev.baton.protocol.StartTask;
 import dev.baton.protocol.StepDefinition;
@@ -54,6 +55,25 @@ class InputBodyTest extends ShardFixture {
 
     assertThat(gateway.calls).isEmpty();
     assertThat(getSnapshot(TASK_ID).getSummary().getState()).isEqualTo(TASK_STATE_SUSPENDED);
+  }
+
+  @Test
+  void countsRangesTowardTheHistoryLimit() {
+    var input = ByteString.copyFromUtf8("1".repeat(Limits.MAX_PAYLOAD_BYTES));
+    StartTask.Builder start = buildStart("large");
+    start.getSpecificationBuilder().setInput(input);
+    executeCommand(Command.newBuilder().setStartTask(start));
+    StepDefinition.Builder step = buildEffect(RecordingGateway.DEDUPLICATING);
+    step.getRequestBuilder().setBody(input).getBodyInInputBuilder().setLength(input.size());
+    // With the input itself, the last of these bodies exceeds the limit.
+    int stepCount = Math.toIntExact(Limits.MAX_HISTORY_BYTES / input.size() - 1);
+
+    for (int index = 0; index < stepCount; index++) {
+      scheduleStep("large", index, step.setName("step-" + index));
+    }
+
+    assertThat(gateway.calls).hasSize(stepCount - 1);
+    assertThat(getSnapshot("large").getSummary().getState()).isEqualTo(TASK_STATE_SUSPENDED);
   }
 
   private void scheduleEffect(int offset, int length) {

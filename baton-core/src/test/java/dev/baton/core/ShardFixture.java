@@ -58,6 +58,7 @@ abstract class ShardFixture {
   Shard shard;
   InMemoryStateStore store = new InMemoryStateStore();
   long term;
+  int readCount;
   boolean areAllVotersAlive;
   long wallClockOffsetMillis = 1_800_000_000_000L;
 
@@ -86,7 +87,10 @@ abstract class ShardFixture {
                 gateway,
                 (shardIndex, command, callback) -> forwardedCommands.add(command),
                 shardQueue::add,
-                Runnable::run,
+                read -> {
+                  readCount++;
+                  read.run();
+                },
                 new MinimumCommitLatency(),
                 new ShardMetrics() {}));
     shard.loadState(store);

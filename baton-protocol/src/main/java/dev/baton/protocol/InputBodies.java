@@ -37,8 +37,20 @@ public final class InputBodies {
         .build();
   }
 
+  /** Returns the approximate size that a journaled update has with its bodies. */
+  public static long computeRestoredBytes(TaskUpdate update) {
+    return update.getSerializedSize()
+        + update.getStepsList().stream()
+            .mapToLong(step -> getRemovedBytes(step.getRequest()))
+            .sum();
+  }
+
   /** Returns the approximate size that a journaled request has with its body. */
   public static int computeRestoredBytes(ProviderRequest request) {
-    return request.getSerializedSize() + request.getBodyInInput().getLength();
+    return request.getSerializedSize() + getRemovedBytes(request);
+  }
+
+  public static int getRemovedBytes(ProviderRequest request) {
+    return request.getBodyInInput().getLength();
   }
 }

@@ -56,7 +56,7 @@ final class WorkerWarmUp {
     var history =
         TaskHistory.newBuilder()
             .setTypeVersion(PlanTask.VERSION)
-            .addEvents(HistoryEvent.newBuilder().setStarted(specification));
+            .addEvents(HistoryEvent.newBuilder().setStarted(specification).build().toByteString());
     var completion =
         StepCompleted.newBuilder().setResult(StepResult.newBuilder().setOutcome(OUTCOME_SUCCEEDED));
     BlockingQueue<ByteString> replies = new LinkedBlockingQueue<>();

@@ -2,10 +2,12 @@ package dev.baton.simulation;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.protobuf.ByteString;
 import dev.baton.core.port.WorkerSession;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.Hello;
 import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.Messages;
 import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepCompleted;
@@ -105,7 +107,8 @@ final class ModelSession implements WorkerSession {
       return;
     }
     Execution execution = executions.computeIfAbsent(history.getExecution(), Execution::new);
-    for (HistoryEvent event : history.getEventsList()) {
+    for (ByteString serializedEvent : history.getEventsList()) {
+      HistoryEvent event = Messages.parseWithoutCopy(HistoryEvent.parser(), serializedEvent);
       if (event.hasStepScheduled() && !execution.isLoaded) {
         execution.scheduledCount++;
       } else if (event.hasStepCompleted()) {

@@ -2,9 +2,11 @@ package dev.baton.testkit;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Lists;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.baton.protocol.ExecutionId;
+import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.TaskHistory;
@@ -75,7 +77,8 @@ public final class HistoryReplayer {
                   TaskHistory.newBuilder()
                       .setExecution(execution)
                       .setTypeVersion(TYPE_VERSION)
-                      .addAllEvents(snapshot.getEventsList()))
+                      .addAllEvents(
+                          Lists.transform(snapshot.getEventsList(), HistoryEvent::toByteString)))
               .build());
       for (WorkerMessage message; (message = worker.pollMessage()) != null; ) {
         StateChanged change = message.getUpdate().getStateChange();

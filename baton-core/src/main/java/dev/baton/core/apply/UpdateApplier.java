@@ -126,7 +126,7 @@ final class UpdateApplier {
     // The size is computed only near the limit.
     if (update.getStepsCount() > 0
         && !task.hasHistoryCapacity(Limits.MAX_WORKER_FRAME_BYTES)
-        && !task.hasHistoryCapacity(update.getSerializedSize())) {
+        && !task.hasHistoryCapacity(InputBodies.computeRestoredBytes(update))) {
       return "The task's history would exceed the limit of " + Limits.MAX_HISTORY_BYTES + " bytes.";
     }
     return null;

@@ -43,19 +43,25 @@ public final class HistoryReader {
 
   /** Returns the events in [{@code firstSequence}, {@code endSequence}), as they are journaled. */
   public List<HistoryEvent> readEvents(int firstSequence, int endSequence) {
-    List<HistoryEvent> events = new ArrayList<>(endSequence - firstSequence);
+    return readSerializedEvents(firstSequence, endSequence).stream().map(this::parseEvent).toList();
+  }
+
+  /** As {@link #readEvents}, but without parsing. */
+  public List<ByteString> readSerializedEvents(int firstSequence, int endSequence) {
+    List<ByteString> events = new ArrayList<>(endSequence - firstSequence);
     int expectedCount = Math.min(endSequence, savedEventCount) - firstSequence;
     if (expectedCount > 0) {
       store.scan(
           Keyspace.HISTORY,
           StateKeys.encodeEventKey(instance, firstSequence),
           StateKeys.encodeEventKey(instance, firstSequence + expectedCount),
-          (key, value) -> events.add(parseEvent(value)) && events.size() < expectedCount);
+          (key, value) ->
+              events.add(UnsafeByteOperations.unsafeWrap(value)) && events.size() < expectedCount);
       checkState(
           events.size() == expectedCount, "This replica lacks events of instance=%s", instance);
     }
     for (int sequence = firstSequence + events.size(); sequence < endSequence; sequence++) {
-      events.add(parseEvent(unsavedEvents.get(sequence - savedEventCount)));
+      events.add(UnsafeByteOperations.unsafeWrap(unsavedEvents.get(sequence - savedEventCount)));
     }
     return events;
   }
@@ -85,9 +91,8 @@ public final class HistoryReader {
     return input != null ? input : readEvents(0, 1).getFirst().getStarted().getInput();
   }
 
-  private HistoryEvent parseEvent(byte[] value) {
-    HistoryEvent event =
-        Messages.parseWithoutCopy(HistoryEvent.parser(), UnsafeByteOperations.unsafeWrap(value));
+  private HistoryEvent parseEvent(ByteString value) {
+    HistoryEvent event = Messages.parseWithoutCopy(HistoryEvent.parser(), value);
     if (event.hasStarted()) {
       input = event.getStarted().getInput();
     }

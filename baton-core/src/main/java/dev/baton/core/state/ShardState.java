@@ -9,6 +9,7 @@ import dev.baton.core.port.StateStore;
 import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.GroupRecord;
 import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.InputBodies;
 import dev.baton.protocol.OpenStepRecord;
 import dev.baton.protocol.ShardRecord;
 import dev.baton.protocol.ShardRecordOrBuilder;
@@ -103,7 +104,11 @@ public final class ShardState {
             .setOwnerEpoch(task.group.getEpoch())
             .build()
             .toByteArray();
-    progress.setEventCount(sequence + 1).setHistoryBytes(progress.getHistoryBytes() + value.length);
+    // Reads restore a body that is stored as a range, so it counts toward the history's limit.
+    int eventBytes =
+        value.length
+            + InputBodies.getRemovedBytes(event.getStepScheduled().getDefinition().getRequest());
+    progress.setEventCount(sequence + 1).setHistoryBytes(progress.getHistoryBytes() + eventBytes);
     task.addUnsavedEvent(value);
     unsavedEventBytes += value.length;
     return sequence;

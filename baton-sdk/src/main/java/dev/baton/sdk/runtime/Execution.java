@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.baton.protocol.ExecutionId;
+import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepDefinition;
-import dev.baton.protocol.TaskHistory;
 import dev.baton.protocol.TaskNotification;
 import dev.baton.protocol.TaskState;
 import java.time.Duration;
@@ -98,15 +98,15 @@ final class Execution {
 
   /**
    * Runs {@code code} on a new virtual thread. Returns false, and does not, if the execution has
-   * ended or {@code loaded} is older than a notification that was received during the load.
+   * ended or {@code events} is older than a notification that was received during the load.
    */
-  boolean start(TaskHistory loaded, Consumer<RecordedHistory> code) {
+  boolean start(int typeVersion, List<HistoryEvent> events, Consumer<RecordedHistory> code) {
     Thread firstThread;
     synchronized (this) {
       if (ended) {
         return false;
       }
-      var history = new RecordedHistory(loaded, steps);
+      var history = new RecordedHistory(typeVersion, events, steps);
       for (TaskNotification notification : requireNonNull(notificationsDuringLoad)) {
         if (!steps.applyNotification(notification)) {
           return false;

@@ -5,11 +5,11 @@ import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.InputBodies;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepDefinition;
-import dev.baton.protocol.TaskHistory;
 import dev.baton.protocol.TaskSpecification;
 import dev.baton.protocol.TaskState;
 import dev.baton.protocol.TaskType;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -25,15 +25,12 @@ final class RecordedHistory {
   private int compensationFailureCount;
 
   /** Also adds the history's steps and results to {@code steps}. */
-  RecordedHistory(TaskHistory history, StepTable steps) {
-    TaskSpecification specification = history.getEvents(0).getStarted();
+  RecordedHistory(int typeVersion, List<HistoryEvent> events, StepTable steps) {
+    TaskSpecification specification = events.getFirst().getStarted();
     taskType =
-        TaskType.newBuilder()
-            .setName(specification.getType())
-            .setVersion(history.getTypeVersion())
-            .build();
+        TaskType.newBuilder().setName(specification.getType()).setVersion(typeVersion).build();
     input = specification.getInput();
-    for (HistoryEvent event : history.getEventsList()) {
+    for (HistoryEvent event : events) {
       switch (event.getKindCase()) {
         case STEP_SCHEDULED -> {
           StepDefinition definition =

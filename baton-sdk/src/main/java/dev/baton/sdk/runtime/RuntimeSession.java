@@ -3,11 +3,13 @@ package dev.baton.sdk.runtime;
 import dev.baton.protocol.CrashEvidence;
 import dev.baton.protocol.EpochsRevoked;
 import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.Messages;
 import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.TaskHistory;
 import dev.baton.protocol.TaskNotification;
 import dev.baton.protocol.TaskSpecification;
 import dev.baton.protocol.WorkerMessage;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -16,6 +18,9 @@ import java.util.function.Consumer;
 public final class RuntimeSession implements AutoCloseable {
   /** Above this backlog of inputs, a start is dropped from memory and loaded like a woken task. */
   private static final int MAX_QUEUED_START_BYTES = 64 << 20;
+
+  private record LoadedHistory(
+      int typeVersion, List<HistoryEvent> events, CrashEvidence crashEvidence) {}
 
   private final AtomicLong queuedStartBytes = new AtomicLong();
   private final TaskRuntime runtime;
@@ -78,22 +83,23 @@ public final class RuntimeSession implements AutoCloseable {
   }
 
   private void startExecution(Execution execution, TaskSpecification specification) {
-    TaskHistory initial =
-        TaskHistory.newBuilder()
-            .setTypeVersion(specification.getTypeVersion())
-            .addEvents(HistoryEvent.newBuilder().setStarted(specification))
-            .build();
+    var history =
+        new LoadedHistory(
+            specification.getTypeVersion(),
+            List.of(HistoryEvent.newBuilder().setStarted(specification).build()),
+            CrashEvidence.CRASH_EVIDENCE_NONE);
     int inputBytes = specification.getInput().size();
     queuedStartBytes.addAndGet(inputBytes);
-    runExecution(execution, initial, () -> queuedStartBytes.addAndGet(-inputBytes));
+    runExecution(execution, history, () -> queuedStartBytes.addAndGet(-inputBytes));
   }
 
   /** Calls {@code onDequeued} once: when the code has a carrier thread, or if it will not run. */
-  private void runExecution(Execution execution, TaskHistory loaded, Runnable onDequeued) {
-    boolean crashesWorkers = loaded.getCrashEvidence() == CrashEvidence.CRASH_EVIDENCE_CONFIRMED;
+  private void runExecution(Execution execution, LoadedHistory loaded, Runnable onDequeued) {
+    boolean crashesWorkers = loaded.crashEvidence() == CrashEvidence.CRASH_EVIDENCE_CONFIRMED;
     boolean isStarted =
         execution.start(
-            loaded,
+            loaded.typeVersion(),
+            loaded.events(),
             history -> {
               onDequeued.run();
               if (crashesWorkers) {
@@ -124,7 +130,14 @@ public final class RuntimeSession implements AutoCloseable {
       runtime.isolateExecution(execution);
       return;
     }
-    runExecution(execution, message, () -> loader.finishLoad(execution));
+    List<HistoryEvent> events =
+        message.getEventsList().stream()
+            .map(event -> Messages.parseWithoutCopy(HistoryEvent.parser(), event))
+            .toList();
+    runExecution(
+        execution,
+        new LoadedHistory(message.getTypeVersion(), events, message.getCrashEvidence()),
+        () -> loader.finishLoad(execution));
   }
 
   /** Recovers from a history that lacked the last update of an evicted execution. */

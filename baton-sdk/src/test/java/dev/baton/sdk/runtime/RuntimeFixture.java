@@ -7,6 +7,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.EpochsRevoked;
 import dev.baton.protocol.ExecutionId;
+import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.Outcome;
 import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.StepCompleted;
@@ -61,14 +62,15 @@ abstract class RuntimeFixture {
 
   static TaskHistory.Builder createHistory(ExecutionId id, String... openSleepNames) {
     var history = TaskHistory.newBuilder().setExecution(id).setTypeVersion(1);
-    history.addEventsBuilder().setStarted(SPECIFICATION);
+    history.addEvents(HistoryEvent.newBuilder().setStarted(SPECIFICATION).build().toByteString());
     for (String name : openSleepNames) {
-      history
-          .addEventsBuilder()
+      var event = HistoryEvent.newBuilder();
+      event
           .getStepScheduledBuilder()
           .getDefinitionBuilder()
           .setName(name)
           .setKind(StepKind.STEP_KIND_SLEEP);
+      history.addEvents(event.build().toByteString());
     }
     return history;
   }
