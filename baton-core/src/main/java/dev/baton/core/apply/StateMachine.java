@@ -52,6 +52,7 @@ public final class StateMachine {
       record
           .setLastTerm(term)
           .setLastSequence(expectedSequence)
+          .setSendLeaseExtensionMillis(entry.getSendLeaseExtensionMillis())
           .setTimeMillis(Math.max(record.getTimeMillis(), entry.getTimeMillis()));
       for (Command command : entry.getCommandsList()) {
         CommandResult result = applyCommand(command);

@@ -28,6 +28,7 @@ final class ProposalQueue {
   private final Deque<Proposal> queued = new ArrayDeque<>();
   private final Deque<Proposal> inFlight = new ArrayDeque<>();
   private final Deque<InFlightEntry> inFlightEntries = new ArrayDeque<>();
+  private final SendLease lease;
   private final EntryPacer pacer;
   private final ReplicatedLog log;
   private final long term;
@@ -35,7 +36,8 @@ final class ProposalQueue {
   private long queuedBytes;
   private long inFlightBytes;
 
-  ProposalQueue(ReplicatedLog log, long term, EntryPacer pacer) {
+  ProposalQueue(ReplicatedLog log, long term, SendLease lease, EntryPacer pacer) {
+    this.lease = lease;
     this.pacer = pacer;
     this.log = log;
     this.term = term;
@@ -86,6 +88,7 @@ final class ProposalQueue {
         LogEntry.newBuilder()
             .setFormatVersion(FormatVersions.LOG_ENTRY)
             .setSequence(++lastSequence)
+            .setSendLeaseExtensionMillis(lease.selectExtensionMillis(nowNanos))
             .setTimeMillis(timeMillis);
     int sizeBytes = 0;
     while (!queued.isEmpty() && sizeBytes < TARGET_ENTRY_BYTES) {

@@ -43,9 +43,6 @@ public final class ShardLeader implements ApplyObserver {
   private final CommandAdmission admission;
   private final InheritedPermits inheritedPermits;
 
-  /** When the send leases of all earlier leaders have expired. */
-  private final long takeoverAtNanos;
-
   /** The parts of a replica that outlive a term. */
   public record ReplicaParts(
       ShardSettings settings,
@@ -63,6 +60,7 @@ public final class ShardLeader implements ApplyObserver {
     long term = election.term();
     long nowNanos = replica.environment().monotonicClock().getNanos();
     replica.clock().followWallClock(state);
+    var lease = new SendLease(state.getRecord(), election, nowNanos);
     context =
         new LeaderContext(
             term,
@@ -70,9 +68,9 @@ public final class ShardLeader implements ApplyObserver {
             replica.environment(),
             state,
             replica.clock(),
-            new SendLease(nowNanos),
+            lease,
             new ProposalQueue(
-                log, term, new EntryPacer(replica.environment().minimumCommitLatency())));
+                log, term, lease, new EntryPacer(replica.environment().minimumCommitLatency())));
     owners = new OwnerNotifier(replica.settings().shard());
     assigner = new GroupAssigner(context, owners, workers);
     dispatcher = new CallDispatcher(context, owners, replica.outbox());
@@ -83,12 +81,6 @@ public final class ShardLeader implements ApplyObserver {
     timers = new TimerScheduler(context, owners);
     inheritedPermits = new InheritedPermits(context, election);
     inheritedPermits.confirmTerms(replica.outbox().listOpenTerms());
-    // This replica holds every entry that extended an earlier lease, and received each one after
-    // its proposal. The wait can therefore count from the last receipt, and overlap the election.
-    long releasedTerm = state.getRecord().getReleasedTerm();
-    boolean isWaitWaived = releasedTerm != 0 && releasedTerm == term - 1;
-    takeoverAtNanos =
-        isWaitWaived ? nowNanos : election.lastForeignEntryNanos() + SendLease.TAKEOVER_WAIT_NANOS;
     stateMachine = new StateMachine(replica.settings().clusterName(), state, this);
   }
 
@@ -104,9 +96,10 @@ public final class ShardLeader implements ApplyObserver {
   }
 
   public void applyEntry(long index, LogEntry entry) {
-    long proposedAtNanos = context.proposals().acknowledgeEntry(context.getNanos());
-    context.lease().extendFrom(proposedAtNanos);
-    context.environment().metrics().recordCommitLatency(context.getNanos() - proposedAtNanos);
+    long nowNanos = context.getNanos();
+    long proposedAtNanos = context.proposals().acknowledgeEntry(nowNanos);
+    context.lease().recordCommit(proposedAtNanos, entry.getSendLeaseExtensionMillis(), nowNanos);
+    context.environment().metrics().recordCommitLatency(nowNanos - proposedAtNanos);
     stateMachine.applyEntry(index, context.term(), entry);
   }
 
@@ -237,6 +230,6 @@ public final class ShardLeader implements ApplyObserver {
   }
 
   private boolean mayChangeEpochs() {
-    return context.getNanos() - takeoverAtNanos >= 0;
+    return context.lease().haveEarlierLeasesExpired(context.getNanos());
   }
 }
