@@ -38,6 +38,9 @@ public final class StoreResources implements Closeable {
   private static final long WRITE_BUFFER_BYTES = 32L << 20;
   private static final int MAX_OPEN_FILES_PER_SHARD = 128;
   private static final int MIN_BLOB_BYTES = 256;
+  // Less lets garbage grow to half of the store, and more rewrites payloads that expire soon. See
+  // journal/disk-use.md.
+  private static final double COLLECTED_BLOB_FILE_RATIO_PER_FLUSH = 1.0 / 32;
 
   static {
     loadNativeLibrary();
@@ -53,7 +56,7 @@ public final class StoreResources implements Closeable {
    * expired histories, at the same time.
    */
   private final Iterator<List<ColumnFamilyDescriptor>> columnFamilyVariants =
-      Iterators.cycle(Stream.of(2, 3, 4).map(this::createColumnFamilies).toList());
+      Iterators.cycle(Stream.of(3, 4, 5).map(this::createColumnFamilies).toList());
 
   /** Returns the default column family, which holds the applied index, then each keyspace's. */
   synchronized List<ColumnFamilyDescriptor> selectColumnFamilies() {
@@ -116,7 +119,8 @@ public final class StoreResources implements Closeable {
     for (Keyspace keyspace : Keyspace.values()) {
       families.add(
           new ColumnFamilyDescriptor(
-              keyspace.name().getBytes(UTF_8), createKeyspaceOptions(keyspace)));
+              keyspace.name().getBytes(UTF_8),
+              createKeyspaceOptions(keyspace, compactionTriggerFileCount)));
     }
     families.forEach(
         family ->
@@ -124,7 +128,8 @@ public final class StoreResources implements Closeable {
     return families;
   }
 
-  private ColumnFamilyOptions createKeyspaceOptions(Keyspace keyspace) {
+  private ColumnFamilyOptions createKeyspaceOptions(
+      Keyspace keyspace, int compactionTriggerFileCount) {
     return switch (keyspace) {
       // Never read while it is written, so its write buffer is sorted only once, at the flush.
       case LIVE ->
@@ -144,7 +149,8 @@ public final class StoreResources implements Closeable {
           createFamilyOptions(createTableConfig())
               .setEnableBlobFiles(true)
               .setMinBlobSize(MIN_BLOB_BYTES)
-              .setBlobGarbageCollectionAgeCutoff(0.05);
+              .setBlobGarbageCollectionAgeCutoff(
+                  COLLECTED_BLOB_FILE_RATIO_PER_FLUSH * compactionTriggerFileCount);
     };
   }
 
