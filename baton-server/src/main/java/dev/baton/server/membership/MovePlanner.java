@@ -12,8 +12,10 @@ import dev.baton.protocol.MemberState;
 import dev.baton.protocol.Membership;
 import dev.baton.protocol.ReplicaMove;
 import dev.baton.protocol.ShardAssignment;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -41,6 +43,7 @@ public final class MovePlanner {
   // As they will be after the pending moves.
   private final Multiset<String> replicaCounts = HashMultiset.create();
   private final Multiset<String> leaderCounts = HashMultiset.create();
+  private final FollowerCounts followerCounts;
   private final Multiset<String> moveTargets = HashMultiset.create();
   private final Multiset<String> moveSources = HashMultiset.create();
 
@@ -48,6 +51,7 @@ public final class MovePlanner {
     this.isReachable = isReachable;
     placement = new Placement(membership);
     plan = membership.toBuilder();
+    followerCounts = new FollowerCounts(placement);
     activeNamesByRegion = Multimaps.index(placement.listActiveNames(), placement::getRegion);
     for (ShardAssignment assignment : membership.getShardsList()) {
       replicaCounts.addAll(assignment.getReplicaNamesList());
@@ -114,43 +118,48 @@ public final class MovePlanner {
   }
 
   private boolean tryPlanMove(String sourceName) {
-    boolean isEvacuation = !placement.isActive(sourceName);
     if (isReachable.test(sourceName) && moveSources.count(sourceName) >= MAX_MOVES_PER_SERVER) {
       return false;
     }
     int maxMoveCount =
         isReachable.test(sourceName) ? MAX_MOVES_PER_SERVER : MAX_REBUILDS_PER_TARGET;
-    for (int shard : listMovableShards(sourceName)) {
-      String targetName = selectTarget(shard, sourceName);
-      if (targetName != null
-          && moveTargets.count(targetName) < maxMoveCount
-          && (isEvacuation || improvesBalance(shard, sourceName, targetName))) {
-        plan.getShardsBuilder(shard)
-            .getMoveBuilder()
-            .setSourceName(sourceName)
-            .setTargetName(targetName)
-            .setPlannedVersion(plan.getVersion());
-        countMove(shard);
-        return true;
-      }
-    }
-    return false;
+    // Followers come first. Moving a leader takes two handovers, and shifting a preference takes
+    // one.
+    Comparator<Transfer> order =
+        Comparator.comparing(
+                (Transfer move) -> placement.getPreferredLeader(move.shard()).equals(sourceName))
+            .thenComparingInt(this::computeCost);
+    Optional<Transfer> move = listMoves(sourceName, maxMoveCount).stream().min(order);
+    move.ifPresent(this::addMove);
+    return move.isPresent();
   }
 
-  /**
-   * Followers come first. Moving a leader takes two handovers, and shifting a preference takes one.
-   */
-  private List<Integer> listMovableShards(String sourceName) {
+  private List<Transfer> listMoves(String sourceName, int maxMoveCount) {
+    var moves = new ArrayList<Transfer>();
+    for (int shard : placement.listShards(sourceName)) {
+      String targetName =
+          plan.getShardsOrBuilder(shard).hasMove() ? null : selectTarget(shard, sourceName);
+      if (targetName != null
+          && moveTargets.count(targetName) < maxMoveCount
+          && (!placement.isActive(sourceName) || improvesBalance(shard, sourceName, targetName))) {
+        moves.add(new Transfer(shard, sourceName, targetName));
+      }
+    }
+    return moves;
+  }
 
-    return placement
-        .filterShards(
-            shard ->
-                !plan.getShardsOrBuilder(shard).hasMove()
-                    && placement.getReplicaNames(shard).contains(sourceName))
-        .stream()
-        .sorted(
-            Comparator.comparing(shard -> placement.getPreferredLeader(shard).equals(sourceName)))
-        .toList();
+  private void addMove(Transfer move) {
+    plan.getShardsBuilder(move.shard())
+        .getMoveBuilder()
+        .setSourceName(move.sourceName())
+        .setTargetName(move.targetName())
+        .setPlannedVersion(plan.getVersion());
+    countMove(move.shard());
+  }
+
+  private int computeCost(Transfer transfer) {
+    List<String> names = plan.getShardsOrBuilder(transfer.shard()).getReplicaNamesList();
+    return followerCounts.computeCost(names, transfer.applyTo(names));
   }
 
   private boolean improvesBalance(int shard, String sourceName, String targetName) {
@@ -178,6 +187,9 @@ public final class MovePlanner {
     ReplicaMove move = plan.getShards(shard).getMove();
     moveTargets.add(move.getTargetName());
     moveSources.add(move.getSourceName());
+    List<String> names = placement.getReplicaNames(shard);
+    followerCounts.recordChange(
+        names, new Transfer(shard, move.getSourceName(), move.getTargetName()).applyTo(names));
     transferCount(replicaCounts, move.getSourceName(), move.getTargetName());
     if (placement.getPreferredLeader(shard).equals(move.getSourceName())) {
       transferCount(leaderCounts, move.getSourceName(), move.getTargetName());
@@ -190,8 +202,11 @@ public final class MovePlanner {
     do {
       hasShiftedLeader = false;
       for (String name : placement.listActiveNames()) {
+        int maxTargetCount = leaderCounts.count(name) - 2;
         hasShiftedLeader |=
-            tryShiftLeader(name, leaderCounts.count(name) - 2, Sets.newHashSet(name));
+            activeNamesByRegion.values().stream()
+                    .anyMatch(other -> leaderCounts.count(other) <= maxTargetCount)
+                && tryShiftLeader(name, maxTargetCount, Sets.newHashSet(name));
       }
     } while (hasShiftedLeader);
   }
@@ -201,28 +216,36 @@ public final class MovePlanner {
    * server that has at most {@code maxTargetCount}.
    */
   private boolean tryShiftLeader(String sourceName, int maxTargetCount, Set<String> visitedNames) {
-    for (ShardAssignment.Builder assignment : plan.getShardsBuilderList()) {
-      if (!assignment.getReplicaNames(0).equals(sourceName)) {
-        continue;
-      }
-      List<String> names =
-          assignment.getReplicaNamesList().stream()
-              .sorted(Comparator.comparingInt(leaderCounts::count))
-              .toList();
-      for (String name : names) {
-        if (placement.isActive(name)
-            && visitedNames.add(name)
-            && (leaderCounts.count(name) <= maxTargetCount
-                || tryShiftLeader(name, maxTargetCount, visitedNames))) {
-          assignment
-              .setReplicaNames(assignment.getReplicaNamesList().indexOf(name), sourceName)
-              .setReplicaNames(0, name);
-          transferCount(leaderCounts, sourceName, name);
-          return true;
-        }
+    for (Transfer shift : listShifts(sourceName)) {
+      String name = shift.targetName();
+      if (placement.isActive(name)
+          && visitedNames.add(name)
+          && (leaderCounts.count(name) <= maxTargetCount
+              || tryShiftLeader(name, maxTargetCount, visitedNames))) {
+        List<String> oldNames = plan.getShards(shift.shard()).getReplicaNamesList();
+        List<String> newNames = shift.applyTo(oldNames);
+        plan.getShardsBuilder(shift.shard()).clearReplicaNames().addAllReplicaNames(newNames);
+        followerCounts.recordChange(oldNames, newNames);
+        transferCount(leaderCounts, sourceName, name);
+        return true;
       }
     }
     return false;
+  }
+
+  private List<Transfer> listShifts(String sourceName) {
+    return placement
+        .filterShards(shard -> plan.getShardsOrBuilder(shard).getReplicaNames(0).equals(sourceName))
+        .stream()
+        .flatMap(
+            shard ->
+                placement.getReplicaNames(shard).stream()
+                    .filter(name -> !name.equals(sourceName))
+                    .map(name -> new Transfer(shard, sourceName, name)))
+        .sorted(
+            Comparator.comparingInt((Transfer shift) -> leaderCounts.count(shift.targetName()))
+                .thenComparingInt(this::computeCost))
+        .toList();
   }
 
   private void removeEmptyMembers(Predicate<String> runsReplicas) {

@@ -42,19 +42,7 @@ class InitialMembershipTest {
                 TestNodes.createNodes(serverCount, serverCount, serverCount), shardCount));
 
     for (String region : placement.listActiveRegions()) {
-      assertEven(
-          placement.listActiveNames().stream()
-              .filter(name -> !placement.getRegion(name).equals(region))
-              .mapToInt(
-                  name ->
-                      (int)
-                          placement.listShards(name).stream()
-                              .filter(
-                                  shard ->
-                                      placement
-                                          .getRegion(placement.getPreferredLeader(shard))
-                                          .equals(region))
-                              .count()));
+      assertEven(TestNodes.countFollowers(placement, region));
     }
   }
 

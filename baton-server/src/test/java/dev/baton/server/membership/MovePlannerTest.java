@@ -10,6 +10,7 @@ import dev.baton.protocol.ShardAssignment;
 import dev.baton.server.config.NodeConfig;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -65,6 +66,24 @@ class MovePlannerTest {
 
     assertThat(listReplicaCounts()).hasSize(24).containsOnly(3);
     assertThat(listLeaderCounts()).containsOnly(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2,false", "2,true", "3,false", "3,true", "4,false", "4,true", "6,false", "6,true"})
+  void spreadsFollowersOfEachRegionOverAddedServers(int serverCount, boolean waitsForEachServer) {
+    for (NodeConfig node : TestNodes.createNodes(serverCount, serverCount, serverCount)) {
+      addNode(node.name());
+      if (waitsForEachServer) {
+        runSteps();
+      }
+    }
+    runSteps();
+
+    var placement = new Placement(membership);
+    for (String region : placement.listActiveRegions()) {
+      IntSummaryStatistics counts = TestNodes.countFollowers(placement, region).summaryStatistics();
+      assertThat(counts.getMax() - counts.getMin()).isLessThanOrEqualTo(2);
+    }
   }
 
   @Test

@@ -4,6 +4,7 @@ import com.google.common.net.HostAndPort;
 import dev.baton.server.config.NodeConfig;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Node configurations for tests that open no socket. */
 public final class TestNodes {
@@ -20,5 +21,18 @@ public final class TestNodes {
       }
     }
     return nodes;
+  }
+
+  /**
+   * Returns, for each server outside {@code region}, how many of that region's shards it follows.
+   */
+  static IntStream countFollowers(Placement placement, String region) {
+    List<Integer> shards =
+        placement.filterShards(
+            shard -> placement.getRegion(placement.getPreferredLeader(shard)).equals(region));
+    return placement.listActiveNames().stream()
+        .filter(name -> !placement.getRegion(name).equals(region))
+        .mapToInt(
+            name -> (int) placement.listShards(name).stream().filter(shards::contains).count());
   }
 }
