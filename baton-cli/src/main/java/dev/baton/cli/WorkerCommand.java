@@ -28,6 +28,7 @@ final class WorkerCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     CarrierThreads.limitCount(CORES_PER_CARRIER);
+    HeapSizing.limitFreeSpace();
     BatonWorker worker =
         BatonWorker.builder(connection.createEndpoint(), region)
             .registerTaskType(Plan.TASK_TYPE, PlanTask.VERSION, JsonPayload.class, new PlanTask())
