@@ -22,7 +22,9 @@ public final class QueryPlanner {
   /** Runs on the shard's thread. The returned function may run on any thread. */
   public static Supplier<QueryResult> prepareQuery(ShardState state, Query query) {
     // The frequent queries read unsaved changes from the heap.
-    if (!query.hasGetTask() && !query.hasGetSummary()) {
+    boolean listsUnresolvedEffects =
+        query.hasListEffects() && !query.getListEffects().getConflicted();
+    if (!query.hasGetTask() && !query.hasGetSummary() && !listsUnresolvedEffects) {
       try {
         state.saveChanges();
       } catch (RuntimeException e) {

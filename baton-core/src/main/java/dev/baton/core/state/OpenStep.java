@@ -26,15 +26,17 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A step that has not completed. It changes through {@link StepTable}. */
-public final class OpenStep {
+public final class OpenStep extends IntrusiveSet.Element {
   /** How long a call may wait or be retried before it is listed as unresolved. */
   private static final long LISTING_DELAY_MILLIS = 60_000;
 
   private final Task task;
+  private final int index;
   OpenStepRecord record;
 
   OpenStep(Task task, OpenStepRecord record) {
     this.task = task;
+    index = record.getStepIndex();
     this.record = record;
   }
 
@@ -51,7 +53,7 @@ public final class OpenStep {
   }
 
   public int getIndex() {
-    return record.getStepIndex();
+    return index;
   }
 
   public StepId buildId() {

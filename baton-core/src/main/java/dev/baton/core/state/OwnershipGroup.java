@@ -3,13 +3,10 @@ package dev.baton.core.state;
 import dev.baton.protocol.GroupRecord;
 import dev.baton.protocol.TaskType;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.LinkedHashSet;
-import java.util.Set;
 
 /** The tasks of one type, version and slot range, which share an owner and an epoch. */
 public final class OwnershipGroup {
-  final Set<Task> runnableTasks = new LinkedHashSet<>();
+  final IntrusiveSet<Task> runnableTasks = new IntrusiveSet<>();
   GroupRecord record;
   int taskCount;
 
@@ -35,6 +32,6 @@ public final class OwnershipGroup {
 
   /** Returns the tasks that a new owner must load at once. */
   public Collection<Task> getRunnableTasks() {
-    return Collections.unmodifiableSet(runnableTasks);
+    return runnableTasks.getElements();
   }
 }

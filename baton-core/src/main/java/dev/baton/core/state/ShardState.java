@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** The replicated state of one shard. Only the appliers of committed entries change it. */
 public final class ShardState {
   /** One write for many entries stores each task once. See journal/write-behind.md. */
-  private static final long SAVE_INTERVAL_MILLIS = 1_000;
+  private static final long SAVE_INTERVAL_MILLIS = 2_000;
 
   private static final long MAX_UNSAVED_EVENT_BYTES = 4 << 20;
 

@@ -9,16 +9,14 @@ import dev.baton.protocol.OpenStepRecord;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** The open steps of a shard, with the indexes of calls and unresolved effects. */
 public final class StepTable {
-  private final Set<OpenStep> calls = new LinkedHashSet<>();
+  private final IntrusiveSet<OpenStep> calls = new IntrusiveSet<>();
   private final NavigableMap<byte[], OpenStep> unresolvedEffects =
       new TreeMap<>(Arrays::compareUnsigned);
   private final Multiset<String> unresolvedProviders = HashMultiset.create();
@@ -34,7 +32,7 @@ public final class StepTable {
 
   /** Returns the open effects and queries, in an order that differs between replicas. */
   public Collection<OpenStep> getCalls() {
-    return Collections.unmodifiableSet(calls);
+    return calls.getElements();
   }
 
   public Collection<OpenStep> getUnresolvedEffects(byte[] fromKey) {

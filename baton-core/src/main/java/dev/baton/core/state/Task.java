@@ -26,7 +26,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The metadata of one task. Its payloads are in the history. It changes through {@link TaskTable}.
  */
-public final class Task {
+public final class Task extends IntrusiveSet.Element {
+  // Copied from the header, which most commands then need not load from memory.
+  private final String id;
+  private final long instance;
+
   final TaskHeader header;
   final TaskProgress.Builder progress;
   OwnershipGroup group;
@@ -45,6 +49,8 @@ public final class Task {
   boolean isUnsaved;
 
   Task(TaskHeader header, TaskProgress progress, OwnershipGroup group) {
+    id = header.getTaskId();
+    instance = header.getInstance();
     this.header = header;
     this.progress = progress.toBuilder();
     this.group = group;
@@ -69,11 +75,11 @@ public final class Task {
   }
 
   public String getId() {
-    return header.getTaskId();
+    return id;
   }
 
   public long getInstance() {
-    return header.getInstance();
+    return instance;
   }
 
   public TaskHeader getHeader() {

@@ -11,8 +11,8 @@ import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
 import java.time.Duration;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
@@ -30,7 +30,7 @@ public final class ClusterRouter implements ShardRouter {
   private static final long MAX_PENDING_BYTES = 128 << 20;
   private static final String OVERLOAD_MESSAGE = "This server has too many pending requests.";
 
-  private final Set<RoutedRequest<?>> pendingRequests = ConcurrentHashMap.newKeySet();
+  private final Queue<RoutedRequest<?>> pendingRequests = new ConcurrentLinkedQueue<>();
   private final AtomicLong pendingBytes = new AtomicLong();
   private final ReplicaClient client;
   private final ShardLocator locator;
@@ -79,7 +79,6 @@ public final class ClusterRouter implements ShardRouter {
             .getResult()
             .thenAccept(
                 result -> {
-                  pendingRequests.remove(request);
                   pendingBytes.addAndGet(-sizeBytes);
                   callback.accept(result);
                 });
@@ -88,9 +87,8 @@ public final class ClusterRouter implements ShardRouter {
 
   /** Retries and times out pending requests. */
   public void tick() {
-    if (!pendingRequests.isEmpty()) {
-      long nowNanos = clock.getNanos();
-      pendingRequests.forEach(request -> request.advance(nowNanos));
-    }
+    long nowNanos = clock.getNanos();
+    pendingRequests.removeIf(request -> request.getResult().isDone());
+    pendingRequests.forEach(request -> request.advance(nowNanos));
   }
 }

@@ -20,6 +20,7 @@ final class RoutedQuery extends RoutedRequest<QueryResult> {
 
   private final ReplicaClient client;
   private final Query query;
+  private List<String> replicaNames = List.of();
 
   RoutedQuery(int shard, Query query, ShardLocator locator, ReplicaClient client, long nowNanos) {
     super(shard, locator, nowNanos);
@@ -37,7 +38,10 @@ final class RoutedQuery extends RoutedRequest<QueryResult> {
     if (leaderName != null) {
       return leaderName;
     }
-    List<String> replicaNames = locator.listReachableReplicas(shard);
+    // This runs at every tick, and the first attempt nearly always succeeds.
+    if (failureCount > 0 || prefersLeader || replicaNames.isEmpty()) {
+      replicaNames = locator.listReachableReplicas(shard);
+    }
     return replicaNames.isEmpty() ? null : replicaNames.get(failureCount / 2 % replicaNames.size());
   }
 

@@ -2,7 +2,6 @@ package dev.baton.server.worker;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import dev.baton.protocol.ServerFrame;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.WebSocketBase;
 import io.vertx.core.http.WebSocketFrame;
@@ -23,9 +22,9 @@ final class FrameWriter {
     this.socket = socket;
   }
 
-  void writeFirstFragment(ServerFrame frame) {
+  void writeFirstFragment(Buffer bytes) {
     checkState(!hasRemainingFragments(), "The previous frame is unfinished");
-    Buffer bytes = Buffer.buffer(frame.toByteArray());
+
     for (int offset = 0; offset < bytes.length(); offset += MAX_FRAGMENT_BYTES) {
       int endOffset = Math.min(offset + MAX_FRAGMENT_BYTES, bytes.length());
       Buffer payload = bytes.slice(offset, endOffset);

@@ -3,6 +3,7 @@ package dev.baton.server.worker;
 import dev.baton.protocol.Limits;
 import dev.baton.protocol.ServerFrame;
 import dev.baton.protocol.ServerMessage;
+import io.vertx.core.buffer.Buffer;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -14,16 +15,18 @@ final class OutboundQueue {
   /** A frame is closed at this size, so it exceeds it by less than one message. */
   private static final int TARGET_FRAME_BYTES = 256 << 10;
 
-  private final Queue<ServerMessage> messages = new ConcurrentLinkedQueue<>();
+  private final Queue<byte[]> messages = new ConcurrentLinkedQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
   private volatile boolean overflowed;
 
   /** After an overflow every message is dropped, so that the worker never sees a gap. */
   void addMessage(ServerMessage message) {
-    if (overflowed || queuedBytes.addAndGet(message.getSerializedSize()) > MAX_QUEUED_BYTES) {
+    // Encoded by the caller, whose processor has the message in its cache.
+    byte[] frame = encodeFrame(message);
+    if (overflowed || queuedBytes.addAndGet(frame.length) > MAX_QUEUED_BYTES) {
       overflowed = true;
     } else {
-      messages.add(message);
+      messages.add(frame);
     }
   }
 
@@ -40,15 +43,17 @@ final class OutboundQueue {
     messages.clear();
   }
 
-  ServerFrame removeFrame() {
-    ServerFrame.Builder frame = ServerFrame.newBuilder();
-    int sizeBytes = 0;
-    while (sizeBytes < TARGET_FRAME_BYTES && !messages.isEmpty()) {
-      ServerMessage message = messages.remove();
-      frame.addMessages(message);
-      sizeBytes += message.getSerializedSize();
+  /** Concatenated frames are one frame with all their messages. */
+  Buffer removeFrame() {
+    Buffer frame = Buffer.buffer((int) Math.min(queuedBytes.get(), TARGET_FRAME_BYTES));
+    while (frame.length() < TARGET_FRAME_BYTES && !messages.isEmpty()) {
+      frame.appendBytes(messages.remove());
     }
-    queuedBytes.addAndGet(-sizeBytes);
-    return frame.build();
+    queuedBytes.addAndGet(-frame.length());
+    return frame;
+  }
+
+  static byte[] encodeFrame(ServerMessage message) {
+    return ServerFrame.newBuilder().addMessages(message).build().toByteArray();
   }
 }

@@ -9,7 +9,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.baton.core.port.WorkerSession;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.Hello;
-import dev.baton.protocol.ServerFrame;
 import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.WorkerFrame;
 import dev.baton.protocol.WorkerMessage;
@@ -109,8 +108,8 @@ final class WorkerConnection implements WorkerSession {
     }
   }
 
-  private void startFrame(ServerFrame frame) {
-    lease.recordSentFrame(frame.getSerializedSize());
+  private void startFrame(Buffer frame) {
+    lease.recordSentFrame(frame.length());
     frameWriter.writeFirstFragment(frame);
   }
 
@@ -201,7 +200,7 @@ final class WorkerConnection implements WorkerSession {
     }
     // Bypasses the outbound queue, so that a backlog does not cost the worker its lease.
     if (!frameWriter.hasRemainingFragments()) {
-      startFrame(ServerFrame.newBuilder().addMessages(ping).build());
+      startFrame(Buffer.buffer(OutboundQueue.encodeFrame(ping.build())));
     }
     if (draining) {
       var _ =

@@ -37,7 +37,7 @@ final class FrameWriterTest {
                     .setNotification(TaskNotification.newBuilder().setStarted(started)))
             .build();
 
-    writer.writeFirstFragment(frame);
+    writer.writeFirstFragment(Buffer.buffer(frame.toByteArray()));
     assertThat(fragments).hasSize(1);
     while (writer.hasRemainingFragments()) {
       writer.writeNextFragment();

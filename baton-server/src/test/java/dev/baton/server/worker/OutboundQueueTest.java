@@ -2,6 +2,8 @@ package dev.baton.server.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.baton.protocol.ServerFrame;
 import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.Welcome;
 import java.util.List;
@@ -17,11 +19,13 @@ class OutboundQueueTest {
   private final OutboundQueue queue = new OutboundQueue();
 
   @Test
-  void batchesMessagesInOrderUpToTargetSize() {
+  void batchesMessagesInOrderUpToTargetSize() throws InvalidProtocolBufferException {
     List.of(PING, LARGE_MESSAGE, PING).forEach(queue::addMessage);
 
-    assertThat(queue.removeFrame().getMessagesList()).containsExactly(PING, LARGE_MESSAGE);
-    assertThat(queue.removeFrame().getMessagesList()).containsExactly(PING);
+    assertThat(ServerFrame.parseFrom(queue.removeFrame().getBytes()).getMessagesList())
+        .containsExactly(PING, LARGE_MESSAGE);
+    assertThat(ServerFrame.parseFrom(queue.removeFrame().getBytes()).getMessagesList())
+        .containsExactly(PING);
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.baton.server.http.exchange;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.google.common.collect.Comparators;
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Chars;
 import com.google.protobuf.ByteString;
@@ -20,10 +21,16 @@ import java.util.List;
  * of how a number is written. Its digests are journaled, so the form must never change.
  */
 final class CanonicalForm {
+  private static final int HASH_CHUNK_LENGTH = 1 << 10;
+
+  /** Reused, so that it stays in the processor's cache. A longer text gets its own array. */
+  private static final ThreadLocal<char[]> INITIAL_TEXT =
+      ThreadLocal.withInitial(() -> new char[128 << 10]);
+
   private final JsonParser parser;
 
   // Starts carry most of the API's bytes, so the text is built without a string for each token.
-  private char[] text = new char[256];
+  private char[] text = INITIAL_TEXT.get();
   private int length;
 
   private record Member(String key, int startOffset, int endOffset) implements Comparable<Member> {
@@ -41,10 +48,20 @@ final class CanonicalForm {
   static ByteString computeDigest(JsonParser parser) throws IOException {
     var form = new CanonicalForm(parser);
     form.appendValue(0);
-    // A charset's encoder would give every unpaired surrogate the same replacement.
-    ByteBuffer codeUnits = ByteBuffer.allocate(form.length * Character.BYTES);
-    codeUnits.asCharBuffer().put(form.text, 0, form.length);
-    return UnsafeByteOperations.unsafeWrap(Hashing.sha256().hashBytes(codeUnits).asBytes());
+    return UnsafeByteOperations.unsafeWrap(form.hashText());
+  }
+
+  // Hashes UTF-16 code units. A charset's encoder would give every unpaired surrogate the same
+  // replacement.
+  private byte[] hashText() {
+    Hasher hasher = Hashing.sha256().newHasher();
+    byte[] chunk = new byte[Math.min(length, HASH_CHUNK_LENGTH) * Character.BYTES];
+    for (int offset = 0; offset < length; offset += HASH_CHUNK_LENGTH) {
+      int count = Math.min(length - offset, HASH_CHUNK_LENGTH);
+      ByteBuffer.wrap(chunk).asCharBuffer().put(text, offset, count);
+      hasher.putBytes(chunk, 0, count * Character.BYTES);
+    }
+    return hasher.hash().asBytes();
   }
 
   /** Strings have a length prefix instead of escapes, which keeps the form unambiguous. */
