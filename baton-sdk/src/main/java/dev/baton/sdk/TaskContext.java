@@ -104,7 +104,8 @@ public interface TaskContext {
 
   /**
    * Corrects the worker's estimate of the heap that this task's code retains, which decides when
-   * idle tasks are evicted. By default it is the size of the input and of every result read.
+   * idle tasks are evicted. By default it is the size of the input, doubled if Jackson maps it,
+   * plus that of every result read.
    */
   void reportRetainedBytes(long byteCount);
 }

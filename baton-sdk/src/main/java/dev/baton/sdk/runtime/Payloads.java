@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 /** Converts between task code's values and payload bytes. */
 public final class Payloads {
 
+  /** Records of short strings measured 1.8 times the size of their JSON. */
+  private static final long MAPPED_SIZE_FACTOR = 2;
+
   private Payloads() {}
 
   public static ByteString encodeValue(@Nullable Object value) {
@@ -28,6 +31,11 @@ public final class Payloads {
       return type.cast(new JsonPayload(json));
     }
     return type == Void.class ? type.cast(null) : JsonCodec.PAYLOAD.readValue(json, type);
+  }
+
+  /** Estimates the heap that the result of {@link #decodeValue} retains. */
+  static long estimateDecodedBytes(ByteString json, Class<?> type) {
+    return type == JsonPayload.class ? json.size() : MAPPED_SIZE_FACTOR * json.size();
   }
 
   public static void checkSize(ByteString payload) {

@@ -29,7 +29,11 @@ public final class TaskRegistry {
     TaskType type = TaskType.newBuilder().setName(name).setVersion(version).build();
     Map<TaskType, TaskDefinition<ByteString, ?>> extended = new LinkedHashMap<>(definitions);
     extended.put(
-        type, (context, input) -> definition.run(context, Payloads.decodeValue(input, inputType)));
+        type,
+        (context, input) -> {
+          context.reportRetainedBytes(Payloads.estimateDecodedBytes(input, inputType));
+          return definition.run(context, Payloads.decodeValue(input, inputType));
+        });
     return new TaskRegistry(extended);
   }
 

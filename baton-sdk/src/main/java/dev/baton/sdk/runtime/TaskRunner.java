@@ -1,6 +1,5 @@
 package dev.baton.sdk.runtime;
 
-import com.google.protobuf.ByteString;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.TaskState;
 import dev.baton.sdk.StepFuture;
@@ -32,7 +31,9 @@ final class TaskRunner {
         () ->
             registry
                 .getDefinition(history.getTaskType())
-                .run(new ReplayingContext(scheduler, history, compensations, clock), takeInput()));
+                .run(
+                    new ReplayingContext(scheduler, history, compensations, clock),
+                    history.takeInput()));
   }
 
   private void runAndReport(Supplier<?> code) {
@@ -83,12 +84,6 @@ final class TaskRunner {
       }
     }
     return false;
-  }
-
-  private ByteString takeInput() {
-    ByteString input = history.takeInput();
-    execution.setRetainedPayloadBytes(input.size());
-    return input;
   }
 
   private StateChanged compensateTask(TaskState finalState, String reason) {

@@ -101,6 +101,18 @@ class HistoryLoadTest extends RuntimeFixture {
   }
 
   @Test
+  void countsAMappedInputAtTwiceItsSize() {
+    var specification = SPECIFICATION.toBuilder().setInput(Payloads.encodeValue("x".repeat(1_200)));
+    sendNotification(ID, notification -> notification.setStarted(specification));
+    takeMessages();
+
+    runtime.runMaintenance(System.nanoTime() + TimeUnit.MINUTES.toNanos(1));
+
+    completeStep(ID, 0);
+    assertThat(takeMessages()).extracting(WorkerMessage::getLoad).containsExactly(ID);
+  }
+
+  @Test
   void runsTasksThatAreSuspectedOfACrashOneAtATime() {
     wakeTask(ID);
     wakeTask(OTHER_ID);
