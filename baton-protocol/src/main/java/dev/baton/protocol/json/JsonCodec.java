@@ -74,8 +74,7 @@ public final class JsonCodec {
 
   /** Maps exactly one JSON value to {@code type}, ignoring properties that the type lacks. */
   public <T> T readValue(ByteString json, Class<T> type) {
-    try (JsonParser parser =
-        new ExactNumberParser(new CodeInterningParser(createParser(json.toByteArray())))) {
+    try (JsonParser parser = new ExactNumberParser(createParser(json.toByteArray()))) {
       return mapper.readValue(parser, type);
     } catch (IOException e) {
       throw new InvalidJsonException(e);

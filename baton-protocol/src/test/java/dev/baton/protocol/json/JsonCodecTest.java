@@ -43,17 +43,6 @@ class JsonCodecTest {
   }
 
   @Test
-  void sharesEqualCodesButNotCodesWithEqualHashes() {
-    String[] codes = {"EUR", "EUR", "Aa", "BB"};
-
-    String[] mapped =
-        JsonCodec.PAYLOAD.readValue(JsonCodec.PAYLOAD.writeValue(codes), String[].class);
-
-    assertThat(mapped).isEqualTo(codes);
-    assertThat(mapped[1]).isSameAs(mapped[0]);
-  }
-
-  @Test
   void preservesValuesInRecordsAndMaps() {
     String json = "{\"amount\":19.90,\"id\":9007199254740993,\"date\":\"2027-01-08\"}";
 
