@@ -4,6 +4,7 @@
 test: clean
 	bin/maven --activate-profiles lint spotless:check verify
 	$(MAKE) test-examples compile-benchmarks
+	bin/baton create-aot-cache
 	$(MAKE) test-faults-short
 
 # Exit code 3 means that nothing failed, but that the machine has no namespaces for some scenarios.

@@ -2,6 +2,7 @@ package dev.baton.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.ImmutableList;
 import dev.baton.cli.client.ClusterCommand;
 import dev.baton.cli.client.EffectCommand;
 import dev.baton.cli.client.ProviderCommand;
@@ -14,6 +15,7 @@ import dev.baton.cli.harness.TripWorkerCommand;
 import dev.baton.protocol.Durations;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -24,30 +26,34 @@ import picocli.CommandLine.ScopeType;
     description = "A durable task runner that survives the loss of a region.",
     mixinStandardHelpOptions = true,
     versionProvider = BatonCommand.VersionProvider.class,
-    scope = ScopeType.INHERIT,
-    subcommands = {
-      CommandLine.HelpCommand.class,
-      DemoCommand.class,
-      DevCommand.class,
-      FaultTestCommand.class,
-      TripWorkerCommand.class,
-      DistributedTestCommand.class,
-      ServerCommand.class,
-      WorkerCommand.class,
-      TaskCommand.class,
-      EffectCommand.class,
-      ProviderCommand.class,
-      ClusterCommand.class,
-    })
+    scope = ScopeType.INHERIT)
 public final class BatonCommand {
+  private static final ImmutableList<Class<?>> SUBCOMMANDS =
+      ImmutableList.of(
+          CommandLine.HelpCommand.class,
+          DemoCommand.class,
+          DevCommand.class,
+          FaultTestCommand.class,
+          TripWorkerCommand.class,
+          DistributedTestCommand.class,
+          ServerCommand.class,
+          WorkerCommand.class,
+          TaskCommand.class,
+          EffectCommand.class,
+          ProviderCommand.class,
+          ClusterCommand.class,
+          CreateAotCacheCommand.class);
+
   private BatonCommand() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    System.exit(createCommandLine(arguments).execute(arguments));
   }
 
-  static CommandLine createCommandLine() {
-    return new CommandLine(new BatonCommand())
+  static CommandLine createCommandLine(String... arguments) {
+    var commandLine = new CommandLine(new BatonCommand());
+    selectSubcommands(arguments).forEach(commandLine::addSubcommand);
+    return commandLine
         // An argument that starts with @ is a task ID or names a JSON file.
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
@@ -59,6 +65,17 @@ public final class BatonCommand {
         .setParameterExceptionHandler((error, _) -> ErrorHandler.reportUsageError(error))
         .setExecutionExceptionHandler(
             (failure, command, _) -> ErrorHandler.reportFailure(failure, command));
+  }
+
+  /** Omits the subcommands that cannot run, because picocli inspects each by reflection. */
+  private static List<Class<?>> selectSubcommands(String[] arguments) {
+    for (Class<?> subcommand : SUBCOMMANDS) {
+      if (arguments.length > 0
+          && subcommand.getAnnotation(Command.class).name().equals(arguments[0])) {
+        return List.of(subcommand);
+      }
+    }
+    return SUBCOMMANDS;
   }
 
   /** The JVM replaces bytes that the locale cannot decode, which would make different IDs equal. */

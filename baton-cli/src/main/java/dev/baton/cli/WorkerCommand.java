@@ -2,6 +2,7 @@ package dev.baton.cli;
 
 import dev.baton.protocol.plan.Plan;
 import dev.baton.sdk.BatonWorker;
+import dev.baton.sdk.ClusterEndpoint;
 import dev.baton.sdk.JsonPayload;
 import dev.baton.sdk.plan.PlanTask;
 import java.util.concurrent.Callable;
@@ -29,12 +30,15 @@ final class WorkerCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     CarrierThreads.limitCount(CORES_PER_CARRIER);
     HeapSizing.limitFreeSpace();
-    BatonWorker worker =
-        BatonWorker.builder(connection.createEndpoint(), region)
-            .registerTaskType(Plan.TASK_TYPE, PlanTask.VERSION, JsonPayload.class, new PlanTask())
-            .start();
+    BatonWorker worker = startWorker(connection.createEndpoint(), region);
     ShutdownHook.closeOnShutdown(worker);
     worker.awaitClose();
     return ExitCode.OK;
+  }
+
+  static BatonWorker startWorker(ClusterEndpoint endpoint, String region) {
+    return BatonWorker.builder(endpoint, region)
+        .registerTaskType(Plan.TASK_TYPE, PlanTask.VERSION, JsonPayload.class, new PlanTask())
+        .start();
   }
 }

@@ -70,7 +70,15 @@ public final class DistributedTestCommand {
     }
   }
 
-  private static final String OUTPUT_DESCRIPTION = "A new or empty directory for logs and records.";
+  /** Has no temporary default, because {@code check} reads the directory afterwards. */
+  static final class RequiredOutputDirectory {
+    @Option(
+        names = "--output-dir",
+        required = true,
+        paramLabel = "DIR",
+        description = "A new or empty directory for logs and records.")
+    private Path path;
+  }
 
   @Command(name = "host", description = "Runs a server and its workers until it is stopped.")
   void runHost(
@@ -87,14 +95,10 @@ public final class DistributedTestCommand {
               paramLabel = "DIR",
               description = "Holds the server's data. It is kept for a restart.")
           Path dataDirectory,
-      @Option(
-              names = "--output-dir",
-              required = true,
-              paramLabel = "DIR",
-              description = OUTPUT_DESCRIPTION)
-          Path outputDirectory)
+      @Mixin RequiredOutputDirectory outputDirectory)
       throws IOException, InterruptedException {
-    new HostRunner(options.loadDeployment(), hostName, outputDirectory).runProcesses(dataDirectory);
+    new HostRunner(options.loadDeployment(), hostName, outputDirectory.path)
+        .runProcesses(dataDirectory);
   }
 
   @Command(name = "load", description = "Runs an equal share of the workload, and its providers.")
@@ -113,14 +117,9 @@ public final class DistributedTestCommand {
               description =
                   "When the preload starts, such as 2027-01-08T12:00:00Z. All servers must be ready by then.")
           Instant startTime,
-      @Option(
-              names = "--output-dir",
-              required = true,
-              paramLabel = "DIR",
-              description = OUTPUT_DESCRIPTION)
-          Path outputDirectory)
+      @Mixin RequiredOutputDirectory outputDirectory)
       throws IOException, InterruptedException {
-    new LoadRunner(options.loadDeployment(), loadNumber, outputDirectory).runLoad(startTime);
+    new LoadRunner(options.loadDeployment(), loadNumber, outputDirectory.path).runLoad(startTime);
   }
 
   @Command(

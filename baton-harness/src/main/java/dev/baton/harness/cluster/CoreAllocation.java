@@ -20,6 +20,9 @@ public record CoreAllocation(List<Integer> cores, ClusterSpec spec) {
   /** Set by bin/baton to the path of the default JVM options of servers and workers. */
   private static final String OPTIONS_FILE_PROPERTY = "baton.jvm.options";
 
+  /** Set by bin/baton to the path of the ahead-of-time cache, if there is one. */
+  private static final String AOT_CACHE_PROPERTY = "baton.aot.cache";
+
   public boolean isPinned() {
     return cores.size() >= getFirstHarnessIndex() + MIN_HARNESS_CORE_COUNT;
   }
@@ -32,6 +35,7 @@ public record CoreAllocation(List<Integer> cores, ClusterSpec spec) {
     var options = ImmutableList.<String>builder().addAll(getHarnessCollectorOptions());
     // The load generator's process starts the cluster.
     findOptionsFile().ifPresent(path -> options.add("-D" + OPTIONS_FILE_PROPERTY + "=" + path));
+    findAotCache().ifPresent(path -> options.add("-D" + AOT_CACHE_PROPERTY + "=" + path));
     return getJavaOptions(20, options.build());
   }
 
@@ -96,9 +100,24 @@ public record CoreAllocation(List<Integer> cores, ClusterSpec spec) {
     return isPinned() ? findDefaultOptionsFile() : Optional.empty();
   }
 
+  /** Returns the options with which bin/baton would use its ahead-of-time cache. */
+  public static List<String> listAotCacheOptions() {
+    return findAotCache()
+        .map(path -> List.of("-XX:AOTCache=" + path, "-Xlog:cds*=off,aot*=off"))
+        .orElse(List.of());
+  }
+
+  private static Optional<String> findAotCache() {
+    return Optional.ofNullable(System.getProperty(AOT_CACHE_PROPERTY));
+  }
+
   private List<String> getProductJavaOptions(double maxHeapPercent, List<String> userOptions) {
     var options = ImmutableList.<String>builder();
     findOptionsFile().ifPresent(path -> options.add("@" + path));
+    // The clock agent must transform the classes, which the cache has already loaded.
+    if (!spec.shiftableClocks()) {
+      options.addAll(listAotCacheOptions());
+    }
     return getJavaOptions(maxHeapPercent, options.addAll(userOptions).build());
   }
 

@@ -94,6 +94,6 @@ public final class HostRunner {
   private static List<String> buildJavaOptions(List<String> scenarioOptions) {
     return Commands.joinWords(
         CoreAllocation.findDefaultOptionsFile().stream().map(path -> "@" + path).toList(),
-        scenarioOptions);
+        Commands.joinWords(CoreAllocation.listAotCacheOptions(), scenarioOptions));
   }
 }

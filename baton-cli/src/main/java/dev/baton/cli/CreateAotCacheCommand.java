@@ -1,0 +1,162 @@
+package dev.baton.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.util.concurrent.TimeUnit.MINUTES;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.io.Resources;
+import com.google.common.net.HostAndPort;
+import dev.baton.harness.system.Directories;
+import dev.baton.harness.system.ResourceScope;
+import dev.baton.protocol.plan.Plan;
+import dev.baton.sdk.BatonClient;
+import dev.baton.sdk.ClusterEndpoint;
+import dev.baton.server.BatonServer;
+import dev.baton.server.ServerOptions;
+import dev.baton.server.config.ConfigWatcher;
+import dev.baton.server.config.NodeConfig;
+import dev.baton.server.security.ClusterInitializer;
+import io.vertx.core.Vertx;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeoutException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+
+/**
+ * The training run for the JVM's ahead-of-time cache: a secure cluster in one process runs a few
+ * tasks. bin/baton supplies the JVM options that record it. See journal/start-up.md.
+ */
+@Command(
+    name = "create-aot-cache",
+    description =
+        "Saves a class cache beside the JARs, with which servers and workers start faster.")
+final class CreateAotCacheCommand implements Callable<Integer> {
+  private static final String LOOPBACK_ADDRESS = "127.0.0.1";
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final int PROCESS_TIMEOUT_MINUTES = 3;
+  private static final int TASK_COUNT = 6;
+
+  // Below the ephemeral range, so that no outgoing connection takes a selected port.
+  private static final int MIN_PORT = 20_000;
+  private static final int MAX_PORT = 30_000;
+
+  /** Continues the generated configuration, which ends with the key {@code providers}. */
+  private static final String CONFIG_SUFFIX =
+      """
+        http1: {base_url: "PROVIDER_URL"}
+        http2: {base_url: "PROVIDER_URL", http_version: "2", max_calls_per_second: 1000,
+          deduplication: {retention: 1h}, status_query: {path: "/{key}", max_per_second: 10}}
+      shard_count: 3
+      """;
+
+  @Override
+  public Integer call()
+      throws IOException, GeneralSecurityException, InterruptedException, TimeoutException {
+    // The build waits for this process, and must end even if a component hangs.
+    CompletableFuture.delayedExecutor(PROCESS_TIMEOUT_MINUTES, MINUTES)
+        .execute(() -> Runtime.getRuntime().halt(ExitCode.SOFTWARE));
+    try (var scope = new ResourceScope()) {
+      Path directory = Files.createTempDirectory("baton-training-");
+      scope.register(() -> Directories.deleteDirectory(directory));
+      List<NodeConfig> nodes = selectNodes();
+      ClusterInitializer.initializeCluster(directory, "training", nodes, Map.of());
+      Path configFile = directory.resolve(ClusterInitializer.CONFIG_FILE);
+      Files.writeString(
+          configFile, CONFIG_SUFFIX.replace("PROVIDER_URL", startProvider(scope)), APPEND);
+      for (NodeConfig node : nodes) {
+        scope.register(startServer(configFile, node.name()));
+      }
+      ClusterEndpoint endpoint =
+          ClusterEndpoint.of(nodes.stream().map(node -> "https://" + node.address()).toList())
+              .withCaFile(directory.resolve("tls/ca.crt"));
+      scope.register(
+          WorkerCommand.startWorker(endpoint.withToken(readToken(directory, "worker")), "a"));
+      runTasks(endpoint.withToken(readToken(directory, "client")));
+    }
+    return ExitCode.OK;
+  }
+
+  private static List<NodeConfig> selectNodes() throws IOException {
+    List<NodeConfig> nodes = new ArrayList<>();
+    for (String region : List.of("a", "b", "c")) {
+      nodes.add(
+          ThreadLocalRandom.current()
+              .ints(100, MIN_PORT, MAX_PORT)
+              .filter(port -> isPortFree(port) && isPortFree(port + 1))
+              .mapToObj(
+                  port ->
+                      new NodeConfig(
+                          region + "1", region, HostAndPort.fromParts(LOOPBACK_ADDRESS, port)))
+              .filter(node -> nodes.stream().noneMatch(node::sharesPortWith))
+              .findFirst()
+              .orElseThrow(() -> new BindException("Found no free port on " + LOOPBACK_ADDRESS)));
+    }
+    return nodes;
+  }
+
+  private static boolean isPortFree(int port) {
+    try (var _ = new ServerSocket(port, 0, InetAddress.ofLiteral(LOOPBACK_ADDRESS))) {
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** Returns the URL of a provider that accepts every call. */
+  private static String startProvider(ResourceScope scope) {
+    Vertx vertx = Vertx.vertx();
+    scope.register(() -> vertx.close().await());
+    int port =
+        vertx
+            .createHttpServer()
+            .requestHandler(request -> request.endHandler(_ -> request.response().end("{}")))
+            .listen(0, LOOPBACK_ADDRESS)
+            .await()
+            .actualPort();
+    return "http://" + HostAndPort.fromParts(LOOPBACK_ADDRESS, port);
+  }
+
+  private static BatonServer startServer(Path configFile, String nodeName) throws IOException {
+    Path directory = configFile.resolveSibling(nodeName);
+    return BatonServer.start(
+        new ConfigWatcher(configFile, nodeName).getInitialConfig(),
+        new ServerOptions(nodeName, directory.resolve("data"), directory.resolve("marker"), false));
+  }
+
+  private static String readToken(Path directory, String role) throws IOException {
+    return Files.readString(directory.resolve("tokens", role + ".token")).strip();
+  }
+
+  private static void runTasks(ClusterEndpoint endpoint)
+      throws IOException, InterruptedException, TimeoutException {
+    JsonNode plan =
+        new ObjectMapper()
+            .readTree(
+                Resources.toString(
+                    Resources.getResource(CreateAotCacheCommand.class, "training-plan.json"),
+                    UTF_8));
+    try (var client = new BatonClient(endpoint, TIMEOUT)) {
+      for (int index = 0; index < TASK_COUNT; index++) {
+        String taskId = "training-" + index;
+        client.startTask(taskId, Plan.TASK_TYPE, plan);
+        client.signalTask(taskId, "confirmed", true);
+        var _ = client.awaitResult(taskId, JsonNode.class, TIMEOUT);
+      }
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package dev.baton.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.harness.system.Directories;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs an installed bin/baton with a fake JVM that records its arguments. */
+@EnabledOnOs(OS.LINUX)
+class AotCacheTest {
+  private static final String CACHE_OPTION = "-XX:AOTCache=";
+  private static final String FAKE_JAVA =
+      """
+      #!/usr/bin/env bash
+      echo "$*" >>invocations
+      for option; do
+        [[ $option != -XX:AOTCacheOutput=* ]] || echo cache >"${option#*=}"
+      done
+      [[ $option != create-aot-cache || ! -e training-fails ]]
+      """;
+
+  @TempDir private Path directory;
+
+  @BeforeEach
+  void installLauncher() throws IOException {
+    Directories.copyDirectory(Path.of("../bin"), directory.resolve("bin"));
+    writeFile("lib/baton.jar", "classes");
+    writeFile("jdk/release", "JAVA_VERSION=\"25\"");
+    writeFile("jdk/lib/modules", "classes");
+    Files.setPosixFilePermissions(
+        writeFile("jdk/bin/java", FAKE_JAVA), PosixFilePermissions.fromString("rwx------"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"server", "worker"})
+  void usesCacheOnlyAfterItsCreation(String command) throws Exception {
+    assertThat(runCommand(command)).doesNotContain(CACHE_OPTION);
+    assertThat(readInvocations()).hasSize(1);
+
+    runCommand("create-aot-cache");
+
+    assertThat(runCommand(command)).contains(CACHE_OPTION);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lib/baton.jar", "jdk/lib/modules", "lib/baton.aot"})
+  void ignoresAndReplacesCacheAfterFileChange(String changedFile) throws Exception {
+    runCommand("create-aot-cache");
+    writeFile(changedFile, "changed classes");
+
+    assertThat(runCommand("server")).doesNotContain(CACHE_OPTION);
+    assertThat(runCommand("fault-test")).contains(CACHE_OPTION);
+  }
+
+  @Test
+  void concurrentCommandsShareOneTrainingRun() throws Exception {
+    for (Process process : List.of(startCommand("fault-test"), startCommand("fault-test"))) {
+      assertThat(process.waitFor()).isZero();
+    }
+
+    assertThat(readInvocations())
+        .hasSize(3)
+        .filteredOn(line -> line.contains(CACHE_OPTION))
+        .hasSize(2);
+  }
+
+  @Test
+  void discardsOutputOfFailedTrainingRun() throws Exception {
+    writeFile("training-fails", "");
+
+    Process process = startCommand("create-aot-cache");
+
+    assertThat(process.getInputStream()).asString(UTF_8).contains("was not created", "aot.log");
+    assertThat(process.waitFor()).isOne();
+    assertThat(runCommand("fault-test")).doesNotContain(CACHE_OPTION);
+  }
+
+  @Test
+  void runsWithoutCacheIfFilesCannotBeWritten() throws Exception {
+    // File permissions would not stop root.
+    Files.createDirectory(directory.resolve("lib/baton.aot.log"));
+
+    assertThat(runCommand("fault-test")).doesNotContain(CACHE_OPTION);
+    assertThat(readInvocations()).hasSize(1);
+  }
+
+  /** Checks that the command succeeds without output, and returns the last JVM's arguments. */
+  private String runCommand(String command) throws IOException, InterruptedException {
+    Process process = startCommand(command);
+    assertThat(process.getInputStream()).asString(UTF_8).isEmpty();
+    assertThat(process.waitFor()).isZero();
+    return readInvocations().getLast();
+  }
+
+  private Process startCommand(String command) throws IOException {
+    var builder = new ProcessBuilder(directory.resolve("bin/baton").toString(), command);
+    builder.environment().put("JAVA_HOME", directory.resolve("jdk").toString());
+    return builder.directory(directory.toFile()).redirectErrorStream(true).start();
+  }
+
+  private List<String> readInvocations() throws IOException {
+    return Files.readAllLines(directory.resolve("invocations"));
+  }
+
+  private Path writeFile(String name, String content) throws IOException {
+    Path file = directory.resolve(name);
+    Files.createDirectories(file.getParent());
+    return Files.writeString(file, content);
+  }
+}
