@@ -116,7 +116,7 @@ public final class BatonServer implements Closeable {
     resources.register(transport::close);
     shards = new LocalShards(overloadDetector);
     resources.register(shards::close);
-    exchange = new NodeStatusExchange(transport);
+    exchange = new NodeStatusExchange(transport, System::nanoTime);
     var directory = new ClusterDirectory(node, membership::getPlacement, shards, exchange);
     router = new ClusterRouter(node.name(), shards, transport, directory, System::nanoTime);
     var rateBudget = new RateBudgetChannel(transport, directory);

@@ -4,6 +4,7 @@ import static dev.baton.journal.transport.PeerMessages.parseMessage;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import dev.baton.core.port.MonotonicClock;
 import dev.baton.journal.transport.Lane;
 import dev.baton.journal.transport.PeerTransport;
 import dev.baton.protocol.NodeStatus;
@@ -21,14 +22,21 @@ import org.jspecify.annotations.Nullable;
 public final class NodeStatusExchange {
   private static final Duration SILENCE_TIMEOUT = Duration.ofMillis(700);
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(1);
+  // A restarted server is reachable before its first status arrives. Its old status would make it
+  // ready for that moment, and the end of that would count as another failure.
+  private static final Duration MAX_STATUS_AGE = Duration.ofSeconds(5);
 
   private record Delivery(NodeStatus status, long sentAtNanos, CompletableFuture<?> reply) {}
 
+  private record Receipt(NodeStatus status, long receivedAtNanos) {}
+
   private final PeerTransport transport;
-  private final Map<String, NodeStatus> statuses = new ConcurrentHashMap<>();
+  private final MonotonicClock clock;
+  private final Map<String, Receipt> receipts = new ConcurrentHashMap<>();
   private final Map<String, Delivery> lastDeliveries = new HashMap<>();
 
-  public NodeStatusExchange(PeerTransport transport) {
+  public NodeStatusExchange(PeerTransport transport, MonotonicClock clock) {
+    this.clock = clock;
     this.transport = transport;
     transport.registerHandler(
         ServiceIds.NODE_STATUS,
@@ -44,8 +52,11 @@ public final class NodeStatusExchange {
 
   /** Returns the empty status for a server that is not reachable. */
   public NodeStatus getStatus(String nodeName) {
-    NodeStatus status = isReachable(nodeName) ? statuses.get(nodeName) : null;
-    return status == null ? NodeStatus.getDefaultInstance() : status;
+    Receipt receipt = isReachable(nodeName) ? receipts.get(nodeName) : null;
+    return receipt == null
+            || clock.getNanos() - receipt.receivedAtNanos() > MAX_STATUS_AGE.toNanos()
+        ? NodeStatus.getDefaultInstance()
+        : receipt.status();
   }
 
   /**
@@ -53,7 +64,7 @@ public final class NodeStatusExchange {
    * its own status like any other. Called by one thread only.
    */
   void publishStatus(Collection<String> nodeNames, NodeStatus status) {
-    long nowNanos = System.nanoTime();
+    long nowNanos = clock.getNanos();
     for (String nodeName : nodeNames) {
       Delivery last = lastDeliveries.get(nodeName);
       if (last == null
@@ -83,9 +94,10 @@ public final class NodeStatusExchange {
     NodeStatus.Builder status = received.toBuilder().clearWorkersUnchanged();
     if (received.getWorkersUnchanged()) {
       status.addAllWorkers(
-          requireNonNull(statuses.get(senderName), "The sender's workers are unknown")
+          requireNonNull(receipts.get(senderName), "The sender's workers are unknown")
+              .status()
               .getWorkersList());
     }
-    statuses.put(senderName, status.build());
+    receipts.put(senderName, new Receipt(status.build(), clock.getNanos()));
   }
 }
