@@ -17,6 +17,9 @@ public interface Replica extends ReplicatedLog {
    */
   boolean hasState();
 
+  /** Returns whether the replica is so far behind its leader that a read would time out. */
+  boolean hasBacklog();
+
   /** Returns the name of the node that this replica believes to be the leader. */
   @Nullable String getLeaderName();
 

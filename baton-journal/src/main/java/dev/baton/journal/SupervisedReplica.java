@@ -139,6 +139,12 @@ final class SupervisedReplica implements Replica, ReplicaStatus {
   }
 
   @Override
+  public boolean hasBacklog() {
+    RaftNode node = runningNode;
+    return node != null && node.hasBacklog();
+  }
+
+  @Override
   public @Nullable String getLeaderName() {
     RaftNode node = runningNode;
     return node == null ? null : node.getLeaderName();

@@ -116,6 +116,7 @@ class BacklogTest extends ClusterTestBase {
   void receivesBacklogNoFasterThanItIsApplied() throws IOException {
     startDeferredReplica(Outage.CRASH);
     TestNode node = cluster.getNode(returningName);
+    awaitCondition().until(node.replica::hasBacklog);
     var applyPermit = new Semaphore(0);
     node.shardExecutor.execute(applyPermit::acquireUninterruptibly);
     try {
@@ -130,6 +131,8 @@ class BacklogTest extends ClusterTestBase {
       applyPermit.release();
     }
     cluster.assertNoLoss(returningName);
+    cluster.commitValues(1);
+    awaitCondition().until(() -> !node.replica.hasBacklog());
   }
 
   private void createBacklog(Outage outage) throws IOException {

@@ -7,7 +7,7 @@ import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 
-/** Tells waiters when the library's apply thread has reached an index. */
+/** The index that the library's apply thread has reached, and whether it is far behind. */
 final class ApplyProgress {
   // The apply thread reports no configuration entry, and nothing once its node has stopped.
   private static final long TIMEOUT_MILLIS = 1000;
@@ -15,6 +15,7 @@ final class ApplyProgress {
   private final NavigableMap<Long, CompletableFuture<Void>> waitersByIndex =
       new ConcurrentSkipListMap<>();
   private volatile long appliedIndex;
+  private volatile boolean hasBacklog;
 
   ApplyProgress(long snapshotIndex) {
     appliedIndex = snapshotIndex;
@@ -26,6 +27,14 @@ final class ApplyProgress {
         waitersByIndex.computeIfAbsent(index, _ -> new CompletableFuture<>());
     completeWaiters();
     return waiter.completeOnTimeout(null, TIMEOUT_MILLIS, MILLISECONDS);
+  }
+
+  boolean hasBacklog() {
+    return hasBacklog;
+  }
+
+  void setBacklog(boolean hasBacklog) {
+    this.hasBacklog = hasBacklog;
   }
 
   long getAppliedIndex() {

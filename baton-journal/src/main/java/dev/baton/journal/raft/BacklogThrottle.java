@@ -23,7 +23,6 @@ final class BacklogThrottle {
   private final ApplyProgress applyProgress;
   private final BacklogScheduler.Candidate candidate;
   private final Stopwatch sinceAdmission = Stopwatch.createUnstarted();
-  private volatile boolean hasBacklog;
 
   BacklogThrottle(ReplicaContext context, ApplyProgress applyProgress) {
     this.context = context;
@@ -37,8 +36,8 @@ final class BacklogThrottle {
     // The answer to a request that precedes the snapshot makes the leader skip the backlog.
     if (!BacklogClassifier.isDeferrable(request)
         || request.getPrevLogIndex() < context.log().getSnapshot().getIndex()) {
-      if (hasBacklog && request.hasData()) {
-        updateAdmission(request.getCommittedIndex());
+      if (applyProgress.hasBacklog() && request.hasData()) {
+        updateAdmission(request);
       }
       return handler.get();
     }
@@ -66,7 +65,7 @@ final class BacklogThrottle {
   }
 
   private synchronized void requireAdmission() {
-    hasBacklog = true;
+    applyProgress.setBacklog(true);
     checkState(
         context.applyScheduler().requestAdmission(candidate),
         "shard=%s catches up after other shards",
@@ -76,13 +75,18 @@ final class BacklogThrottle {
     }
   }
 
-  /** The admission lasts while apply works through entries that were copied before the join. */
-  private synchronized void updateAdmission(long committedIndex) {
-    if (context.isBacklog(applyProgress.getAppliedIndex(), committedIndex)) {
+  /**
+   * The admission lasts until the leader has sent all committed entries, or the shard could fall
+   * behind again at once, and until apply has nearly reached them.
+   */
+  private synchronized void updateAdmission(AppendEntriesRequest request) {
+    long committedIndex = request.getCommittedIndex();
+    if (request.getPrevLogIndex() + request.getEntriesCount() < committedIndex
+        || context.isBacklog(applyProgress.getAppliedIndex(), committedIndex)) {
       var _ = context.applyScheduler().requestAdmission(candidate);
       return;
     }
-    hasBacklog = false;
+    applyProgress.setBacklog(false);
     context.applyScheduler().removeCandidate(candidate);
     logger.info(
         "shard={} has applied its backlog in {}", context.getShard(), sinceAdmission.toString());

@@ -41,6 +41,8 @@ final class ListenerStateMachine extends StateMachineAdapter {
   private static final int MAX_QUEUED_BYTES = 2 << 20;
   // Bounds the number of small entries, which delay the other shards of the same executor.
   private static final int MIN_ENTRY_WEIGHT_BYTES = 8 << 10;
+  // A backlog keeps the queue full, so each task of another shard waits for all of it.
+  private static final int MIN_BACKLOG_ENTRY_WEIGHT_BYTES = 128 << 10;
 
   private final ReplicaContext context;
   private final ReplicaListener listener;
@@ -162,6 +164,7 @@ final class ListenerStateMachine extends StateMachineAdapter {
 
   @Override
   public void onLeaderStart(long term) {
+    applyProgress.setBacklog(false);
     // The library resumes a term after a failed transfer, but proposals were dropped meanwhile.
     if (term == lastLeaderTerm) {
       leadershipTerminator.accept(term);
@@ -254,7 +257,9 @@ final class ListenerStateMachine extends StateMachineAdapter {
 
   // Parses on the shard's executor, so that apply finds the objects in its processor's cache.
   private void deliverEntry(long index, long term, int sizeBytes, Supplier<LogEntry> entry) {
-    int weightBytes = Math.clamp(sizeBytes, MIN_ENTRY_WEIGHT_BYTES, MAX_QUEUED_BYTES);
+    int minWeightBytes =
+        applyProgress.hasBacklog() ? MIN_BACKLOG_ENTRY_WEIGHT_BYTES : MIN_ENTRY_WEIGHT_BYTES;
+    int weightBytes = Math.clamp(sizeBytes, minWeightBytes, MAX_QUEUED_BYTES);
     queuedBytePermits.acquireUninterruptibly(weightBytes);
     context
         .shardExecutor()

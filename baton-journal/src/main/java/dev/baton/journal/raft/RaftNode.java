@@ -66,6 +66,7 @@ public final class RaftNode implements Replica {
   private final TransportRpcClient rpcClient;
   private final RaftRequestHandler requestHandler;
   private final ListenerStateMachine stateMachine;
+  private final ApplyProgress applyProgress;
   private final ReadIndexBatcher readIndexBatcher;
   private final AtomicLong lastTerminatedTerm = new AtomicLong();
   private volatile @Nullable PrefixTruncator prefixTruncator;
@@ -87,7 +88,7 @@ public final class RaftNode implements Replica {
         new ElectionPolicy(
             context.nodeName(), context.voterNames(), context.channel()::getSilenceDuration);
     rpcClient = new TransportRpcClient(context, electionPolicy, electionExecutor);
-    var applyProgress = new ApplyProgress(context.log().getSnapshot().getIndex());
+    applyProgress = new ApplyProgress(context.log().getSnapshot().getIndex());
     requestHandler =
         new RaftRequestHandler(
             context,
@@ -239,6 +240,11 @@ public final class RaftNode implements Replica {
   @Override
   public boolean hasState() {
     return stateMachine.hasState();
+  }
+
+  @Override
+  public boolean hasBacklog() {
+    return applyProgress.hasBacklog();
   }
 
   @Override

@@ -22,10 +22,12 @@ import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
 import org.rocksdb.VectorMemTableConfig;
 import org.rocksdb.WriteBufferManager;
@@ -44,6 +46,8 @@ public final class StoreResources implements Closeable {
 
   static {
     loadNativeLibrary();
+    // All stores share this pool, and three shards that apply a backlog saturate one thread.
+    Env.getDefault().incBackgroundThreadsIfNeeded(2, Priority.HIGH);
   }
 
   private final List<AbstractNativeReference> nativeObjects = new ArrayList<>();

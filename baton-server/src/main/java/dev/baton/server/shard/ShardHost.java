@@ -148,6 +148,8 @@ public final class ShardHost {
       callback.accept(buildUnavailableResult("has not caught up"));
     } else if (query.getAllowStale()) {
       thread.execute(() -> shard.submitQuery(query, callback));
+    } else if (replica.hasBacklog()) {
+      callback.accept(buildUnavailableResult("is far behind its leader"));
     } else {
       // A stage of a future that is already complete would run on the calling thread.
       var _ =
