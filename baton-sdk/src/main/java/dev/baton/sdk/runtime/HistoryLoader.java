@@ -15,8 +15,11 @@ import org.jspecify.annotations.Nullable;
  * histories do not accumulate on the heap when a takeover wakes many tasks at once.
  */
 final class HistoryLoader {
-  /** In bytes, because a count that suits the largest histories is too low for a takeover. */
-  static final long WINDOW_BYTES = 64 << 20;
+  /**
+   * In bytes, because a count that suits the largest histories is too low for a takeover. It also
+   * bounds the histories that precede a notification in socket buffers and the run queue.
+   */
+  static final long WINDOW_BYTES = 16 << 20;
 
   private static final long MIN_LOAD_BYTES = 16 << 10;
 

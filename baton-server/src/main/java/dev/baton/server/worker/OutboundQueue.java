@@ -4,11 +4,18 @@ import dev.baton.protocol.Limits;
 import dev.baton.protocol.ServerFrame;
 import dev.baton.protocol.ServerMessage;
 import io.vertx.core.buffer.Buffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The messages that await sending to one worker. Any thread adds, and one thread removes. */
+/**
+ * The messages that await sending to one worker. Any thread adds, and one thread removes.
+ *
+ * <p>Other messages pass the queued histories, so that a takeover's loads do not delay running
+ * tasks. A history is read asynchronously, so a worker expects no order between the two.
+ */
 final class OutboundQueue {
   static final long MAX_QUEUED_BYTES = 4L * Limits.MAX_HISTORY_BYTES;
 
@@ -16,6 +23,7 @@ final class OutboundQueue {
   private static final int TARGET_FRAME_BYTES = 256 << 10;
 
   private final Queue<byte[]> messages = new ConcurrentLinkedQueue<>();
+  private final Queue<byte[]> histories = new ConcurrentLinkedQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
   private volatile boolean overflowed;
 
@@ -25,6 +33,8 @@ final class OutboundQueue {
     byte[] frame = encodeFrame(message);
     if (overflowed || queuedBytes.addAndGet(frame.length) > MAX_QUEUED_BYTES) {
       overflowed = true;
+    } else if (message.getHistory().getEventsCount() > 0) {
+      histories.add(frame);
     } else {
       messages.add(frame);
     }
@@ -35,20 +45,25 @@ final class OutboundQueue {
   }
 
   boolean isEmpty() {
-    return messages.isEmpty();
+    return messages.isEmpty() && histories.isEmpty();
   }
 
   /** Frees the messages of an ended session, whose socket may take minutes to close. */
   void discardMessages() {
     messages.clear();
+    histories.clear();
   }
 
   /** Concatenated frames are one frame with all their messages. */
   Buffer removeFrame() {
-    Buffer frame = Buffer.buffer((int) Math.min(queuedBytes.get(), TARGET_FRAME_BYTES));
-    while (frame.length() < TARGET_FRAME_BYTES && !messages.isEmpty()) {
-      frame.appendBytes(messages.remove());
+    List<byte[]> parts = new ArrayList<>();
+    int byteCount = 0;
+    while (byteCount < TARGET_FRAME_BYTES && !isEmpty()) {
+      parts.add((messages.isEmpty() ? histories : messages).remove());
+      byteCount += parts.getLast().length;
     }
+    Buffer frame = Buffer.buffer(byteCount);
+    parts.forEach(frame::appendBytes);
     queuedBytes.addAndGet(-frame.length());
     return frame;
   }

@@ -32,6 +32,12 @@ final class WorkerConnection implements WorkerSession {
   private static final int MAX_CLOSE_REASON_LENGTH = 123;
   private static final int MAX_WRITE_QUEUE_BYTES = 1 << 20;
 
+  /**
+   * An iteration of a busy event loop takes milliseconds, so one write in each would limit a
+   * session to under 100 MB/s.
+   */
+  private static final int MAX_WRITES_PER_FLUSH = 16;
+
   /** After this much input, reading pauses until the shard threads have consumed it. */
   private static final int INPUT_WINDOW_BYTES = 16 << 20;
 
@@ -91,21 +97,22 @@ final class WorkerConnection implements WorkerSession {
     if (outboundQueue.hasOverflowed()) {
       abortSession("over " + OutboundQueue.MAX_QUEUED_BYTES + " bytes are queued for the worker");
     }
-    if (closed || socket.isClosed() || socket.writeQueueFull()) {
-      return;
+    for (int writeCount = 0; writeCount < MAX_WRITES_PER_FLUSH; writeCount++) {
+      if (closed || socket.isClosed() || socket.writeQueueFull()) {
+        return;
+      }
+      if (frameWriter.hasRemainingFragments()) {
+        // No ping can pass an unfinished frame, but progress shows that the worker reads.
+        lease.restart(System.nanoTime());
+        frameWriter.writeNextFragment();
+      } else if (outboundQueue.isEmpty()) {
+        return;
+      } else {
+        lease.recordActivity();
+        startFrame(outboundQueue.removeFrame());
+      }
     }
-    if (frameWriter.hasRemainingFragments()) {
-      // No ping can pass an unfinished frame, but the socket's progress shows that the worker
-      // reads.
-      lease.restart(System.nanoTime());
-      frameWriter.writeNextFragment();
-    } else if (!outboundQueue.isEmpty()) {
-      lease.recordActivity();
-      startFrame(outboundQueue.removeFrame());
-    }
-    if (frameWriter.hasRemainingFragments() || !outboundQueue.isEmpty()) {
-      scheduleFlush();
-    }
+    scheduleFlush();
   }
 
   private void startFrame(Buffer frame) {

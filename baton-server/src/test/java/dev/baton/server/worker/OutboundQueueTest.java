@@ -2,9 +2,11 @@ package dev.baton.server.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.baton.protocol.ServerFrame;
 import dev.baton.protocol.ServerMessage;
+import dev.baton.protocol.TaskHistory;
 import dev.baton.protocol.Welcome;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -26,6 +28,19 @@ class OutboundQueueTest {
         .containsExactly(PING, LARGE_MESSAGE);
     assertThat(ServerFrame.parseFrom(queue.removeFrame().getBytes()).getMessagesList())
         .containsExactly(PING);
+  }
+
+  @Test
+  void sendsOtherMessagesBeforeHistories() throws InvalidProtocolBufferException {
+    ServerMessage history =
+        ServerMessage.newBuilder()
+            .setHistory(TaskHistory.newBuilder().addEvents(ByteString.EMPTY))
+            .build();
+    List.of(history, PING).forEach(queue::addMessage);
+
+    assertThat(ServerFrame.parseFrom(queue.removeFrame().getBytes()).getMessagesList())
+        .containsExactly(PING, history);
+    assertThat(queue.isEmpty()).isTrue();
   }
 
   @Test
