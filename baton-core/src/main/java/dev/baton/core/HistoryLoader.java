@@ -9,6 +9,8 @@ import dev.baton.core.state.ShardState;
 import dev.baton.core.state.Task;
 import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.TaskHistory;
+import dev.baton.protocol.TaskType;
+import dev.baton.protocol.plan.CompactHistories;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -46,10 +48,22 @@ final class HistoryLoader {
     Task task = requireNonNull(state.getTasks().findLiveTask(history.getExecution().getTaskId()));
     history.setTypeVersion(task.getProgress().getTypeVersion());
     var reader = new HistoryReader(state.getStore(), task);
+    boolean isCompactPlan =
+        session
+            .getHello()
+            .getCompactPlanTypesList()
+            .contains(
+                TaskType.newBuilder()
+                    .setName(task.getHeader().getType())
+                    .setVersion(history.getTypeVersion())
+                    .build());
     waitingLoads.add(
         () -> {
           try {
             history.addAllEvents(reader.readSerializedEvents(0, reader.getEventCount()));
+            if (isCompactPlan) {
+              CompactHistories.compactHistory(history);
+            }
           } catch (RuntimeException e) {
             // An empty history would tell the worker that it does not own the task.
             environment.shardExecutor().execute(() -> retries.add(retry));

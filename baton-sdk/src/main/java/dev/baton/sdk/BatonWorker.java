@@ -127,7 +127,7 @@ public final class BatonWorker implements AutoCloseable {
     /** Returns at once. The worker connects, and reconnects, in the background. */
     public BatonWorker start() {
       checkState(!registry.getTaskTypes().isEmpty(), "No task type is registered");
-      WorkerWarmUp.runSampleTaskOnce();
+      WorkerWarmUp.warmUpOnce();
       return new BatonWorker(this);
     }
   }

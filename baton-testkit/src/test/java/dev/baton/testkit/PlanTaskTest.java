@@ -1,5 +1,6 @@
 package dev.baton.testkit;
 
+import static dev.baton.protocol.TaskState.TASK_STATE_COMPENSATION_FAILED;
 import static dev.baton.protocol.TaskState.TASK_STATE_COMPLETED;
 import static dev.baton.protocol.TaskState.TASK_STATE_FAILED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -64,6 +65,30 @@ class PlanTaskTest extends EnvironmentFixture {
 
     assertThat(task.awaitStop()).isEqualTo(TASK_STATE_FAILED);
     assertThat(listAppliedEffects()).containsExactly("POST /seat", "DELETE /seat-1");
+  }
+
+  @Test
+  void sendsTheOriginalBodiesAfterReplaysOfCompactHistories() {
+    environment.forceTakeoverAtEveryStep();
+    provider.stubReply("POST /capture", DECLINE).stubReply("POST /refund", DECLINE);
+    TestTask task =
+        startPlan(
+            """
+        {"steps": [
+          {"name": "seat", "compensation": {"provider": "shop", "path": "/refund", "body": [0]},
+           "effect": {"provider": "shop", "path": "/seat", "body": ["é"]}},
+          {"name": "room", "effect": {"provider": "shop", "path": "/room", "body": 22}},
+          {"name": "pay", "effect": {"provider": "shop", "path": "/capture", "body": [3]}}]}
+        """);
+    assertThat(task.awaitStop()).isEqualTo(TASK_STATE_COMPENSATION_FAILED);
+
+    provider.stubReply("POST /refund", createReply("refund"));
+    task.retry();
+
+    assertThat(task.awaitStop()).isEqualTo(TASK_STATE_FAILED);
+    assertThat(provider.getReceivedCalls())
+        .extracting(call -> call.request().getBody().toStringUtf8())
+        .containsExactly("[\"é\"]", "22", "[3]", "[0]", "[0]");
   }
 
   @Test

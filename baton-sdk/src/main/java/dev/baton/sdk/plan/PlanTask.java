@@ -4,12 +4,12 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.baton.protocol.plan.PlanParser;
 import dev.baton.sdk.JsonPayload;
 import dev.baton.sdk.TaskContext;
-import dev.baton.sdk.TaskDefinition;
+import dev.baton.sdk.runtime.PlanDefinition;
 import dev.baton.sdk.runtime.ResumableCode;
 import java.util.List;
 
 /** Runs the steps that the task's input lists. */
-public final class PlanTask implements TaskDefinition<JsonPayload, ResumableCode> {
+public final class PlanTask implements PlanDefinition {
   public static final int VERSION = 1;
 
   /** The result of a completed plan. */

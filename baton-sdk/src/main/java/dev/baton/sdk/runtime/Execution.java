@@ -16,9 +16,11 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,7 +87,7 @@ final class Execution {
 
   /** Returns true until the execution has received a notification or has been started. */
   synchronized boolean isNew() {
-    return notificationsDuringLoad != null && notificationsDuringLoad.isEmpty();
+    return thread == null && notificationsDuringLoad != null && notificationsDuringLoad.isEmpty();
   }
 
   long getIdleSinceNanos() {
@@ -97,27 +99,35 @@ final class Execution {
   }
 
   /**
-   * Runs {@code code} on a new virtual thread. Returns false, and does not, if the execution has
-   * ended or {@code events} is older than a notification that was received during the load.
+   * Runs {@code load}, which calls {@link #mergeHistory}, and then {@code code} on a new virtual
+   * thread. The thread does not retain {@code load}, whose history is large.
    */
-  boolean start(int typeVersion, List<HistoryEvent> events, Consumer<RecordedHistory> code) {
+  void start(Supplier<@Nullable RecordedHistory> load, Consumer<@Nullable RecordedHistory> code) {
+    var pendingLoad = new AtomicReference<>(load);
     Thread firstThread;
     synchronized (this) {
-      if (ended) {
-        return false;
-      }
-      var history = new RecordedHistory(typeVersion, events, steps);
-      for (TaskNotification notification : requireNonNull(notificationsDuringLoad)) {
-        if (!steps.applyNotification(notification)) {
-          return false;
-        }
-      }
-      notificationsDuringLoad = null;
-      continuation = () -> code.accept(history);
+      continuation = () -> code.accept(pendingLoad.getAndSet(() -> null).get());
       firstThread = markRunning();
     }
     resumeThread(firstThread);
-    return true;
+  }
+
+  /**
+   * Returns null if the execution has ended, or {@code events} is older than a notification that
+   * was received during the load.
+   */
+  synchronized @Nullable RecordedHistory mergeHistory(int typeVersion, List<HistoryEvent> events) {
+    if (ended) {
+      return null;
+    }
+    var history = new RecordedHistory(typeVersion, events, steps);
+    for (TaskNotification notification : requireNonNull(notificationsDuringLoad)) {
+      if (!steps.applyNotification(notification)) {
+        return null;
+      }
+    }
+    notificationsDuringLoad = null;
+    return history;
   }
 
   /** Returns false if this execution is behind the journal and must be loaded again. */

@@ -19,7 +19,7 @@ final class HistoryLoader {
    * In bytes, because a count that suits the largest histories is too low for a takeover. It also
    * bounds the histories that precede a notification in socket buffers and the run queue.
    */
-  static final long WINDOW_BYTES = 16 << 20;
+  static final long WINDOW_BYTES = 32 << 20;
 
   private static final long MIN_LOAD_BYTES = 16 << 10;
 

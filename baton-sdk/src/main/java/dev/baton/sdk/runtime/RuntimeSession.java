@@ -3,24 +3,22 @@ package dev.baton.sdk.runtime;
 import dev.baton.protocol.CrashEvidence;
 import dev.baton.protocol.EpochsRevoked;
 import dev.baton.protocol.HistoryEvent;
-import dev.baton.protocol.Messages;
 import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.TaskHistory;
 import dev.baton.protocol.TaskNotification;
 import dev.baton.protocol.TaskSpecification;
 import dev.baton.protocol.WorkerMessage;
+import dev.baton.protocol.plan.CompactHistories;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Dispatches one session's task messages. Its executions end when it is closed. */
 public final class RuntimeSession implements AutoCloseable {
   /** Above this backlog of inputs, a start is dropped from memory and loaded like a woken task. */
   private static final int MAX_QUEUED_START_BYTES = 64 << 20;
-
-  private record LoadedHistory(
-      int typeVersion, List<HistoryEvent> events, CrashEvidence crashEvidence) {}
 
   private final AtomicLong queuedStartBytes = new AtomicLong();
   private final TaskRuntime runtime;
@@ -83,35 +81,28 @@ public final class RuntimeSession implements AutoCloseable {
   }
 
   private void startExecution(Execution execution, TaskSpecification specification) {
-    var history =
-        new LoadedHistory(
-            specification.getTypeVersion(),
-            List.of(HistoryEvent.newBuilder().setStarted(specification).build()),
-            CrashEvidence.CRASH_EVIDENCE_NONE);
     int inputBytes = specification.getInput().size();
     queuedStartBytes.addAndGet(inputBytes);
-    runExecution(execution, history, () -> queuedStartBytes.addAndGet(-inputBytes));
+    execution.start(
+        () -> {
+          queuedStartBytes.addAndGet(-inputBytes);
+          return execution.mergeHistory(
+              specification.getTypeVersion(),
+              List.of(HistoryEvent.newBuilder().setStarted(specification).build()));
+        },
+        history -> runExecution(execution, history, CrashEvidence.CRASH_EVIDENCE_NONE));
   }
 
-  /** Calls {@code onDequeued} once: when the code has a carrier thread, or if it will not run. */
-  private void runExecution(Execution execution, LoadedHistory loaded, Runnable onDequeued) {
-    boolean crashesWorkers = loaded.crashEvidence() == CrashEvidence.CRASH_EVIDENCE_CONFIRMED;
-    boolean isStarted =
-        execution.start(
-            loaded.typeVersion(),
-            loaded.events(),
-            history -> {
-              onDequeued.run();
-              if (crashesWorkers) {
-                Suspensions.suspendTask(
-                    execution, "The task's code has repeatedly crashed its worker process", null);
-              } else {
-                runtime.runTask(execution, history);
-              }
-            });
-    if (!isStarted) {
-      onDequeued.run();
+  /** Runs on the execution's thread. */
+  private void runExecution(
+      Execution execution, @Nullable RecordedHistory history, CrashEvidence evidence) {
+    if (history == null) {
       reloadExecution(execution);
+    } else if (evidence == CrashEvidence.CRASH_EVIDENCE_CONFIRMED) {
+      Suspensions.suspendTask(
+          execution, "The task's code has repeatedly crashed its worker process", null);
+    } else {
+      runtime.runTask(execution, history);
     }
   }
 
@@ -125,23 +116,31 @@ public final class RuntimeSession implements AutoCloseable {
       cache.discardExecution(execution);
       return;
     }
-    if (message.getCrashEvidence() == CrashEvidence.CRASH_EVIDENCE_SUSPECTED) {
+    CrashEvidence evidence = message.getCrashEvidence();
+    if (evidence == CrashEvidence.CRASH_EVIDENCE_SUSPECTED) {
       loader.finishLoad(execution);
       runtime.isolateExecution(execution);
       return;
     }
-    List<HistoryEvent> events =
-        message.getEventsList().stream()
-            .map(event -> Messages.parseWithoutCopy(HistoryEvent.parser(), event))
-            .toList();
-    runExecution(
-        execution,
-        new LoadedHistory(message.getTypeVersion(), events, message.getCrashEvidence()),
-        () -> loader.finishLoad(execution));
+    execution.start(
+        () -> parseHistory(execution, message),
+        history -> runExecution(execution, history, evidence));
+  }
+
+  /** Runs on the execution's thread, because all messages of the session share one thread. */
+  private @Nullable RecordedHistory parseHistory(Execution execution, TaskHistory message) {
+    loader.finishLoad(execution);
+    try {
+      return execution.mergeHistory(
+          message.getTypeVersion(), CompactHistories.expandHistory(message));
+    } catch (RuntimeException e) {
+      Suspensions.suspendTask(execution, "Cannot read the task's history: " + e, e);
+      return null;
+    }
   }
 
   /** Recovers from a history that lacked the last update of an evicted execution. */
-  private void reloadExecution(Execution execution) {
+  private synchronized void reloadExecution(Execution execution) {
     if (!execution.isEnded()) {
       cache.discardExecution(execution);
       handleNotification(

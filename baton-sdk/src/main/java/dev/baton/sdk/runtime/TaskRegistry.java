@@ -15,9 +15,11 @@ import java.util.Map;
 public final class TaskRegistry {
   public static final TaskRegistry EMPTY = new TaskRegistry(Map.of());
 
-  private final Map<TaskType, TaskDefinition<ByteString, ?>> definitions;
+  private record Registration(TaskDefinition<ByteString, ?> definition, boolean isPlan) {}
 
-  private TaskRegistry(Map<TaskType, TaskDefinition<ByteString, ?>> definitions) {
+  private final Map<TaskType, Registration> definitions;
+
+  private TaskRegistry(Map<TaskType, Registration> definitions) {
     this.definitions = definitions;
   }
 
@@ -27,13 +29,15 @@ public final class TaskRegistry {
     StepRules.checkName(name);
     checkArgument(version >= 1, "version=%s of task type \"%s\" must be at least 1", version, name);
     TaskType type = TaskType.newBuilder().setName(name).setVersion(version).build();
-    Map<TaskType, TaskDefinition<ByteString, ?>> extended = new LinkedHashMap<>(definitions);
+    Map<TaskType, Registration> extended = new LinkedHashMap<>(definitions);
     extended.put(
         type,
-        (context, input) -> {
-          context.reportRetainedBytes(Payloads.estimateDecodedBytes(input, inputType));
-          return definition.run(context, Payloads.decodeValue(input, inputType));
-        });
+        new Registration(
+            (context, input) -> {
+              context.reportRetainedBytes(Payloads.estimateDecodedBytes(input, inputType));
+              return definition.run(context, Payloads.decodeValue(input, inputType));
+            },
+            definition instanceof PlanDefinition));
     return new TaskRegistry(extended);
   }
 
@@ -41,13 +45,20 @@ public final class TaskRegistry {
     return List.copyOf(definitions.keySet());
   }
 
+  List<TaskType> listPlanTypes() {
+    return definitions.entrySet().stream()
+        .filter(entry -> entry.getValue().isPlan())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   TaskDefinition<ByteString, ?> getDefinition(TaskType type) {
-    TaskDefinition<ByteString, ?> definition = definitions.get(type);
+    Registration registration = definitions.get(type);
     checkState(
-        definition != null,
+        registration != null,
         "Version %s of task type \"%s\" is not registered",
         type.getVersion(),
         type.getName());
-    return definition;
+    return registration.definition();
   }
 }

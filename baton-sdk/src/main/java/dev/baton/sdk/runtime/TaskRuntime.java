@@ -29,6 +29,7 @@ public final class TaskRuntime {
         .setWorkerName(workerName)
         .setRegion(region)
         .addAllTaskTypes(registry.getTaskTypes())
+        .addAllCompactPlanTypes(registry.listPlanTypes())
         .build();
   }
 

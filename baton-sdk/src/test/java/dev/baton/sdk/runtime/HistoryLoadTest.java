@@ -1,6 +1,7 @@
 package dev.baton.sdk.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.baton.protocol.CrashEvidence;
 import dev.baton.protocol.ExecutionId;
@@ -8,6 +9,7 @@ import dev.baton.protocol.TaskHistory;
 import dev.baton.protocol.TaskState;
 import dev.baton.protocol.TaskUpdate;
 import dev.baton.protocol.WorkerMessage;
+import java.lang.ref.WeakReference;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,6 +42,26 @@ class HistoryLoadTest extends RuntimeFixture {
     sendHistory(createHistory(ID, "first"));
 
     assertThat(takeMessages()).extracting(WorkerMessage::getLoad).containsExactly(ID, ID);
+  }
+
+  @Test
+  void releasesALoadedHistoryWhileTheTaskWaits() {
+    wakeTask(ID);
+    var eventReference = sendHistoryWithOpenStep();
+    takeMessages();
+
+    await()
+        .untilAsserted(
+            () -> {
+              System.gc();
+              assertThat(eventReference.refersTo(null)).isTrue();
+            });
+  }
+
+  private WeakReference<?> sendHistoryWithOpenStep() {
+    TaskHistory.Builder history = createHistory(ID, "first");
+    sendHistory(history);
+    return new WeakReference<>(history.getEvents(1));
   }
 
   @Test

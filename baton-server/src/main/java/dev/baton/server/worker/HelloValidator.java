@@ -27,6 +27,10 @@ final class HelloValidator {
         "task_types has %s entries, limit %s",
         hello.getTaskTypesCount(),
         MAX_TASK_TYPE_COUNT);
+    checkArgument(
+        hello.getCompactPlanTypesCount() <= hello.getTaskTypesCount()
+            && hello.getTaskTypesList().containsAll(hello.getCompactPlanTypesList()),
+        "compact_plan_types must be a subset of task_types");
     for (TaskType type : hello.getTaskTypesList()) {
       checkName("task_types.name", type.getName());
       checkArgument(type.getVersion() >= 1, "task_types.version must be at least 1");
