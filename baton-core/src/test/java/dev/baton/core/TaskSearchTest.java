@@ -89,7 +89,6 @@ class TaskSearchTest extends ShardFixture {
     assertThat(listIndexKeys("parity=0")).hasSize(4);
 
     runFor(HISTORY_RETENTION.plusMinutes(1));
-    shard.saveState();
 
     assertThat(listIndexKeys("parity=0")).isEmpty();
     assertThat(listTaskIds(ListTasks.newBuilder().putLabels("parity", "0"))).containsExactly("8");

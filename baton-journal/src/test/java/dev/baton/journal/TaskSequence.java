@@ -8,7 +8,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.Mutation;
 import dev.baton.core.port.StateReader;
-import dev.baton.core.state.EventChunks;
 import dev.baton.core.state.StateKeys;
 import dev.baton.protocol.ArchivedTask;
 import dev.baton.protocol.EffectSummary;
@@ -38,7 +37,9 @@ final class TaskSequence {
     ShardRecord shard =
         ShardRecord.newBuilder().setLastInstance(instance).setTimeMillis(value).build();
     var mutations = new ArrayList<Mutation>();
-    mutations.add(EventChunks.encodeChunk(instance, 0, List.of(event.build().toByteString())));
+    mutations.add(
+        new Mutation(
+            Keyspace.HISTORY, StateKeys.encodeEventKey(instance, 0), event.build().toByteArray()));
     mutations.add(new Mutation(Keyspace.INDEX, LAST_INSTANCE_KEY, Longs.toByteArray(instance)));
     mutations.add(new Mutation(Keyspace.LIVE, new byte[] {'S'}, shard.toByteArray()));
     mutations.add(new Mutation(Keyspace.LIVE, encodeHeaderKey(instance), new byte[0]));
@@ -73,7 +74,7 @@ final class TaskSequence {
             Keyspace.INDEX,
             StateKeys.encodeSavedOutcomeKey(1, 0),
             EffectSummary.newBuilder().setReason("late_success").build().toByteArray()),
-        EventChunks.encodeChunk(1, 1, List.of(event.build().toByteString())),
+        new Mutation(Keyspace.HISTORY, StateKeys.encodeEventKey(1, 1), event.build().toByteArray()),
         new Mutation(
             Keyspace.INDEX, StateKeys.encodeArchiveKey("task-1"), task.build().toByteArray()));
   }
@@ -102,11 +103,10 @@ final class TaskSequence {
     for (long instance = readCounter(store, LAST_EXPIRED_INSTANCE_KEY) + 1;
         instance <= lastInstance;
         instance++) {
-      byte[] chunk = store.get(Keyspace.HISTORY, StateKeys.encodeEventKey(instance, 0));
-      checkState(chunk != null, "The history of instance=%s is missing", instance);
+      byte[] event = store.get(Keyspace.HISTORY, StateKeys.encodeEventKey(instance, 0));
+      checkState(event != null, "The history of instance=%s is missing", instance);
       try {
-        values.add(
-            HistoryEvent.parseFrom(EventChunks.decodeChunk(chunk).getFirst()).getTimeMillis());
+        values.add(HistoryEvent.parseFrom(event).getTimeMillis());
       } catch (InvalidProtocolBufferException e) {
         throw new AssertionError(e);
       }

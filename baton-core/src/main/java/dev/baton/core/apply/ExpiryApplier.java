@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.port.Keyspace;
-import dev.baton.core.state.EventChunks;
 import dev.baton.core.state.SearchIndex;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.StateKeys;
@@ -20,7 +19,7 @@ import java.util.Map;
 
 /** Removes the history of finished tasks after their retention, and later their IDs. */
 final class ExpiryApplier {
-  private static final int MAX_TASKS_PER_COMMAND = 256;
+  private static final int MAX_TASKS_PER_COMMAND = 64;
 
   private final ShardState state;
   private final StateTransaction transaction;
@@ -91,7 +90,10 @@ final class ExpiryApplier {
       state.getTasks().queueForExpiry(task, state.getTimeMillis());
       return;
     }
-    EventChunks.listKeys(task).forEach(key -> transaction.deleteValue(Keyspace.HISTORY, key));
+    for (int sequence = 0; sequence < task.getProgress().getEventCount(); sequence++) {
+      transaction.deleteValue(
+          Keyspace.HISTORY, StateKeys.encodeEventKey(task.getInstance(), sequence));
+    }
     SearchIndex.removeTask(transaction, task);
     byte[] prefix = StateKeys.encodeAttachmentPrefix(task.getInstance());
     state

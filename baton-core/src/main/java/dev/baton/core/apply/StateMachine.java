@@ -43,9 +43,8 @@ public final class StateMachine {
         index,
         entry.getFormatVersion());
     // An expiry scans the store, which must then have the same contents on every replica.
-    // Leaders propose expiries periodically, so this is also the usual time of a write.
     if (Iterables.any(entry.getCommandsList(), Command::hasExpireTasks)) {
-      state.sealChunksAndSave();
+      state.saveChanges();
     }
     ShardRecord.Builder record = state.editRecord();
     long expectedSequence = term == record.getLastTerm() ? record.getLastSequence() + 1 : 1;

@@ -3,12 +3,10 @@ package dev.baton.core.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.StateReader;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.HistoryEvent;
-import dev.baton.protocol.Messages;
 import dev.baton.protocol.ShardRecord;
 import java.nio.ByteBuffer;
 import java.util.OptionalLong;
@@ -122,18 +120,12 @@ public final class HistoryCatalog {
   // Invariant: a replica holds a prefix of the events up to the task's finish, and only conflicts
   // are appended later. So the last event of another kind implies all earlier ones.
   private static boolean hasAllEvents(StateReader reader, Task task) {
-    int sequence = task.getProgress().getEventCount() - 1;
-    while (true) {
-      byte[] chunk =
+    for (int sequence = task.getProgress().getEventCount() - 1; ; sequence--) {
+      byte[] event =
           reader.get(Keyspace.HISTORY, StateKeys.encodeEventKey(task.getInstance(), sequence));
-      if (chunk == null) {
-        return false;
-      }
-      for (ByteString event : EventChunks.decodeChunk(chunk)) {
-        if (!Messages.parseWithoutCopy(HistoryEvent.parser(), event).hasEffectConflicted()) {
-          return true;
-        }
-        sequence--;
+      if (event == null
+          || !StoredValues.parseValue(HistoryEvent.parser(), event).hasEffectConflicted()) {
+        return event != null;
       }
     }
   }

@@ -3,6 +3,7 @@ package dev.baton.core.state;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.StateReader;
 import dev.baton.protocol.HistoryEvent;
@@ -25,14 +26,14 @@ public final class HistoryReader {
   private final StateReader store;
   private final long instance;
   private final int savedEventCount;
-  private final List<ByteString> unsavedEvents;
+  private final List<byte[]> unsavedEvents;
   private @Nullable ByteString input;
 
   /** For a task on the heap, this must be called on the shard's thread. */
   public HistoryReader(StateReader store, Task task) {
     this.store = store;
     instance = task.getInstance();
-    unsavedEvents = task.tail == null ? List.of() : List.copyOf(task.tail.getEvents());
+    unsavedEvents = List.copyOf(task.unsavedEvents);
     savedEventCount = task.getProgress().getEventCount() - unsavedEvents.size();
   }
 
@@ -53,24 +54,14 @@ public final class HistoryReader {
       store.scan(
           Keyspace.HISTORY,
           StateKeys.encodeEventKey(instance, firstSequence),
-          StateKeys.encodeEventKey(instance, savedEventCount),
-          (key, value) -> {
-            List<ByteString> chunk = EventChunks.decodeChunk(value);
-            int chunkStartSequence = StateKeys.decodeEventSequence(key) + 1 - chunk.size();
-            int offset = firstSequence + events.size() - chunkStartSequence;
-            if (offset < 0) {
-              return false; // An earlier chunk is missing.
-            }
-            events.addAll(
-                chunk.subList(
-                    offset, Math.min(chunk.size(), offset + expectedCount - events.size())));
-            return events.size() < expectedCount;
-          });
+          StateKeys.encodeEventKey(instance, firstSequence + expectedCount),
+          (key, value) ->
+              events.add(UnsafeByteOperations.unsafeWrap(value)) && events.size() < expectedCount);
       checkState(
           events.size() == expectedCount, "This replica lacks events of instance=%s", instance);
     }
     for (int sequence = firstSequence + events.size(); sequence < endSequence; sequence++) {
-      events.add(unsavedEvents.get(sequence - savedEventCount));
+      events.add(UnsafeByteOperations.unsafeWrap(unsavedEvents.get(sequence - savedEventCount)));
     }
     return events;
   }

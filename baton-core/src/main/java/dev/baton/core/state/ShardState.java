@@ -3,8 +3,6 @@ package dev.baton.core.state;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.StateReader;
 import dev.baton.core.port.StateStore;
@@ -17,17 +15,14 @@ import dev.baton.protocol.ShardRecord;
 import dev.baton.protocol.ShardRecordOrBuilder;
 import dev.baton.protocol.TaskHeader;
 import dev.baton.protocol.TaskProgress;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated state of one shard. Only the appliers of committed entries change it. */
 public final class ShardState {
   /** One write for many entries stores each task once. See journal/write-behind.md. */
-  private static final long MAX_RECENT_EVENT_BYTES = 8 << 20;
+  private static final long SAVE_INTERVAL_MILLIS = 2_000;
 
-  /** A chunk is sealed at this size, so that a read of one event copies few others. */
-  private static final int TARGET_CHUNK_BYTES = 16 << 10;
+  private static final long MAX_UNSAVED_EVENT_BYTES = 4 << 20;
 
   private final StateStore store;
   private final StateTransaction transaction;
@@ -37,8 +32,9 @@ public final class ShardState {
   private final StepTable steps;
   private final ShardRecord.Builder record =
       ShardRecord.newBuilder().setFormatVersion(FormatVersions.STORED_STATE);
-  private final List<Task> unsealedTasks = new ArrayList<>();
   private long unsavedIndex;
+  private long unsavedEventBytes;
+  private long savedAtMillis;
 
   /** Loads the metadata of the live tasks in {@code store}. */
   public ShardState(StateStore store) {
@@ -113,39 +109,18 @@ public final class ShardState {
         value.length
             + InputBodies.getRemovedBytes(event.getStepScheduled().getDefinition().getRequest());
     progress.setEventCount(sequence + 1).setHistoryBytes(progress.getHistoryBytes() + eventBytes);
-    record.setRecentEventBytes(record.getRecentEventBytes() + value.length);
-    HistoryTail tail = editTail(task);
-    if (tail.hasUnsealedEvents()) {
-      progress.setKeylessEventMask(
-          progress.getKeylessEventMask() | EventChunks.getMaskBit(sequence - 1));
-    }
-    tail.addEvent(UnsafeByteOperations.unsafeWrap(value));
-    // Many reads skip the first event, which holds the input.
-    if (sequence == 0 || tail.getUnsealedBytes() >= TARGET_CHUNK_BYTES) {
-      tail.sealChunk();
-    }
+    task.addUnsavedEvent(value);
+    unsavedEventBytes += value.length;
     return sequence;
   }
 
   /** Ends the entry at {@code appliedIndex}, and saves the changes if enough have accumulated. */
   public void finishEntry(long appliedIndex) {
     unsavedIndex = appliedIndex;
-    if (record.getRecentEventBytes() >= MAX_RECENT_EVENT_BYTES) {
-      sealChunksAndSave();
+    if (unsavedEventBytes >= MAX_UNSAVED_EVENT_BYTES
+        || getTimeMillis() - savedAtMillis >= SAVE_INTERVAL_MILLIS) {
+      saveChanges();
     }
-  }
-
-  /** Must be called at the same points of the log on every replica. */
-  public void sealChunksAndSave() {
-    for (Task task : unsealedTasks) {
-      if (!task.isArchived) {
-        task.sealChunk();
-        tasks.markUnsaved(task);
-      }
-    }
-    unsealedTasks.clear();
-    record.clearRecentEventBytes();
-    saveChanges();
   }
 
   /**
@@ -158,17 +133,9 @@ public final class ShardState {
       transaction.commitMutations(unsavedIndex, tasks.listUnsavedChanges());
       tasks.markChangesSaved();
       unsavedIndex = 0;
+      unsavedEventBytes = 0;
+      savedAtMillis = getTimeMillis();
     }
-  }
-
-  private HistoryTail editTail(Task task) {
-    if (task.tail == null) {
-      task.tail = new HistoryTail();
-    }
-    if (!task.tail.hasUnsealedEvents()) {
-      unsealedTasks.add(task);
-    }
-    return task.tail;
   }
 
   private final class Loader {
@@ -197,13 +164,7 @@ public final class ShardState {
     }
 
     private void loadProgress(TaskProgress progress) {
-      task =
-          tasks.addTask(
-              requireNonNull(header),
-              progress.toBuilder().clearLatestStep().clearUnsealedEvents().build());
-      for (ByteString event : progress.getUnsealedEventsList()) {
-        editTail(task).addEvent(event);
-      }
+      task = tasks.addTask(requireNonNull(header), progress.toBuilder().clearLatestStep().build());
       if (progress.hasLatestStep()) {
         steps.loadLatestStep(task, progress.getLatestStep());
       }

@@ -73,10 +73,6 @@ public final class StateKeys {
         .array();
   }
 
-  static int decodeEventSequence(byte[] eventKey) {
-    return ByteBuffer.wrap(eventKey).getInt(Long.BYTES);
-  }
-
   /** Also orders live tasks, so that one cursor pages through live and archived tasks. */
   public static byte[] encodeArchiveKey(String taskId) {
     return Bytes.concat(encodeSlotPrefix(TaskHash.computeSlot(taskId)), taskId.getBytes(UTF_8));

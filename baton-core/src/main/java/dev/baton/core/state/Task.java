@@ -41,8 +41,8 @@ public final class Task extends IntrusiveSet.Element {
   /** The other open steps, of which most tasks have none. */
   Map<Integer, OpenStep> earlierSteps = Map.of();
 
-  /** Null while stored chunks hold the whole history. */
-  @Nullable HistoryTail tail;
+  /** The last events of the history, which the store does not hold yet. */
+  List<byte[]> unsavedEvents = List.of();
 
   boolean isArchived;
   boolean isChangedByCommand;
@@ -124,18 +124,16 @@ public final class Task extends IntrusiveSet.Element {
     if (latestStep != null) {
       progress.setLatestStep(latestStep.getRecord());
     }
-    if (tail != null && tail.hasUnsealedEvents()) {
-      progress.addAllUnsealedEvents(tail.getUnsealedEvents());
-    }
     byte[] value = progress.build().toByteArray();
-    progress.clearLatestStep().clearUnsealedEvents();
+    progress.clearLatestStep();
     return value;
   }
 
-  void sealChunk() {
-    if (tail != null) {
-      tail.sealChunk();
+  void addUnsavedEvent(byte[] event) {
+    if (unsavedEvents.isEmpty()) {
+      unsavedEvents = new ArrayList<>();
     }
+    unsavedEvents.add(event);
   }
 
   int getOpenStepCount() {

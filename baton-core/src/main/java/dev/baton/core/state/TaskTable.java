@@ -113,15 +113,11 @@ public final class TaskTable {
       task.isChangedByCommand = true;
       tasksChangedByCommand.add(task);
     }
-    markUnsaved(task);
-    return task.progress;
-  }
-
-  void markUnsaved(Task task) {
     if (!task.isUnsaved) {
       task.isUnsaved = true;
       unsavedTasks.add(task);
     }
+    return task.progress;
   }
 
   public void changeVersion(Task task, int typeVersion) {
@@ -150,15 +146,18 @@ public final class TaskTable {
   }
 
   /**
-   * Returns the sealed chunks and the progress of the tasks that have unsaved changes. They are in
-   * key order, in which the store inserts them fastest.
+   * Returns the events and the progress of the tasks that have unsaved changes. They are in key
+   * order, in which the store inserts them fastest.
    */
   List<Mutation> listUnsavedChanges() {
     List<Mutation> mutations = new ArrayList<>();
     unsavedTasks.sort(Comparator.comparingLong(Task::getInstance));
     for (Task task : unsavedTasks) {
-      if (task.tail != null) {
-        task.tail.encodeSealedChunks(task.getInstance(), task.progress.getEventCount(), mutations);
+      int sequence = task.progress.getEventCount() - task.unsavedEvents.size();
+      for (byte[] event : task.unsavedEvents) {
+        mutations.add(
+            new Mutation(
+                Keyspace.HISTORY, StateKeys.encodeEventKey(task.getInstance(), sequence++), event));
       }
       if (!task.isArchived) {
         mutations.add(
@@ -173,11 +172,7 @@ public final class TaskTable {
 
   void markChangesSaved() {
     for (Task task : unsavedTasks) {
-      if (task.tail != null && task.tail.hasUnsealedEvents()) {
-        task.tail.removeSealedChunks();
-      } else {
-        task.tail = null;
-      }
+      task.unsavedEvents = List.of();
       task.isUnsaved = false;
     }
     unsavedTasks.clear();
@@ -225,7 +220,6 @@ public final class TaskTable {
   }
 
   private void saveArchivedTask(Task task) {
-    task.sealChunk();
     unsavedArchivedTasks.put(task.getId(), task);
     ArchivedTask archived =
         ArchivedTask.newBuilder()

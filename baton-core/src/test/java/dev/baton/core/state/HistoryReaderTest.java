@@ -7,7 +7,6 @@ import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.Mutation;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.TaskHeader;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -20,16 +19,16 @@ final class HistoryReaderTest {
   private final Task task = createTask(1);
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  @ValueSource(ints = {0, 1, 2, 3})
   void returnsEveryRangeOfSavedAndUnsavedEvents(int savedCount) {
     appendEvents(task, savedCount);
     appendEvents(createTask(2), 1);
     saveChanges();
-    appendEvents(task, 5 - savedCount);
+    appendEvents(task, 3 - savedCount);
     var reader = new HistoryReader(store, task);
 
-    for (int first = 0; first < 5; first++) {
-      for (int end = first + 1; end <= 5; end++) {
+    for (int first = 0; first < 3; first++) {
+      for (int end = first + 1; end <= 3; end++) {
         assertThat(reader.readEvents(first, end))
             .extracting(HistoryEvent::getSequence)
             .isEqualTo(IntStream.range(first, end).boxed().toList());
@@ -59,47 +58,6 @@ final class HistoryReaderTest {
         .isThrownBy(() -> new HistoryReader(store, task).readEvents(0, 2));
   }
 
-  @Test
-  void restartInTheMiddleOfAChunkDoesNotSplitIt() {
-    appendEvents(task, 3);
-    state.finishEntry(1);
-    state.saveChanges();
-
-    var restarted = new ShardState(store);
-    Task reloaded = restarted.getTasks().findLiveTask(task.getId());
-    restarted.appendEvent(reloaded, HistoryEvent.newBuilder());
-    restarted.finishEntry(2);
-    restarted.sealChunksAndSave();
-
-    assertThat(listStoredKeys()).map(StateKeys::decodeEventSequence).containsExactly(0, 3);
-    assertThat(new HistoryReader(store, reloaded).readEvents(0, 4))
-        .extracting(HistoryEvent::getSequence)
-        .containsExactly(0, 1, 2, 3);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 21, 22, 50})
-  void listsTheKeyOfEveryStoredChunk(int chunkCount) {
-    for (int index = 0; index < chunkCount; index++) {
-      appendEvents(task, 3);
-      saveChanges();
-    }
-
-    assertThat(EventChunks.listKeys(task))
-        .containsAll(listStoredKeys())
-        .hasSizeLessThan(3 * chunkCount);
-  }
-
-  private List<byte[]> listStoredKeys() {
-    List<byte[]> keys = new ArrayList<>();
-    store.scan(
-        Keyspace.HISTORY,
-        StateKeys.encodeEventKey(1, 0),
-        StateKeys.encodeEventKey(2, 0),
-        (key, value) -> keys.add(key));
-    return keys;
-  }
-
   private Task createTask(long instance) {
     return state
         .getTasks()
@@ -115,6 +73,6 @@ final class HistoryReaderTest {
 
   private void saveChanges() {
     state.finishEntry(1);
-    state.sealChunksAndSave();
+    state.saveChanges();
   }
 }

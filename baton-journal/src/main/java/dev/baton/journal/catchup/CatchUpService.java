@@ -3,11 +3,11 @@ package dev.baton.journal.catchup;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.util.concurrent.MoreExecutors;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.rejoin.LogPosition;
-import dev.baton.core.state.EventChunks;
 import dev.baton.core.state.StateKeys;
 import dev.baton.journal.format.CopiedEntry;
 import dev.baton.journal.format.CopiedHistory;
@@ -29,11 +29,11 @@ import dev.baton.journal.store.StoreView;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** Serves peers that are catching up. It answers whether or not this replica has joined. */
 public final class CatchUpService {
@@ -180,19 +180,14 @@ public final class CatchUpService {
   }
 
   private static CopiedHistory readHistory(StoreView view, HistoryReference reference) {
-    var history = CopiedHistory.newBuilder();
-    var eventCount = new AtomicInteger();
+    var events = new ArrayList<ByteString>();
     view.scan(
         Keyspace.HISTORY,
         StateKeys.encodeEventKey(reference.getInstance(), 0),
         StateKeys.encodeEventKey(reference.getInstance(), reference.getEventCount()),
-        (_, chunk) -> {
-          history.addChunks(UnsafeByteOperations.unsafeWrap(chunk));
-          eventCount.addAndGet(EventChunks.decodeChunk(chunk).size());
-          return true;
-        });
-    return eventCount.get() == reference.getEventCount()
-        ? history.build()
+        (_, event) -> events.add(UnsafeByteOperations.unsafeWrap(event)));
+    return events.size() == reference.getEventCount()
+        ? CopiedHistory.newBuilder().addAllEvents(events).build()
         : CopiedHistory.getDefaultInstance();
   }
 

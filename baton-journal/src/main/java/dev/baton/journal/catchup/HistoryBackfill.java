@@ -3,11 +3,10 @@ package dev.baton.journal.catchup;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
-import com.google.protobuf.ByteString;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.Mutation;
-import dev.baton.core.state.EventChunks;
 import dev.baton.core.state.HistoryCatalog;
+import dev.baton.core.state.StateKeys;
 import dev.baton.journal.format.CopiedHistory;
 import dev.baton.journal.format.HistoryReference;
 import dev.baton.journal.format.ReadHistoryRequest;
@@ -26,6 +25,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -160,7 +160,7 @@ public final class HistoryBackfill {
     while (!unansweredHistories.isEmpty()) {
       for (CopiedHistory copy : requestHistories(peerName, unansweredHistories)) {
         HistoryReference history = unansweredHistories.removeFirst();
-        if (copy.getChunksCount() > 0) {
+        if (copy.getEventsCount() == history.getEventCount()) {
           importHistory(history.getInstance(), copy);
           missingHistories.remove(history);
         }
@@ -183,13 +183,14 @@ public final class HistoryBackfill {
   }
 
   private void importHistory(long instance, CopiedHistory copy) {
-    var mutations = new ArrayList<Mutation>();
-    int sequence = 0;
-    for (ByteString chunk : copy.getChunksList()) {
-      List<ByteString> events = EventChunks.decodeChunk(chunk.toByteArray());
-      mutations.add(EventChunks.encodeChunk(instance, sequence, events));
-      sequence += events.size();
-    }
-    store.importValues(mutations);
+    store.importValues(
+        IntStream.range(0, copy.getEventsCount())
+            .mapToObj(
+                sequence ->
+                    new Mutation(
+                        Keyspace.HISTORY,
+                        StateKeys.encodeEventKey(instance, sequence),
+                        copy.getEvents(sequence).toByteArray()))
+            .toList());
   }
 }
