@@ -6,7 +6,6 @@ import dev.baton.harness.network.HostId;
 import dev.baton.harness.network.Network;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /** The user's own network, which the harness cannot cut. */
 record MachineNetwork(Map<HostId, String> addressesByHost, List<String> addressesByProvider)
@@ -24,16 +23,6 @@ record MachineNetwork(Map<HostId, String> addressesByHost, List<String> addresse
   @Override
   public String getProviderAddress(int providerIndex) {
     return addressesByProvider.get(providerIndex);
-  }
-
-  @Override
-  public List<String> getCommandPrefix(HostId host) {
-    return List.of();
-  }
-
-  @Override
-  public Optional<ProcessHandle> getForwarder() {
-    return Optional.empty();
   }
 
   @Override

@@ -5,7 +5,6 @@ import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * Puts every host on 127.0.0.1. There is no delay, no partition, and a crash resets connections.
@@ -32,16 +31,6 @@ public final class LoopbackNetwork implements Network {
   @Override
   public String getProviderAddress() {
     return ADDRESS;
-  }
-
-  @Override
-  public List<String> getCommandPrefix(HostId host) {
-    return List.of();
-  }
-
-  @Override
-  public Optional<ProcessHandle> getForwarder() {
-    return Optional.empty();
   }
 
   @Override

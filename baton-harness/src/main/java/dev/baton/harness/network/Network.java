@@ -15,10 +15,14 @@ public interface Network extends AutoCloseable {
   }
 
   /** Returns the words that make the command after them run on the host's network. */
-  List<String> getCommandPrefix(HostId host);
+  default List<String> getCommandPrefix(HostId host) {
+    return List.of();
+  }
 
   /** Returns the process that carries the packets, if there is one. */
-  Optional<ProcessHandle> getForwarder();
+  default Optional<ProcessHandle> getForwarder() {
+    return Optional.empty();
+  }
 
   /** Drops what the sources send to the destinations. The reverse direction is not affected. */
   Cut cutLinks(List<HostId> sources, List<HostId> destinations);
