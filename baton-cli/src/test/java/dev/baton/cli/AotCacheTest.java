@@ -65,6 +65,18 @@ class AotCacheTest {
   }
 
   @Test
+  void createsCacheWhenCheckoutIsBuilt() throws Exception {
+    for (String name : List.of("pom.xml", "baton-cli/pom.xml", "baton-cli/src/main/Main.java")) {
+      writeFile(name, "");
+    }
+    writeFile("bin/maven", "#!/bin/sh\nmkdir -p baton-cli/target && cp -R lib baton-cli/target\n");
+
+    assertThat(startCommand("--version").waitFor()).isZero();
+
+    assertThat(runCommand("server")).contains(CACHE_OPTION);
+  }
+
+  @Test
   void concurrentCommandsShareOneTrainingRun() throws Exception {
     for (Process process : List.of(startCommand("fault-test"), startCommand("fault-test"))) {
       assertThat(process.waitFor()).isZero();
