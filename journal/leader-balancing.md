@@ -26,6 +26,28 @@ A server that has sent no call reports no unreachable provider, so "another serv
 only to a server whose unreachable providers are a strict subset of the leader's, and never to one that lacks a provider that the leader has.
 A provider that is down for everybody can therefore cause a few handovers, but no cycle.
 
+## Overlapping provider cuts
+
+`random-faults` with seed 3 once took 11.4 s. Its cut of a waited until a led a shard, which probably happened only when b, cut off itself, handed shards over.
+`overlapping-provider-cuts` has that order. The shards pass through two detections and two delays, one after the other.
+
+| Seconds, at 75 calls/s with 6 shards | Before |
+|---|---|
+| b's PINGs go unanswered | 2.3 |
+| b waits for others to report the same providers | 2.1 |
+| a takes over, and its first connection attempts time out | 3.4 |
+| a waits likewise | 2.1 |
+| c takes over and sends the overdue calls | 1.0 |
+| Takeover | 10.86 |
+
+The delay only has to rule out a provider that is down for everybody, and silence is slow evidence for that. Servers now also report the providers from which they have read data in the last second.
+If another server reports one that this server cannot reach, the delay is 0.5 s. That saves 1.5 s for each cut, also for a single one.
+
+Two options were rejected by reasoning. Handing over only to servers with responding providers would give one survivor every shard whenever the other is idle.
+A shorter `connect_timeout` would leave no time to retransmit a lost SYN.
+
+In the first run after the change both delays took 0.5 to 0.6 s, but it failed with takeovers of 15.8 and 20.0 s. Its two cores were shared with other work, and it stalled before any fault.
+
 ## Drain
 
 Handing over is not enough when all servers get SIGTERM at once, because none can take the shards. After 3 s without a handover, the server

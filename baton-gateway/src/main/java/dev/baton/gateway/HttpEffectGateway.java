@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a server's provider calls and status queries over HTTP, on its own threads. */
@@ -132,8 +133,17 @@ public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
 
   /** Returns the providers that have not answered since a failed connection attempt or PING. */
   public Set<String> getUnreachableProviders() {
+    return findProviders(client -> !client.isReachable());
+  }
+
+  /** Returns the providers that have answered a call or PING in the last second. */
+  public Set<String> getRespondingProviders() {
+    return findProviders(ProviderClient::isResponding);
+  }
+
+  private Set<String> findProviders(Predicate<ProviderClient> filter) {
     return Set.copyOf(
-        Maps.filterValues(providers, admission -> !admission.getClient().isReachable()).keySet());
+        Maps.filterValues(providers, admission -> filter.test(admission.getClient())).keySet());
   }
 
   /** Returns the number of calls that are reserved, queued or in flight. */

@@ -94,6 +94,10 @@ final class ProviderClient {
     return callSender.isReachable() && querySender.isReachable();
   }
 
+  boolean isResponding() {
+    return callSender.isResponding();
+  }
+
   long getMaxOpenCallCount() {
     // The excess covers the reservations whose permits are still being committed.
     long connectionCapacity = Math.ceilDiv(callSender.getMaxRequestCount() * 9, 8);

@@ -192,9 +192,11 @@ class ConnectionFailureTest {
       assertThat(fixture.gateway.getUnreachableProviders()).isEmpty();
       waitUntil(() -> provider.arrivals.size() == 1);
 
+      waitUntil(() -> !fixture.gateway.getRespondingProviders().isEmpty());
       isSilent.set(true);
 
       waitUntil(() -> !fixture.gateway.getUnreachableProviders().isEmpty());
+      assertThat(fixture.gateway.getRespondingProviders()).isEmpty();
       assertThat(fixture.canReserve()).isFalse();
       assertThat(slow).isNotDone();
     }

@@ -240,6 +240,7 @@ public final class BatonServer implements Closeable {
             .addAllWorkers(workers.listWorkers())
             .addAllUnreachableProviders(
                 gateway.getUnreachableProviders().stream().sorted().toList())
+            .addAllRespondingProviders(gateway.getRespondingProviders().stream().sorted().toList())
             .setCallCounters(callCounters.get())
             .build();
   }

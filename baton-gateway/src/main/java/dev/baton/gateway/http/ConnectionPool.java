@@ -36,6 +36,7 @@ final class ConnectionPool {
   private volatile int exchangesPerConnection;
   private long nextConnectAtNanos = System.nanoTime();
   private volatile boolean reachable = true;
+  private volatile boolean responding;
 
   /**
    * {@code changeListener} runs when a connection can send or the endpoint has become unreachable.
@@ -50,6 +51,11 @@ final class ConnectionPool {
   /** Safe for use by any thread. */
   boolean isReachable() {
     return reachable;
+  }
+
+  /** Safe for use by any thread. */
+  boolean isResponding() {
+    return responding;
   }
 
   boolean isEmpty() {
@@ -109,6 +115,7 @@ final class ConnectionPool {
         offerConnection(connection);
       }
     }
+    responding = hasReadWithin(PROBE_AFTER_SILENCE_NANOS, nowNanos);
     // A new connection has been tried for a second by then, and its timeout adds no evidence.
     if (isPingUnansweredFor(RECENT_READ_NANOS, nowNanos)) {
       markUnreachable("no connection has answered a PING");
@@ -162,6 +169,7 @@ final class ConnectionPool {
                 _ -> {
                   connections.remove(connection);
                   candidates.remove(connection);
+                  responding = hasReadWithin(PROBE_AFTER_SILENCE_NANOS, System.nanoTime());
                   changeListener.run();
                 });
     offerConnection(connection);

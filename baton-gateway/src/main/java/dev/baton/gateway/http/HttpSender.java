@@ -57,6 +57,11 @@ public final class HttpSender {
     return pool.isReachable();
   }
 
+  /** Returns whether an open connection has read data in the last second. */
+  public boolean isResponding() {
+    return pool.isResponding();
+  }
+
   /** Returns how many requests the connections can carry at once. */
   public long getMaxRequestCount() {
     return pool.getMaxExchangeCount();

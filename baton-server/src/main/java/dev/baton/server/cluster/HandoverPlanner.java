@@ -47,6 +47,9 @@ final class HandoverPlanner {
   /** Gives other servers time to report the same providers, if those are down for everybody. */
   private static final long PROVIDER_OUTAGE_DELAY_NANOS = SECONDS.toNanos(2);
 
+  /** Applies if such a provider still answers another server. It exceeds the age of a status. */
+  private static final long LOCAL_OUTAGE_DELAY_NANOS = MILLISECONDS.toNanos(500);
+
   private final String nodeName;
   private final Supplier<Placement> placement;
   private final Function<String, NodeStatus> statuses;
@@ -89,7 +92,7 @@ final class HandoverPlanner {
           handover ->
               nowNanos - lastHandoverNanos >= DRAIN_INTERVAL_NANOS
                   && isReady(handover.successorName());
-    } else if (nowNanos - providersReachedAtNanos >= PROVIDER_OUTAGE_DELAY_NANOS) {
+    } else if (nowNanos - providersReachedAtNanos >= selectOutageDelayNanos()) {
       filter = handover -> reachesMoreProviders(handover.successorName());
     } else if (trackers.values().stream()
         .anyMatch(tracker -> tracker.hasFailedSince(nowNanos - TAKEOVER_DURATION_NANOS))) {
@@ -235,6 +238,17 @@ final class HandoverPlanner {
   private boolean reachesMoreProviders(String name) {
     return isHealthy(name)
         && getUnreachableProviders(name).size() < getUnreachableProviders(nodeName).size();
+  }
+
+  /**
+   * A shard waits this long in each region that loses a provider. See journal/leader-balancing.md.
+   */
+  private long selectOutageDelayNanos() {
+    boolean isOutageLocal =
+        trackers.keySet().stream()
+            .flatMap(name -> statuses.apply(name).getRespondingProvidersList().stream())
+            .anyMatch(getUnreachableProviders(nodeName)::contains);
+    return isOutageLocal ? LOCAL_OUTAGE_DELAY_NANOS : PROVIDER_OUTAGE_DELAY_NANOS;
   }
 
   private List<String> getUnreachableProviders(String name) {

@@ -101,6 +101,7 @@ class HandoverPlannerTest {
   @Test
   void keepsLeadersWhenProviderIsDownForEveryServer() {
     startCluster(1, "a");
+    liveNodes.values().forEach(status -> status.addRespondingProviders("hotel"));
     runForSeconds(60);
     handoverCount = 0;
 
@@ -111,6 +112,21 @@ class HandoverPlannerTest {
     runForSeconds(60);
 
     assertThat(handoverCount).isZero();
+  }
+
+  @Test
+  void evacuatesTwoServersInSuccessionWhileProviderRespondsToThird() {
+    startCluster(1, "a");
+    runForSeconds(60);
+    liveNodes.get("c1").addRespondingProviders("card");
+
+    liveNodes.get("b1").addUnreachableProviders("card");
+    runForSeconds(1);
+    assertThat(listLeaderCounts()).containsExactly(12, 0, 12);
+
+    liveNodes.get("a1").addUnreachableProviders("card");
+    runForSeconds(2);
+    assertThat(listLeaderCounts()).containsExactly(0, 0, 24);
   }
 
   @Test
