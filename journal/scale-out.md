@@ -51,6 +51,9 @@ in a region, half of them therefore followed only one other region. A tie-break 
 |---|---|---|---|---|---|---|
 | Most leaders of a survivor: before, after, ideal | 8, 6, 6 | 5, 5, 4 | 4, 3, 3 | 3, 3, 2 | 7, 6, 5 | 4, 3, 3 |
 
+Moves and leader shifts after `add-node` break ties by the same counts. In eight computed growths from 3 to between 6 and 18 servers, the numbers of one region's shards that two
+survivors follow differ by at most 2, against 3 before and 1 in a new cluster. No replica moves only to even them.
+
 **The checker had a false positive.** It reported tasks as idle for up to 159 s. In the histories that were examined, a slow final read showed a call that had arrived after the read was sent.
 The checker ignored the call but judged the step after it. It now judges that call. The counts above are from before the correction; each of those runs also had a task that was really late.
 
@@ -72,5 +75,4 @@ Both rows ran at once, on nine machines each.
 ## Open
 
 - No run has shown a takeover within seconds at 90,000 calls/s.
-- Moves after `add-node` balance replica counts, but not each region's followers.
 - The workers' periodic stalls, and whether the log levels off on two regions. It had 6.1 GiB after 15 minutes, and its bound is 8.

@@ -44,3 +44,4 @@ The machine's own speed varies more than that. Within ten minutes, nearly the sa
   retention it would rewrite retained payloads all day. `BlobCollectionPolicy` enables that only above 20% garbage. A test shows the rewrite and its absence; the CPU gain was not measured.
 - **`long-outage` failed** with a disk growth of 13% against 10%. While a peer lags, snapshots are four times as rare, and a smaller log had made them rarer still. Expired payloads leave the disk
   only after several flushes. Stores now flush at the ordinary interval in an outage too: 2 to 4% growth, and a peak of 76 MiB instead of 98.
+  [disk-use.md](disk-use.md) replaced that flush.
