@@ -17,5 +17,5 @@ that discards the compiled method, so the hot paths fell back to slower tiers at
 
 [peak-load-payloads.md](peak-load-payloads.md) has the alternating runs with 1,000 bytes.
 
-**Cost.** Without faults, a region uses 5.55 cores with these options and 4.96 without, at 30,000 calls/s with 500-byte payloads, one run each. HotSpot has no limit for
-untaken branches alone, so null checks and type checks lose their traps too.
+**Cost.** Two separate runs gave 5.55 cores a region with these options and 4.96 without, but [side by side](side-by-side.md) the difference is 1 to 6%. HotSpot has no limit for
+untaken branches alone, so null checks, type checks and some intrinsics lose their traps too. Each capturing lambda is then allocated by a native call, which is 1.9% of a server's profile.
