@@ -215,5 +215,5 @@ Not run: membership changes and peak load.
 | Commit | Change | Verdict |
 |---|---|---|
 | `4c85d6b` | Idle time is judged at the step that was next when the final read was sent | As strict. The limit is unchanged, and a late call still fails. |
-| `a4bdeb7` | A drawn provider cut moves to a region that leads shards, instead of waiting. With seed 3 it had overlapped another region's cut, and failed with a takeover of 11.4 s. | The scenario specifies one fault at a time, so the test was wrong. **Less coverage:** no scenario has that overlap now, and its 11.4 s were not explained. |
+| `a4bdeb7` | A drawn provider cut moves to a region that leads shards, instead of waiting. With seed 3 it had overlapped another region's cut, and failed with a takeover of 11.4 s. | The scenario specifies one fault at a time, so the test was wrong. **Less coverage:** no scenario had that overlap, and its 11.4 s were not explained. [A scenario and an explanation followed](leader-balancing.md#overlapping-provider-cuts). |
 | `f485f15` | Only refusals after the warm-up satisfy `overload_refused` | Stricter. |

@@ -30,7 +30,6 @@ import picocli.CommandLine.ScopeType;
 public final class BatonCommand {
   private static final ImmutableList<Class<?>> SUBCOMMANDS =
       ImmutableList.of(
-          CommandLine.HelpCommand.class,
           DemoCommand.class,
           DevCommand.class,
           FaultTestCommand.class,
@@ -51,7 +50,8 @@ public final class BatonCommand {
   }
 
   static CommandLine createCommandLine(String... arguments) {
-    var commandLine = new CommandLine(new BatonCommand());
+    var commandLine =
+        new CommandLine(new BatonCommand()).addSubcommand(CommandLine.HelpCommand.class);
     selectSubcommands(arguments).forEach(commandLine::addSubcommand);
     return commandLine
         // An argument that starts with @ is a task ID or names a JSON file.
