@@ -41,7 +41,7 @@ dist:
 	set -e; version=$$(bin/baton --version); name=baton-$${version#baton }; \
 	rm -rf target/$$name; \
 	mkdir -p target/$$name/bin target/$$name/lib; \
-	cp bin/baton bin/find-jdk bin/jvm.options target/$$name/bin; \
+	cp bin/baton bin/find-jdk bin/jvm.options bin/worker.jvm.options target/$$name/bin; \
 	cp baton-cli/target/lib/*.jar target/$$name/lib; \
 	cp -R LICENSE README.md deploy docs scenarios target/$$name; \
 	tar -czf target/$$name.tar.gz -C target $$name

@@ -29,7 +29,7 @@ final class WorkerCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     CarrierThreads.limitCount(CORES_PER_CARRIER);
-    HeapSizing.limitFreeSpace();
+
     BatonWorker worker = startWorker(connection.createEndpoint(), region);
     ShutdownHook.closeOnShutdown(worker);
     worker.awaitClose();

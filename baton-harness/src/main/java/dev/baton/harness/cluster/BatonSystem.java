@@ -8,6 +8,7 @@ import dev.baton.harness.client.BatonHttpClient;
 import dev.baton.harness.client.TaskClient;
 import dev.baton.harness.network.HostId;
 import dev.baton.harness.network.Topology;
+import dev.baton.harness.system.Commands;
 import dev.baton.harness.system.JavaCommand;
 import dev.baton.harness.worker.TripTask;
 import dev.baton.harness.workload.ProviderSettings;
@@ -76,7 +77,17 @@ public final class BatonSystem implements SystemUnderTest {
       arguments.add("--ca-file=" + layout.getCredentials().getCaFile());
       arguments.add("--token-file=" + layout.getCredentials().getTokenFile("worker"));
     }
-    return JavaCommand.buildCommand(javaOptions, MAIN_CLASS, arguments);
+    return JavaCommand.buildCommand(
+        Commands.joinWords(listWorkerDefaultOptions(), javaOptions), MAIN_CLASS, arguments);
+  }
+
+  /** Returns the options that bin/baton adds for {@code baton worker}. */
+  private List<String> listWorkerDefaultOptions() {
+    return CoreAllocation.findDefaultOptionsFile()
+        .filter(_ -> !layout.spec().typedTasks())
+        .map(path -> "@" + Path.of(path).resolveSibling("worker.jvm.options"))
+        .stream()
+        .toList();
   }
 
   @Override
