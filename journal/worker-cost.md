@@ -17,7 +17,7 @@ heap use was rejected unbuilt, because that figure is current only after an old 
 | 88,500, none evicted | 5 GiB | 1.31 GB: 14.8 KB each, of which 8 KB are bodies and 2 KB stack | 3.1 GB |
 | 200,000, with eviction | 3 GiB | 1.42 GB | 3.4 GB |
 
-So 200,000 such tasks fit only with about half of them evicted, and each of those costs a history load at its next result.
+So 200,000 such tasks fitted only with about half of them evicted, and each of those cost a history load at its next result.
 
 Wrong guess: that a dead parameter never retains a task's input. A test showed that it does while the method is interpreted.
 At volume, where the frames are compiled, the heap histogram has no room for retained inputs.
@@ -39,3 +39,78 @@ At 10,000 calls/s, with a sleep before every third call, a call cost **61 µs**,
 A profile showed no method above 6%. `ByteBuffer` allocation, which only the JDK's WebSocket client does here, was 42% of all
 allocation. Untried: a Netty transport, at the cost of a large dependency for users, and longer intervals between frames, at
 the cost of call delay.
+
+## Fewer objects for a waiting plan
+
+At peak, the collector used over half of a worker's CPU and paused it for 140 to 400 ms. Its cost followed the number of objects, not of bytes.
+
+The table is from 60,000 plans with 15 calls on average and 1 KB payloads, at 8,000 calls/s, against a throwaway server in the worker's JVM.
+Each row adds to the one above. They are single runs on two shared cores: the sizes repeat, and the times vary by a third.
+
+| Change | Objects a task | KB a task | Collector µs a call | Allocated KB a call |
+|---|---|---|---|---|
+| None | 172 | 15.5 | 25 | 17.4 |
+| Each later stage is one serialized array | 97 | 14.7 | 14 | 19.7 |
+| No thread while a plan waits (`ResumableCode`) | 91 | 11.0 | 10 | 19.4 |
+| Used step names are 64-bit fingerprints | 55 | 10.2 | 5 | 19.6 |
+
+With 200,000 plans and a reused frame buffer, a call allocated 16.2 KB. The collector then took 30 µs a call on the oversubscribed machine.
+On the 32-core machine it fell from about 0.8 to 0.2 cores.
+
+Unsent request bodies are 8.5 of the remaining 10.2 KB. Three ways to drop them were rejected unbuilt:
+
+- **Sending only ranges.** The leader takes each body from the worker's update, and would instead read the whole input from its store for every call.
+- **Compression.** Deflate would cost an estimated 20 µs a call.
+- **Memory outside the heap.** Arrays are cheap for the collector, and a use after free could send another task's body.
+
+## Heap size and pauses
+
+G1 starts to mark when its heap is nearly full and then adds 40% of free space, so the heap grew to its limit whatever the live data.
+With `MinHeapFreeRatio=10` and `MaxHeapFreeRatio=25`, workers with 550-byte payloads peaked at 2.3 to 2.5 GiB resident through two faults.
+
+Pauses still reached 260 to 430 ms, because G1 then grew the young generation to fill its goal of 200 ms. A lower goal had failed
+[before](takeover-priorities.md), probably because the young generation was already at its minimum. These are 30 s at peak, with 600-byte payloads on three regions:
+
+| Options | Cores of a worker | Median pause ms | Longest pause ms | Heap GiB |
+|---|---|---|---|---|
+| Default goal | 0.70 | 60 | 225 | |
+| **`MaxGCPauseMillis=50`** | 0.75 | 45 | 96 | 3.3 |
+| The same with `MaxTenuringThreshold=0` | 0.86 | 41 | 63 | 2.0 |
+| Generational Shenandoah | 0.97 | | | |
+
+CPU limits two regions, so the second row was chosen. G1 also grows the heap whenever pauses take 8% of the time: on two cores that took
+2 GB of live data to a heap of 7.8 GB. `GCTimeRatio=4` raises that threshold to 20%. It was not measured alone.
+
+## The loads of a takeover
+
+A second takeover took 14 s with CPU to spare. It needed 7,000 loads/s, but the session carried 40 to 100 MB/s, and every notification waited 1 to 3 s behind histories.
+
+Wrong guess: that the server limited the session by writing one frame for each iteration of its event loop. The worker's reader thread used few
+samples of a CPU profile, but a wall-clock profile showed that it never idled. The server now writes up to 16 frames at once anyway.
+
+| Change, with 50,000 loads on two cores | Reader µs a load | Task threads µs a load | KB a load |
+|---|---|---|---|
+| None | 123 | 202 | 24.8 |
+| Events are parsed on the task's thread | 64 | 228 | 24.8 |
+| A plan's history omits used bodies and unread replies (`CompactHistories`) | 57 | 235 | 10.1 |
+
+- Compaction costs the server's read threads about 50 µs a load. Other task types' events are sent as stored, without parsing.
+- A new worker's first 5,000 loads took 490 to 860 µs each on the task threads, and 310 µs after 4,000 sample replays. Those cost 9 s of CPU, and leave the JDK's socket code cold.
+- Notifications pass the histories in the server's queue, and a session requests 32 MiB of histories instead of 64. Neither was measured alone.
+
+## Typed tasks
+
+`TripTask` retains 50 KB in 1,530 objects, of which about 1,400 are its own records of the input. 200,000 such tasks need 10 GB.
+The cache counted 28 KB for each, so it filled the heap before it evicted anything. A mapped input now counts twice.
+The scenario's task was left unchanged, although releasing its finished steps would halve those records.
+
+| Change | µs to map 1 KB | Allocated KB a call | KB a task | Kept |
+|---|---|---|---|---|
+| None | 12.4 | 30 | 51 | |
+| UTC instants bypass `DateTimeFormatter`, and the buffer pool has no lock | 10.1 | 23 | 50 | Yes |
+| Strings of up to four characters are shared | 14.5 | 24 | 43 | No, removed in `2c8950c` |
+
+The look-ups for sharing cost about what the collector saved, and the table would keep values such as card security codes for the life of the process.
+
+Evicting the tasks with the longest sleeps first was rejected unbuilt. With exponential waits and room for 40% of the tasks, a model gives
+a reload after about 36% of the waits, against 45% for eviction in load order.

@@ -13,7 +13,7 @@ import java.time.format.DateTimeFormatter;
 
 /**
  * Reads the form {@code 2027-01-08T10:00:00.123Z} without a {@link DateTimeFormatter}, which takes
- * a third of the time of mapping a typical payload. Jackson handles all other forms, errors and
+ * a fifth of the time of mapping a typical payload. Jackson handles all other forms, errors and
  * format annotations.
  */
 final class UtcInstantDeserializer extends InstantDeserializer<Instant> {
