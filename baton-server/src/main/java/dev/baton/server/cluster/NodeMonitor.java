@@ -24,6 +24,7 @@ public final class NodeMonitor implements ClusterMonitor {
   private final ClusterDirectory directory;
   private final NodeStatusExchange exchange;
   private final Supplier<NodeStatus> baseStatus;
+  private final WarmUpDetector warmUp = new WarmUpDetector(System.nanoTime());
 
   /** A replica has caught up once it has applied a read index that it obtained after joining. */
   private final Map<Integer, CompletableFuture<Void>> catchUpReads = new HashMap<>();
@@ -68,8 +69,10 @@ public final class NodeMonitor implements ClusterMonitor {
       }
     }
     notReadyReason = updateReadiness(placement);
-    if (notReadyReason != null && !draining) {
-      status.addAllCaughtUpShards(listCaughtUpShards(placement));
+    List<Integer> caughtUpShards = listCaughtUpShards(placement);
+    warmUp.recordLag(localShards.getMaxThreadLag(), !caughtUpShards.isEmpty(), System.nanoTime());
+    if (notReadyReason != null && !draining && warmUp.isWarm()) {
+      status.addAllCaughtUpShards(caughtUpShards);
     }
     exchange.publishStatus(
         Lists.transform(placement.listMembers(), Member::getName),
