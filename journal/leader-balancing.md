@@ -48,6 +48,7 @@ A shorter `connect_timeout` would leave no time to retransmit a lost SYN.
 
 In the first run after the change both delays took 0.5 to 0.6 s, but it failed with takeovers of 15.8 and 20.0 s. Its two cores were shared with other work, and it stalled before any fault.
 The second run, at `3c2bdbe` and with less other work, passed with 8.02 s.
+At full scenario size on four cores, one run each, the takeover was 11.31 s before the change and 8.31 s at `bdd24f0`, where `provider-cut` took 4.89 s.
 
 ## Drain
 

@@ -37,6 +37,7 @@ The first tasks are 24 plans with one effect and one sleep.
 | The same, chosen | 2.5 | 3.1 | 5.1 | 2.0 |
 
 With the cache, the compilers still have half of the time, and no step of the start has over 3%.
+`corrupt-log` passed at `bdd24f0` on four cores, with no stall after the return. That is one run, and most runs without the cache had passed too.
 
 **Method profiles** (JEP 515) make the JVM compile at once what was hot in the training run. A short run's profiles cost 4 s and gained nothing here. Profiles from a run at peak
 might shorten the warm-up of a restarted region, but a build cannot record those, and they were not tried. So the cache does not address [cold code at the next fault](leader-balancing.md#a-successor-that-has-just-started).
