@@ -42,3 +42,6 @@ the compiler took 1.9, apply 1.8, and clients that returned at once 1.6. The run
 - Reads of a lagging shard waited 600 ms before they went to a peer.
 - One shard gave up its admission 8 MiB before the end, fell behind again, and waited 12 s for another.
 - The only flush thread used 0.76 cores.
+
+The refusal of those reads first followed a flag that only a later request cleared. A deposed leader's late request could set it on the current leader, which then refused every read.
+It now compares the applied index with a committed one.

@@ -3,10 +3,16 @@ package dev.baton.journal;
 import static dev.baton.journal.TestCluster.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
+import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.protobuf.UnknownFieldSet;
 import dev.baton.journal.catchup.ReplicaStatus;
+import dev.baton.journal.format.LeaderStatus;
 import dev.baton.journal.raft.BacklogScheduler;
+import dev.baton.journal.rpc.RpcDispatcher;
 import dev.baton.journal.rpc.RpcMethod;
 import dev.baton.journal.transport.Lane;
 import java.io.IOException;
@@ -133,6 +139,50 @@ class BacklogTest extends ClusterTestBase {
     cluster.assertNoLoss(returningName);
     cluster.commitValues(1);
     awaitCondition().until(() -> !node.replica.hasBacklog());
+  }
+
+  @Test
+  void clearsBacklogOfIdleShardOnceItIsApplied() throws IOException {
+    startDeferredReplica(Outage.CRASH);
+    TestNode node = cluster.getNode(returningName);
+    awaitCondition().until(node.replica::hasBacklog);
+    var applyPermit = new Semaphore(0);
+    node.shardExecutor.execute(applyPermit::acquireUninterruptibly);
+    try {
+      cluster.crashNode(otherName);
+      cluster.commitValues(1);
+    } finally {
+      applyPermit.release();
+    }
+    cluster.assertNoLoss(returningName);
+    awaitCondition().until(() -> !node.replica.hasBacklog());
+  }
+
+  @Test
+  void leaderIgnoresDeferrableRequestOfEarlierTerm() {
+    AppendEntriesRequest request =
+        AppendEntriesRequest.newBuilder()
+            .setGroupId("g")
+            .setServerId("x:1")
+            .setPeerId("y:1")
+            .setTerm(0)
+            .setPrevLogTerm(0)
+            .setPrevLogIndex(3)
+            .setCommittedIndex(3)
+            .addEntries(EntryMeta.newBuilder().setTerm(0).setType(EntryType.ENTRY_TYPE_NO_OP))
+            .setUnknownFields(
+                UnknownFieldSet.newBuilder()
+                    .mergeVarintField(LeaderStatus.DEFERRABLE_FIELD_NUMBER, 1)
+                    .build())
+            .build();
+
+    var response =
+        new RpcDispatcher(cluster.network.createTransport("x"))
+            .openChannel(0)
+            .sendRequest(leader.name, Lane.REPLICATION, RpcMethod.APPEND_ENTRIES, request, TIMEOUT);
+
+    assertThat(response.join().getSuccess()).isFalse();
+    assertThat(leader.replica.hasBacklog()).isFalse();
   }
 
   private void createBacklog(Outage outage) throws IOException {

@@ -15,7 +15,7 @@ final class ApplyProgress {
   private final NavigableMap<Long, CompletableFuture<Void>> waitersByIndex =
       new ConcurrentSkipListMap<>();
   private volatile long appliedIndex;
-  private volatile boolean hasBacklog;
+  private volatile long backlogEndIndex;
 
   ApplyProgress(long snapshotIndex) {
     appliedIndex = snapshotIndex;
@@ -30,11 +30,12 @@ final class ApplyProgress {
   }
 
   boolean hasBacklog() {
-    return hasBacklog;
+    return appliedIndex < backlogEndIndex;
   }
 
-  void setBacklog(boolean hasBacklog) {
-    this.hasBacklog = hasBacklog;
+  /** Reports a backlog until {@code committedIndex} is applied, which needs no further request. */
+  void recordBacklog(long committedIndex) {
+    backlogEndIndex = committedIndex;
   }
 
   long getAppliedIndex() {

@@ -23,6 +23,7 @@ final class BacklogThrottle {
   private final ApplyProgress applyProgress;
   private final BacklogScheduler.Candidate candidate;
   private final Stopwatch sinceAdmission = Stopwatch.createUnstarted();
+  private volatile boolean isCandidate;
 
   BacklogThrottle(ReplicaContext context, ApplyProgress applyProgress) {
     this.context = context;
@@ -33,10 +34,13 @@ final class BacklogThrottle {
   /** Passes {@code request} to {@code handler}, unless it is refused with an exception. */
   CompletableFuture<AppendEntriesResponse> handleRequest(
       AppendEntriesRequest request, Supplier<CompletableFuture<AppendEntriesResponse>> handler) {
+    if (request.getTerm() < context.log().getTerm()) {
+      return handler.get();
+    }
     // The answer to a request that precedes the snapshot makes the leader skip the backlog.
     if (!BacklogClassifier.isDeferrable(request)
         || request.getPrevLogIndex() < context.log().getSnapshot().getIndex()) {
-      if (applyProgress.hasBacklog() && request.hasData()) {
+      if (isCandidate && request.hasData()) {
         updateAdmission(request);
       }
       return handler.get();
@@ -48,12 +52,12 @@ final class BacklogThrottle {
           .thenApply(
               response -> {
                 if (response.getSuccess()) {
-                  requireAdmission();
+                  requireAdmission(request);
                 }
                 return response;
               });
     }
-    requireAdmission();
+    requireAdmission(request);
     long lastIndex = request.getPrevLogIndex() + request.getEntriesCount();
     return handler
         .get()
@@ -64,8 +68,9 @@ final class BacklogThrottle {
                     .thenApply(_ -> response));
   }
 
-  private synchronized void requireAdmission() {
-    applyProgress.setBacklog(true);
+  private synchronized void requireAdmission(AppendEntriesRequest request) {
+    isCandidate = true;
+    applyProgress.recordBacklog(request.getCommittedIndex());
     checkState(
         context.applyScheduler().requestAdmission(candidate),
         "shard=%s catches up after other shards",
@@ -83,10 +88,11 @@ final class BacklogThrottle {
     long committedIndex = request.getCommittedIndex();
     if (request.getPrevLogIndex() + request.getEntriesCount() < committedIndex
         || context.isBacklog(applyProgress.getAppliedIndex(), committedIndex)) {
+      applyProgress.recordBacklog(committedIndex);
       var _ = context.applyScheduler().requestAdmission(candidate);
       return;
     }
-    applyProgress.setBacklog(false);
+    isCandidate = false;
     context.applyScheduler().removeCandidate(candidate);
     logger.info(
         "shard={} has applied its backlog in {}", context.getShard(), sinceAdmission.toString());

@@ -164,7 +164,6 @@ final class ListenerStateMachine extends StateMachineAdapter {
 
   @Override
   public void onLeaderStart(long term) {
-    applyProgress.setBacklog(false);
     // The library resumes a term after a failed transfer, but proposals were dropped meanwhile.
     if (term == lastLeaderTerm) {
       leadershipTerminator.accept(term);
