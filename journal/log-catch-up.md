@@ -34,8 +34,10 @@ Single runs on the machine of [Performance](../docs/performance.md), at 30,000 c
 | Commit | Outage, payloads | First shard led | All caught up | Stalls | Resident GiB, returned / others | Next takeover |
 |---|---|---|---|---|---|---|
 | After `93cea26`, with a profiler | 25 s, 400 bytes | 17 s | 49 s | Five, all in the returned region | 5.1 / 4.4, 4.9 | 12.3 s, 50 s after the restart |
+| Before `1ee055f` | 10 s, 550 bytes | | 36 s | One | 4.9 / 4.6, 4.5 | 14.0 s |
+| `bdd24f0`, which has other CPU savings too | 10 s, 500 bytes | 9 s | 29 s | One of 1.5 s, on the first shard | | 1.76 s |
 
-Times count from the restart. In that run the senders' log reads took 0.02 cores. **The receiver's CPU is the limit:** it used up to 7.6 of 8 cores, of which
+Times count from the restart. In the first run the senders' log reads took 0.02 cores. **The receiver's CPU is the limit:** it used up to 7.6 of 8 cores, of which
 the compiler took 1.9, apply 1.8, and clients that returned at once 1.6. The run also showed what `1ee055f` then changed:
 
 - A backlog kept 2 MiB in its shard thread's queue. The threads lagged by 200 to 1,200 ms, which stalled the one shard that the server led. The queue now has 16 entries.
@@ -45,3 +47,8 @@ the compiler took 1.9, apply 1.8, and clients that returned at once 1.6. The run
 
 The refusal of those reads first followed a flag that only a later request cleared. A deposed leader's late request could set it on the current leader, which then refused every read.
 It now compares the applied index with a committed one.
+
+## Open
+
+- A second fault during the catch-up has run only in `BacklogTest`. Its takeover lasts until the returned server has received, and mostly applied, the backlog.
+- A short outage still takes half a minute, probably because a cold JVM also replays each shard's own log since its last flush.
