@@ -7,7 +7,7 @@
 | The console took 22 s to show a task with 10,000 steps, and 8.4 s to cancel it. | Paged tables, and payloads loaded when they are expanded | 1.6 s and 0.8 s |
 | A client command used 4.7 s of CPU time. | Only the first compiler tier, and the serial collector | 2.8 s |
 | The same | A class data archive as well | 2.1 s. First rejected, because it needs a writable cache and printed warnings into the output. Adopted later, from 2.3-2.5 s to 1.5 s: the archive is beside the JARs, which a rebuild deletes, and its log is off. |
-| A server uses about 11 s of CPU time to start. | None. Half is the compiler, and the largest other part, TLS set-up, is a tenth. | Huge pages were suspected, but disabling them changed little. |
+| A server uses about 11 s of CPU time to start. | None at first, and [later a cache](start-up.md). Half is the compiler, and the largest other part, TLS set-up, is a tenth. | Huge pages were suspected, but disabling them changed little. |
 | The replay of a 56 MiB history had not finished after 150 s and about 490 elections. The event loop blocked for 2 to 5 s at a time, and workers reconnected. | The history was one frame, and is now sent in fragments. | 2.2 s on 8 cores. The first compiler tier has no AES instructions, which probably aggravated it. |
 | A bulk resolution searched the task once for each key. | One query for each shard, which examines each task once | On 8 cores, 24, 130 and 470 ms for 300, 3,000 and 10,000 effects of one task. The old code was not timed at the larger sizes. |
 | With 56 MiB of replies, `task status` took 8.3 s on 8 cores, against 0.45 s over HTTP. | The text format fetches no payloads unless the task has completed. | 3.6 s on 2 cores, where a cancellation took 4.4 s in the same run |
