@@ -17,7 +17,7 @@ import java.util.Properties;
 
 /** The layout of a data directory, with the exclusive right to use it. */
 final class DataDirectory implements Closeable {
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
   private static final String IDENTITY_FILE_NAME = "identity.properties";
   private static final String LOG_DIRECTORY_NAME = "log";
 

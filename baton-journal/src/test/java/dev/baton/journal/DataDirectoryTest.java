@@ -33,7 +33,7 @@ class DataDirectoryTest {
   void refusesNewerFormat() throws IOException {
     Files.writeString(root.resolve("identity.properties"), "format_version=99\n");
 
-    assertRefusedWithoutChange("zimlo", "a1", 24, "format_version=99, expected 3");
+    assertRefusedWithoutChange("zimlo", "a1", 24, "format_version=99, expected 4");
   }
 
   @Test

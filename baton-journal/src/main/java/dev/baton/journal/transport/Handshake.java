@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps servers whose configurations or formats are incompatible from exchanging requests. */
 final class Handshake {
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
 
   private Handshake() {}
 

@@ -27,7 +27,7 @@ class HandshakeTest {
     return Stream.of(
         arguments(createHello().setClusterName("other"), "cluster_name=other, expected test"),
         arguments(createHello().setShardCount(8), "shard_count=8, expected 4"),
-        arguments(createHello().setFormatVersion(99), "format_version=99, expected 2"),
+        arguments(createHello().setFormatVersion(99), "format_version=99, expected 3"),
         arguments(createHello().setTargetName("b"), "target node=b, expected a"),
         arguments(createHello().setSenderName("x"), "sender node=x"));
   }
