@@ -24,3 +24,11 @@ cores, and some of the starts that clients repeat after a takeover, so it was do
 **Wrong guess: the leader is the place to refuse.** The starts never reached it. A heap histogram showed 17,800 open HTTP/2 streams on one server, and each
 of about 20 sockets held 1 MB of unread input. The client interleaves the bodies of its streams, so none was complete within its timeout of 2 s, and
 each was then sent again. That is why three of the changes are in the HTTP server.
+
+## Workers that fall behind
+
+Only the servers' delays refused starts, so a cluster that its workers limited accepted tasks without bound. Each pong now carries the longer of two delays:
+that of an empty virtual thread, and the age of the oldest load that has not been requested. A probe costs nothing for each call, unlike a timestamp on every resume.
+
+A leader refuses a type's starts while all its candidate workers report over 3 s, which exceeds an ordinary takeover. Without a worker, starts are still accepted.
+Unit tests cover the rule, and it was not measured under load. A takeover whose loads queue for longer also refuses starts.

@@ -98,6 +98,9 @@ samples of a CPU profile, but a wall-clock profile showed that it never idled. T
 - A new worker's first 5,000 loads took 490 to 860 µs each on the task threads, and 310 µs after 4,000 sample replays. Those cost 9 s of CPU, and leave the JDK's socket code cold.
 - Notifications pass the histories in the server's queue, and a session requests 32 MiB of histories instead of 64. Neither was measured alone.
 
+Together, these changes shortened the second takeover from 14.0 to 1.76 s with 500-byte payloads. The server queued at most 5 MB,
+and the pauses had a median of 51 ms and a maximum of 84 ms.
+
 ## Typed tasks
 
 `TripTask` retains 50 KB in 1,530 objects, of which about 1,400 are its own records of the input. 200,000 such tasks need 10 GB.
@@ -114,3 +117,6 @@ The look-ups for sharing cost about what the collector saved, and the table woul
 
 Evicting the tasks with the longest sleeps first was rejected unbuilt. With exponential waits and room for 40% of the tasks, a model gives
 a reload after about 36% of the waits, against 45% for eviction in load order.
+
+**Typed tasks still need a heap that holds them.** With 30,000 tasks in 1,170 MiB, the proportions of two regions at peak, 15% of the calls needed a reload.
+A call cost 350 µs instead of 150, and the collector, which shared two cores, fell back to a full collection three times in 40 s.

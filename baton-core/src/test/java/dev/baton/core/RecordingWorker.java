@@ -19,6 +19,7 @@ final class RecordingWorker implements WorkerSession {
 
   final List<TaskNotification> notifications = new ArrayList<>();
   final List<TaskHistory> histories = new ArrayList<>();
+  long queueingDelayMillis;
   private final Map<String, ExecutionId> executions = new HashMap<>();
   private final Hello hello;
 
@@ -38,6 +39,11 @@ final class RecordingWorker implements WorkerSession {
   @Override
   public Hello getHello() {
     return hello;
+  }
+
+  @Override
+  public long getQueueingDelayMillis() {
+    return queueingDelayMillis;
   }
 
   @Override

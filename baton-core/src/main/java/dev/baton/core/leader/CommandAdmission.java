@@ -6,17 +6,22 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.baton.core.apply.CommandResults;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
+import dev.baton.protocol.TaskSpecification;
+import dev.baton.protocol.TaskType;
 import org.jspecify.annotations.Nullable;
 
-/** Refuses commands while a leader's log is overloaded. */
+/** Refuses commands while a leader's log or workers are overloaded. */
 record CommandAdmission(LeaderContext context, StartAdmission starts) {
   /** Starts are refused first, so that running tasks keep the log's capacity. */
   private static final long MAX_QUEUED_BYTES_FOR_STARTS = 8 << 20;
 
   private static final long MAX_QUEUED_BYTES = 32 << 20;
 
+  /** Longer than the backlog of an ordinary takeover. */
+  private static final long MAX_WORKER_DELAY_MILLIS = 3_000;
+
   /** Returns null if {@code command} is admitted. A start then counts toward the rate limit. */
-  @Nullable CommandResult findRefusal(Command command) {
+  @Nullable CommandResult findRefusal(Command command, WorkerDirectory workers) {
     int shard = context.settings().shard();
     long queuedBytes = context.proposals().getQueuedBytes();
     if (queuedBytes > (command.hasStartTask() ? MAX_QUEUED_BYTES_FOR_STARTS : MAX_QUEUED_BYTES)) {
@@ -25,6 +30,22 @@ record CommandAdmission(LeaderContext context, StartAdmission starts) {
           "The journal of shard=%d has queued_bytes=%d.",
           shard,
           queuedBytes);
+    }
+    if (command.hasStartTask()) {
+      TaskSpecification task = command.getStartTask().getSpecification();
+      long workerDelayMillis =
+          workers.findQueueingDelayMillis(
+              TaskType.newBuilder()
+                  .setName(task.getType())
+                  .setVersion(task.getTypeVersion())
+                  .build());
+      if (workerDelayMillis > MAX_WORKER_DELAY_MILLIS) {
+        return CommandResults.buildRejection(
+            RESULT_CODE_OVERLOADED,
+            "The workers of shard=%d delay tasks of this type by %d ms.",
+            shard,
+            workerDelayMillis);
+      }
     }
     long delayNanos = context.proposals().getQueueingDelayNanos();
     if (command.hasStartTask() && !starts.tryAdmitStart(delayNanos, context.clock().getMillis())) {

@@ -55,6 +55,10 @@ final class GroupAssigner {
     isReviewNeeded = true;
   }
 
+  WorkerDirectory getWorkers() {
+    return workers;
+  }
+
   void requestOwner(OwnershipGroup group) {
     isReviewNeeded |= owners.findAssignment(group) == null;
   }

@@ -135,11 +135,12 @@ public final class ShardLeader implements ApplyObserver {
       callback.accept(NOT_LEADER);
       return;
     }
-    CommandResult refusal = admission.findRefusal(command);
+    Command versioned = command.hasStartTask() ? assigner.selectVersion(command) : command;
+    CommandResult refusal = admission.findRefusal(versioned, assigner.getWorkers());
     if (refusal != null) {
       callback.accept(refusal);
     } else if (command.hasStartTask()) {
-      proposals.addCommand(assigner.selectVersion(command), callback);
+      proposals.addCommand(versioned, callback);
     } else if (command.hasResolveEffect()) {
       dispatcher.proposeResolution(command, callback);
     } else if (changesVersion) {

@@ -19,6 +19,14 @@ public record WorkerDirectory(String localRegion, List<WorkerSession> sessions) 
     return local.isEmpty() ? offering : local;
   }
 
+  /** Returns the least queueing delay of the type's candidates, or 0 if it has none. */
+  long findQueueingDelayMillis(TaskType type) {
+    return findCandidates(type).stream()
+        .mapToLong(WorkerSession::getQueueingDelayMillis)
+        .min()
+        .orElse(0);
+  }
+
   /** Returns 0 if no worker offers the type. */
   int findHighestVersion(String typeName) {
     int version = 0;

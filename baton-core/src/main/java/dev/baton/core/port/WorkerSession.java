@@ -7,9 +7,14 @@ import dev.baton.protocol.ServerMessage;
 public interface WorkerSession {
   Hello getHello();
 
+  /** Returns the delay that the worker reported with its last pong. */
+  default long getQueueingDelayMillis() {
+    return 0;
+  }
+
   /**
-   * Queues {@code message} without blocking, from any thread. Messages arrive in order, and if one
-   * is lost the session ends.
+   * Queues {@code message} without blocking, from any thread. Messages other than histories arrive
+   * in order, and if one is lost the session ends.
    */
   void sendMessage(ServerMessage message);
 }

@@ -28,8 +28,12 @@ final class Outbox {
   }
 
   /** Replaces any unsent pong. It precedes the queued messages. */
-  void setPong(long ping) {
-    pong.set(WorkerMessage.newBuilder().setPong(ping).build());
+  void setPong(long ping, Duration queueingDelay) {
+    pong.set(
+        WorkerMessage.newBuilder()
+            .setPong(ping)
+            .setQueueingDelayMillis(queueingDelay.toMillis())
+            .build());
     wakeWriter();
   }
 

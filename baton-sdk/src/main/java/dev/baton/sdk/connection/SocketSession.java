@@ -93,7 +93,8 @@ final class SocketSession implements WebSocket.Listener, AutoCloseable {
 
   private void handleMessage(ServerMessage message) {
     switch (message.getKindCase()) {
-      case PING -> outbox.setPong(message.getPing());
+      case PING ->
+          outbox.setPong(message.getPing(), runtimeSession.measureQueueingDelay(System.nanoTime()));
       case WELCOME -> {
         welcomeListener.accept(message.getWelcome());
         receivedAtNanos = System.nanoTime();

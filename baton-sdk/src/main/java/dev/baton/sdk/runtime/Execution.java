@@ -57,7 +57,7 @@ final class Execution {
   private @Nullable Runnable continuation;
   private volatile @Nullable BooleanSupplier resumeCondition;
   private volatile boolean ended;
-  private volatile long idleSinceNanos;
+  private volatile long idleSinceNanos = System.nanoTime();
   private long retainedBytes;
   private int unwindCount;
 

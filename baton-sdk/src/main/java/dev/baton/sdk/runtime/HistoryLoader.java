@@ -46,6 +46,12 @@ final class HistoryLoader {
     return requestedExecutions.remove(id);
   }
 
+  synchronized long getQueueingDelayNanos(long nowNanos) {
+    return waitingExecutions.isEmpty()
+        ? 0
+        : nowNanos - waitingExecutions.element().getIdleSinceNanos();
+  }
+
   synchronized void finishLoad(Execution execution) {
     activeBytes -= getLoadBytes(execution);
     sendRequests();

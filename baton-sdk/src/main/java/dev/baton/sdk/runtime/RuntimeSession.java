@@ -9,6 +9,7 @@ import dev.baton.protocol.TaskNotification;
 import dev.baton.protocol.TaskSpecification;
 import dev.baton.protocol.WorkerMessage;
 import dev.baton.protocol.plan.CompactHistories;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
@@ -25,6 +26,8 @@ public final class RuntimeSession implements AutoCloseable {
   private final ExecutionCache cache;
   private final Consumer<WorkerMessage> sender;
   private final HistoryLoader loader;
+  private final RunQueueProbe runQueue =
+      new RunQueueProbe(Thread::startVirtualThread, System::nanoTime);
   private boolean closed;
 
   RuntimeSession(TaskRuntime runtime, ExecutionCache cache, Consumer<WorkerMessage> sender) {
@@ -51,6 +54,12 @@ public final class RuntimeSession implements AutoCloseable {
   public synchronized void close() {
     closed = true;
     cache.discardExecutions(ownership -> ownership.session().equals(this));
+  }
+
+  /** Returns how long tasks wait for a carrier thread or for room in the window of loads. */
+  public Duration measureQueueingDelay(long nowNanos) {
+    return Duration.ofNanos(
+        Math.max(runQueue.measureDelayNanos(), loader.getQueueingDelayNanos(nowNanos)));
   }
 
   HistoryLoader getLoader() {

@@ -51,6 +51,7 @@ final class WorkerConnection implements WorkerSession {
   private final SessionLease lease = new SessionLease(System.nanoTime());
   private volatile @Nullable Hello hello;
   private volatile boolean closed;
+  private volatile long queueingDelayMillis;
   private boolean draining;
   private long timerId;
   private int windowBytes;
@@ -76,6 +77,11 @@ final class WorkerConnection implements WorkerSession {
   @Override
   public Hello getHello() {
     return requireNonNull(hello);
+  }
+
+  @Override
+  public long getQueueingDelayMillis() {
+    return queueingDelayMillis;
   }
 
   @Override
@@ -150,7 +156,10 @@ final class WorkerConnection implements WorkerSession {
     checkArgument(message.hasHello() == (hello == null), "Hello must be sent once, and first");
     switch (message.getKindCase()) {
       case HELLO -> handleHello(message.getHello());
-      case PONG -> lease.recordPong(message.getPong(), System.nanoTime());
+      case PONG -> {
+        lease.recordPong(message.getPong(), System.nanoTime());
+        queueingDelayMillis = message.getQueueingDelayMillis();
+      }
       case UPDATE -> submitToShard(message.getUpdate().getExecution(), message);
       case LOAD -> submitToShard(message.getLoad(), message);
       case ISOLATED_LOAD -> submitToShard(message.getIsolatedLoad(), message);
