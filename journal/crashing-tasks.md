@@ -18,6 +18,10 @@ suspend a correct task whenever another task crashes the worker at that moment.
 **Result.** One run on three regions with one worker each, restarted on exit, on 2 shared cores: one task among 201 called
 `Runtime.halt`. It crashed four workers and was suspended 11.6 s after the first crash. The other 200 completed.
 
+**Too many suspects.** The limit on loads later became 32 MiB, or up to 2,048 loads. At peak, two typed workers lost their leases to full collections of over 2 s.
+Some tasks were then still idle after 21 s, when the run ended, and one load at a time answered ever older notifications. Across regions, 2,048 suspects would take two minutes.
+If a lost worker leaves more than eight loads of a shard unanswered, each is now excused once. A crashing task among them costs one more crash, and that many suspects are possible only after it.
+
 **Limits.** The evidence is local to a leader's term. A steady supply of new crashing tasks keeps crashing workers, and can
 get a correct task suspended, which a retry undoes.
 

@@ -9,6 +9,7 @@ import dev.baton.protocol.CrashEvidence;
 import dev.baton.protocol.WorkerMessage;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -22,8 +23,12 @@ class CrashEvidenceTest extends ShardFixture {
   }
 
   private CrashEvidence loadTask() {
+    return loadTask(TASK_ID);
+  }
+
+  private CrashEvidence loadTask(String taskId) {
     shard.handleWorkerMessage(
-        worker, WorkerMessage.newBuilder().setLoad(worker.getExecution(TASK_ID)).build());
+        worker, WorkerMessage.newBuilder().setLoad(worker.getExecution(taskId)).build());
     return worker.histories.getLast().getCrashEvidence();
   }
 
@@ -68,6 +73,20 @@ class CrashEvidenceTest extends ShardFixture {
       assertThat(loadTask()).isEqualTo(CRASH_EVIDENCE_SUSPECTED);
       assertThat(loadTaskInIsolation()).isEqualTo(CRASH_EVIDENCE_NONE);
     }
+  }
+
+  @Test
+  void suspectsOneOfManyUnansweredTasksOnlyAfterTheSecondCrash() {
+    List<String> otherIds = IntStream.range(0, 20).mapToObj(index -> "other-" + index).toList();
+    otherIds.forEach(this::startTask);
+    otherIds.forEach(this::loadTask);
+
+    crashWorker();
+    assertThat(loadTask()).isEqualTo(CRASH_EVIDENCE_NONE);
+    otherIds.forEach(this::loadTask);
+    crashWorker();
+
+    assertThat(loadTask()).isEqualTo(CRASH_EVIDENCE_SUSPECTED);
   }
 
   @Test

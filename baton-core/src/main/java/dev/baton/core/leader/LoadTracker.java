@@ -1,10 +1,12 @@
 package dev.baton.core.leader;
 
+import com.google.common.collect.Maps;
 import dev.baton.core.port.WorkerSession;
 import dev.baton.core.state.Task;
 import dev.baton.protocol.CrashEvidence;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -17,10 +19,17 @@ final class LoadTracker {
   /** One crash in isolation may still be a coincidence. */
   private static final int CONFIRMING_CRASH_COUNT = 2;
 
+  /**
+   * Suspects run one at a time. A worker that is lost during a takeover leaves thousands of loads
+   * unanswered, which would then take minutes. Above this count in a shard, a task is excused once.
+   */
+  private static final int MAX_NEW_SUSPECT_COUNT = 8;
+
   private record UnansweredLoad(
       String workerName, boolean isIsolated, boolean isSuspected, Set<String> lostWorkerNames) {}
 
   private final Map<Task, UnansweredLoad> loads = new HashMap<>();
+  private final Set<Task> excusedTasks = new HashSet<>();
   private Set<String> liveWorkerNames = Set.of();
 
   void setWorkers(WorkerDirectory workers) {
@@ -28,6 +37,20 @@ final class LoadTracker {
         workers.sessions().stream()
             .map(session -> session.getHello().getWorkerName())
             .collect(Collectors.toSet());
+    Set<Task> newSuspects =
+        Maps.filterEntries(
+                loads,
+                entry ->
+                    !entry.getValue().isSuspected()
+                        && !excusedTasks.contains(entry.getKey())
+                        && !liveWorkerNames.contains(entry.getValue().workerName()))
+            .keySet();
+    if (newSuspects.size() > MAX_NEW_SUSPECT_COUNT) {
+      for (Task task : List.copyOf(newSuspects)) {
+        loads.remove(task);
+        excusedTasks.add(task);
+      }
+    }
   }
 
   CrashEvidence recordLoad(Task task, WorkerSession session, boolean isIsolated) {
@@ -57,6 +80,7 @@ final class LoadTracker {
   }
 
   void removeTask(Task task) {
+    excusedTasks.remove(task);
     loads.remove(task);
   }
 }
