@@ -40,3 +40,21 @@ Lowering the priority of RocksDB's compaction threads was rejected untested: the
 
 **What remains is capacity.** Two regions run at 6.5 to 7.5 of their 8 cores, so a second fault, a catch-up or a slow host turns a takeover of 2 s into tens of seconds.
 The profile is flat: no function has 5%, and apply is bound by cache misses. A worker that falls behind also causes no refusal of starts, because only the servers' own delays do.
+
+## The second fault
+
+That conclusion was wrong for a region that had just restarted. Temporary counters for each stage of a call, printed every second, showed its commits at 150 ms and
+half a core idle, while notifications waited 1 to 3 s behind 30 to 55 MB of histories. The worker's one socket thread parsed every event, and the socket's receive queue was full.
+
+One run each, with 400 to 550 bytes and `retention: 15s`. The second fault follows the restart by 40 or 50 s.
+
+| Build, each with the changes above it | First fault s | Last stall after the restart ends s | Second fault s |
+|---|---|---|---|
+| `e304927`, with a profiler | 94, overloaded | | |
+| [Waiting plans without threads](worker-cost.md), and [catch-up by shard](log-catch-up.md) | 2.21 | 22.6 | 14.0 |
+| Smaller loads that notifications overtake, a worker warm-up, shorter apply queues, the [AOT cache](start-up.md) | 1.82 | 12.9 | 1.76 |
+| The first shard waits until the shard threads respond; a worker's pause goal of 50 ms | 1.40 | No stall | 6.13 |
+
+In the last run the pause goal shrank the young generation to 80 MB, and the worker was paused for a third to a half of the takeover. The next run compared settings side by side.
+The host was oversubscribed, so all its takeovers were long, but a fixed minimum of 512 MB cut the paused share from 13–20% to 7–16%. Three collector threads instead of eight
+lengthened the pauses. The default is now a minimum of 30% of the heap, which also suits small heaps.
