@@ -2,7 +2,7 @@
 
 **Problem.** The tests and the history checker share their authors' assumptions. The audit compared the product with P1 to P7 and the
 documented API, using a client, providers and a checker that share no code with the repository and are not kept in it. It covers the
-commits `eab64b8` to `c71ec5f`. A [second](#second-audit) and a [third audit](#third-audit) cover later changes.
+commits `eab64b8` to `c71ec5f`. A [second](#second-audit), a [third](#third-audit) and a [fourth audit](#fourth-audit) cover later changes.
 
 ## Findings
 
@@ -126,7 +126,7 @@ Each ran on two cores at `7052516`.
 
 It covers `fe6a76f` to `0f1d208`, and was done by a model that wrote none of the product's code. The same nine runs were made at three commits, with fixes between them.
 None had a duplicate effect, a lost write or a read that went back. Two runs failed at each of the first two commits.
-**At `0f1d208` no run violated a promise, and one failed on [throughput](#open-defect).**
+**At `0f1d208` no run violated a promise, and one failed on [throughput](#the-leader-that-stopped-sending).**
 
 ### Findings
 
@@ -201,12 +201,15 @@ One server then leads every shard and sends every checkpoint. A witness protects
 - **A live server's call could be listed briefly.** Region c handed a shard to b with a call open, and b crashed 0.2 s after the reply. The next leader expired all inherited permits, including those of c.
   The right outcome was visible 0.8 s after the call was seen as unresolved, without an operator.
 
-### Open defect
+### The leader that stopped sending
 
-**An overloaded leader can stop sending calls altogether.** In the last run of `witness-under-load`, region a led all 24 shards on three cores, a minute after its own restart, while c was a witness and b was isolated.
+**An overloaded leader stopped sending calls altogether.** In the last run of `witness-under-load`, region a led all 24 shards on three cores, a minute after its own restart, while c was a witness and b was isolated.
 Providers completed no call for about 20 s, although a kept its terms and tasks kept finishing. Calls resumed 6 s after b returned.
-The likely cause is unconfirmed: the send lease counts 600 ms from an entry's proposal, so it is never valid while commits take longer than that.
+The inferred cause is the send lease, which counted 600 ms from an entry's proposal and so was never valid while commits took longer.
 The run was already slower before any fault, with 61 s of preload and warm-up against 49 and 51 s. One run does not show whether `0f1d208` contributed.
+
+`859ea6a` [lengthens the lease](send-lease.md). At `bad5d15` the unchanged scenario passed with 5,849 calls/s, and no two seconds had under 3,100 calls/s.
+The server had also become cheaper, so the [runs with slow commits](#slow-commits) are the direct evidence for the fix.
 
 Not run: membership changes and peak load.
 
@@ -217,3 +220,109 @@ Not run: membership changes and peak load.
 | `4c85d6b` | Idle time is judged at the step that was next when the final read was sent | As strict. The limit is unchanged, and a late call still fails. |
 | `a4bdeb7` | A drawn provider cut moves to a region that leads shards, instead of waiting. With seed 3 it had overlapped another region's cut, and failed with a takeover of 11.4 s. | The scenario specifies one fault at a time, so the test was wrong. **Less coverage:** no scenario had that overlap, and its 11.4 s were not explained. [A scenario and an explanation followed](leader-balancing.md#overlapping-provider-cuts). |
 | `f485f15` | Only refusals after the warm-up satisfy `overload_refused` | Stricter. |
+
+## Fourth audit
+
+It covers `e304927` to `bad5d15`, and was done by a model that wrote none of the product's code. **Each of ten runs was made once at `bad5d15`, and all passed.**
+
+### Findings
+
+None loses data or gives a wrong answer.
+
+| Defect | Found by | Outcome |
+|---|---|---|
+| One late request from a deposed leader marked the current leader as having a backlog, so it refused consistent reads indefinitely. | Reading, then a test | Fixed in `22d7075` |
+| A backlog ended only with a later request, and not when it was applied. | Reading, then a test | Fixed in `22d7075` |
+| A backlog that ends with a configuration entry still lasts until the next entry. | Reading, then a temporary test | Left. An idle leader proposes an entry every 2 s, and other replicas answer meanwhile. |
+| The format versions were unchanged, although an older server ignores an extended send lease and computes a history's size differently. | Reading | Fixed in `52603f7` |
+| `47608b5` excuses a lost worker's loads only once. A second loss in the same takeover makes them all run one at a time. | Reading | **Open.** P6 excludes it. |
+| While every server's log sync took 600 ms, shards that were handed over had no leader until the syncs were fast again, up to 6 s later. The likely cause is that an election needs successive syncs within the candidate's timeout of 800 ms. | The logs of both recorded runs | **Open.** Shards that kept their leader continued. |
+
+Reading found no defect in the send lease across successive leaders, restarts, snapshots and witnesses, in log retention and the pipelined copy, in plans without threads,
+compact histories and the order of a session's messages, in the AOT cache, or in the new rules for handovers and refusals. Not read: most changes to the CLI, and the new unit tests.
+
+### Recorded runs
+
+The third audit's client, providers and checker ran with new seeds and fault orders, on four cores at three starts a second.
+
+| Seed | Shards | Faults | Tasks | Requests | Provider calls | Further calls around slow commits | Plans of 600 KB | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 9211 | 12 | 29 | 776 | 20,778 | 5,599 | 18,445 | 60 | 0 |
+| 9212 | 6 | 29 | 687 | 19,745 | 5,073 | 27,665 | 672 | 0 |
+
+**References.** 477 steps and 628 compensations took values from earlier replies or signals, 294 and 367 of them under a later epoch than their task's first step.
+Every body equalled the checker's own serialization, byte for byte. A quarter of the plans wrote the reference fields with a JSON escape.
+Another quarter had no reference, so their loads omit replies, and 201 of those continued under a new epoch. The checker caught all four edits of a record: three changed bodies and a repeated call.
+
+**A second fault during catch-up.** One server missed about 17 MB in each shard. Another failed when the first had received 15 to 24% of that.
+
+| First fault | Second fault | Time until 40 new starts were acknowledged |
+|---|---|---|
+| Kill | Disk loss | 3.6 s |
+| Kill | Isolation | 3.5 s |
+| Isolation | Pause | 3.8 s |
+| Reboot, so the log is copied before the join | Kill | 5.0 s |
+
+### Slow commits
+
+A preloaded library added 600 ms to every log sync for 13 s. A provider withheld its replies until the gateway's connections were full, so that calls with permits queued.
+A leader was then isolated, or paused for 0.9 s and resumed in isolation. At that moment the syncs became fast, and the provider began to free connections.
+
+| Fault | Mean commit | The leader's calls before the fault | Longest gap, limit 5 s | Its last call after the fault | Stale or duplicate calls |
+|---|---|---|---|---|---|
+| Isolation | 2.8 s | 919 | 4.9 s | 1.4 s | 0 |
+| Isolation | 1.7 s | 691 | 2.6 s | 1.0 s | 0 |
+| Isolation | 1.6 s | 1,532 | 3.1 s | 1.2 s | 0 |
+| Pause | 2.6 s | 717 | 2.5 s | 1.0 s | 0 |
+| Pause | 1.4 s | 1,237 | 1.9 s | 1.1 s | 0 |
+
+After the isolations, the first new epoch was visible at 2.5 to 4.2 s. In a rehearsal, a build whose new leader ignores the extension showed it at 1.0 s, and the checker reported four stale calls.
+The pauses are weaker evidence: their late calls belonged to tasks whose epochs were not polled, and were compared only with later calls.
+
+The rehearsals changed the test in three ways. The delay was 900 ms in one, where commits took 3.8 s and the first call after a sleep came at 9.3 s.
+The gap now counts all of the leader's calls. The checker now accepts a 429 from an isolated region, as P5 does.
+
+### Scenarios
+
+All but `witness-under-load` have new seeds, and new times or orders of their faults.
+
+| Scenario | Seed | Longest takeover |
+|---|---|---|
+| `stale-workers` | 9204 | 2.1 s |
+| `secure-typed-tasks` | 9207 | 2.7 s |
+| `successive-witnesses` | 9205 | 3.6 s |
+| `random-mix` | 9206 | 4.9 s |
+| `witness-power-loss` | 9202 | 11.3 s |
+| `repeated-power-loss` | 9203 | 12.5 s |
+| `witness-under-load`: 1.2 million calls | 9101 | 16.3 s |
+| `loss-during-catch-up`: 4,500 calls/s, 0.7 million calls | 9208 | 4.9 s |
+
+In `loss-during-catch-up`, 17 of the returned server's 24 shards still had a backlog when the second region was isolated.
+The harness warned of its own lag in `secure-typed-tasks` and `repeated-power-loss`.
+
+### Coverage
+
+| Promise | Where | Checked by |
+|---|---|---|
+| P1 to P7 | `promises.md` | All runs; P7 in those with an old or empty disk |
+| Repeated requests, signal order, event streams, listings, outcomes and conflicts | `http-api.md` | The recorded runs |
+| Exact payloads, references, step order, cancellation, compensations and their retries | `plans.md`, `sdk.md` | The recorded runs |
+| Resends and status queries for each kind of provider | `providers.md` | All runs |
+| A witness protects data, and a replica that the quorum needs does not wait | `storage.md` | The recorded runs and four scenarios |
+| The send lease | `architecture.md` | Slow commits |
+
+Not covered: membership changes, clock errors, corrupt and full disks, provider cuts, peak load, and the figures for performance and disk use, for which the project has other scenarios.
+Nor were these: roles and size limits, reloading, rate limits, OAuth2 and plug-ins, provider pauses, termination, query and local steps, `id_retention`, deployments of new code,
+tasks that spin or crash, a damaged AOT cache, the CLI and the console.
+
+### Changes to fault tests
+
+No limit, workload, seed or checker rule was loosened.
+
+| Change | Verdict |
+|---|---|
+| Servers and workers start from the AOT cache, and plan workers get `worker.jvm.options` | As strict, because `bin/baton` does the same. Restart times now assume that the cache was created. |
+| `52603f7` replaces the data fixture | The old format was never released, and is now refused. |
+| New scenarios, and more assertions in `HistoryLoadTest` and `ConnectionFailureTest` | Stricter. `overlapping-provider-cuts` restores the overlap that `a4bdeb7` removed. |
+
+The harness permits a listing only if the provider replied less than 1 s before the fault. A server that needs longer to replicate a reply loses it in a crash, so a correct listing can fail that rule under overload.
