@@ -141,9 +141,58 @@ The host took 1.3 to 2.9 cores during the first isolation.
 Six alternating runs of `peak-takeover`, at `48967e9` and `a4bdeb7`, all reached a timeout of 360 s before their reports. The machine's cores
 waited 1,530 to 3,117 s a run for the host, and both commits completed only about 15,000 calls/s.
 
+## The baseline at 10,000 calls/s
+
+`bin/baton fault-test benchmarks/scenarios/crash.yaml --rate 10000 --region a`, then `b` and `c`, alternately at both commits, with
+1,000-byte payloads and 30 s tasks. All six passed without a violation. Figures separated by semicolons are from the 5 s before the crash,
+from two regions, and from after the return. Only the first run's harness lagged for over 1% of the time.
+
+| Commit | Crash | Takeover s: crash, return | Resolution s | Call delay p50/p99 ms | With takeovers | Start p99 ms | Starts in 15 s | CPU µs | CPU µs, whole run | Servers MiB | Workers MiB | Steal s |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| `48967e9` | a | 1.21, 11.45 | 12.2 | 59/140; 76/179; 74/346 | 76/406 | 180; 2,243; 568 | 99.706% | 1,103; 799; 1,312 | 1,113 | 5,056, 3,585, 3,123 | 1,025, 1,303, 1,264 | 3 |
+| `bad5d15` | a | 1.89, 0 | 16.1 | 56/122; 74/155; 71/152 | 72/157 | 164; 2,224; 1,412 | 100% | 807; 622; 1,000 | 847 | 2,658, 2,794, 2,813 | 948, 1,679, 1,689 | 1 |
+| `48967e9` | b | 1.83, 0 | 18.9 | 57/123; 95/195; 75/439 | 89/331 | 163; 2,193; 631 | 100% | 984; 662; 1,069 | 917 | 2,930, 3,302, 2,887 | 1,317, 463, 1,323 | 1 |
+| `bad5d15` | b | 1.38, 0 | 17.4 | 56/116; 94/192; 75/186 | 89/191 | 166; 2,189; 881 | 100% | 774; 598; 1,088 | 871 | 2,771, 2,699, 2,859 | 1,678, 1,050, 1,683 | 2 |
+| `48967e9` | c | 1.51, 0 | 16.3 | 59/120; 54/158; 55/487 | 55/373 | 180; 2,103; 693 | 99.889% | 1,166; 676; 1,108 | 954 | 2,894, 2,929, 3,617 | 1,315, 1,321, 685 | 21 |
+| `bad5d15` | c | 1.46, 0 | 13.9 | 56/116; 54/166; 56/119 | 55/160 | 177; 2,105; 215 | 100% | 834; 636; 1,119 | 904 | 2,767, 2,846, 2,671 | 1,681, 1,681, 1,041 | 7 |
+
+The takeover after a crash is unchanged. The medians of the call delay's p99 with takeovers fell from 373 to 160 ms, and of the whole run's CPU
+from 954 to 871 µs. A worker is larger, and the starts' p99 after the return is worse in two of three runs.
+
+## The peak at `bad5d15`
+
+Single runs with 1,000-byte payloads. None violated P1 to P5 or stalled before its first fault. Latency and CPU pairs are from before that fault
+and from after its takeover. Lag is the share of the time in which the harness's clients and providers lagged, so every report warned of imprecise latencies.
+
+| Scenario | Result | Takeover s (stalls, first ends) | Resolution s (calls) | Call delay p50/p99 ms | Starts in 15 s | Start p99 ms | CPU µs | Servers MiB | Workers MiB | Lag % | Steal s |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| `peak-one-way-cut` | Passed | 6.84 (5, 2.15) | 37.6 (11,087) | 74/241; 146/664 | 100% | 234; 866 | 540; 485 | 5,566, 5,624, 5,140 | 2,564, 2,936, 3,567 | 4.8, 8.8 | 254 |
+| `peak-link-cut` | Passed | 0 | 40.5 (18,934) | 78/192; 96/259 | 100% | 231; 433 | 562; 549 | 5,144, 4,981, 4,845 | 2,554, 2,602, 2,457 | 0.3, 7.1 | 308 |
+| `peak-secure` | Passed | 6.65 (2, 2.09) | 18.3 (10,566) | 88/235; 123/653 | 99.979% | 304; 2,437 | 595; 424 | 5,516, 6,122, 5,236 | 2,418, 3,011, 2,678 | 3.4, 9.9 | 155 |
+| `peak-backlog` | Passed | 5.56 (1) | 72.6 (29,106) | 122/470; 90/283 | 100% | 548; 2,324 | 543; 415 | 5,480, 6,267, 5,601 | 2,204, 4,325, 4,122 | 3.1, 7.6 | 1 |
+| `peak-typed-tasks` | Failed: 27,977 calls/s | 9.67 (7, 3.09) | 19.6 (9,904) | 99/459; 131/519 | 100% | 489; 2,363 | 650; 479 | 6,473, 8,916, 5,530 | 7,180, 8,144, 8,142 | 0.4, 4.8 | 2 |
+| `peak-storm` | Passed | 10.11 (1) | 19.5 (10,165) | 82/355; 84/244 | 99.999% | 411; 2,253 | 475; 366 | 3,748, 6,757, 6,207 | 1,643, 2,087, 2,262 | 4.8, 4.8 | 0 |
+| `peak-short-overload` | Passed | Surge 71.1 (33, 31.9), its end 0 | | 77/190; 98/496 | 94.5% | 247; 517 | 482; 456 | 6,926, 6,430, 5,732 | 2,231, 2,233, 2,245 | 0.2, 8.1 | 5 |
+| `zimlo`, contended host | Failed: 20,090 calls/s, 29 final reads missing | Crash 119 (6, 22.3), return 135 (48), isolation 18.5 (5) | 20.7 (9,950); one of 6,409 unresolved | 86/323; 120/557 | 52.4% | 345; 438 | 600; 766 | 14,373, 14,461, 14,461 | 2,948, 3,524, 3,233 | 46.4, 14.1 | 2,377 |
+| `zimlo`, `retention: 15s` | Failed: 27,560 calls/s, **22 violations of P6** | Crash 1.72 (1), return 131 (31), isolation 11.4 (1) | 19.8 (9,618); 17.9 (9,327) | 78/337; 109/550 | 89.1% | 384; 2,540 | 548; 451 | 7,468, 6,131, 6,872 | 2,888, 3,681, 3,770 | 2.0, 6.7 | 379 |
+
+- **The return still stalls tasks.** The last row is the run of `docs/zimlo.svg`. Its longest stalls, of 11 and 23 s, coincide with mean disk
+  writes of 13 and 31 ms, against under 1 ms before the return. The host took up to 2.5 cores during the return. Free disk space fell to 11 GiB.
+- **The 22 violations** are calls that were listed although no fault had exposed them: 14 with `gateway_unreachable` and 8 whose reason is reported as `unknown`.
+  Region b sent 21. The three examples were listed at 164 s, in the 11 s stall. The logs were not kept, so the cause is not established.
+- **A server that lacks CPU grows to 14 GiB.** The contended run lost 4 to 11 cores from the crash on. Its second figures are from after the isolation.
+- In the one-way cut, `peak-secure` and `peak-typed-tasks`, region b sent at least 90% of the late calls in every stall after the first.
+- `peak-backlog` made 463 of 500 allowed queries a second, without a 429. `peak-storm` resumed 130,125 tasks in 10.1 s.
+- In `peak-short-overload`, refusals began after 26 s, and the sampled rate was then 35,000 to 53,000 calls/s. It refused 70,181 requests and no task changed its owner.
+  The longest stall was 1.9 s with 2,234 overdue tasks, and the longest call delay 2.2 s. Its second figures are from after the surge.
+
+Six attempts have no report. Three were stopped in the preload and one before the build, at 7% to 40% of steal time. An unchanged `zimlo` was stopped
+at 210 s, with 5 stolen cores and 4.8 GiB of free disk space. `peak-empty-disk` reached the machine's time limit during its final reads.
+`peak-successive-faults` and `peak-two-regions` were not run at this commit.
+
 ## Open
 
 - Typed tasks saturated the survivors at 7.7 cores, and their workers paused for 1.3 to 1.4 s of the first 6 s.
-- A worker's collections pause it for up to 190 ms even without a fault, and it exceeds its 4 GiB target in every run.
+- A worker's collections pause it for up to 190 ms even without a fault, and it exceeded its 4 GiB target in every full-size run before `bad5d15`.
 - `zimlo` nearly filled the 79 GiB disk at `9ab6497`, which may explain its late starts. At `5888247` it used about 2 GiB more and failed
   with a full disk 74 s after the restart, without a report. The restarted region had led no shard by then.
