@@ -74,3 +74,9 @@ At `1bc08d5`, with a timeout of 230 s, every run gave a report. Baton now acknow
 did not improve**: 844 against 866 µs at 10,000 calls/s, and 599 against 548 µs at 30,000, on another machine. The ratio to Restate is 51%.
 
 Restate stalled for 7 s at 10,000 calls/s, which it had sustained before. Host contention may be the cause, so the summary keeps its better run.
+
+## Fifth measurement
+
+One run each at 10,000 calls/s, one after the other on one machine: 976 µs a call for `bad5d15` and 1,615 µs for Restate, a ratio of 60%. The cores waited 44 and 8 s for the host.
+On another machine the same commit needed 774 to 834 µs. At this load a server uses 2.8 cores, against 4 to 5 at three times the load, so most of its cost is for wake-ups and small
+log entries. A longer batching interval would trade call delay for that CPU, and was not tried here.
