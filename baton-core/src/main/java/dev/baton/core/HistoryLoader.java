@@ -9,7 +9,6 @@ import dev.baton.core.state.ShardState;
 import dev.baton.core.state.Task;
 import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.TaskHistory;
-import dev.baton.protocol.TaskType;
 import dev.baton.protocol.plan.CompactHistories;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -49,14 +48,7 @@ final class HistoryLoader {
     history.setTypeVersion(task.getProgress().getTypeVersion());
     var reader = new HistoryReader(state.getStore(), task);
     boolean isCompactPlan =
-        session
-            .getHello()
-            .getCompactPlanTypesList()
-            .contains(
-                TaskType.newBuilder()
-                    .setName(task.getHeader().getType())
-                    .setVersion(history.getTypeVersion())
-                    .build());
+        session.getHello().getCompactPlanTypesList().contains(task.getGroup().getType());
     waitingLoads.add(
         () -> {
           try {

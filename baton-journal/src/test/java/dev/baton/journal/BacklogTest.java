@@ -122,9 +122,7 @@ class BacklogTest extends ClusterTestBase {
   void receivesBacklogNoFasterThanItIsApplied() throws IOException {
     startDeferredReplica(Outage.CRASH);
     TestNode node = cluster.getNode(returningName);
-    awaitCondition().until(node.replica::hasBacklog);
-    var applyPermit = new Semaphore(0);
-    node.shardExecutor.execute(applyPermit::acquireUninterruptibly);
+    Semaphore applyPermit = blockApplyOfBacklog(node);
     try {
       isAnotherShardAdmitted = false;
       awaitCondition()
@@ -145,9 +143,7 @@ class BacklogTest extends ClusterTestBase {
   void clearsBacklogOfIdleShardOnceItIsApplied() throws IOException {
     startDeferredReplica(Outage.CRASH);
     TestNode node = cluster.getNode(returningName);
-    awaitCondition().until(node.replica::hasBacklog);
-    var applyPermit = new Semaphore(0);
-    node.shardExecutor.execute(applyPermit::acquireUninterruptibly);
+    Semaphore applyPermit = blockApplyOfBacklog(node);
     try {
       cluster.crashNode(otherName);
       cluster.commitValues(1);
@@ -220,5 +216,13 @@ class BacklogTest extends ClusterTestBase {
       returningNodeServiceIds.add(serviceId);
     }
     return true;
+  }
+
+  /** Waits until {@code node} has a backlog, then blocks its apply until the result is released. */
+  private Semaphore blockApplyOfBacklog(TestNode node) {
+    awaitCondition().until(node.replica::hasBacklog);
+    var applyPermit = new Semaphore(0);
+    node.shardExecutor.execute(applyPermit::acquireUninterruptibly);
+    return applyPermit;
   }
 }

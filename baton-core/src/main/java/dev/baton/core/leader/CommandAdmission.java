@@ -31,24 +31,29 @@ record CommandAdmission(LeaderContext context, StartAdmission starts) {
           shard,
           queuedBytes);
     }
-    if (command.hasStartTask()) {
-      TaskSpecification task = command.getStartTask().getSpecification();
-      long workerDelayMillis =
-          workers.findQueueingDelayMillis(
-              TaskType.newBuilder()
-                  .setName(task.getType())
-                  .setVersion(task.getTypeVersion())
-                  .build());
-      if (workerDelayMillis > MAX_WORKER_DELAY_MILLIS) {
-        return CommandResults.buildRejection(
-            RESULT_CODE_OVERLOADED,
-            "The workers of shard=%d delay tasks of this type by %d ms.",
-            shard,
-            workerDelayMillis);
-      }
+    return command.hasStartTask()
+        ? findStartRefusal(command.getStartTask().getSpecification(), workers)
+        : null;
+  }
+
+  private @Nullable CommandResult findStartRefusal(
+      TaskSpecification task, WorkerDirectory workers) {
+    int shard = context.settings().shard();
+    long workerDelayMillis =
+        workers.findQueueingDelayMillis(
+            TaskType.newBuilder()
+                .setName(task.getType())
+                .setVersion(task.getTypeVersion())
+                .build());
+    if (workerDelayMillis > MAX_WORKER_DELAY_MILLIS) {
+      return CommandResults.buildRejection(
+          RESULT_CODE_OVERLOADED,
+          "The workers of shard=%d delay tasks of this type by %d ms.",
+          shard,
+          workerDelayMillis);
     }
     long delayNanos = context.proposals().getQueueingDelayNanos();
-    if (command.hasStartTask() && !starts.tryAdmitStart(delayNanos, context.clock().getMillis())) {
+    if (!starts.tryAdmitStart(delayNanos, context.clock().getMillis())) {
       return CommandResults.buildRejection(
           RESULT_CODE_OVERLOADED,
           "The commits of shard=%d are delayed by %d ms, so it limits new tasks.",
