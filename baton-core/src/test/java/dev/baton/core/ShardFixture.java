@@ -42,7 +42,9 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 
 /** A shard leader on a manual clock, whose log commits only when the test says so. */
@@ -54,6 +56,7 @@ abstract class ShardFixture {
   final RecordingGateway gateway = new RecordingGateway();
   final List<LogEntry> committedEntries = new ArrayList<>();
   final List<Command> forwardedCommands = new ArrayList<>();
+  final Set<Long> liveLeaderTerms = new HashSet<>();
   RecordingWorker worker;
   Shard shard;
   InMemoryStateStore store = new InMemoryStateStore();
@@ -101,7 +104,7 @@ abstract class ShardFixture {
   void startNextTerm() {
     shard.startLeading(
         (unusedTerm, entry) -> proposedEntries.add(entry),
-        new Election(++term, nowNanos, areAllVotersAlive));
+        new Election(++term, nowNanos, areAllVotersAlive, liveLeaderTerms::contains));
   }
 
   void takeOver() {

@@ -1,5 +1,6 @@
 package dev.baton.core;
 
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_SENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.port.SendPermit;
@@ -145,6 +146,53 @@ class TakeoverTest extends ShardFixture {
     assertThat(listEffects(false)).isEmpty();
     runFor(Duration.ofSeconds(3));
     assertThat(listEffects(false)).hasSize(1);
+  }
+
+  @Test
+  void waitsLongerForTheConfirmationOfAServerThatHasNeverBeenSilent() {
+    startEffect(RecordingGateway.PLAIN);
+    liveLeaderTerms.add(term);
+
+    electLeader();
+    runFor(Duration.ofSeconds(19));
+
+    assertThat(listEffects(false)).isEmpty();
+    runFor(Duration.ofSeconds(1));
+    assertThat(listEffects(false)).hasSize(1);
+  }
+
+  @Test
+  void listsUnconfirmedCallsAsSoonAsTheirServerIsSilent() {
+    startEffect(RecordingGateway.PLAIN);
+    liveLeaderTerms.add(term);
+    electLeader();
+    runFor(Duration.ofSeconds(3));
+
+    liveLeaderTerms.clear();
+    settle();
+
+    assertThat(listEffects(false)).hasSize(1);
+  }
+
+  @Test
+  void keepsConfirmingOpenCallsWhileItsReportsAwaitTheirCommit() {
+    for (int index = 0; index < 8; index++) {
+      startTask("task-" + index);
+      scheduleStep("task-" + index, 0, buildEffect(RecordingGateway.PLAIN));
+    }
+    shard.stopLeading();
+    for (int index = 0; index < 8; index++) {
+      gateway.calls.get(index).completeWith(ATTEMPT_STATUS_NOT_SENT);
+      runFor(Duration.ofMillis(20));
+    }
+    forwardedCommands.clear();
+
+    runFor(Duration.ofSeconds(1));
+
+    assertThat(forwardedCommands)
+        .extracting(Command::getGatewayReport)
+        .hasSize(4)
+        .containsOnly(GatewayReport.newBuilder().addOpenTerms(term).build());
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -284,8 +285,12 @@ final class ModelRaft implements ReplicatedLog {
           && entry.voters().newIds().contains(id)
           && entry.term() == disk.term
           && disk.getTermAt(committedIndex - 1) != disk.term) {
+        // An arbitrary failure detector, because a wrong one may cost only time.
+        LongPredicate hasLiveLeader = term -> term % 2 == 0;
         process.shard.startLeading(
-            this, new Election(disk.term, lastForeignEntryNanos, /* areAllVotersAlive= */ false));
+            this,
+            new Election(
+                disk.term, lastForeignEntryNanos, /* areAllVotersAlive= */ false, hasLiveLeader));
       }
     }
   }

@@ -65,7 +65,7 @@ final class SimulatedShard implements AutoCloseable {
     long lastForeignEntryNanos = -TimeUnit.HOURS.toNanos(1);
     shard.startLeading(
         (term, entry) -> clock.scheduleAction(0, () -> applyEntry(entry)),
-        new Election(TERM, lastForeignEntryNanos, /* areAllVotersAlive= */ true));
+        new Election(TERM, lastForeignEntryNanos, /* areAllVotersAlive= */ true, term -> false));
   }
 
   TaskRegistry getRegistry() {

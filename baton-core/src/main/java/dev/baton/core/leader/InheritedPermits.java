@@ -11,55 +11,70 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 
 /**
  * Lists the open permits of earlier terms as unresolved, unless their gateway keeps confirming
- * them.
+ * them. See journal/inherited-permits.md.
  */
 final class InheritedPermits {
   private static final long CONFIRMATION_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
-  private final Map<Long, Long> deadlineNanosByTerm = new TreeMap<>();
+  /** A server that has never been silent still has its calls, and is at most overloaded. */
+  private static final long LIVE_SERVER_CONFIRMATION_TIMEOUT_NANOS = SECONDS.toNanos(20);
+
+  private final Map<Long, Long> confirmedAtNanosByTerm = new TreeMap<>();
   private final LeaderContext context;
+  private final LongPredicate hasLiveLeader;
 
-  InheritedPermits(LeaderContext context, Election election) {
+  /** This server's own gateway has calls or results of {@code localOpenTerms}. */
+  InheritedPermits(LeaderContext context, Election election, List<Long> localOpenTerms) {
     this.context = context;
-
+    hasLiveLeader = election.hasLiveLeader();
     for (OpenStep step : context.state().getSteps().getCalls()) {
       if (step.hasOpenPermit()) {
-        deadlineNanosByTerm.put(step.getRecord().getOpenPermitTerm(), context.getNanos());
+        confirmedAtNanosByTerm.put(step.getRecord().getOpenPermitTerm(), context.getNanos());
       }
     }
+    // A term before the last is still open only because its gateway kept confirming it.
     ShardRecordOrBuilder record = context.state().getRecord();
     boolean isPlannedHandover = record.getReleasedTerm() == record.getLastTerm();
-    boolean isLastLeaderAlive = isPlannedHandover || election.areAllVotersAlive();
-    // An earlier term is still open only because its gateway kept confirming it.
-    confirmTerms(
-        deadlineNanosByTerm.keySet().stream()
-            .filter(term -> isLastLeaderAlive || term != record.getLastTerm())
-            .toList());
+    if (!isPlannedHandover
+        && !election.areAllVotersAlive()
+        && !hasLiveLeader.test(record.getLastTerm())) {
+      confirmedAtNanosByTerm.replace(
+          record.getLastTerm(), context.getNanos() - CONFIRMATION_TIMEOUT_NANOS);
+    }
+    confirmTerms(localOpenTerms);
   }
 
   void confirmTerms(List<Long> terms) {
     for (Long term : terms) {
-      deadlineNanosByTerm.replace(term, context.getNanos() + CONFIRMATION_TIMEOUT_NANOS);
+      confirmedAtNanosByTerm.replace(term, context.getNanos());
     }
   }
 
   void proposeExpiries() {
-    Iterator<Map.Entry<Long, Long>> deadlines = deadlineNanosByTerm.entrySet().iterator();
-    while (deadlines.hasNext()) {
-      Map.Entry<Long, Long> deadline = deadlines.next();
-      if (context.getNanos() - deadline.getValue() >= 0) {
+    Iterator<Map.Entry<Long, Long>> confirmations = confirmedAtNanosByTerm.entrySet().iterator();
+    while (confirmations.hasNext()) {
+      Map.Entry<Long, Long> confirmation = confirmations.next();
+      long term = confirmation.getKey();
+      if (context.getNanos() - confirmation.getValue() >= selectTimeoutNanos(term)) {
         context
             .proposals()
             .addCommand(
                 Command.newBuilder()
-                    .setExpirePermits(ExpirePermits.newBuilder().setTerm(deadline.getKey()))
+                    .setExpirePermits(ExpirePermits.newBuilder().setTerm(term))
                     .build(),
                 result -> {});
-        deadlines.remove();
+        confirmations.remove();
       }
     }
+  }
+
+  private long selectTimeoutNanos(long term) {
+    return hasLiveLeader.test(term)
+        ? LIVE_SERVER_CONFIRMATION_TIMEOUT_NANOS
+        : CONFIRMATION_TIMEOUT_NANOS;
   }
 }

@@ -48,12 +48,15 @@ public final class ResultOutbox {
   /** Sends what is due. {@code leaderTerm} is the term in which this replica leads, or 0. */
   public void sendReport(long leaderTerm) {
     long nowNanos = environment.monotonicClock().getNanos();
+    // Confirmations continue while slow commits hold up the results. The router's timeout bounds
+    // them.
+    boolean sendsResults = !reports.isEmpty() && inFlightReportCount < MAX_IN_FLIGHT_REPORT_COUNT;
     boolean isDue =
-        reports.isEmpty()
-            ? openTerms.size() > openTerms.count(leaderTerm)
-                && nowNanos - lastReportNanos >= CONFIRMATION_INTERVAL_NANOS
-            : nowNanos - lastReportNanos >= REPORT_INTERVAL_NANOS;
-    if (!isDue || inFlightReportCount >= MAX_IN_FLIGHT_REPORT_COUNT) {
+        sendsResults
+            ? nowNanos - lastReportNanos >= REPORT_INTERVAL_NANOS
+            : openTerms.size() > openTerms.count(leaderTerm)
+                && nowNanos - lastReportNanos >= CONFIRMATION_INTERVAL_NANOS;
+    if (!isDue) {
       return;
     }
     lastReportNanos = nowNanos;
@@ -61,7 +64,7 @@ public final class ResultOutbox {
     GatewayReport.Builder builder =
         GatewayReport.newBuilder().addAllOpenTerms(openTerms.elementSet());
     int sizeBytes = 0;
-    while (!reports.isEmpty() && sizeBytes < TARGET_REPORT_BYTES) {
+    while (sendsResults && !reports.isEmpty() && sizeBytes < TARGET_REPORT_BYTES) {
       ReportAttempt attempt = reports.remove();
       builder.addAttempts(attempt);
       sizeBytes += attempt.getSerializedSize();

@@ -79,8 +79,7 @@ public final class ShardLeader implements ApplyObserver {
     loads.setWorkers(workers);
     admission = new CommandAdmission(context, replica.admission());
     timers = new TimerScheduler(context, owners);
-    inheritedPermits = new InheritedPermits(context, election);
-    inheritedPermits.confirmTerms(replica.outbox().listOpenTerms());
+    inheritedPermits = new InheritedPermits(context, election, replica.outbox().listOpenTerms());
     stateMachine = new StateMachine(replica.settings().clusterName(), state, this);
   }
 
@@ -127,7 +126,6 @@ public final class ShardLeader implements ApplyObserver {
   }
 
   public void submitCommand(Command command, Consumer<CommandResult> callback) {
-    ProposalQueue proposals = context.proposals();
     boolean changesVersion = command.getRetryTask().getTypeVersion() != 0;
     // Only the expiry of its send lease revokes the permits of a former leader.
     boolean revokesPermits = changesVersion || command.hasResolveEffect();
@@ -135,19 +133,25 @@ public final class ShardLeader implements ApplyObserver {
       callback.accept(NOT_LEADER);
       return;
     }
+    if (command.hasGatewayReport()) {
+      // A confirmation counts even if the results are refused, and needs no commit.
+      inheritedPermits.confirmTerms(command.getGatewayReport().getOpenTermsList());
+      if (command.getGatewayReport().getAttemptsCount() == 0) {
+        callback.accept(CommandResults.OK);
+        return;
+      }
+    }
     Command versioned = command.hasStartTask() ? assigner.selectVersion(command) : command;
     CommandResult refusal = admission.findRefusal(versioned, assigner.getWorkers());
     if (refusal != null) {
       callback.accept(refusal);
-    } else if (command.hasStartTask()) {
-      proposals.addCommand(versioned, callback);
     } else if (command.hasResolveEffect()) {
       dispatcher.proposeResolution(command, callback);
     } else if (changesVersion) {
       assigner.proposeVersionChange(command, callback);
     } else {
-      inheritedPermits.confirmTerms(command.getGatewayReport().getOpenTermsList());
-      proposals.addCommand(command, callback);
+
+      context.proposals().addCommand(versioned, callback);
     }
   }
 

@@ -1,12 +1,19 @@
 package dev.baton.core.port;
 
+import java.util.function.LongPredicate;
+
 /**
  * What a replica knows about the election that it has won.
  *
  * @param lastForeignEntryNanos the latest of the replica's start and its last receipt of another
  *     leader's entry or snapshot, on the {@link MonotonicClock}
- * @param areAllVotersAlive true if the former leader's server still answers, as after a short
- *     pause. Its open calls then stay pending while it confirms them, instead of being listed as
- *     unresolved.
+ * @param areAllVotersAlive true if the former leader's server answers, as after a short pause. Its
+ *     open calls then stay pending while it confirms them, instead of being listed as unresolved.
+ * @param hasLiveLeader tells, at the time of the call, whether the server that led an earlier term
+ *     has answered ever since
  */
-public record Election(long term, long lastForeignEntryNanos, boolean areAllVotersAlive) {}
+public record Election(
+    long term,
+    long lastForeignEntryNanos,
+    boolean areAllVotersAlive,
+    LongPredicate hasLiveLeader) {}

@@ -11,7 +11,6 @@ import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.baton.core.port.Election;
 import dev.baton.core.rejoin.LogPosition;
 import dev.baton.journal.Replica;
 import dev.baton.journal.store.RocksStateStore;
@@ -102,8 +101,7 @@ public final class RaftNode implements Replica {
         new ListenerStateMachine(
             context,
             applyProgress,
-            term ->
-                new Election(term, requestHandler.getLastForeignEntryNanos(), areAllVotersAlive()),
+            requestHandler::recordElection,
             this::terminateLeadership,
             failureHandler);
     readIndexBatcher = new ReadIndexBatcher(context, node, stateMachine);
@@ -174,6 +172,7 @@ public final class RaftNode implements Replica {
   public void handleTick(long elapsedMillis) {
     readIndexBatcher.handleTick();
     rpcClient.handleTick();
+    requestHandler.handleTick();
     if (stateMachine.isWitnessLeader()) {
       endWitnessLeadership();
     } else if (!hasState()) {
@@ -260,10 +259,6 @@ public final class RaftNode implements Replica {
   @Override
   public boolean isFollowerCurrent(String nodeName) {
     return isLeader() && rpcClient.isFollowerCurrent(nodeName);
-  }
-
-  private boolean areAllVotersAlive() {
-    return context.getPeerNames().stream().allMatch(context::isServerAlive);
   }
 
   @Override

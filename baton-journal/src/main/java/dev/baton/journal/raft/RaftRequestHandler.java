@@ -20,6 +20,7 @@ import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.Message;
+import dev.baton.core.port.Election;
 import dev.baton.core.rejoin.LogPosition;
 import dev.baton.journal.format.FollowerStatus;
 import dev.baton.journal.format.SnapshotDescriptor;
@@ -45,6 +46,7 @@ final class RaftRequestHandler {
   private final ShardLog log;
   private final NodeImpl node;
   private final ElectionPolicy electionPolicy;
+  private final LiveLeaders liveLeaders;
   private final Executor electionExecutor;
   private final BacklogThrottle backlogThrottle;
   private final BooleanSupplier hasState;
@@ -67,6 +69,8 @@ final class RaftRequestHandler {
     this.log = context.log();
     this.node = node;
     this.electionPolicy = electionPolicy;
+    this.liveLeaders =
+        new LiveLeaders(name -> name.equals(context.nodeName()) || context.isServerAlive(name));
     this.electionExecutor = electionExecutor;
     this.backlogThrottle = backlogThrottle;
     this.hasState = hasState;
@@ -108,14 +112,26 @@ final class RaftRequestHandler {
         : leader.name();
   }
 
-  long getLastForeignEntryNanos() {
-    return lastForeignEntryNanos;
+  /** Records that this node has won {@code term}, and returns what it knows of earlier leaders. */
+  Election recordElection(long term) {
+    liveLeaders.recordLeader(term, context.nodeName());
+    liveLeaders.removeSilentLeaders();
+    boolean areAllVotersAlive = context.getPeerNames().stream().allMatch(context::isServerAlive);
+    return new Election(term, lastForeignEntryNanos, areAllVotersAlive, liveLeaders::hasLiveLeader);
+  }
+
+  void handleTick() {
+    liveLeaders.removeSilentLeaders();
   }
 
   private CompletableFuture<AppendEntriesResponse> handleAppendEntries(
       String senderName, AppendEntriesRequest request) {
     if (request.getTerm() >= log.getTerm()) {
-      lastLeader = new Leader(senderName, request.getTerm());
+      var leader = new Leader(senderName, request.getTerm());
+      if (!leader.equals(lastLeader)) {
+        lastLeader = leader;
+        liveLeaders.recordLeader(leader.term(), senderName);
+      }
       electionPolicy.recordLeaderMessage(senderName);
       if (request.getEntriesCount() > 0) {
         lastForeignEntryNanos = System.nanoTime();
