@@ -6,9 +6,11 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.ImmutableList;
 import com.google.common.io.Resources;
 import com.google.common.net.HostAndPort;
 import dev.baton.harness.system.Directories;
+import dev.baton.harness.system.LoopbackPorts;
 import dev.baton.harness.system.ResourceScope;
 import dev.baton.protocol.plan.Plan;
 import dev.baton.sdk.BatonClient;
@@ -20,9 +22,6 @@ import dev.baton.server.config.NodeConfig;
 import dev.baton.server.security.ClusterInitializer;
 import io.vertx.core.Vertx;
 import java.io.IOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -32,7 +31,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -46,14 +44,10 @@ import picocli.CommandLine.ExitCode;
     description =
         "Saves a class cache beside the JARs, with which servers and workers start faster.")
 final class CreateAotCacheCommand implements Callable<Integer> {
-  private static final String LOOPBACK_ADDRESS = "127.0.0.1";
+  private static final ImmutableList<String> REGIONS = ImmutableList.of("a", "b", "c");
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final int PROCESS_TIMEOUT_MINUTES = 3;
   private static final int TASK_COUNT = 6;
-
-  // Below the ephemeral range, so that no outgoing connection takes a selected port.
-  private static final int MIN_PORT = 20_000;
-  private static final int MAX_PORT = 30_000;
 
   /** Continues the generated configuration, which ends with the key {@code providers}. */
   private static final String CONFIG_SUFFIX =
@@ -93,28 +87,13 @@ final class CreateAotCacheCommand implements Callable<Integer> {
 
   private static List<NodeConfig> selectNodes() throws IOException {
     List<NodeConfig> nodes = new ArrayList<>();
-    for (String region : List.of("a", "b", "c")) {
+    int port = LoopbackPorts.findFreeRange(REGIONS.size() * NodeConfig.PORT_COUNT);
+    for (String region : REGIONS) {
       nodes.add(
-          ThreadLocalRandom.current()
-              .ints(100, MIN_PORT, MAX_PORT)
-              .filter(port -> isPortFree(port) && isPortFree(port + 1))
-              .mapToObj(
-                  port ->
-                      new NodeConfig(
-                          region + "1", region, HostAndPort.fromParts(LOOPBACK_ADDRESS, port)))
-              .filter(node -> nodes.stream().noneMatch(node::sharesPortWith))
-              .findFirst()
-              .orElseThrow(() -> new BindException("Found no free port on " + LOOPBACK_ADDRESS)));
+          new NodeConfig(region + "1", region, HostAndPort.fromParts(LoopbackPorts.ADDRESS, port)));
+      port += NodeConfig.PORT_COUNT;
     }
     return nodes;
-  }
-
-  private static boolean isPortFree(int port) {
-    try (var _ = new ServerSocket(port, 0, InetAddress.ofLiteral(LOOPBACK_ADDRESS))) {
-      return true;
-    } catch (IOException _) {
-      return false;
-    }
   }
 
   /** Returns the URL of a provider that accepts every call. */
@@ -125,10 +104,10 @@ final class CreateAotCacheCommand implements Callable<Integer> {
         vertx
             .createHttpServer()
             .requestHandler(request -> request.endHandler(_ -> request.response().end("{}")))
-            .listen(0, LOOPBACK_ADDRESS)
+            .listen(0, LoopbackPorts.ADDRESS)
             .await()
             .actualPort();
-    return "http://" + HostAndPort.fromParts(LOOPBACK_ADDRESS, port);
+    return "http://" + HostAndPort.fromParts(LoopbackPorts.ADDRESS, port);
   }
 
   private static BatonServer startServer(Path configFile, String nodeName) throws IOException {

@@ -1,17 +1,13 @@
 package dev.baton.harness.network;
 
+import dev.baton.harness.system.LoopbackPorts;
 import java.io.IOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.util.List;
 
 /**
  * Puts every host on 127.0.0.1. There is no delay, no partition, and a crash resets connections.
  */
 public final class LoopbackNetwork implements Network {
-  private static final String ADDRESS = "127.0.0.1";
-
   /**
    * Refuses ports that are in use, so that the harness never mistakes another cluster for its own.
    */
@@ -25,12 +21,12 @@ public final class LoopbackNetwork implements Network {
 
   @Override
   public String getHostAddress(HostId host) {
-    return ADDRESS;
+    return LoopbackPorts.ADDRESS;
   }
 
   @Override
   public String getProviderAddress() {
-    return ADDRESS;
+    return LoopbackPorts.ADDRESS;
   }
 
   @Override
@@ -64,11 +60,9 @@ public final class LoopbackNetwork implements Network {
   public void close() {}
 
   private static void checkPortIsFree(int port) throws IOException {
-    try {
-      new ServerSocket(port, 0, InetAddress.ofLiteral(ADDRESS)).close();
-    } catch (BindException failure) {
+    if (!LoopbackPorts.isPortFree(port)) {
       throw new IOException(
-          "%s:%d is in use. Is baton dev already running?".formatted(ADDRESS, port), failure);
+          "%s:%d is in use. Is baton dev already running?".formatted(LoopbackPorts.ADDRESS, port));
     }
   }
 }

@@ -10,7 +10,7 @@ import com.google.common.net.HostAndPort;
  * @param address of the HTTP API; the following ports are reserved for the node too
  */
 public record NodeConfig(String name, String region, HostAndPort address) {
-  static final int PORT_COUNT = 5;
+  public static final int PORT_COUNT = 5;
   private static final int MAX_PORT = 65_536 - PORT_COUNT;
 
   public NodeConfig {

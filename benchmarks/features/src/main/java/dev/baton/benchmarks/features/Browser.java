@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;
+import dev.baton.harness.system.LoopbackPorts;
 import dev.baton.harness.system.ManagedProcess;
 import io.vertx.core.json.JsonObject;
 import java.io.IOException;
@@ -39,7 +40,7 @@ final class Browser implements AutoCloseable {
   private final String sessionUrl;
 
   Browser(Path logDirectory) throws Exception {
-    int port = LocalCluster.findFreePort();
+    int port = LoopbackPorts.findFreeRange(1);
     driver =
         new ManagedProcess(
             "chromedriver", List.of("chromedriver", "--port=" + port), Map.of(), logDirectory);

@@ -3,14 +3,12 @@ package dev.baton.benchmarks.features;
 import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
 import dev.baton.harness.system.Directories;
+import dev.baton.harness.system.LoopbackPorts;
 import dev.baton.harness.system.ManagedProcess;
 import dev.baton.sdk.ClusterEndpoint;
 import dev.baton.server.config.NodeConfig;
 import dev.baton.server.security.ClusterInitializer;
 import java.io.IOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -18,11 +16,10 @@ import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
 
 /** Three servers and a plan worker, as processes on loopback with the default configuration. */
 final class LocalCluster implements AutoCloseable {
-  private static final int PORTS_PER_NODE = 5;
+  private static final List<String> REGIONS = List.of("a", "b", "c");
 
   private final Path launcher;
   private final Path directory = Files.createTempDirectory("baton-features-");
@@ -34,9 +31,10 @@ final class LocalCluster implements AutoCloseable {
   LocalCluster(Path launcher, String providersConfig) throws IOException, GeneralSecurityException {
     this.launcher = launcher;
     List<NodeConfig> nodes = new ArrayList<>();
-    int firstPort = findFreePort();
-    for (String name : List.of("a", "b", "c")) {
-      var address = HostAndPort.fromParts("127.0.0.1", firstPort + PORTS_PER_NODE * nodes.size());
+    int port = LoopbackPorts.findFreeRange(REGIONS.size() * NodeConfig.PORT_COUNT);
+    for (String name : REGIONS) {
+      var address = HostAndPort.fromParts(LoopbackPorts.ADDRESS, port);
+      port += NodeConfig.PORT_COUNT;
       nodes.add(new NodeConfig(name, name, address));
       serverUrls.add("https://" + address);
       List<String> command =
@@ -60,20 +58,6 @@ final class LocalCluster implements AutoCloseable {
             createCommand("worker", "--region=a"),
             createClientEnvironment("worker"),
             directory));
-  }
-
-  /**
-   * Stays below the ephemeral range, where no outgoing connection takes a port during a restart.
-   */
-  static int findFreePort() throws IOException {
-    while (true) {
-      int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
-      try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-        return port;
-      } catch (BindException portInUse) {
-        // The next iteration tries another port.
-      }
-    }
   }
 
   Path getDirectory() {
