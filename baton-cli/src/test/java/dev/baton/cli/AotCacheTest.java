@@ -25,6 +25,7 @@ class AotCacheTest {
       """
       #!/usr/bin/env bash
       echo "$*" >>invocations
+      printenv BATON_LAUNCHER_{COMMON,WORKER,AOT}_OPTIONS >exported-options
       for option; do
         [[ $option != -XX:AOTCacheOutput=* ]] || echo cache >"${option#*=}"
       done
@@ -62,6 +63,17 @@ class AotCacheTest {
 
     assertThat(runCommand("server")).doesNotContain(CACHE_OPTION);
     assertThat(runCommand("fault-test")).contains(CACHE_OPTION);
+  }
+
+  @Test
+  void exportsOptionsOfWorkerToHarness() throws Exception {
+    runCommand("fault-test");
+    List<String> options = Files.readAllLines(directory.resolve("exported-options"));
+
+    assertThat(options)
+        .anyMatch(option -> option.endsWith("worker.jvm.options"))
+        .anyMatch(option -> option.startsWith(CACHE_OPTION));
+    assertThat(runCommand("worker")).contains(String.join(" ", options));
   }
 
   @Test

@@ -8,7 +8,6 @@ import dev.baton.harness.client.BatonHttpClient;
 import dev.baton.harness.client.TaskClient;
 import dev.baton.harness.network.HostId;
 import dev.baton.harness.network.Topology;
-import dev.baton.harness.system.Commands;
 import dev.baton.harness.system.JavaCommand;
 import dev.baton.harness.worker.TripTask;
 import dev.baton.harness.workload.ProviderSettings;
@@ -77,17 +76,7 @@ public final class BatonSystem implements SystemUnderTest {
       arguments.add("--ca-file=" + layout.getCredentials().getCaFile());
       arguments.add("--token-file=" + layout.getCredentials().getTokenFile("worker"));
     }
-    return JavaCommand.buildCommand(
-        Commands.joinWords(listWorkerDefaultOptions(), javaOptions), MAIN_CLASS, arguments);
-  }
-
-  /** Returns the options that bin/baton adds for {@code baton worker}. */
-  private List<String> listWorkerDefaultOptions() {
-    return CoreAllocation.findDefaultOptionsFile()
-        .filter(_ -> !layout.spec().typedTasks())
-        .map(path -> "@" + Path.of(path).resolveSibling("worker.jvm.options"))
-        .stream()
-        .toList();
+    return JavaCommand.buildCommand(javaOptions, MAIN_CLASS, arguments);
   }
 
   @Override
@@ -132,7 +121,6 @@ public final class BatonSystem implements SystemUnderTest {
   }
 
   private Optional<String> fetchPage(HostId host, String path) throws InterruptedException {
-
     try {
       HttpResponse<String> response = operator.sendRequest(host, "GET", path, "", REQUEST_TIMEOUT);
       return response.statusCode() == 200 ? Optional.of(response.body()) : Optional.empty();

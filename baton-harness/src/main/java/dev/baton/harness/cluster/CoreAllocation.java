@@ -6,7 +6,6 @@ import dev.baton.harness.network.HostId;
 import dev.baton.harness.network.Topology;
 import dev.baton.harness.system.JavaCommand;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * Divides a machine between the regions and the harness. If it is too small to give each region its
@@ -17,12 +16,6 @@ import java.util.Optional;
 public record CoreAllocation(List<Integer> cores, ClusterSpec spec) {
   private static final int MIN_HARNESS_CORE_COUNT = 2;
 
-  /** Set by bin/baton to the path of the default JVM options of servers and workers. */
-  private static final String OPTIONS_FILE_PROPERTY = "baton.jvm.options";
-
-  /** Set by bin/baton to the path of the ahead-of-time cache, if there is one. */
-  private static final String AOT_CACHE_PROPERTY = "baton.aot.cache";
-
   public boolean isPinned() {
     return cores.size() >= getFirstHarnessIndex() + MIN_HARNESS_CORE_COUNT;
   }
@@ -32,11 +25,7 @@ public record CoreAllocation(List<Integer> cores, ClusterSpec spec) {
   }
 
   public List<String> getLoadGeneratorJavaOptions() {
-    var options = ImmutableList.<String>builder().addAll(getHarnessCollectorOptions());
-    // The load generator's process starts the cluster.
-    findOptionsFile().ifPresent(path -> options.add("-D" + OPTIONS_FILE_PROPERTY + "=" + path));
-    findAotCache().ifPresent(path -> options.add("-D" + AOT_CACHE_PROPERTY + "=" + path));
-    return getJavaOptions(20, options.build());
+    return getJavaOptions(20, getHarnessCollectorOptions());
   }
 
   List<String> getHostCommandPrefix(HostId host) {
@@ -50,11 +39,17 @@ public record CoreAllocation(List<Integer> cores, ClusterSpec spec) {
   }
 
   List<String> getServerJavaOptions() {
-    return getProductJavaOptions(10.0 / spec.serversPerRegion(), spec.serverJavaOptions());
+    return getProductJavaOptions(
+        10.0 / spec.serversPerRegion(),
+        LauncherOptions.listCommonOptions(),
+        spec.serverJavaOptions());
   }
 
   List<String> getWorkerJavaOptions() {
-    return getProductJavaOptions(6.0 / spec.serversPerRegion(), spec.workerJavaOptions());
+    return getProductJavaOptions(
+        6.0 / spec.serversPerRegion(),
+        LauncherOptions.listWorkerOptions(spec),
+        spec.workerJavaOptions());
   }
 
   List<String> getProviderJavaOptions() {
@@ -91,32 +86,15 @@ public record CoreAllocation(List<Integer> cores, ClusterSpec spec) {
         Joiner.on(',').join(isPinned() ? cores.subList(fromIndex, toIndex) : cores));
   }
 
-  /** Returns the file with the JVM options that bin/baton gives servers and workers. */
-  public static Optional<String> findDefaultOptionsFile() {
-    return Optional.ofNullable(System.getProperty(OPTIONS_FILE_PROPERTY));
-  }
-
-  private Optional<String> findOptionsFile() {
-    return isPinned() ? findDefaultOptionsFile() : Optional.empty();
-  }
-
-  /** Returns the options with which bin/baton would use its ahead-of-time cache. */
-  public static List<String> listAotCacheOptions() {
-    return findAotCache()
-        .map(path -> List.of("-XX:AOTCache=" + path, "-Xlog:cds*=off,aot*=off"))
-        .orElse(List.of());
-  }
-
-  private static Optional<String> findAotCache() {
-    return Optional.ofNullable(System.getProperty(AOT_CACHE_PROPERTY));
-  }
-
-  private List<String> getProductJavaOptions(double maxHeapPercent, List<String> userOptions) {
+  private List<String> getProductJavaOptions(
+      double maxHeapPercent, List<String> defaultOptions, List<String> userOptions) {
     var options = ImmutableList.<String>builder();
-    findOptionsFile().ifPresent(path -> options.add("@" + path));
+    if (isPinned()) {
+      options.addAll(defaultOptions);
+    }
     // The clock agent must transform the classes, which the cache has already loaded.
     if (!spec.shiftableClocks()) {
-      options.addAll(listAotCacheOptions());
+      options.addAll(LauncherOptions.listAotCacheOptions());
     }
     return getJavaOptions(maxHeapPercent, options.addAll(userOptions).build());
   }

@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.baton.harness.cluster.BatonSystem;
 import dev.baton.harness.cluster.ClusterSpec;
-import dev.baton.harness.cluster.CoreAllocation;
+import dev.baton.harness.cluster.LauncherOptions;
 import dev.baton.harness.cluster.ResourceSampler;
 import dev.baton.harness.cluster.RunDirectory;
 import dev.baton.harness.disk.Disk;
@@ -71,7 +71,10 @@ public final class HostRunner {
   }
 
   private ManagedProcess createServer(Disk disk, Path memoryDirectory) {
-    List<String> options = buildJavaOptions(deployment.scenario().cluster().serverJavaOptions());
+    List<String> options =
+        buildJavaOptions(
+            LauncherOptions.listCommonOptions(),
+            deployment.scenario().cluster().serverJavaOptions());
     return new ManagedProcess(
         host.getServerName(),
         system.buildServerCommand(host, disk.getDataDirectory(), options),
@@ -82,7 +85,9 @@ public final class HostRunner {
   private List<ManagedProcess> createWorkers() {
     ClusterSpec spec = deployment.scenario().cluster();
     List<String> command =
-        system.buildWorkerCommand(host, buildJavaOptions(spec.workerJavaOptions()));
+        system.buildWorkerCommand(
+            host,
+            buildJavaOptions(LauncherOptions.listWorkerOptions(spec), spec.workerJavaOptions()));
     return IntStream.rangeClosed(1, spec.workersPerServer())
         .mapToObj(
             number ->
@@ -91,9 +96,9 @@ public final class HostRunner {
         .toList();
   }
 
-  private static List<String> buildJavaOptions(List<String> scenarioOptions) {
+  private static List<String> buildJavaOptions(
+      List<String> defaultOptions, List<String> scenarioOptions) {
     return Commands.joinWords(
-        CoreAllocation.findDefaultOptionsFile().stream().map(path -> "@" + path).toList(),
-        Commands.joinWords(CoreAllocation.listAotCacheOptions(), scenarioOptions));
+        defaultOptions, Commands.joinWords(LauncherOptions.listAotCacheOptions(), scenarioOptions));
   }
 }
