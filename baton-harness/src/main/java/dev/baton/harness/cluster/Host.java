@@ -42,14 +42,15 @@ public final class Host implements AutoCloseable {
             : List.of();
     List<String> prefix =
         Commands.joinWords(cores.getHostCommandPrefix(id), layout.network().getCommandPrefix(id));
+    var javaOptions = new JavaOptions(cores);
     List<String> serverCommand =
         system.buildServerCommand(
             id,
             disk.getDataDirectory(),
-            Commands.joinWords(clockOptions, cores.getServerJavaOptions()));
+            Commands.joinWords(clockOptions, javaOptions.listServerOptions()));
     List<String> workerCommand =
         system.buildWorkerCommand(
-            id, Commands.joinWords(clockOptions, cores.getWorkerJavaOptions()));
+            id, Commands.joinWords(clockOptions, javaOptions.listWorkerOptions()));
     Path logDirectory = layout.directory().getLogDirectory();
     processes.add(
         new ManagedProcess(

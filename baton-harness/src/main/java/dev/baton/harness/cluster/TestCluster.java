@@ -170,7 +170,7 @@ public final class TestCluster {
     return new ManagedProcess(
         "providers",
         JavaCommand.buildCommand(
-            cores.getProviderJavaOptions(),
+            new JavaOptions(cores).listProviderOptions(),
             ProviderProcess.class.getName(),
             List.of(configFile.toString())),
         Map.of(),

@@ -2,6 +2,7 @@ package dev.baton.harness.scenario;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.baton.harness.cluster.CoreAllocation;
+import dev.baton.harness.cluster.JavaOptions;
 import dev.baton.harness.system.Commands;
 import dev.baton.harness.system.JavaCommand;
 import dev.baton.harness.system.ResourceScope;
@@ -51,7 +52,7 @@ public final class ScenarioLauncher {
     var cores = new CoreAllocation(request.cores(), scenario.cluster());
     List<String> command =
         JavaCommand.buildCommand(
-            cores.getLoadGeneratorJavaOptions(),
+            new JavaOptions(cores).listLoadGeneratorOptions(),
             ScenarioMain.class.getName(),
             List.of(new ObjectMapper().writeValueAsString(request), Boolean.toString(usesSandbox)));
     return Commands.joinWords(
