@@ -159,7 +159,7 @@ class ClientLimitsTest {
   }
 
   @Test
-  void evictsTheIdlestConnectionAtTheLimit() throws Exception {
+  void evictsTheLeastRecentlyUsedConnectionAtTheLimit() throws Exception {
     api =
         new ApiFixture(
             directory, Mode.INSECURE, new HttpLimits(2, 9, 1 << 20, LONG_TIMEOUT, LONG_TIMEOUT));

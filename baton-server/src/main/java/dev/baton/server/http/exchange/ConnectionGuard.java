@@ -1,6 +1,5 @@
 package dev.baton.server.http.exchange;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.Channel;
@@ -25,8 +24,6 @@ public final class ConnectionGuard {
   /** The limit of concurrent HTTP/2 streams, and of pipelined replies that are not yet written. */
   public static final int MAX_REQUESTS_PER_CONNECTION = 1024;
 
-  private static final int MIN_BACKLOG_BODY_COUNT = 64;
-  private static final long MAX_BACKLOG_NANOS = MILLISECONDS.toNanos(500);
   private static final int CHECKS_PER_IDLE_TIMEOUT = 15;
 
   private final HttpLimits limits;
@@ -34,11 +31,10 @@ public final class ConnectionGuard {
 
   private static final class ConnectionState {
     final Channel channel;
+    final BodyBacklogDetector backlogDetector = new BodyBacklogDetector();
     volatile long lastProgressNanos = System.nanoTime();
     volatile @Nullable BooleanSupplier sessionCondition;
     int unwrittenReplyCount;
-    int incompleteBodyCount;
-    long backlogStartNanos;
 
     ConnectionState(Channel channel) {
       this.channel = channel;
@@ -59,7 +55,7 @@ public final class ConnectionGuard {
 
   public void registerConnection(HttpConnection connection) {
     if (states.size() >= limits.maxConnectionCount()) {
-      evictIdlestConnection();
+      evictLeastRecentlyUsedConnection();
     }
     Channel channel = ((ConnectionBase) connection).channel();
     var state = new ConnectionState(channel);
@@ -101,25 +97,16 @@ public final class ConnectionGuard {
     }
   }
 
-  /** Counts a request body as incomplete until {@code body} completes. */
   void trackBody(HttpConnection connection, Future<?> body) {
     ConnectionState state = states.get(connection);
     if (state != null) {
-      if (++state.incompleteBodyCount == MIN_BACKLOG_BODY_COUNT) {
-        state.backlogStartNanos = System.nanoTime();
-      }
-      body.onComplete(_ -> state.incompleteBodyCount--);
+      state.backlogDetector.trackBody(body);
     }
   }
 
-  /**
-   * Returns whether the client has long been opening requests faster than their bodies are read.
-   */
   boolean hasBodyBacklog(HttpConnection connection) {
     ConnectionState state = states.get(connection);
-    return state != null
-        && state.incompleteBodyCount >= MIN_BACKLOG_BODY_COUNT
-        && System.nanoTime() - state.backlogStartNanos > MAX_BACKLOG_NANOS;
+    return state != null && state.backlogDetector.hasBacklog();
   }
 
   void recordWriteStarted(HttpConnection connection) {
@@ -149,7 +136,7 @@ public final class ConnectionGuard {
   }
 
   /** Refusing the new connection instead would let idle clients lock out workers and operators. */
-  private void evictIdlestConnection() {
+  private void evictLeastRecentlyUsedConnection() {
     long nowNanos = System.nanoTime();
     states.entrySet().stream()
         .filter(entry -> entry.getValue().sessionCondition == null)
