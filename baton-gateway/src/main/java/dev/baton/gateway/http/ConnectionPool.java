@@ -115,7 +115,7 @@ final class ConnectionPool {
         offerConnection(connection);
       }
     }
-    responding = hasReadWithin(PROBE_AFTER_SILENCE_NANOS, nowNanos);
+    updateResponding(nowNanos);
     // A new connection has been tried for a second by then, and its timeout adds no evidence.
     if (isPingUnansweredFor(RECENT_READ_NANOS, nowNanos)) {
       markUnreachable("no connection has answered a PING");
@@ -139,6 +139,10 @@ final class ConnectionPool {
   private boolean hasReadWithin(long durationNanos, long nowNanos) {
     return connections.stream()
         .anyMatch(connection -> nowNanos - connection.lastReadAtNanos < durationNanos);
+  }
+
+  private void updateResponding(long nowNanos) {
+    responding = hasReadWithin(PROBE_AFTER_SILENCE_NANOS, nowNanos);
   }
 
   private void markReachable() {
@@ -169,7 +173,7 @@ final class ConnectionPool {
                 _ -> {
                   connections.remove(connection);
                   candidates.remove(connection);
-                  responding = hasReadWithin(PROBE_AFTER_SILENCE_NANOS, System.nanoTime());
+                  updateResponding(System.nanoTime());
                   changeListener.run();
                 });
     offerConnection(connection);
@@ -180,7 +184,7 @@ final class ConnectionPool {
       return;
     }
     // HTTP/1.1 connections are reused last in, first out, so that the surplus becomes idle and
-    // closes. An HTTP/2 connection waits its turn, so that one write fills many free streams.
+    // closes. HTTP/2 connections are used round-robin, so that one write fills many free streams.
     if (connection.getMaxExchangeCount() == 1) {
       candidates.addFirst(connection);
     } else {

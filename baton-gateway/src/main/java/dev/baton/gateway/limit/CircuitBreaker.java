@@ -32,7 +32,7 @@ public final class CircuitBreaker {
   private long suspendedUntilNanos;
   private long nextProbeAtNanos;
   private long lastDemandAtNanos;
-  private int earnedProbeCount;
+  private int probeCreditCount;
   private boolean open;
 
   public CircuitBreaker(MonotonicClock clock) {
@@ -61,8 +61,8 @@ public final class CircuitBreaker {
     if (!open) {
       return true;
     }
-    if (earnedProbeCount > 0) {
-      earnedProbeCount--;
+    if (probeCreditCount > 0) {
+      probeCreditCount--;
       return true;
     }
     if (nowNanos - nextProbeAtNanos < 0) {
@@ -86,7 +86,7 @@ public final class CircuitBreaker {
       latestSuccessStartedAtNanos = startedAtNanos;
     }
     open &= hasFailureMajority();
-    earnedProbeCount = open ? earnedProbeCount + PROBES_PER_SUCCESS : 0;
+    probeCreditCount = open ? probeCreditCount + PROBES_PER_SUCCESS : 0;
   }
 
   public synchronized void recordFailure(long startedAtNanos) {

@@ -104,8 +104,7 @@ final class RateCoordinator {
   }
 
   private static int computeFairShare(long id, List<Holder> holders, int limit, long nowNanos) {
-    // Equal demands take turns at the remainder, so that a limit below the holder count starves
-    // none.
+    // Rotating the remainder among equal demands prevents starvation if limit < holders.size().
     Collections.rotate(holders, Math.floorMod(nowNanos / ROTATION_NANOS, holders.size()));
     holders.sort(Comparator.comparingInt(Holder::demand));
     int remainingCount = limit;

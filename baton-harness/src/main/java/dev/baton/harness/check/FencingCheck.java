@@ -57,7 +57,7 @@ record FencingCheck(FaultTimeline timeline, RangeSet<Long> providerStalls) imple
             epoch == highestEpoch ? null : firstSeenNanosByEpoch.higherEntry(epoch);
         findings.judgeRule(
             Rule.CURRENT_EPOCH,
-            successor == null || isExcused(arrival, successor.getValue(), delayedSteps, findings),
+            successor == null || isExempt(arrival, successor.getValue(), delayedSteps, findings),
             task,
             () ->
                 "%s arrived at %s with the superseded ownerEpoch=%s"
@@ -70,7 +70,7 @@ record FencingCheck(FaultTimeline timeline, RangeSet<Long> providerStalls) imple
     findings.countIf(Counter.TASKS_WITH_NEW_OWNER, ownerChanged);
   }
 
-  private boolean isExcused(
+  private boolean isExempt(
       CallArrived arrival, long supersededNanos, BitSet delayedSteps, Findings findings) {
     if (!delayedSteps.get(arrival.stepIndex()) && wasDelayedByFault(arrival, supersededNanos)) {
       delayedSteps.set(arrival.stepIndex());

@@ -13,7 +13,7 @@ import java.util.Locale;
  * P6: every saved task runs or is listed with its unresolved effects, and nothing else is listed.
  */
 record RecoveryCheck(FaultTimeline timeline, ExposureRules exposureRules) implements TaskCheck {
-  private static final long PROMISED_RECOVERY_NANOS = 120 * SECOND;
+  private static final long MAX_RECOVERY_NANOS = 120 * SECOND;
 
   /**
    * Most runs end less than two minutes after a fault, and would never show a task that is stuck.
@@ -167,7 +167,7 @@ record RecoveryCheck(FaultTimeline timeline, ExposureRules exposureRules) implem
       recoveredNanos = Math.min(recoveredNanos, predecessor.listedNanos);
     }
     return Times.hasHappened(recoveredNanos)
-        && recoveredNanos - findSendableNanos(call, recoveredNanos) > PROMISED_RECOVERY_NANOS;
+        && recoveredNanos - findSendableNanos(call, recoveredNanos) > MAX_RECOVERY_NANOS;
   }
 
   private long findSendableNanos(CallHistory call, long timeNanos) {

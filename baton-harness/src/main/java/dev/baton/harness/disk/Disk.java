@@ -118,7 +118,7 @@ public final class Disk implements AutoCloseable {
   }
 
   /** Takes up space until at most {@code freeBytes} are left. */
-  public void fill(long freeBytes) throws IOException {
+  public void fillSpace(long freeBytes) throws IOException {
     checkState(kind == Kind.LIMITED, "Cannot fill a disk of kind=%s", kind);
     File mount = mountDirectory.toFile();
     byte[] block = new byte[1 << 20];

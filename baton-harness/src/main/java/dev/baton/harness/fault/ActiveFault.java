@@ -11,7 +11,7 @@ import java.util.function.BooleanSupplier;
 public record ActiveFault(BooleanSupplier hasTakenEffect, HealAction healAction) {
   /** Ends a fault. */
   public interface HealAction {
-    void heal() throws IOException, InterruptedException;
+    void healFault() throws IOException, InterruptedException;
   }
 
   /** For a fault whose injection throws unless it takes effect. */

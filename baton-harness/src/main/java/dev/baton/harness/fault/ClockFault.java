@@ -16,7 +16,7 @@ record ClockFault(int offsetSeconds) implements Fault {
   }
 
   @Override
-  public ActiveFault inject(FaultContext context) {
+  public ActiveFault injectFault(FaultContext context) {
     Duration offset = Duration.ofSeconds(offsetSeconds);
     List<ClockOffsetFile> clocks = context.listTargetHosts().stream().map(Host::getClock).toList();
     long initialReadCount = countShiftedReads(clocks);
@@ -27,7 +27,7 @@ record ClockFault(int offsetSeconds) implements Fault {
   }
 
   @Override
-  public String describe(FaultContext context) {
+  public String describeFault(FaultContext context) {
     return "clock shift of %+d s in %s".formatted(offsetSeconds, context.describeTarget());
   }
 

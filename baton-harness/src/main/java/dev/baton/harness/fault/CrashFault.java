@@ -40,7 +40,7 @@ record CrashFault(DiskState disk, @Nullable String flipByteIn) implements Fault 
   }
 
   @Override
-  public ActiveFault inject(FaultContext context) {
+  public ActiveFault injectFault(FaultContext context) {
     List<Host> hosts = context.listTargetHosts();
     Network network = context.cluster().getNetwork();
     // The cut comes first, so that the resets for the killed processes' connections are dropped.
@@ -53,7 +53,7 @@ record CrashFault(DiskState disk, @Nullable String flipByteIn) implements Fault 
             network.resetHost(host.getId());
             damageDisk(host.getDisk());
           }
-          cut.heal();
+          cut.restoreLinks();
           for (Host host : hosts) {
             host.startProcesses();
           }
@@ -61,7 +61,7 @@ record CrashFault(DiskState disk, @Nullable String flipByteIn) implements Fault 
   }
 
   @Override
-  public String describe(FaultContext context) {
+  public String describeFault(FaultContext context) {
     return "%s of %s%s"
         .formatted(
             disk.description,

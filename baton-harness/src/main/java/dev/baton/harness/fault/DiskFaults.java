@@ -18,8 +18,8 @@ final class DiskFaults {
     private static final Duration SYSTEM_CALL_COMPLETION_DELAY = Duration.ofMillis(100);
 
     @Override
-    public ActiveFault inject(FaultContext context) throws IOException, InterruptedException {
-      ActiveFault pause = new ProcessFaults.Pause(ProcessSelection.SERVER).inject(context);
+    public ActiveFault injectFault(FaultContext context) throws IOException, InterruptedException {
+      ActiveFault pause = new ProcessFaults.Pause(ProcessSelection.SERVER).injectFault(context);
       Thread.sleep(SYSTEM_CALL_COMPLETION_DELAY);
       for (Host host : context.listTargetHosts()) {
         host.getDisk().saveImage();
@@ -28,7 +28,7 @@ final class DiskFaults {
     }
 
     @Override
-    public String describe(FaultContext context) {
+    public String describeFault(FaultContext context) {
       return "pause for a disk copy of " + context.describeTarget();
     }
 
@@ -48,10 +48,10 @@ final class DiskFaults {
     }
 
     @Override
-    public ActiveFault inject(FaultContext context) throws IOException {
+    public ActiveFault injectFault(FaultContext context) throws IOException {
       for (Host host : context.listTargetHosts()) {
         host.getServer().allowExit();
-        host.getDisk().fill(freeBytes);
+        host.getDisk().fillSpace(freeBytes);
       }
       return new ActiveFault(
           () -> {
@@ -63,7 +63,7 @@ final class DiskFaults {
     }
 
     @Override
-    public String describe(FaultContext context) {
+    public String describeFault(FaultContext context) {
       return "full disk (%d MiB free) in %s".formatted(freeBytes >> 20, context.describeTarget());
     }
 

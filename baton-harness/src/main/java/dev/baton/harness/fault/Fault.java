@@ -27,10 +27,10 @@ import java.io.IOException;
 })
 public interface Fault {
   /** Returns once the fault is completely in effect. */
-  ActiveFault inject(FaultContext context) throws IOException, InterruptedException;
+  ActiveFault injectFault(FaultContext context) throws IOException, InterruptedException;
 
   /** Returns a noun phrase, such as "crash of region a". */
-  String describe(FaultContext context);
+  String describeFault(FaultContext context);
 
   FaultImpact getImpact();
 

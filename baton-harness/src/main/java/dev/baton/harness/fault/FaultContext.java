@@ -27,11 +27,11 @@ public record FaultContext(
   }
 
   String describeTarget() {
-    return describe(target);
+    return describeHosts(target);
   }
 
-  String describe(HostSelector selector) {
-    return selector.rotateRegion(regionOffset).describe();
+  String describeHosts(HostSelector selector) {
+    return selector.rotateRegion(regionOffset).describeHosts();
   }
 
   private List<Host> listHosts(HostSelector selector) {

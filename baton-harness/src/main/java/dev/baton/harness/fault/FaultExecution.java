@@ -47,7 +47,7 @@ public record FaultExecution(
     var logWatcher = new LogWatcher(context.listTargetHosts());
     listener.accept("FAULT: " + describeFault());
     long injectionStartNanos = System.nanoTime();
-    ActiveFault activeFault = fault.inject().inject(context);
+    ActiveFault activeFault = fault.inject().injectFault(context);
     long injectedNanos = System.nanoTime();
 
     Duration duration = fault.duration();
@@ -57,7 +57,7 @@ public record FaultExecution(
     long healNanos = duration == null ? FaultEvent.NOT_HEALED : System.nanoTime();
     if (duration != null) {
       listener.accept("HEAL: " + describeFault());
-      activeFault.healAction().heal();
+      activeFault.healAction().healFault();
     }
     checkState(
         injectedNanos < endNanos, "The %s was not complete when the load ended", describeFault());
@@ -137,7 +137,7 @@ public record FaultExecution(
   }
 
   private String describeFault() {
-    return fault.inject().describe(context);
+    return fault.inject().describeFault(context);
   }
 
   private static void sleepUntil(long timeNanos) throws InterruptedException {

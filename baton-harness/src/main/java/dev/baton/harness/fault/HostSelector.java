@@ -37,7 +37,7 @@ public record HostSelector(String name) {
         Topology.REGIONS.get(regionIndex % Topology.REGIONS.size()) + name.substring(1));
   }
 
-  String describe() {
+  String describeHosts() {
     if (equals(ALL)) {
       return "all regions";
     }

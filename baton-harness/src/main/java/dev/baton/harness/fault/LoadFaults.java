@@ -21,14 +21,14 @@ final class LoadFaults {
     }
 
     @Override
-    public ActiveFault inject(FaultContext context) {
+    public ActiveFault injectFault(FaultContext context) {
       ProviderControl control = context.cluster().getProviderControl();
       control.setCondition(provider, condition);
       return new ActiveFault(() -> control.setCondition(provider, ProviderCondition.HEALTHY));
     }
 
     @Override
-    public String describe(FaultContext context) {
+    public String describeFault(FaultContext context) {
       return "provider %s %s".formatted(provider, condition.name().toLowerCase(Locale.ROOT));
     }
 
@@ -45,13 +45,13 @@ final class LoadFaults {
     }
 
     @Override
-    public ActiveFault inject(FaultContext context) {
+    public ActiveFault injectFault(FaultContext context) {
       context.load().setStartRateMultiplier(multiplier);
       return new ActiveFault(() -> context.load().setStartRateMultiplier(1));
     }
 
     @Override
-    public String describe(FaultContext context) {
+    public String describeFault(FaultContext context) {
       return "overload with %s times the starts".formatted(multiplier);
     }
 
@@ -64,7 +64,7 @@ final class LoadFaults {
   /** Signals, all at once, the waiting tasks that the target's region owns. */
   record SignalWaitingTasks() implements Fault {
     @Override
-    public ActiveFault inject(FaultContext context) {
+    public ActiveFault injectFault(FaultContext context) {
       context
           .load()
           .signalWaitingTasks(
@@ -76,7 +76,7 @@ final class LoadFaults {
     }
 
     @Override
-    public String describe(FaultContext context) {
+    public String describeFault(FaultContext context) {
       return "signal burst for the waiting tasks of " + context.describeTarget();
     }
 

@@ -9,13 +9,13 @@ final class MembershipFaults {
   /** Adds the targets, which are spare hosts. */
   record AddNodes() implements Fault {
     @Override
-    public ActiveFault inject(FaultContext context) throws InterruptedException {
+    public ActiveFault injectFault(FaultContext context) throws InterruptedException {
       context.cluster().getSystem().getMembership().addServers(context.listTargetIds());
       return new ActiveFault(() -> {});
     }
 
     @Override
-    public String describe(FaultContext context) {
+    public String describeFault(FaultContext context) {
       return "addition of " + context.describeTarget();
     }
 
@@ -28,13 +28,13 @@ final class MembershipFaults {
   /** Removes the targets. Their processes keep running. */
   record RemoveNodes() implements Fault {
     @Override
-    public ActiveFault inject(FaultContext context) throws InterruptedException {
+    public ActiveFault injectFault(FaultContext context) throws InterruptedException {
       context.cluster().getSystem().getMembership().removeServers(context.listTargetIds());
       return new ActiveFault(() -> {});
     }
 
     @Override
-    public String describe(FaultContext context) {
+    public String describeFault(FaultContext context) {
       return "removal of " + context.describeTarget();
     }
 

@@ -24,11 +24,11 @@ final class NetworkFaults {
     List<Network.Cut> cutLinks(FaultContext context, Network network);
 
     @Override
-    default ActiveFault inject(FaultContext context) {
+    default ActiveFault injectFault(FaultContext context) {
       List<Network.Cut> cuts = cutLinks(context, context.cluster().getNetwork());
       return new ActiveFault(
           () -> cuts.stream().allMatch(Network.Cut::hasTakenEffect),
-          () -> cuts.forEach(Network.Cut::heal));
+          () -> cuts.forEach(Network.Cut::restoreLinks));
     }
 
     @Override
@@ -45,7 +45,7 @@ final class NetworkFaults {
     }
 
     @Override
-    public String describe(FaultContext context) {
+    public String describeFault(FaultContext context) {
       return "isolation of " + context.describeTarget();
     }
 
@@ -78,9 +78,9 @@ final class NetworkFaults {
     }
 
     @Override
-    public String describe(FaultContext context) {
+    public String describeFault(FaultContext context) {
       String target = context.describeTarget();
-      String other = peer.equals(HostSelector.ALL) ? "the others" : context.describe(peer);
+      String other = peer.equals(HostSelector.ALL) ? "the others" : context.describeHosts(peer);
       return switch (direction) {
         case OUTBOUND -> "one-way cut from %s to %s".formatted(target, other);
         case INBOUND -> "one-way cut from %s to %s".formatted(other, target);
@@ -107,7 +107,7 @@ final class NetworkFaults {
     }
 
     @Override
-    public String describe(FaultContext context) {
+    public String describeFault(FaultContext context) {
       return "cut between %s and the providers".formatted(context.describeTarget());
     }
 

@@ -20,7 +20,7 @@ final class ProcessFaults {
     }
 
     @Override
-    public ActiveFault inject(FaultContext context) {
+    public ActiveFault injectFault(FaultContext context) {
       List<ManagedProcess> selected = processes.listRunningProcesses(context.listTargetHosts());
       ManagedProcess.killAll(selected);
       return new ActiveFault(
@@ -32,8 +32,8 @@ final class ProcessFaults {
     }
 
     @Override
-    public String describe(FaultContext context) {
-      return "kill of " + processes.describe(context);
+    public String describeFault(FaultContext context) {
+      return "kill of " + processes.describeProcesses(context);
     }
 
     @Override
@@ -51,7 +51,7 @@ final class ProcessFaults {
     }
 
     @Override
-    public ActiveFault inject(FaultContext context) throws IOException {
+    public ActiveFault injectFault(FaultContext context) throws IOException {
       List<ManagedProcess> selected = processes.listRunningProcesses(context.listTargetHosts());
       ManagedProcess.signalAll("STOP", selected);
       return new ActiveFault(
@@ -60,8 +60,8 @@ final class ProcessFaults {
     }
 
     @Override
-    public String describe(FaultContext context) {
-      return "pause of " + processes.describe(context);
+    public String describeFault(FaultContext context) {
+      return "pause of " + processes.describeProcesses(context);
     }
 
     @Override
@@ -77,7 +77,7 @@ final class ProcessFaults {
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(90);
 
     @Override
-    public ActiveFault inject(FaultContext context) throws IOException, InterruptedException {
+    public ActiveFault injectFault(FaultContext context) throws IOException, InterruptedException {
       for (Host host : context.listTargetHosts()) {
         for (ManagedProcess process : ProcessSelection.BOTH.listRunningProcesses(List.of(host))) {
           process.terminate(DRAIN_TIMEOUT);
@@ -89,7 +89,7 @@ final class ProcessFaults {
     }
 
     @Override
-    public String describe(FaultContext context) {
+    public String describeFault(FaultContext context) {
       return "rolling restart of " + context.describeTarget();
     }
 

@@ -27,7 +27,7 @@ enum ProcessSelection {
     return processes;
   }
 
-  String describe(FaultContext context) {
+  String describeProcesses(FaultContext context) {
     return description + " of " + context.describeTarget();
   }
 

@@ -17,9 +17,9 @@ import java.util.SplittableRandom;
  * separate from the load generator, whose garbage collection pauses would look like partitions.
  *
  * <p>The arguments are a seed and one address for each namespace; the first namespace is the one in
- * which the process starts. The greeting holds the namespaces' paths. A request is either {@link
- * #RESET_PREFIX} and a namespace's index, or a {@link LinkState}, which is answered with the number
- * of packets that the link has dropped.
+ * which the process starts. The ready message holds the namespaces' paths. A request is either
+ * {@link #RESET_PREFIX} and a namespace's index, or a {@link LinkState}, which is answered with the
+ * number of packets that the link has dropped.
  */
 public final class ForwarderMain {
   static final String RESET_PREFIX = "reset ";

@@ -49,7 +49,7 @@ public final class LoopbackNetwork implements Network {
       }
 
       @Override
-      public void heal() {}
+      public void restoreLinks() {}
     };
   }
 

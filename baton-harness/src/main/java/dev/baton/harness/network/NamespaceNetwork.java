@@ -55,7 +55,7 @@ public final class NamespaceNetwork implements Network {
     var javaOptions =
         List.of("-XX:+UseSerialGC", "-Xmx64m", "-Xmn16m", "-XX:MaxTenuringThreshold=1");
     forwarder = new HelperProcess(ForwarderMain.class, javaOptions, arguments);
-    namespacePaths = Splitter.on(' ').splitToList(forwarder.getGreeting());
+    namespacePaths = Splitter.on(' ').splitToList(forwarder.getReadyMessage());
     updateLinks(links);
   }
 
@@ -119,7 +119,7 @@ public final class NamespaceNetwork implements Network {
       }
 
       @Override
-      public void heal() {
+      public void restoreLinks() {
         synchronized (NamespaceNetwork.this) {
           selectedLinks.forEach(cuts::remove);
           updateLinks(selectedLinks);

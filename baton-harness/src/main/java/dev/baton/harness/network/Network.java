@@ -44,6 +44,6 @@ public interface Network extends AutoCloseable {
     /** Returns whether these links have dropped a packet since the cut began. */
     boolean hasTakenEffect();
 
-    void heal();
+    void restoreLinks();
   }
 }

@@ -13,12 +13,12 @@ final class KeyTable {
 
   /** The first result stored under a key. */
   record KeyRecord(int taskIndex, short stepIndex, short statusCode, long completionNanos) {
-    static KeyRecord createVoided(long nowNanos) {
+    static KeyRecord createTombstone(long nowNanos) {
       return new KeyRecord(-1, (short) 0, (short) 0, nowNanos);
     }
 
     /** Returns whether an operator has made sure that the key is never applied. */
-    boolean isVoided() {
+    boolean isTombstone() {
       return statusCode == 0;
     }
 

@@ -64,7 +64,7 @@ final class SimulatedProvider {
             (short) (random.nextDouble() < settings.declineFraction() ? 402 : 200),
             nowNanos + drawLatencyNanos(random));
     KeyRecord stored = keys.putIfAbsent(keyHash, candidate, nowNanos);
-    if (stored != null && stored.isVoided()) {
+    if (stored != null && stored.isTombstone()) {
       return rejectCall(503, nowNanos);
     }
     KeyRecord result = candidate;
@@ -92,16 +92,16 @@ final class SimulatedProvider {
   }
 
   /**
-   * Answers an operator's inquiry, which has no cap. An unknown key is voided, so that "not found"
-   * stays true even if an attempt is still on its way.
+   * Answers an operator's inquiry, which has no cap. An unknown key gets a tombstone, so that "not
+   * found" stays true even if an attempt is still on its way.
    */
   KeyState handleInquiry(long keyHash, long nowNanos) {
-    KeyRecord stored = keys.putIfAbsent(keyHash, KeyRecord.createVoided(nowNanos), nowNanos);
+    KeyRecord stored = keys.putIfAbsent(keyHash, KeyRecord.createTombstone(nowNanos), nowNanos);
     return describeKey(keyHash, stored, nowNanos);
   }
 
   private static KeyState describeKey(long keyHash, @Nullable KeyRecord stored, long nowNanos) {
-    if (stored == null || stored.isVoided()) {
+    if (stored == null || stored.isTombstone()) {
       return new KeyState(QueryAnswer.NOT_FOUND);
     }
     return new KeyState(

@@ -15,7 +15,7 @@ import java.util.List;
 public final class HelperProcess implements AutoCloseable {
   private final String name;
   private final Process process;
-  private final String greeting;
+  private final String readyMessage;
 
   /** The child's side of the protocol. */
   public interface RequestHandler {
@@ -30,18 +30,18 @@ public final class HelperProcess implements AutoCloseable {
         new ProcessBuilder(JavaCommand.buildCommand(javaOptions, mainClass.getName(), arguments))
             .redirectError(Redirect.INHERIT)
             .start();
-    greeting = readLine();
+    readyMessage = readLine();
   }
 
   /** Called by the child once it is ready. */
-  public static void serveRequests(String greeting, RequestHandler handler) throws IOException {
+  public static void serveRequests(String readyMessage, RequestHandler handler) throws IOException {
     // A child that kept running with a dead thread would look like an injected fault.
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, failure) -> {
           failure.printStackTrace();
           Runtime.getRuntime().halt(1);
         });
-    System.out.println(greeting);
+    System.out.println(readyMessage);
     var input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
     for (String line = input.readLine(); line != null; line = input.readLine()) {
       System.out.println(handler.handleRequest(line));
@@ -52,8 +52,8 @@ public final class HelperProcess implements AutoCloseable {
     return process.toHandle();
   }
 
-  public String getGreeting() {
-    return greeting;
+  public String getReadyMessage() {
+    return readyMessage;
   }
 
   /**

@@ -60,7 +60,7 @@ class DiskTest {
     }
     try (var disk = new Disk(Disk.Kind.LIMITED, Path.of(arguments[0]))) {
       Path file = Files.createDirectory(disk.getDataDirectory()).resolve("file");
-      disk.fill(0);
+      disk.fillSpace(0);
       assertThatThrownBy(() -> Files.writeString(file, "refused")).isInstanceOf(IOException.class);
       disk.freeSpace();
       assertThat(Files.writeString(file, "saved")).hasContent("saved");

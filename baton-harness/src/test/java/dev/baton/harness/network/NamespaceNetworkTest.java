@@ -47,7 +47,7 @@ class NamespaceNetworkTest {
       assertReachable(network.getHostAddress(B1), 1);
       assertThat(crash.hasTakenEffect()).isTrue();
       network.resetHost(A1);
-      crash.heal();
+      crash.restoreLinks();
 
       Network.Cut providerCut = network.cutProviders(List.of(A1));
       assertReachable(address, 1);
