@@ -120,7 +120,10 @@ public final class StepTransitions {
     completeStep(step, StepCompleted.newBuilder().setResult(result), state.getTimeMillis());
   }
 
-  /** Returns the saved result, which lacks the reply's body if the history has no room for it. */
+  /**
+   * Returns the saved result, which lacks the reply's body if that exceeds the history's size
+   * limit.
+   */
   StepResult completeStep(OpenStep step, StepCompleted.Builder completion, long receivedAtMillis) {
     Task task = step.getTask();
     OpenStepRecord record = step.getRecord();

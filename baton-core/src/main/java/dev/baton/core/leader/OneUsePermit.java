@@ -3,7 +3,7 @@ package dev.baton.core.leader;
 import dev.baton.core.port.SendPermit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** A committed permit in the hands of the leader that proposed it. */
+/** A committed permit, held by the leader that proposed it. */
 final class OneUsePermit implements SendPermit {
   private final AtomicBoolean isAvailable = new AtomicBoolean(true);
   private final LeaderContext context;

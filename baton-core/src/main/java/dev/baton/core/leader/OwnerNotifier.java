@@ -20,7 +20,7 @@ import java.util.HashSet;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Knows the session that owns each group, and tells it what happens to its tasks. */
+/** Maps each group to the session that owns it, and notifies that session of its tasks' events. */
 final class OwnerNotifier {
   private record StepKey(Task task, int stepIndex) {}
 
@@ -44,7 +44,7 @@ final class OwnerNotifier {
     return assignment == null ? null : assignment.getOwner();
   }
 
-  /** Takes note of an applied transfer, and wakes the group's runnable tasks. */
+  /** Records an applied transfer, and wakes the group's runnable tasks. */
   void assignGroup(OwnershipGroup group, @Nullable WorkerSession owner) {
     assignments.put(group, new Assignment(group.getEpoch(), owner));
     group.getRunnableTasks().forEach(this::restartExecution);

@@ -104,7 +104,7 @@ final class ProposalQueue {
     log.propose(term, entry.build());
   }
 
-  /** Takes note that the oldest entry in flight is committed, and returns when it was proposed. */
+  /** Records that the oldest entry in flight is committed, and returns when it was proposed. */
   long acknowledgeEntry(long nowNanos) {
     InFlightEntry entry = inFlightEntries.remove();
     inFlightBytes -= entry.sizeBytes();

@@ -34,8 +34,8 @@ public final class ShardClock {
   }
 
   /**
-   * Takes note of another leader's entry. A replay of old entries does not synchronize the clock,
-   * because their offsets do not stay the same over time.
+   * Records another leader's entry. A replay of old entries does not synchronize the clock, because
+   * their offsets do not stay the same over time.
    */
   public void observeEntry(LogEntry entry) {
     long entryTimeMillis = entry.getTimeMillis();

@@ -34,8 +34,7 @@ public final class InitialMembership {
         Iterables.limit(Iterables.cycle(interleaveRegions(regions, nodes.size())), shardCount);
     Multiset<String> replicaCounts = HashMultiset.create(leaderNames);
     // By region: the shards that each other server could lead after its loss. Without this
-    // tie-break,
-    // followers can alternate so that only half of the survivors can take over.
+    // tie-break, followers can alternate so that only half of the survivors can take over.
     Map<List<String>, Multiset<String>> takeoverCountsByRegion = new HashMap<>();
     for (String leaderName : leaderNames) {
       Multiset<String> takeoverCounts =

@@ -125,30 +125,31 @@ public final class MovePlanner {
         isReachable.test(sourceName) ? MAX_MOVES_PER_SERVER : MAX_REBUILDS_PER_TARGET;
     // Followers come first. Moving a leader takes two handovers, and shifting a preference takes
     // one.
-    Comparator<Transfer> order =
+    Comparator<PlacementChange> order =
         Comparator.comparing(
-                (Transfer move) -> placement.getPreferredLeader(move.shard()).equals(sourceName))
+                (PlacementChange move) ->
+                    placement.getPreferredLeader(move.shard()).equals(sourceName))
             .thenComparingInt(this::computeCost);
-    Optional<Transfer> move = listMoves(sourceName, maxMoveCount).stream().min(order);
+    Optional<PlacementChange> move = listMoves(sourceName, maxMoveCount).stream().min(order);
     move.ifPresent(this::addMove);
     return move.isPresent();
   }
 
-  private List<Transfer> listMoves(String sourceName, int maxMoveCount) {
-    var moves = new ArrayList<Transfer>();
+  private List<PlacementChange> listMoves(String sourceName, int maxMoveCount) {
+    var moves = new ArrayList<PlacementChange>();
     for (int shard : placement.listShards(sourceName)) {
       String targetName =
           plan.getShardsOrBuilder(shard).hasMove() ? null : selectTarget(shard, sourceName);
       if (targetName != null
           && moveTargets.count(targetName) < maxMoveCount
           && (!placement.isActive(sourceName) || improvesBalance(shard, sourceName, targetName))) {
-        moves.add(new Transfer(shard, sourceName, targetName));
+        moves.add(new PlacementChange(shard, sourceName, targetName));
       }
     }
     return moves;
   }
 
-  private void addMove(Transfer move) {
+  private void addMove(PlacementChange move) {
     plan.getShardsBuilder(move.shard())
         .getMoveBuilder()
         .setSourceName(move.sourceName())
@@ -157,9 +158,9 @@ public final class MovePlanner {
     countMove(move.shard());
   }
 
-  private int computeCost(Transfer transfer) {
-    List<String> names = plan.getShardsOrBuilder(transfer.shard()).getReplicaNamesList();
-    return followerCounts.computeCost(names, transfer.applyTo(names));
+  private int computeCost(PlacementChange change) {
+    List<String> names = plan.getShardsOrBuilder(change.shard()).getReplicaNamesList();
+    return followerCounts.computeCost(names, change.applyTo(names));
   }
 
   private boolean improvesBalance(int shard, String sourceName, String targetName) {
@@ -189,7 +190,8 @@ public final class MovePlanner {
     moveSources.add(move.getSourceName());
     List<String> names = placement.getReplicaNames(shard);
     followerCounts.recordChange(
-        names, new Transfer(shard, move.getSourceName(), move.getTargetName()).applyTo(names));
+        names,
+        new PlacementChange(shard, move.getSourceName(), move.getTargetName()).applyTo(names));
     transferCount(replicaCounts, move.getSourceName(), move.getTargetName());
     if (placement.getPreferredLeader(shard).equals(move.getSourceName())) {
       transferCount(leaderCounts, move.getSourceName(), move.getTargetName());
@@ -216,7 +218,7 @@ public final class MovePlanner {
    * server that has at most {@code maxTargetCount}.
    */
   private boolean tryShiftLeader(String sourceName, int maxTargetCount, Set<String> visitedNames) {
-    for (Transfer shift : listShifts(sourceName)) {
+    for (PlacementChange shift : listShifts(sourceName)) {
       String name = shift.targetName();
       if (placement.isActive(name)
           && visitedNames.add(name)
@@ -233,7 +235,7 @@ public final class MovePlanner {
     return false;
   }
 
-  private List<Transfer> listShifts(String sourceName) {
+  private List<PlacementChange> listShifts(String sourceName) {
     return placement
         .filterShards(shard -> plan.getShardsOrBuilder(shard).getReplicaNames(0).equals(sourceName))
         .stream()
@@ -241,9 +243,10 @@ public final class MovePlanner {
             shard ->
                 placement.getReplicaNames(shard).stream()
                     .filter(name -> !name.equals(sourceName))
-                    .map(name -> new Transfer(shard, sourceName, name)))
+                    .map(name -> new PlacementChange(shard, sourceName, name)))
         .sorted(
-            Comparator.comparingInt((Transfer shift) -> leaderCounts.count(shift.targetName()))
+            Comparator.comparingInt(
+                    (PlacementChange shift) -> leaderCounts.count(shift.targetName()))
                 .thenComparingInt(this::computeCost))
         .toList();
   }

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Accepts workers' WebSockets, and tells the shards which sessions may own groups. */
+/** Accepts workers' WebSockets, and passes the sessions that may own groups to the shards. */
 public final class WorkerEndpoint implements Handler<RoutingContext> {
   private static final int WORKER_IDLE_TIMEOUT_MILLIS = 3_000;
 
@@ -26,7 +26,7 @@ public final class WorkerEndpoint implements Handler<RoutingContext> {
         Welcome.newBuilder().setNodeName(nodeName).setIdleTimeoutMillis(WORKER_IDLE_TIMEOUT_MILLIS);
   }
 
-  /** Tells the workers the HTTP API base URL of every server, by node name. */
+  /** Sends the workers the HTTP API base URL of every server, by node name. */
   public synchronized void setServerUrls(Map<String, String> serverUrls) {
     if (!serverUrls.equals(welcome.getServerUrlsMap())) {
       welcome.clearServerUrls().putAllServerUrls(serverUrls);
