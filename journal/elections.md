@@ -41,3 +41,36 @@ during a step-down, before it changes the state. So an isolated leader raised it
 With one region down and a load average of up to 42 on 2 cores, one server started about 150 leaderships in each of two runs. The log shows the same server stepping down and being
 elected again, which points to check-quorum. Its timeout is now 3 s while a follower's server still answers. The effect under that load has not been measured.
 A timeout of 5 s failed `DiskFaultTest`: a follower that restarted every 4 s on a failing disk kept alive a leader that could commit nothing.
+
+## Slow disks
+
+The [promise audit](promise-audit.md) found that no election succeeded while each log sync took 600 ms. An election has three serial writes: the candidate's vote, the voter's term and
+the voter's vote. Each can also wait for another shard's sync in progress. The candidate gave up after 800 to 1,100 ms, its request after 1 s, and the voter campaigned itself after 800 ms.
+
+| Option | Assessment |
+|---|---|
+| Double the timeouts after each failed election | Not built. About five failed terms to reach 30 s, and an ordinary split vote gets slower. |
+| Scale the timeouts with the measured sync latency | Not built. A candidate does not know the voter's latency, and an idle disk's measurement is stale. |
+| Suspend the timeouts while a vote waits for a disk | Chosen. It needs no estimate, and changes nothing on fast disks. |
+
+| Change | Reason |
+|---|---|
+| `ElectionPolicy` also fires the candidate's timer. While `PendingVotes` reports a vote, the node starts no campaign and refuses pre-votes. | Any new term discards the writes in progress |
+| A vote request is repeated after its timeout, up to 30 times while the voter's server answers. Equal requests share one handler. | A longer timeout would delay the recovery from a lost request |
+| A server with a stalled disk refuses votes at once | Candidates would wait for it after a split vote |
+| The tie-break also applies after a split vote, and replaces up to 300 ms of jitter | Jitter is too short to separate candidates whose writes take seconds |
+| A transfer's timeout runs on its own thread | It takes the node's lock, which the sync of the new term holds. Two of them blocked the heartbeats of all shards. |
+| The 5 s of a stall apply to each sync | A write that starts a segment has four |
+
+Real servers on 2 cores, with 24 shards, 10 starts/s and round trips of 40 to 80 ms. Each figure is one isolation of the server that led most shards.
+
+| Added to each sync | Before | After | Shards that needed a second term |
+|---|---|---|---|
+| 0 | 0.79, 0.85, 0.78 s | 0.81, 0.85, 0.80 s | 0 of 32 |
+| 600 ms | No leader for 12 of 12 shards after 15 s | 7.4 s | 0 of 12 |
+| 2 s | Not run | 20.7 s | 0 of 12 |
+| 4.8 s | Not run | 56 s; in another run, 11 of 12 shards when it ended after 50 s | 0 of 25 |
+| 4.8 s on one survivor | Not run | 42 and 57 s; in another run, no shard when it ended after 35 s | 7 of 21 |
+
+The second terms are probably split votes: a pre-vote that times out behind the voter's unsynced entries counts as a refusal, which disables the tie-break.
+A split vote on fast disks was not timed. The voter's two writes could be one, which would save up to two syncs, but the node would then hold an unsaved term while it answers other requests.

@@ -1,8 +1,10 @@
 package dev.baton.journal;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.baton.journal.log.SegmentStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,7 @@ public final class FaultySegmentStore implements SegmentStore {
   private long remainingOperationCount = Long.MAX_VALUE;
   private boolean full;
   private boolean syncFailing;
+  private volatile Duration syncLatency = Duration.ZERO;
 
   public FaultySegmentStore(SegmentStore delegate) {
     this.delegate = delegate;
@@ -41,6 +44,10 @@ public final class FaultySegmentStore implements SegmentStore {
 
   public synchronized void setSyncFailing(boolean newSyncFailing) {
     syncFailing = newSyncFailing;
+  }
+
+  public void setSyncLatency(Duration newSyncLatency) {
+    syncLatency = newSyncLatency;
   }
 
   public synchronized void cutPower(UnsyncedData unsyncedData) throws IOException {
@@ -105,7 +112,12 @@ public final class FaultySegmentStore implements SegmentStore {
 
   // Only the bookkeeping matters here, so the real fsync is left out to keep the tests fast.
   @Override
-  public synchronized void sync(long segment) throws IOException {
+  public void sync(long segment) throws IOException {
+    Uninterruptibles.sleepUninterruptibly(syncLatency);
+    completeSync(segment);
+  }
+
+  private synchronized void completeSync(long segment) throws IOException {
     countOperation();
     if (syncFailing) {
       throw new IOException("Input/output error");

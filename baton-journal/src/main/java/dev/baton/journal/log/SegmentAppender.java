@@ -21,6 +21,7 @@ final class SegmentAppender {
   private long segmentNonce;
   private boolean tailValid;
   private volatile long syncedPosition;
+  private volatile long lastSyncNanos = System.nanoTime();
 
   SegmentAppender(SegmentStore store, Marker marker, long maxSegmentBytes, long endPosition) {
     this.store = store;
@@ -32,6 +33,11 @@ final class SegmentAppender {
 
   long getSyncedPosition() {
     return syncedPosition;
+  }
+
+  /** Returns the end of the last sync of a segment or of the directory. */
+  long getLastSyncNanos() {
+    return lastSyncNanos;
   }
 
   /** Returns false before the first segment, after a failure, and when the segment is full. */
@@ -50,6 +56,7 @@ final class SegmentAppender {
         // After a process crash this also syncs the records that recovery read from the page cache.
         store.truncate(existingSegment, syncedPosition - existingSegment);
         store.sync(existingSegment);
+        lastSyncNanos = System.nanoTime();
         break;
       }
       store.deleteSegment(existingSegment);
@@ -57,6 +64,7 @@ final class SegmentAppender {
     segment = syncedPosition;
     segmentNonce = nonceGenerator.nextLong();
     store.createSegment(segment);
+    lastSyncNanos = System.nanoTime();
     var records = new ArrayList<>(preamble);
     records.addFirst(
         new LogRecord(RecordType.SEGMENT_HEADER, 0, segment, segmentNonce, ByteString.EMPTY));
@@ -82,6 +90,7 @@ final class SegmentAppender {
     }
     position += drainBuffer(buffer, position);
     store.sync(segment);
+    lastSyncNanos = System.nanoTime();
     marker.writeSyncPoint(new Marker.SyncPoint(segmentNonce, position));
     syncedPosition = position;
     tailValid = true;

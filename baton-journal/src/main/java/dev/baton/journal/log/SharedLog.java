@@ -100,7 +100,11 @@ public final class SharedLog implements Closeable {
 
   boolean isStalled() {
     Long startNanos = writeStartNanos;
-    return startNanos != null && System.nanoTime() - startNanos > STALL_TIMEOUT.toNanos();
+    long nowNanos = System.nanoTime();
+    // A write that starts a segment has four syncs, and each gets the full timeout.
+    return startNanos != null
+        && Math.min(nowNanos - startNanos, nowNanos - appender.getLastSyncNanos())
+            > STALL_TIMEOUT.toNanos();
   }
 
   public long getSyncedPosition() {

@@ -24,7 +24,11 @@ final class AlignedScheduler extends TimerManager {
     long nowNanos = System.nanoTime();
     long earliestNanos = nowNanos + Math.max(0, unit.toNanos(delay) - GRID_NANOS / 2);
     long dueNanos = earliestNanos + Math.floorMod(-earliestNanos, GRID_NANOS);
-    return super.schedule(command, dueNanos - nowNanos, NANOSECONDS);
+    // The longer delays are timeouts that take a node's lock, which a term's sync can hold. On this
+    // pool they would delay the heartbeats of every shard.
+    Runnable task =
+        unit.toNanos(delay) > GRID_NANOS ? () -> Thread.startVirtualThread(command) : command;
+    return super.schedule(task, dueNanos - nowNanos, NANOSECONDS);
   }
 
   /** Each node calls this when it stops, while the others still need the daemon threads. */

@@ -9,8 +9,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a follower starts a pre-vote, and breaks ties between simultaneous ones. It affects
- * only liveness. Time advances by ticks, so a stall of this process is not the leader's silence.
+ * Decides when a follower or candidate starts a pre-vote, and breaks ties between simultaneous
+ * ones. It affects only liveness. Time advances by ticks, so a stall of this process is not the
+ * leader's silence.
  */
 final class ElectionPolicy {
   /** Applies when the leader's whole server is silent. */
@@ -19,8 +20,11 @@ final class ElectionPolicy {
   /** Applies when the leader's server answers, but sends nothing for this shard. */
   static final long SHARD_TIMEOUT_MILLIS = 1500;
 
-  /** The time that a candidate gets to finish its election. */
-  static final int CANDIDATE_TIMEOUT_MILLIS = 800;
+  /** The minimum time that a candidate gets to finish its election. */
+  static final long CANDIDATE_TIMEOUT_MILLIS = 800;
+
+  /** Exceeds the round trip from a saved vote to the winner's first message. */
+  static final long VOTE_RESULT_TIMEOUT_MILLIS = 300;
 
   /** Exceeds the one-way delay between regions, so that a peer's pre-vote arrives first. */
   static final long WITNESS_DELAY_MILLIS = 150;
@@ -31,6 +35,7 @@ final class ElectionPolicy {
   private final Function<String, Duration> serverSilence;
   private final Set<String> refusingPeerNames = new HashSet<>();
   private boolean campaigning;
+  private boolean candidate;
   private @Nullable String lastLeaderName;
   private long leaderSilenceMillis;
   private long backoffMillis;
@@ -43,16 +48,36 @@ final class ElectionPolicy {
   }
 
   /** Advances a follower's time, and returns whether it starts a pre-vote now. */
-  synchronized boolean advanceTime(long elapsedMillis) {
+  synchronized boolean advanceFollowerTime(long elapsedMillis) {
+    candidate = false;
     leaderSilenceMillis += elapsedMillis;
     backoffMillis -= elapsedMillis;
     if (backoffMillis > 0 || !isLeaderSuspected()) {
       return false;
     }
+    startCampaign();
+    return true;
+  }
+
+  /** Advances a candidate's time, and returns whether it steps down and starts a pre-vote now. */
+  synchronized boolean advanceCandidateTime(long elapsedMillis) {
+    if (!candidate) {
+      candidate = true;
+      postponeCampaign();
+    }
+    backoffMillis -= elapsedMillis;
+    if (backoffMillis > 0) {
+      return false;
+    }
+    candidate = false;
+    startCampaign();
+    return true;
+  }
+
+  private void startCampaign() {
     backoffMillis = ThreadLocalRandom.current().nextLong(MIN_RETRY_MILLIS, 2 * MIN_RETRY_MILLIS);
     campaigning = true;
     refusingPeerNames.clear();
-    return true;
   }
 
   synchronized boolean isLeaderSuspected() {
@@ -68,9 +93,14 @@ final class ElectionPolicy {
     campaigning = false;
   }
 
-  /** Postpones the next pre-vote, because this node supports a candidate or is not a follower. */
+  /** Postpones the next pre-vote, because this node supports a candidate or leads. */
   synchronized void postponeCampaign() {
     backoffMillis = CANDIDATE_TIMEOUT_MILLIS;
+  }
+
+  /** Called before each tick at which a vote waits for a disk. */
+  synchronized void recordPendingVote() {
+    backoffMillis = Math.max(backoffMillis, VOTE_RESULT_TIMEOUT_MILLIS);
   }
 
   /** Called before each tick of a witness, which could only hand the leadership over. */

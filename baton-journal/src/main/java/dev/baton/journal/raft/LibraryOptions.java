@@ -14,7 +14,7 @@ final class LibraryOptions extends NodeOptions {
   // How long a follower refuses pre-votes after a message from its leader. It is shorter than the
   // timeout of ElectionPolicy, because two followers do not hear their leader at the same time.
   private static final int PRE_VOTE_REFUSAL_MILLIS = 400;
-  private static final int MAX_VOTE_JITTER_MILLIS = 300;
+  private static final int TRANSFER_TIMEOUT_MILLIS = 800;
   static final int HEARTBEAT_INTERVAL_MILLIS = 100;
   private static final int CHECK_QUORUM_TIMEOUT_MILLIS = 1000;
   // Below the restart interval of a replica whose disk fails, which answers heartbeats at each
@@ -38,13 +38,10 @@ final class LibraryOptions extends NodeOptions {
     // The lag, in entries, below which a new replica becomes a voter.
     setCatchupMargin(100);
     setSharedTimerPool(true);
-    setSharedVoteTimer(true);
     setSharedStepDownTimer(true);
     setSharedSnapshotTimer(true);
     RaftOptions raftOptions = getRaftOptions();
-    raftOptions.setElectionHeartbeatFactor(
-        ElectionPolicy.CANDIDATE_TIMEOUT_MILLIS / HEARTBEAT_INTERVAL_MILLIS);
-    raftOptions.setMaxElectionDelayMs(MAX_VOTE_JITTER_MILLIS);
+    raftOptions.setElectionHeartbeatFactor(TRANSFER_TIMEOUT_MILLIS / HEARTBEAT_INTERVAL_MILLIS);
     raftOptions.setDisruptorBufferSize(2048);
     // Must exceed a leader's uncommitted bytes, or a follower refuses the entry that commits them.
     raftOptions.setMaxLogsInMemoryBytes(40L << 20);
@@ -68,14 +65,14 @@ final class LibraryOptions extends NodeOptions {
   }
 
   /**
-   * The library reads this setting as a follower to judge pre-votes, and otherwise to time votes,
+   * The library reads this setting as a follower to judge pre-votes, and otherwise to time
    * leadership transfers and heartbeats.
    */
   @Override
   public int getElectionTimeoutMs() {
     return node.getNodeState() == State.STATE_FOLLOWER
         ? PRE_VOTE_REFUSAL_MILLIS
-        : ElectionPolicy.CANDIDATE_TIMEOUT_MILLIS;
+        : TRANSFER_TIMEOUT_MILLIS;
   }
 
   /** Only check-quorum uses this value, because there are no lease reads. */

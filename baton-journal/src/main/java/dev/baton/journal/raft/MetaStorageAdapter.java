@@ -6,7 +6,8 @@ import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import dev.baton.journal.log.ShardLog;
 
 /** Keeps the library's term and vote in the {@link ShardLog}. */
-record MetaStorageAdapter(ShardLog log, StorageGuard guard) implements RaftMetaStorage {
+record MetaStorageAdapter(ShardLog log, StorageGuard guard, PendingVotes pendingVotes)
+    implements RaftMetaStorage {
   @Override
   public long getTerm() {
     return log.getTerm();
@@ -31,7 +32,7 @@ record MetaStorageAdapter(ShardLog log, StorageGuard guard) implements RaftMetaS
   @Override
   public boolean setTermAndVotedFor(long term, PeerId peerId) {
     String nodeName = peerId.isEmpty() ? "" : PeerIds.toNodeName(peerId.getEndpoint());
-    return guard.runOperation(() -> log.saveVote(term, nodeName));
+    return pendingVotes.trackWrite(() -> guard.runOperation(() -> log.saveVote(term, nodeName)));
   }
 
   @Override

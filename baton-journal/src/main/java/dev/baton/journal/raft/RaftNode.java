@@ -50,6 +50,7 @@ public final class RaftNode implements Replica {
   private final StorageGuard storageGuard;
   private final NodeImpl node;
   private final ManualTimer electionTimer = new ManualTimer();
+  private final ManualTimer voteTimer = new ManualTimer();
   private final ClosurePool closurePool = new ClosurePool();
   // Runs the library calls that wait for the disk. Tasks that arrive after the stop are dropped.
   private final ExecutorService electionExecutor =
@@ -62,6 +63,7 @@ public final class RaftNode implements Replica {
           Thread.ofPlatform().name("election").daemon().factory(),
           new ThreadPoolExecutor.DiscardPolicy());
   private final ElectionPolicy electionPolicy;
+  private final PendingVotes pendingVotes;
   private final TransportRpcClient rpcClient;
   private final RaftRequestHandler requestHandler;
   private final ListenerStateMachine stateMachine;
@@ -86,7 +88,8 @@ public final class RaftNode implements Replica {
     electionPolicy =
         new ElectionPolicy(
             context.nodeName(), context.voterNames(), context.channel()::getSilenceDuration);
-    rpcClient = new TransportRpcClient(context, electionPolicy, electionExecutor);
+    pendingVotes = new PendingVotes(context, node);
+    rpcClient = new TransportRpcClient(context, electionPolicy, pendingVotes, electionExecutor);
     applyProgress = new ApplyProgress(context.log().getSnapshot().getIndex());
     requestHandler =
         new RaftRequestHandler(
@@ -123,13 +126,14 @@ public final class RaftNode implements Replica {
                 context.log(),
                 storageGuard,
                 new EntryPrefetcher(context.log(), storageGuard, context.blockingExecutor())),
-            new MetaStorageAdapter(context.log(), storageGuard),
+            new MetaStorageAdapter(context.log(), storageGuard, pendingVotes),
             new SnapshotStorageAdapter(context.log(), stateMachine, storageGuard));
     var options = new LibraryOptions(node, context, stateMachine, storage);
     NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
     boolean initialized =
         ScopedValue.where(TransportRpcFactory.STARTING_NODE_CLIENT, rpcClient)
-            .where(ElectionTimerFactory.STARTING_NODE_TIMER, electionTimer)
+            .where(ElectionTimerFactory.STARTING_NODE_ELECTION_TIMER, electionTimer)
+            .where(ElectionTimerFactory.STARTING_NODE_VOTE_TIMER, voteTimer)
             .call(() -> node.init(options));
     checkState(initialized, "Cannot initialize the Raft node of shard=%s", context.getShard());
     prefixTruncator = new PrefixTruncator(node, context.log().getSnapshot().getIndex());
@@ -139,6 +143,14 @@ public final class RaftNode implements Replica {
   /** Starts to vote and to acknowledge entries. */
   public void acceptRequests() {
     requestHandler.registerHandlers();
+    new VoteRequestHandler(
+            context,
+            node,
+            electionPolicy,
+            pendingVotes,
+            electionExecutor,
+            () -> requestHandler.getRemoteLeaderName() != null)
+        .registerHandler();
   }
 
   /** Blocks until neither the library nor the listener uses the log or the store. */
@@ -178,9 +190,17 @@ public final class RaftNode implements Replica {
     } else if (!hasState()) {
       electionPolicy.delayFirstCampaign();
     }
-    if (node.getNodeState() != State.STATE_FOLLOWER) {
+    if (pendingVotes.hasPendingVote()) {
+      electionPolicy.recordPendingVote();
+    }
+    State state = node.getNodeState();
+    if (state == State.STATE_CANDIDATE) {
+      if (electionPolicy.advanceCandidateTime(elapsedMillis)) {
+        electionExecutor.execute(voteTimer::expireTimeout);
+      }
+    } else if (state != State.STATE_FOLLOWER) {
       electionPolicy.postponeCampaign();
-    } else if (electionPolicy.advanceTime(elapsedMillis)) {
+    } else if (electionPolicy.advanceFollowerTime(elapsedMillis)) {
       electionExecutor.execute(electionTimer::expireTimeout);
     }
   }

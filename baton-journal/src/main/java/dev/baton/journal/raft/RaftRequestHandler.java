@@ -12,14 +12,11 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexResponse;
-import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
-import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowResponse;
 import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.google.common.util.concurrent.MoreExecutors;
-import com.google.protobuf.Message;
 import dev.baton.core.port.Election;
 import dev.baton.core.rejoin.LogPosition;
 import dev.baton.journal.format.FollowerStatus;
@@ -36,7 +33,10 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Passes peers' requests to one Raft node. After its shutdown, the library refuses them. */
+/**
+ * Passes peers' requests, other than for votes, to one Raft node. After its shutdown, the library
+ * refuses them.
+ */
 final class RaftRequestHandler {
   private static final int MAX_QUEUED_APPEND_COUNT = 1024;
 
@@ -85,13 +85,6 @@ final class RaftRequestHandler {
             backlogThrottle.handleRequest(request, () -> handleAppendEntries(senderName, request)));
     channel.setHandler(RpcMethod.INSTALL_SNAPSHOT, this::handleInstallSnapshot);
     channel.setHandler(RpcMethod.READ_INDEX, (_, request) -> handleReadIndex(request));
-    channel.setHandler(
-        RpcMethod.REQUEST_VOTE,
-        (senderName, request) ->
-            collectResponse(
-                RequestVoteResponse.class,
-                electionExecutor,
-                _ -> handleVoteRequest(senderName, request)));
     channel.setHandler(RpcMethod.TIMEOUT_NOW, (_, request) -> handleTimeoutNow(request));
   }
 
@@ -243,40 +236,6 @@ final class RaftRequestHandler {
       return response;
     }
     return response.toBuilder().setLastLogIndex(node.getLastCommittedIndex()).build();
-  }
-
-  private Message handleVoteRequest(String candidateName, RequestVoteRequest request) {
-    if (request.getPreVote() && shouldRefusePreVote(candidateName, request)) {
-      return RequestVoteResponse.newBuilder().setTerm(log.getTerm()).setGranted(false).build();
-    }
-    if (request.getPreVote() && !context.getCurrentVoterNames().contains(candidateName)) {
-      // The library refuses unknown candidates, but a voter that was added while this node lagged
-      // may be the only one that can be elected.
-      boolean granted =
-          getRemoteLeaderName() == null && log.getLastPosition().isBefore(getLastPosition(request));
-      return RequestVoteResponse.newBuilder().setTerm(log.getTerm()).setGranted(granted).build();
-    }
-    Message response =
-        request.getPreVote()
-            ? node.handlePreVoteRequest(request)
-            : node.handleRequestVoteRequest(request);
-    if (response instanceof RequestVoteResponse vote && vote.getGranted()) {
-      electionPolicy.postponeCampaign();
-    }
-    return response;
-  }
-
-  // The library lets a leader grant a pre-vote when its slowest live follower has been slow to
-  // answer.
-  private boolean shouldRefusePreVote(String candidateName, RequestVoteRequest request) {
-    LogPosition candidatePosition = getLastPosition(request);
-    return node.isLeader(false)
-        || (candidatePosition.equals(log.getLastPosition())
-            && electionPolicy.hasPrecedenceOver(candidateName));
-  }
-
-  private static LogPosition getLastPosition(RequestVoteRequest request) {
-    return new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
   }
 
   private CompletableFuture<ReadIndexResponse> handleReadIndex(ReadIndexRequest request) {

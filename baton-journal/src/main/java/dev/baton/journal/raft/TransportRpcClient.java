@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one Raft node's requests through its {@link ShardChannel}. */
@@ -39,6 +40,7 @@ final class TransportRpcClient implements RpcClient {
 
   private final ReplicaContext context;
   private final ElectionPolicy electionPolicy;
+  private final PendingVotes pendingVotes;
   private final Executor electionExecutor;
   private final Map<Endpoint, Peer> peers = new ConcurrentHashMap<>();
 
@@ -64,9 +66,13 @@ final class TransportRpcClient implements RpcClient {
   }
 
   TransportRpcClient(
-      ReplicaContext context, ElectionPolicy electionPolicy, Executor electionExecutor) {
+      ReplicaContext context,
+      ElectionPolicy electionPolicy,
+      PendingVotes pendingVotes,
+      Executor electionExecutor) {
     this.context = context;
     this.electionPolicy = electionPolicy;
+    this.pendingVotes = pendingVotes;
     this.electionExecutor = electionExecutor;
   }
 
@@ -192,7 +198,11 @@ final class TransportRpcClient implements RpcClient {
 
   private CompletableFuture<RequestVoteResponse> requestVote(
       Peer peer, RequestVoteRequest request) {
-    return sendControlRequest(peer, RpcMethod.REQUEST_VOTE, request)
+    Supplier<CompletableFuture<RequestVoteResponse>> sender =
+        () -> sendControlRequest(peer, RpcMethod.REQUEST_VOTE, request);
+    return (request.getPreVote()
+            ? sender.get()
+            : pendingVotes.requestVote(peer.name, request.getTerm(), sender))
         .whenComplete(
             (response, failure) -> {
               if (failure != null || !response.getGranted()) {

@@ -29,7 +29,7 @@ record VoterReplacement(
     CompletableFuture<Void> start = CompletableFuture.completedFuture(null);
     return (hasStarted ? start : start.thenCompose(_ -> checkPreconditions()))
         .thenComposeAsync(_ -> changeVoters(), context.blockingExecutor())
-        .thenCompose(_ -> checkOldVoterDispensable())
+        .thenCompose(_ -> checkOldVoterRemovable())
         // This leader is one of the voters that have a snapshot after the change.
         .thenApply(_ -> context.log().getSnapshot())
         .thenApply(snapshot -> new LogPosition(snapshot.getTerm(), snapshot.getIndex()));
@@ -40,7 +40,7 @@ record VoterReplacement(
    * removal as committed. A majority keeps that record through the loss of a disk. The same holds
    * for the state.
    */
-  private CompletableFuture<Void> checkOldVoterDispensable() {
+  private CompletableFuture<Void> checkOldVoterRemovable() {
     var reachableNames = new ArrayList<>(listReachableVoters());
     // The other shards of a dead server must not wait until this one's state is copied.
     if (!isReachable(oldName)

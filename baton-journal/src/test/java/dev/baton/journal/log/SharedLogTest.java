@@ -2,6 +2,7 @@ package dev.baton.journal.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import dev.baton.journal.FaultySegmentStore;
@@ -11,11 +12,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -65,6 +69,27 @@ class SharedLogTest {
   void closeMarker() throws IOException {
     if (marker != null) {
       marker.close();
+    }
+  }
+
+  @Test
+  void reportsNoStallWhileSlowSyncsStartSegment() throws Exception {
+    var store = new FaultySegmentStore(disk);
+    try (SharedLog sharedLog = openLog(store);
+        var executor = Executors.newSingleThreadExecutor()) {
+      ShardLog log = sharedLog.getShardLog(0);
+      log.appendEntries(List.of(createEntry(0, 1, "x".repeat(SEGMENT_BYTES))));
+      store.setSyncLatency(Duration.ofSeconds(2));
+
+      Future<?> write =
+          executor.submit(
+              () -> {
+                log.saveVote(1, "a");
+                return null;
+              });
+
+      await().atMost(Duration.ofSeconds(30)).failFast(log::isStalled).until(write::isDone);
+      assertThat(log.getVotedFor()).isEqualTo("a");
     }
   }
 

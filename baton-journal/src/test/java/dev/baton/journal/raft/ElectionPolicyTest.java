@@ -43,7 +43,7 @@ class ElectionPolicyTest {
     do {
       policy.delayFirstCampaign();
       elapsedMillis += 10;
-    } while (!policy.advanceTime(10));
+    } while (!policy.advanceFollowerTime(10));
 
     assertThat(elapsedMillis - ElectionPolicy.SHARD_TIMEOUT_MILLIS)
         .isBetween(ElectionPolicy.WITNESS_DELAY_MILLIS - 10, ElectionPolicy.WITNESS_DELAY_MILLIS);
@@ -70,13 +70,47 @@ class ElectionPolicyTest {
     assertThat(policy.hasPrecedenceOver("c")).isFalse();
   }
 
+  @Test
+  void keepsCandidateTimeoutAfterShortPendingVote() {
+    assertThat(countMillisUntilCandidateTimeout(createPolicy("b"), 400))
+        .isEqualTo(ElectionPolicy.CANDIDATE_TIMEOUT_MILLIS);
+  }
+
+  @Test
+  void extendsCandidateTimeoutWhileVoteIsPending() {
+    assertThat(countMillisUntilCandidateTimeout(createPolicy("b"), 9000))
+        .isEqualTo(9000 + ElectionPolicy.VOTE_RESULT_TIMEOUT_MILLIS);
+  }
+
+  @Test
+  void takesPrecedenceAfterSplitVote() {
+    ElectionPolicy policy = createPolicy("b");
+    policy.recordPreVoteRefusal("c");
+
+    countMillisUntilCandidateTimeout(policy, 0);
+
+    assertThat(policy.hasPrecedenceOver("c")).isTrue();
+  }
+
+  private static long countMillisUntilCandidateTimeout(
+      ElectionPolicy policy, long pendingVoteMillis) {
+    long elapsedMillis = 0;
+    do {
+      if (elapsedMillis <= pendingVoteMillis) {
+        policy.recordPendingVote();
+      }
+      elapsedMillis += 10;
+    } while (!policy.advanceCandidateTime(10));
+    return elapsedMillis;
+  }
+
   private ElectionPolicy createPolicy(String nodeName) {
     return new ElectionPolicy(nodeName, List.of("a", "b", "c"), _ -> serverSilence);
   }
 
   private static long countMillisUntilCampaign(ElectionPolicy policy) {
     long elapsedMillis = 10;
-    while (!policy.advanceTime(10)) {
+    while (!policy.advanceFollowerTime(10)) {
       elapsedMillis += 10;
     }
     return elapsedMillis;
