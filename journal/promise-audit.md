@@ -235,7 +235,7 @@ None loses data or gives a wrong answer.
 | A backlog ended only with a later request, and not when it was applied. | Reading, then a test | Fixed in `22d7075` |
 | A backlog that ends with a configuration entry still lasts until the next entry. | Reading, then a temporary test | Left. An idle leader proposes an entry every 2 s, and other replicas answer meanwhile. |
 | The format versions were unchanged, although an older server ignores an extended send lease and computes a history's size differently. | Reading | Fixed in `52603f7` |
-| `47608b5` excuses a lost worker's loads only once. A second loss in the same takeover makes them all run one at a time. | Reading | **Open.** P6 excludes it. |
+| `47608b5` excuses a lost worker's loads only once. A second loss in the same takeover makes them all run one at a time. | Reading | [Fixed](crashing-tasks.md#group-testing) after this audit. |
 | While every server's log sync took 600 ms, shards that were handed over had no leader until the syncs were fast again, up to 6 s later. The likely cause is that an election needs successive syncs within the candidate's timeout of 800 ms. | The logs of both recorded runs | Shards that kept their leader continued. [Fixed](elections.md#slow-disks) after this audit. |
 
 Reading found no defect in the send lease across successive leaders, restarts, snapshots and witnesses, in log retention and the pipelined copy, in plans without threads,

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.apply.ApplyObserver;
 import dev.baton.core.apply.StateMachine;
+import dev.baton.core.leader.LoadDecision;
 import dev.baton.core.leader.ResultOutbox;
 import dev.baton.core.leader.ShardClock;
 import dev.baton.core.leader.ShardLeader;
@@ -21,7 +22,6 @@ import dev.baton.core.query.QueryPlanner;
 import dev.baton.core.state.ShardState;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
-import dev.baton.protocol.CrashEvidence;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.LogEntry;
 import dev.baton.protocol.Query;
@@ -208,15 +208,18 @@ public final class Shard {
 
   private void answerLoad(WorkerSession session, ExecutionId execution, boolean isIsolated) {
     TaskHistory.Builder history = TaskHistory.newBuilder().setExecution(execution);
-    CrashEvidence evidence =
+    LoadDecision decision =
         leader == null ? null : leader.recordLoad(session, execution, isIsolated);
-    if (evidence == null) {
+    if (decision != null) {
+      history.setWorkerLossCount(decision.workerLossCount());
+    }
+    if (decision == null || !decision.isGranted()) {
       HistoryLoader.sendHistory(session, history);
     } else {
       historyLoader.loadHistory(
           requireNonNull(loaded).state(),
           session,
-          history.setCrashEvidence(evidence),
+          history,
           () -> answerLoad(session, execution, isIsolated));
     }
   }

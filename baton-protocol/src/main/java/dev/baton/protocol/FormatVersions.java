@@ -4,7 +4,7 @@ package dev.baton.protocol;
 public final class FormatVersions {
   public static final int LOG_ENTRY = 3;
   public static final int STORED_STATE = 3;
-  public static final int WORKER_PROTOCOL = 2;
+  public static final int WORKER_PROTOCOL = 3;
 
   private FormatVersions() {}
 }

@@ -96,12 +96,18 @@ final class ModelSession implements WorkerSession {
 
   private void requestHistory(ExecutionId id) {
     outstandingLoads.add(id);
-    toServer.send(
-        () ->
-            server.shard.handleWorkerMessage(this, WorkerMessage.newBuilder().setLoad(id).build()));
+    sendLoad(WorkerMessage.newBuilder().setLoad(id).build());
+  }
+
+  private void sendLoad(WorkerMessage request) {
+    toServer.send(() -> server.shard.handleWorkerMessage(this, request));
   }
 
   private void handleHistory(TaskHistory history) {
+    if (history.getEventsCount() == 0 && history.getWorkerLossCount() > 0) {
+      sendLoad(WorkerMessage.newBuilder().setIsolatedLoad(history.getExecution()).build());
+      return;
+    }
     outstandingLoads.remove(history.getExecution());
     if (history.getEventsCount() == 0) {
       return;

@@ -15,7 +15,6 @@ import dev.baton.core.state.ShardState;
 import dev.baton.core.state.Task;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
-import dev.baton.protocol.CrashEvidence;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.LogEntry;
 import dev.baton.protocol.ReleaseSendLease;
@@ -113,7 +112,7 @@ public final class ShardLeader implements ApplyObserver {
   }
 
   /** Returns null unless {@code session} owns the task and {@code execution} is its current one. */
-  public @Nullable CrashEvidence recordLoad(
+  public @Nullable LoadDecision recordLoad(
       WorkerSession session, ExecutionId execution, boolean isIsolated) {
     Task task = updates.findOwnedTask(session, execution);
     return task == null ? null : loads.recordLoad(task, session, isIsolated);

@@ -1,6 +1,5 @@
 package dev.baton.sdk.runtime;
 
-import dev.baton.protocol.CrashEvidence;
 import dev.baton.protocol.EpochsRevoked;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.ServerMessage;
@@ -99,15 +98,15 @@ public final class RuntimeSession implements AutoCloseable {
               specification.getTypeVersion(),
               List.of(HistoryEvent.newBuilder().setStarted(specification).build()));
         },
-        history -> runExecution(execution, history, CrashEvidence.CRASH_EVIDENCE_NONE));
+        history -> runExecution(execution, history, /* workerLossCount= */ 0));
   }
 
   /** Runs on the execution's thread. */
   private void runExecution(
-      Execution execution, @Nullable RecordedHistory history, CrashEvidence evidence) {
+      Execution execution, @Nullable RecordedHistory history, int workerLossCount) {
     if (history == null) {
       reloadExecution(execution);
-    } else if (evidence == CrashEvidence.CRASH_EVIDENCE_CONFIRMED) {
+    } else if (workerLossCount >= IsolationQueue.SUSPENDING_LOSS_COUNT) {
       Suspensions.suspendTask(
           execution, "The task's code has repeatedly crashed its worker process", null);
     } else {
@@ -120,20 +119,21 @@ public final class RuntimeSession implements AutoCloseable {
     if (execution == null) {
       return;
     }
-    if (message.getEventsCount() == 0) {
-      loader.finishLoad(execution);
+    int workerLossCount = message.getWorkerLossCount();
+    if (message.getEventsCount() > 0) {
+      execution.start(
+          () -> parseHistory(execution, message),
+          history -> runExecution(execution, history, workerLossCount));
+      return;
+    }
+    loader.finishLoad(execution);
+    if (workerLossCount == 0) {
       cache.discardExecution(execution);
-      return;
+    } else if (workerLossCount < IsolationQueue.SUSPENDING_LOSS_COUNT) {
+      runtime.isolateExecution(execution, workerLossCount);
+    } else {
+      loader.requestIsolatedLoad(execution); // Its suspension runs no task code.
     }
-    CrashEvidence evidence = message.getCrashEvidence();
-    if (evidence == CrashEvidence.CRASH_EVIDENCE_SUSPECTED) {
-      loader.finishLoad(execution);
-      runtime.isolateExecution(execution);
-      return;
-    }
-    execution.start(
-        () -> parseHistory(execution, message),
-        history -> runExecution(execution, history, evidence));
   }
 
   /** Runs on the execution's thread, because all messages of the session share one thread. */

@@ -58,11 +58,11 @@ public final class TaskRuntime {
   void runMaintenance(long nowNanos) {
     cache.evictExecutions(nowNanos);
     watchdog.checkExecutions();
-    activity.isolationQueue.releaseOverdueExecution(nowNanos);
+    activity.isolationQueue.tick();
   }
 
-  void isolateExecution(Execution execution) {
-    activity.isolationQueue.enqueueExecution(execution);
+  void isolateExecution(Execution execution, int workerLossCount) {
+    activity.isolationQueue.enqueueExecution(execution, workerLossCount);
   }
 
   void runTask(Execution execution, RecordedHistory history) {

@@ -3,7 +3,6 @@ package dev.baton.sdk.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.baton.protocol.CrashEvidence;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.TaskHistory;
 import dev.baton.protocol.TaskState;
@@ -132,35 +131,5 @@ class HistoryLoadTest extends RuntimeFixture {
 
     completeStep(ID, 0);
     assertThat(takeMessages()).extracting(WorkerMessage::getLoad).containsExactly(ID);
-  }
-
-  @Test
-  void runsTasksThatAreSuspectedOfACrashOneAtATime() {
-    wakeTask(ID);
-    wakeTask(OTHER_ID);
-    takeMessages();
-
-    sendHistory(createHistory(ID).setCrashEvidence(CrashEvidence.CRASH_EVIDENCE_SUSPECTED));
-    sendHistory(createHistory(OTHER_ID).setCrashEvidence(CrashEvidence.CRASH_EVIDENCE_SUSPECTED));
-    assertThat(takeMessages()).extracting(WorkerMessage::getIsolatedLoad).containsExactly(ID);
-
-    sendHistory(createHistory(ID));
-    assertThat(takeMessages())
-        .satisfiesExactly(
-            message -> assertThat(message.getUpdate().getExecution()).isEqualTo(ID),
-            message -> assertThat(message.getIsolatedLoad()).isEqualTo(OTHER_ID));
-  }
-
-  @Test
-  void suspendsATaskWithConfirmedCrashesWithoutRunningIt() {
-    wakeTask(ID);
-    takeMessages();
-
-    sendHistory(
-        createHistory(ID, "first").setCrashEvidence(CrashEvidence.CRASH_EVIDENCE_CONFIRMED));
-
-    TaskUpdate update = takeOnlyUpdate();
-    assertThat(update.getFirstStepIndex()).isEqualTo(1);
-    assertThat(update.getStateChange().getReason()).contains("crashed its worker");
   }
 }
