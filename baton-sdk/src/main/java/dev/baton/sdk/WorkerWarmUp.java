@@ -64,6 +64,7 @@ final class WorkerWarmUp {
           .setType(Plan.TASK_TYPE)
           .setTypeVersion(PlanTask.VERSION)
           .setInput(ByteString.copyFromUtf8(INPUT))
+          .setIgnoresReplies(true)
           .build();
 
   private static final StepResult RESULT =

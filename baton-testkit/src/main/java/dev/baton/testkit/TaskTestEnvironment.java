@@ -5,6 +5,8 @@ import com.google.protobuf.ByteString;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.StartTask;
 import dev.baton.protocol.TaskSpecification;
+import dev.baton.protocol.plan.Plan;
+import dev.baton.protocol.plan.PlanParser;
 import dev.baton.sdk.StartOptions;
 import dev.baton.sdk.TaskDefinition;
 import dev.baton.sdk.runtime.Payloads;
@@ -70,6 +72,10 @@ public final class TaskTestEnvironment implements AutoCloseable {
     // The shard only compares digests, so the value itself can serve as one.
     ByteString digest = specification.build().toByteString();
     specification.setTypeVersion(options.typeVersion()).putAllLabels(options.labels());
+    if (type.equals(Plan.TASK_TYPE)) {
+      specification.setIgnoresReplies(
+          PlanParser.parsePlan(specification.getInput()).ignoresReplies());
+    }
     if (options.timeout() != null) {
       specification.setTimeoutMillis(options.timeout().toMillis());
     }

@@ -1,7 +1,5 @@
 package dev.baton.protocol.plan;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.protocol.ByteRange;
@@ -19,7 +17,7 @@ import java.util.List;
 
 /**
  * Removes from a plan's history the payloads that its replay does not read: the input's bodies of
- * steps that are already scheduled, and the successful replies of a plan without references.
+ * steps that are already scheduled, and the successful replies if it has {@code ignores_replies}.
  *
  * <p>Invariant: a worker never sends a recorded step again, so no placeholder reaches a provider.
  */
@@ -38,7 +36,7 @@ public final class CompactHistories {
             0,
             replaceInput(events.getFirst(), removeRanges(input, listUsedRanges(events)))
                 .toByteString());
-    if (mayHaveReferences(input)) {
+    if (!events.getFirst().getStarted().getIgnoresReplies()) {
       return;
     }
     for (int index = 1; index < events.size(); index++) {
@@ -70,12 +68,6 @@ public final class CompactHistories {
       events.add(Messages.parseWithoutCopy(HistoryEvent.parser(), history.getEvents(index)));
     }
     return events;
-  }
-
-  /** A reference is in {@code path_values} or {@code body_values}, whose letters may be escaped. */
-  private static boolean mayHaveReferences(ByteString input) {
-    String text = input.toString(ISO_8859_1);
-    return text.contains("_values") || text.contains("\\u00");
   }
 
   /** Returns disjoint ranges in ascending order. A retried compensation needs its body again. */

@@ -24,6 +24,11 @@ public record Plan(
   /** A request that a plan may send, with a sample in place of each value of an earlier reply. */
   public record PlannedRequest(String stepName, ProviderRequest request, boolean isEffect) {}
 
+  /** Returns true if the plan runs the same whatever its successful replies contain. */
+  public boolean ignoresReplies() {
+    return referencedStepNames.isEmpty();
+  }
+
   /** Lists the requests of all effects, queries and compensations, for validation. */
   public List<PlannedRequest> listRequests() {
     List<PlannedRequest> requests = new ArrayList<>();

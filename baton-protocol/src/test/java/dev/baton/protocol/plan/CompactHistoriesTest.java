@@ -27,7 +27,7 @@ class CompactHistoriesTest {
   @Test
   void removesOnlyBodiesThatAreNeverSentAgainAndPreservesOffsets() {
     List<ProviderRequest> requests = listRequests(INPUT);
-    TaskHistory.Builder history = createHistory(INPUT);
+    TaskHistory.Builder history = createHistory(/* ignoresReplies= */ false);
     for (int index = 0; index < 4; index++) {
       var event = HistoryEvent.newBuilder();
       event
@@ -51,13 +51,11 @@ class CompactHistoriesTest {
 
   @ParameterizedTest
   @CsvSource({
-    "body,OUTCOME_SUCCEEDED,false",
-    "body,OUTCOME_DECLINED,true",
-    "body_values,OUTCOME_SUCCEEDED,true",
-    "path_values,OUTCOME_SUCCEEDED,true",
-    "path\\u005fvalues,OUTCOME_SUCCEEDED,true"
+    "true,OUTCOME_SUCCEEDED,false",
+    "true,OUTCOME_DECLINED,true",
+    "false,OUTCOME_SUCCEEDED,true"
   })
-  void keepsRepliesThatThePlanMayRead(String fieldName, Outcome outcome, boolean isKept) {
+  void keepsRepliesThatThePlanMayRead(boolean ignoresReplies, Outcome outcome, boolean isKept) {
     var event = HistoryEvent.newBuilder();
     event
         .getStepCompletedBuilder()
@@ -66,8 +64,7 @@ class CompactHistoriesTest {
         .getResponseBuilder()
         .setStatusCode(200);
     TaskHistory.Builder history =
-        createHistory(ByteString.copyFromUtf8("{\"" + fieldName + "\":{}}"))
-            .addEvents(event.build().toByteString());
+        createHistory(ignoresReplies).addEvents(event.build().toByteString());
 
     CompactHistories.compactHistory(history);
 
@@ -77,9 +74,9 @@ class CompactHistoriesTest {
     assertThat(result.hasResponse()).isEqualTo(isKept);
   }
 
-  private static TaskHistory.Builder createHistory(ByteString input) {
+  private static TaskHistory.Builder createHistory(boolean ignoresReplies) {
     var start = HistoryEvent.newBuilder();
-    start.getStartedBuilder().setInput(input);
+    start.getStartedBuilder().setInput(INPUT).setIgnoresReplies(ignoresReplies);
     return TaskHistory.newBuilder().addEvents(start.build().toByteString());
   }
 

@@ -65,6 +65,24 @@ class TaskApiTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"/, body, true", "/{id}, path_values, false"})
+  void recordsWhetherAPlanIgnoresReplies(String path, String fieldName, boolean expected)
+      throws Exception {
+    String body =
+        """
+        {"type":"plan","input":{"steps":[
+          {"name":"a","signal":"a"},
+          {"name":"body_values","effect":{"provider":"card","path":"%s","%s":{"id":{"step":"a"}}}}]}}
+        """
+            .formatted(path, fieldName);
+
+    assertThat(api.sendRequest("PUT", "/v1/tasks/trip", body).statusCode()).isEqualTo(201);
+
+    var specification = api.cluster.commands.getLast().getStartTask().getSpecification();
+    assertThat(specification.getIgnoresReplies()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "a%2Fb%3F, a/b?",
     "%2E%2E, ..",

@@ -55,7 +55,7 @@ final class StartRequestParser {
       specification.setTraceParent(traceParent);
     }
     if (type.equals(Plan.TASK_TYPE)) {
-      validatePlan(input.source());
+      specification.setIgnoresReplies(parsePlan(input.source()).ignoresReplies());
     }
     return StartTask.newBuilder()
         .setTaskId(taskId)
@@ -64,10 +64,12 @@ final class StartRequestParser {
         .build();
   }
 
-  private void validatePlan(ByteString input) {
+  private Plan parsePlan(ByteString input) {
+    Plan plan;
     List<Plan.PlannedRequest> requests;
     try {
-      requests = PlanParser.parsePlan(input).listRequests();
+      plan = PlanParser.parsePlan(input);
+      requests = plan.listRequests();
     } catch (IllegalArgumentException e) {
       throw new ApiException(ErrorCode.INVALID_PLAN, String.valueOf(e.getMessage()));
     }
@@ -79,6 +81,7 @@ final class StartRequestParser {
             "Invalid plan at step \"%s\": %s".formatted(planned.stepName(), error));
       }
     }
+    return plan;
   }
 
   private static Map<String, String> parseLabels(JsonBody body) {
