@@ -19,3 +19,5 @@ during planned handovers in an 11 s stall. Its logs were not kept. The source ha
 | A longer deadline for all | A crash just after a handover would delay its unsent calls by that deadline. |
 | Confirmations in the servers' status messages, which bypass the shard threads | A server whose shard thread is stuck would confirm forever, so it needs the long deadline too. |
 | **Two deadlines, selected by the transport's keepalives** | Chosen. A process cannot restart without 500 ms of silence, so a server that has never been silent still has its calls. |
+
+The first version counted unanswered confirmations toward the four reports, so a slow leader would have received confirmations but no results. A review found that.

@@ -196,6 +196,18 @@ class TakeoverTest extends ShardFixture {
   }
 
   @Test
+  void sendsAResultWhileItsConfirmationsAreUnanswered() {
+    RecordingGateway.Call call = startEffect(RecordingGateway.PLAIN);
+    shard.stopLeading();
+    runFor(Duration.ofSeconds(2));
+
+    call.completeWith(ATTEMPT_STATUS_NOT_SENT);
+    runFor(Duration.ofMillis(20));
+
+    assertThat(forwardedCommands.getLast().getGatewayReport().getAttemptsList()).hasSize(1);
+  }
+
+  @Test
   void prefersLocalWorkersAndSpreadsGroupsOverThem() {
     startWaitingTasks(0, 200);
 

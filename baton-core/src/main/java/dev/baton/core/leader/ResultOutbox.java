@@ -31,7 +31,10 @@ public final class ResultOutbox {
 
   private final int shard;
   private final ShardEnvironment environment;
+
+  /** Counts only the reports that carry results. */
   private int inFlightReportCount;
+
   private long lastReportNanos;
 
   public ResultOutbox(int shard, ShardEnvironment environment) {
@@ -60,7 +63,7 @@ public final class ResultOutbox {
       return;
     }
     lastReportNanos = nowNanos;
-    inFlightReportCount++;
+    inFlightReportCount += sendsResults ? 1 : 0;
     GatewayReport.Builder builder =
         GatewayReport.newBuilder().addAllOpenTerms(openTerms.elementSet());
     int sizeBytes = 0;
@@ -96,7 +99,7 @@ public final class ResultOutbox {
   }
 
   private void completeReport(GatewayReport report, CommandResult result) {
-    inFlightReportCount--;
+    inFlightReportCount -= report.getAttemptsCount() > 0 ? 1 : 0;
     if (CommandResults.isOk(result)) {
       report.getAttemptsList().forEach(attempt -> openTerms.remove(attempt.getPermitTerm()));
     } else {

@@ -149,7 +149,6 @@ public final class ShardLeader implements ApplyObserver {
     } else if (changesVersion) {
       assigner.proposeVersionChange(command, callback);
     } else {
-
       context.proposals().addCommand(versioned, callback);
     }
   }

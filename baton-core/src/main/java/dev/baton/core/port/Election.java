@@ -9,8 +9,8 @@ import java.util.function.LongPredicate;
  *     leader's entry or snapshot, on the {@link MonotonicClock}
  * @param areAllVotersAlive true if the former leader's server answers, as after a short pause. Its
  *     open calls then stay pending while it confirms them, instead of being listed as unresolved.
- * @param hasLiveLeader tells, at the time of the call, whether the server that led an earlier term
- *     has answered ever since
+ * @param hasLiveLeader returns, at the time of the call, whether the server that led an earlier
+ *     term has answered ever since
  */
 public record Election(
     long term,
