@@ -105,7 +105,7 @@ final class HandoverPlanner {
       filter =
           handover ->
               improvesBalance(handover, leaderShards.size())
-                  && acceptsShards(handover.successorName(), nowNanos)
+                  && isStable(handover.successorName(), nowNanos)
                   && !wouldMoveAgain(handover)
                   && isRampUpDue(handover, nowNanos);
     } else {
@@ -137,7 +137,7 @@ final class HandoverPlanner {
       trackers
           .computeIfAbsent(name, _ -> new StabilityTracker())
           .recordHealth(isHealthy(name), nowNanos);
-      rampUp.recordStatus(name, statuses.apply(name), acceptsShards(name, nowNanos), nowNanos);
+      rampUp.recordStatus(name, statuses.apply(name), isStable(name, nowNanos), nowNanos);
     }
   }
 
@@ -193,11 +193,8 @@ final class HandoverPlanner {
     return statuses.apply(name).getCaughtUpShardsCount() > 0;
   }
 
-  private boolean acceptsShards(String name, long nowNanos) {
-    return requireNonNull(trackers.get(name)).isStable(nowNanos)
-        || (isHealthy(name)
-            && getLeaderCount(name) == 0
-            && RampUpPacer.needsWarmUp(statuses.apply(nodeName), statuses.apply(name)));
+  private boolean isStable(String name, long nowNanos) {
+    return requireNonNull(trackers.get(name)).isStable(nowNanos);
   }
 
   private boolean isRampUpDue(Handover handover, long nowNanos) {

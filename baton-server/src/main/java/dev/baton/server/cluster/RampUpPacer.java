@@ -13,28 +13,24 @@ import java.util.Map;
  * journal/leader-balancing.md.
  */
 final class RampUpPacer {
-  private static final long DELAY_NANOS_PER_OPEN_CALL = MILLISECONDS.toNanos(6);
-  private static final int HIGH_LOAD_OPEN_CALLS_PER_SHARD = 200;
+  private static final long DELAY_NANOS_PER_OPEN_CALL = MILLISECONDS.toNanos(3);
+
+  /** Until it is ready, a server spends its spare cores on the backlogs of its other shards. */
+  private static final int CATCH_UP_DELAY_FACTOR = 2;
 
   /** Since when a stable server has led {@code leaderCount} shards. */
-  private record Stage(int leaderCount, long startNanos) {}
+  private record Stage(int leaderCount, long startNanos, boolean isReady) {}
 
   private final Map<String, Stage> stages = new HashMap<>();
 
-  /**
-   * Returns whether {@code successor} gets one shard before it is stable. It has run no call yet,
-   * and another failure would give it half of a high load at once.
-   */
-  static boolean needsWarmUp(NodeStatus source, NodeStatus successor) {
-    return successor.getCallCounters().getCallCount() == 0
-        && countOpenCallsPerShard(source) >= HIGH_LOAD_OPEN_CALLS_PER_SHARD;
-  }
-
   void recordStatus(String name, NodeStatus status, boolean isStable, long nowNanos) {
     Stage stage = stages.get(name);
-    if (stage == null || !isStable || stage.leaderCount() != status.getLeaderTermsCount()) {
-      stages.put(name, new Stage(status.getLeaderTermsCount(), nowNanos));
-    }
+    int leaderCount = status.getLeaderTermsCount();
+    long startNanos =
+        stage != null && isStable && stage.leaderCount() == leaderCount
+            ? stage.startNanos()
+            : nowNanos;
+    stages.put(name, new Stage(leaderCount, startNanos, status.getReady()));
   }
 
   /**
@@ -50,6 +46,7 @@ final class RampUpPacer {
         Math.round(
             countOpenCallsPerShard(source)
                 * DELAY_NANOS_PER_OPEN_CALL
+                * (stage.isReady() ? 1 : CATCH_UP_DELAY_FACTOR)
                 / Math.sqrt(Math.max(1, stage.leaderCount())));
     return nowNanos - stage.startNanos()
         >= (stage.leaderCount() == 0 ? 0 : delayNanos) + delayNanos * sourceRank / 4;

@@ -3,11 +3,18 @@ package dev.baton.server.cluster;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-/** Tells whether a server has been healthy for long enough. Each failure doubles that duration. */
+/**
+ * Tells whether a server has been healthy for long enough to lead shards. That duration is short
+ * after a single failure, because the next failure is absorbed best by evenly loaded servers.
+ */
 final class StabilityTracker {
-  private static final long INITIAL_HOLD_DOWN_NANOS = SECONDS.toNanos(5);
-  private static final int MAX_FAILURE_COUNT = 5;
-  private static final long FAILURE_RESET_NANOS = MINUTES.toNanos(5);
+  private static final long MIN_HOLD_DOWN_NANOS = SECONDS.toNanos(2);
+
+  /** Applies after the second of successive failures, and doubles with each further one. */
+  private static final long REPEATED_FAILURE_HOLD_DOWN_NANOS = SECONDS.toNanos(20);
+
+  private static final int MAX_FAILURE_COUNT = 4;
+  private static final long FAILURE_RESET_NANOS = MINUTES.toNanos(2);
 
   private boolean healthy;
   private long changedAtNanos;
@@ -26,7 +33,11 @@ final class StabilityTracker {
   }
 
   boolean isStable(long nowNanos) {
-    return healthy && nowNanos - changedAtNanos >= INITIAL_HOLD_DOWN_NANOS << failureCount;
+    long holdDownNanos =
+        failureCount < 2
+            ? MIN_HOLD_DOWN_NANOS
+            : REPEATED_FAILURE_HOLD_DOWN_NANOS << (failureCount - 2);
+    return healthy && nowNanos - changedAtNanos >= holdDownNanos;
   }
 
   boolean hasFailedSince(long sinceNanos) {

@@ -132,13 +132,14 @@ class HandoverPlannerTest {
   @Test
   void withholdsLeadersFromFlappingServer() {
     startCluster(1, "a");
-    for (int uptimeSeconds : new int[] {1, 8, 15, 15, 15}) {
+    runForSeconds(60);
+    failForSeconds("c1", 15);
+    runForSeconds(8);
+    for (int uptimeSeconds : new int[] {15, 35, 75, 75}) {
+      failForSeconds("c1", 15);
       runForSeconds(uptimeSeconds);
-      NodeStatus.Builder status = liveNodes.remove("c1");
-      runForSeconds(15);
-      liveNodes.put("c1", status);
+      assertThat(leaderNames).doesNotContain("c1");
     }
-    assertThat(leaderNames).doesNotContain("c1");
 
     runForSeconds(180);
 
@@ -216,11 +217,24 @@ class HandoverPlannerTest {
     liveNodes.values().forEach(status -> status.getCallCountersBuilder().setOpenCallCount(15_000));
     liveNodes.get("c1").setReady(true);
 
-    runForSeconds(1);
+    runForSeconds(3);
     assertThat(listShards("c1")).hasSize(1);
-    runForSeconds(11);
+    runForSeconds(2);
     assertThat(listShards("c1")).hasSize(1);
-    runForSeconds(35);
+    runForSeconds(20);
+    assertThat(listLeaderCounts()).containsOnly(8);
+  }
+
+  @Test
+  void returnsShardsPromptlyAfterFailuresThatAreMinutesApart() {
+    startCluster(1, "a");
+    for (int failureCount = 0; failureCount < 4; failureCount++) {
+      runForSeconds(130);
+      failForSeconds("c1", 10);
+    }
+
+    runForSeconds(10);
+
     assertThat(listLeaderCounts()).containsOnly(8);
   }
 
@@ -294,6 +308,13 @@ class HandoverPlannerTest {
           .filter(name -> name.startsWith(leaderRegion))
           .forEach(leaderNames::add);
     }
+  }
+
+  private void failForSeconds(String nodeName, int seconds) {
+    NodeStatus.Builder status = liveNodes.remove(nodeName);
+    Collections.replaceAll(leaderNames, nodeName, "a1");
+    runForSeconds(seconds);
+    liveNodes.put(nodeName, status);
   }
 
   private void runForSeconds(int seconds) {
