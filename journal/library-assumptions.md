@@ -37,3 +37,27 @@ The native source of this version was not read. The checks are the project's wik
 | A write does not block | Writes slow down at 20 level-0 files and stop at 36 | Only while compaction keeps up. The shard thread then lags, and the leader refuses starts. |
 
 A first filter experiment showed no difference. The store had not been reopened, so the filters were probably still pinned from level 0.
+
+## Code changed between `90e287f` and `ff7e47c`
+
+Checked against the sources of SOFAJRaft 1.4.1, Vert.x 5.2.3 and RocksDB 11.14, which is later than the version in use. These changes add no direct call to Netty, and the distribution contains no gRPC.
+
+| Code | Assumption | Source | Result |
+|---|---|---|---|
+| `PrefixTruncator` | The snapshot executor calls only `setSnapshot` and `clearBufferedLogs` | `SnapshotExecutorImpl` | Holds |
+| | `setSnapshot` at an index below the real snapshot only truncates, and keeps that index's term and voters | `LogManagerImpl.setSnapshot`, `ConfigurationManager.get` | Holds. Only a differing term resets the log. |
+| | Entries leave memory without a snapshot | `LogManagerImpl.setAppliedId` | Holds, once they are applied and synced |
+| `LogRetention` | The library reads no entry before its first index | `LogManagerImpl.getEntry` | It checks before the read, but reads without its lock. The log's delayed release covers that. |
+| `EntryPrefetcher` | The replicator reads in order, under the lock that heartbeats need | `Replicator.prepareEntry`, `sendHeartbeat` | Holds |
+| `BacklogThrottle` | Delayed responses limit the bytes in flight | `getNextSendIndex`, `prepareEntry` | Holds: 65 requests, each under 64 KiB plus one entry |
+| | A refusal is retried, and does not end replication | `onAppendEntriesReturned`, `block` | Holds: a probe follows after one heartbeat interval, without a limit |
+| `ApplyProgress` | `onApply` gets no configuration entry | `FSMCallerImpl.doCommitted` | Holds |
+| `Replicators` | Responses to requests before a skip are ignored | `resetInflights`, `onRpcReturned` | Holds |
+| `AlignedScheduler` (older code) | Scheduled tasks do not block | `NodeImpl.stepDown` cancels a transfer's timer only after it has synced the term | **No. Fixed**, see [elections](elections.md#slow-disks). |
+| `BlobCollectionPolicy` | Garbage is counted, and empty blob files are deleted, while collection is off | `compaction_job.cc`, `AddBlobFileIfNeeded` | Holds, once no table links to the file |
+| | `live-blob-file-size` includes the garbage | `GetBlobStats` | Holds |
+| | `setOptions` does not stop writes | `DBImpl::SetOptions`, `WriteOptionsFile` | Holds. It writes an `OPTIONS` file without the mutex, and a failure of that fails the flush. |
+| `StoreResources` | The age cutoff is a share of the files | `compaction_iterator.cc` | Holds. It is rounded down, so nothing is relocated below 7 to 11 files. |
+| | All stores share one flush pool, which opening a store does not shrink | `db_impl_open.cc` | Holds |
+| `FrameWriter` | `Buffer.slice` does not copy | `BufferImpl` | Holds |
+| `WorkerConnection` | `writeQueueFull` is true at the configured 1 MiB | `VertxConnection`, `MessagePassingQueue` | **No. Fixed** by counting unwritten bytes, up to 2 MiB. Vert.x accepts 16 more messages of any size, and 9 MiB were pending in a test. With the kernel's 3.5 MiB, that would delay a ping by 1.3 s at 10 MB/s, and a worker's lease is 1.5 s. The effect on throughput was not measured. |

@@ -15,11 +15,23 @@ import java.util.Deque;
 final class FrameWriter {
   private static final int MAX_FRAGMENT_BYTES = 512 << 10;
 
+  /** Pings queue behind these bytes. Fewer would limit the throughput of a busy event loop. */
+  static final int MAX_PENDING_BYTES = 2 << 20;
+
   private final WebSocketBase socket;
   private final Deque<WebSocketFrame> remainingFragments = new ArrayDeque<>();
+  private final Runnable drainHandler;
+  private int pendingBytes;
 
-  FrameWriter(WebSocketBase socket) {
+  /** {@code drainHandler} runs on the socket's event loop when {@link #isFull} becomes false. */
+  FrameWriter(WebSocketBase socket, Runnable drainHandler) {
     this.socket = socket;
+    this.drainHandler = drainHandler;
+  }
+
+  /** The socket's own check allows 16 fragments of any size beyond its byte limit. */
+  boolean isFull() {
+    return pendingBytes >= MAX_PENDING_BYTES;
   }
 
   void writeFirstFragment(Buffer bytes) {
@@ -42,6 +54,17 @@ final class FrameWriter {
   }
 
   void writeNextFragment() {
-    socket.writeFrame(remainingFragments.remove());
+    WebSocketFrame fragment = remainingFragments.remove();
+    int sizeBytes = fragment.binaryData().length();
+    pendingBytes += sizeBytes;
+    socket.writeFrame(fragment).onComplete(_ -> completeWrite(sizeBytes));
+  }
+
+  private void completeWrite(int sizeBytes) {
+    boolean wasFull = isFull();
+    pendingBytes -= sizeBytes;
+    if (wasFull && !isFull()) {
+      drainHandler.run();
+    }
   }
 }

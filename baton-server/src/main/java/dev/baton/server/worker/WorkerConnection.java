@@ -30,7 +30,6 @@ final class WorkerConnection implements WorkerSession {
   private static final Logger logger = LoggerFactory.getLogger(WorkerConnection.class);
   private static final Duration HELLO_TIMEOUT = Duration.ofSeconds(10);
   private static final int MAX_CLOSE_REASON_LENGTH = 123;
-  private static final int MAX_WRITE_QUEUE_BYTES = 1 << 20;
 
   /**
    * An iteration of a busy event loop takes milliseconds, so one write in each would limit a
@@ -59,16 +58,15 @@ final class WorkerConnection implements WorkerSession {
   WorkerConnection(
       ServerWebSocket socket, Context context, WorkerEndpoint endpoint, LocalShards shards) {
     this.socket = socket;
-    frameWriter = new FrameWriter(socket);
+    frameWriter = new FrameWriter(socket, this::scheduleFlush);
     this.context = context;
     this.endpoint = endpoint;
     this.shards = shards;
   }
 
   void start() {
-    socket.setWriteQueueMaxSize(MAX_WRITE_QUEUE_BYTES);
+    socket.setWriteQueueMaxSize(FrameWriter.MAX_PENDING_BYTES);
     socket.binaryMessageHandler(this::handleFrame);
-    socket.drainHandler(_ -> scheduleFlush());
     socket.exceptionHandler(error -> abortSession(String.valueOf(error.getMessage())));
     socket.closeHandler(_ -> endSession(WebSocketCloseStatus.NORMAL_CLOSURE, "disconnected"));
     timerId = context.owner().setTimer(HELLO_TIMEOUT.toMillis(), _ -> abortSession("no Hello"));
@@ -104,7 +102,7 @@ final class WorkerConnection implements WorkerSession {
       abortSession("over " + OutboundQueue.MAX_QUEUED_BYTES + " bytes are queued for the worker");
     }
     for (int writeCount = 0; writeCount < MAX_WRITES_PER_FLUSH; writeCount++) {
-      if (closed || socket.isClosed() || socket.writeQueueFull()) {
+      if (closed || socket.isClosed() || frameWriter.isFull()) {
         return;
       }
       if (frameWriter.hasRemainingFragments()) {
