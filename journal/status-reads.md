@@ -42,6 +42,16 @@ over TLS lost a stream after what looked like the 30 s write timeout. A flush th
 A digest of the raw bytes, with a canonical comparison after a mismatch, would remove most of the remaining cost of a start. It was rejected
 because a reordered repeat would get 409 once the task's input has expired.
 
+## One round trip for a follower's read
+
+Two thirds of the reads reach a follower. Each waited for a round trip to the leader, and for the leader's round of heartbeats: 122 ms at the median, twice Restate's time.
+
+With three voters, the follower and the leader are already a majority. The request now carries the follower's saved term, read after the read began, which proves
+the same as its answer to a heartbeat. The leader then answers at once. During a change of voters this applies only if both belong to the old and the new voters.
+
+The follower still needs the commit index, which the heartbeats used to deliver. Without them, a read after a write on an idle shard would wait up to 100 ms,
+so the leader sends that follower one heartbeat and does not wait for it. Lease reads would save the remaining round trip, but P4 would then depend on clocks.
+
 ## Open
 
 The first two reads of a task still read the payloads of its steps, also with `include_payloads=false`.

@@ -95,6 +95,18 @@ class ReplicationTest extends ClusterTestBase {
   }
 
   @Test
+  void answersAFollowersReadWithoutHeartbeats() {
+    cluster.commitValues(5);
+    cluster.assertNoLossOnAnyNode();
+    TestNode leader = cluster.awaitLeader();
+    TestNode follower = cluster.getNode(cluster.getFollowerName());
+
+    cluster.network.suspendRequests(RpcMethod.APPEND_ENTRIES.serviceId());
+
+    assertThat(follower.readValues()).succeedsWithin(TIMEOUT).isEqualTo(leader.getLocalValues());
+  }
+
+  @Test
   void transfersLeadership() {
     TestNode oldLeader = cluster.awaitLeader();
     TestNode target = cluster.getNode(getOtherNames(oldLeader.name).getLast());

@@ -13,6 +13,7 @@ import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.baton.core.rejoin.LogPosition;
 import dev.baton.journal.Replica;
+import dev.baton.journal.rpc.RpcMethod;
 import dev.baton.journal.store.RocksStateStore;
 import dev.baton.protocol.LogEntry;
 import java.io.IOException;
@@ -143,6 +144,10 @@ public final class RaftNode implements Replica {
   /** Starts to vote and to acknowledge entries. */
   public void acceptRequests() {
     requestHandler.registerHandlers();
+    context
+        .channel()
+        .setHandler(
+            RpcMethod.READ_INDEX, new FollowerReads(context, node, rpcClient)::handleRequest);
     new VoteRequestHandler(
             context,
             node,

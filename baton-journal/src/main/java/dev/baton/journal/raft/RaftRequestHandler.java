@@ -3,18 +3,14 @@ package dev.baton.journal.raft;
 import static com.google.common.base.Preconditions.checkState;
 import static dev.baton.journal.raft.ResponseCollector.collectResponse;
 
-import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotResponse;
-import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
-import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowResponse;
-import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.baton.core.port.Election;
@@ -24,7 +20,6 @@ import dev.baton.journal.format.SnapshotDescriptor;
 import dev.baton.journal.log.ShardLog;
 import dev.baton.journal.rpc.RpcMethod;
 import dev.baton.journal.rpc.ShardChannel;
-import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -84,7 +79,6 @@ final class RaftRequestHandler {
         (senderName, request) ->
             backlogThrottle.handleRequest(request, () -> handleAppendEntries(senderName, request)));
     channel.setHandler(RpcMethod.INSTALL_SNAPSHOT, this::handleInstallSnapshot);
-    channel.setHandler(RpcMethod.READ_INDEX, (_, request) -> handleReadIndex(request));
     channel.setHandler(RpcMethod.TIMEOUT_NOW, (_, request) -> handleTimeoutNow(request));
   }
 
@@ -236,23 +230,6 @@ final class RaftRequestHandler {
       return response;
     }
     return response.toBuilder().setLastLogIndex(node.getLastCommittedIndex()).build();
-  }
-
-  private CompletableFuture<ReadIndexResponse> handleReadIndex(ReadIndexRequest request) {
-    var future = new CompletableFuture<ReadIndexResponse>();
-    var done =
-        new RpcResponseClosureAdapter<ReadIndexResponse>() {
-          @Override
-          public void run(Status status) {
-            if (status.isOk()) {
-              future.complete(getResponse());
-            } else {
-              future.completeExceptionally(new IOException(status.getErrorMsg()));
-            }
-          }
-        };
-    Thread.startVirtualThread(() -> node.handleReadIndexRequest(request, done));
-    return future;
   }
 
   /** The copy runs while the node is stopped. The leader repeats its request until it succeeds. */

@@ -4,6 +4,7 @@ import dev.baton.journal.ReplicaListener;
 import dev.baton.journal.format.PositionRequest;
 import dev.baton.journal.format.PositionResponse;
 import dev.baton.journal.log.ShardLog;
+import dev.baton.journal.log.VoterHistory;
 import dev.baton.journal.rpc.RpcMethod;
 import dev.baton.journal.rpc.ShardChannel;
 import dev.baton.journal.transport.Lane;
@@ -68,6 +69,14 @@ public record ReplicaContext(
   /** Returns whether the server {@code peerName} has been heard within the election timeout. */
   public boolean isServerAlive(String peerName) {
     return channel.getSilenceDuration(peerName).toMillis() < ElectionPolicy.SERVER_TIMEOUT_MILLIS;
+  }
+
+  /**
+   * Returns whether this node and {@code peerName} are a majority of the old and the new voters.
+   */
+  boolean formsMajorityWith(String peerName) {
+    VoterHistory voters = log.getVoterHistory();
+    return voters.isContinuingVoter(nodeName) && voters.isContinuingVoter(peerName);
   }
 
   /** Returns the current voters other than this node. */

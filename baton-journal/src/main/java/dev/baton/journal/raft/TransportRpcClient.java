@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.alipay.sofa.jraft.ReplicatorGroup;
+import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.option.RpcOptions;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.InvokeContext;
@@ -15,11 +16,11 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
 import com.alipay.sofa.jraft.util.Endpoint;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.Message;
 import dev.baton.journal.format.FollowerStatus;
-import dev.baton.journal.log.VoterHistory;
 import dev.baton.journal.rpc.RpcMethod;
 import dev.baton.journal.transport.Lane;
 import java.io.IOException;
@@ -91,6 +92,17 @@ final class TransportRpcClient implements RpcClient {
     return peer == null ? 0 : peer.lastHeartbeatIndex;
   }
 
+  /** Sends a heartbeat, so that {@code nodeName} can apply what is committed without a delay. */
+  void sendCommitIndex(String nodeName) {
+    requireNonNull(replicators)
+        .sendHeartbeat(
+            PeerIds.toPeerId(nodeName),
+            new RpcResponseClosureAdapter<>() {
+              @Override
+              public void run(Status status) {}
+            });
+  }
+
   void handleTick() {
     peers.values().forEach(peer -> peer.heartbeats.handleTick());
   }
@@ -110,7 +122,11 @@ final class TransportRpcClient implements RpcClient {
           case RequestVoteRequest vote -> requestVote(peer, vote);
           case TimeoutNowRequest timeout ->
               sendControlRequest(peer, RpcMethod.TIMEOUT_NOW, timeout);
-          case ReadIndexRequest read -> sendControlRequest(peer, RpcMethod.READ_INDEX, read);
+          case ReadIndexRequest read ->
+              sendControlRequest(
+                  peer,
+                  RpcMethod.READ_INDEX,
+                  FollowerReads.attachTerm(read, context.log().getTerm()));
           case InstallSnapshotRequest install ->
               sendControlRequest(peer, RpcMethod.INSTALL_SNAPSHOT, install);
           default ->
@@ -160,8 +176,10 @@ final class TransportRpcClient implements RpcClient {
                             REPLICATION_TIMEOUT));
     return future.thenApply(
         response -> {
+          // During joint consensus the library confirms a read with a majority of the new voters
+          // alone, while the old voters can elect another leader.
           checkState(
-              !heartbeat || !response.getSuccess() || canConfirmReads(peer),
+              !heartbeat || !response.getSuccess() || context.formsMajorityWith(peer.name),
               "The heartbeats of node=%s do not count during a change of voters",
               peer.name);
           FollowerStatus status = FollowerStatuses.readStatus(response);
@@ -187,13 +205,6 @@ final class TransportRpcClient implements RpcClient {
   private void skipEntries(Peer peer, long index) {
     peer.responseExecutor.execute(
         () -> Replicators.skipEntries(requireNonNull(replicators), peer.name, index));
-  }
-
-  // During joint consensus the library confirms a read with a majority of the new voters alone,
-  // while the old voters can elect another leader. Voters that are in both form a majority of each.
-  private boolean canConfirmReads(Peer peer) {
-    VoterHistory voters = context.log().getVoterHistory();
-    return voters.isContinuingVoter(context.nodeName()) && voters.isContinuingVoter(peer.name);
   }
 
   private CompletableFuture<RequestVoteResponse> requestVote(
