@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Produces numbers whose {@code toString}, which Jackson's generator writes, is their source text.
@@ -52,16 +53,19 @@ final class ExactNumberParser extends JsonParserDelegate {
   private static final class LiteralDecimal extends BigDecimal {
     private static final long serialVersionUID = 1;
 
-    private final String literal;
+    /** Null if it equals {@link #toPlainString}, which saves two objects for most amounts. */
+    private final @Nullable String literal;
 
     LiteralDecimal(String literal) {
       super(literal);
-      this.literal = literal;
+      boolean hasExponent = literal.indexOf('e') >= 0 || literal.indexOf('E') >= 0;
+      boolean isNegativeZero = signum() == 0 && literal.startsWith("-");
+      this.literal = hasExponent || isNegativeZero ? literal : null;
     }
 
     @Override
     public String toString() {
-      return literal;
+      return literal == null ? toPlainString() : literal;
     }
   }
 }

@@ -24,6 +24,8 @@ class JsonCodecTest {
   @ValueSource(
       strings = {
         "19.90",
+        "-0.50",
+        "0.00",
         "1e3",
         "1E+400",
         "0.00000001",
