@@ -19,7 +19,7 @@ final class LoadTracker {
 
   void setWorkers(WorkerDirectory workers) {
     liveWorkerNames =
-        workers.sessions().stream()
+        workers.getSessions().stream()
             .map(session -> session.getHello().getWorkerName())
             .collect(Collectors.toSet());
   }

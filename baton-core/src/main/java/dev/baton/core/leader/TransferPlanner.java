@@ -56,7 +56,7 @@ final class TransferPlanner {
       if (owner == null) {
         isTransferNeeded =
             target != null || (owners.findAssignment(group) == null && !group.isEmpty());
-      } else if (target == null || !workers.sessions().contains(owner)) {
+      } else if (target == null || !workers.getSessions().contains(owner)) {
         isTransferNeeded = true;
       } else {
         isTransferNeeded =

@@ -2,12 +2,37 @@ package dev.baton.core.leader;
 
 import dev.baton.core.port.WorkerSession;
 import dev.baton.protocol.TaskType;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The worker sessions that may own this server's groups. */
-public record WorkerDirectory(String localRegion, List<WorkerSession> sessions) {
+public final class WorkerDirectory {
+  private final String localRegion;
+  private final List<WorkerSession> sessions;
+
+  /** Every start needs its type's candidates. Only offered types are cached, which bounds it. */
+  private final Map<TaskType, List<WorkerSession>> candidatesByType = new HashMap<>();
+
+  public WorkerDirectory(String localRegion, List<WorkerSession> sessions) {
+    this.localRegion = localRegion;
+    this.sessions = sessions;
+  }
+
+  List<WorkerSession> getSessions() {
+    return sessions;
+  }
+
   /** Returns the sessions that offer {@code type} in the local region, or else in any region. */
   List<WorkerSession> findCandidates(TaskType type) {
+    List<WorkerSession> candidates = candidatesByType.computeIfAbsent(type, this::selectCandidates);
+    if (candidates.isEmpty()) {
+      candidatesByType.remove(type);
+    }
+    return candidates;
+  }
+
+  private List<WorkerSession> selectCandidates(TaskType type) {
     List<WorkerSession> offering =
         sessions.stream()
             .filter(session -> session.getHello().getTaskTypesList().contains(type))
