@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeoutException;
@@ -55,6 +56,27 @@ class BatonClientTest extends ServerFixture {
         "Bearer secret PUT /v1/tasks/trip%2F%C3%A9%201 {\"type\":\"book\",\"input\":[19.90],\"labels\":{}}";
     assertThat(requests)
         .containsExactly(start, start, "Bearer secret PUT /v1/tasks/trip/signals/go/1%3F true");
+  }
+
+  @Test
+  void sendsTheStartOptions() throws Exception {
+    String url = startRecordingServer(201, () -> "{}");
+
+    try (var client = new BatonClient(ClusterEndpoint.of(url))) {
+      client.startTask(
+          "trip",
+          "book",
+          1,
+          StartOptions.DEFAULT
+              .withLabels(Map.of("tier", "gold"))
+              .withTypeVersion(2)
+              .withTimeout(Duration.ofSeconds(3)));
+    }
+
+    assertThat(requests)
+        .singleElement()
+        .asString()
+        .endsWith("\"labels\":{\"tier\":\"gold\"},\"timeout\":\"3000ms\",\"type_version\":2}");
   }
 
   @Test

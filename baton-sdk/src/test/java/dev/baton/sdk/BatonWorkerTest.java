@@ -1,6 +1,7 @@
 package dev.baton.sdk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
@@ -15,6 +16,7 @@ import dev.baton.protocol.WorkerMessage;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.ServerWebSocket;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -101,6 +103,23 @@ class BatonWorkerTest extends ServerFixture {
 
     assertThat(configured.messages()).singleElement().matches(WorkerMessage::hasDrain);
     assertThat(discovered.messages()).singleElement().matches(WorkerMessage::hasDrain);
+  }
+
+  @Test
+  void refusesInvalidSettings() {
+    var builder =
+        BatonWorker.builder(ClusterEndpoint.of(startWorkerEndpoint()), "a")
+            .registerTaskType("echo", 1, String.class, (context, input) -> input);
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(builder.setDeploymentTimeout(Duration.ofSeconds(-1))::start)
+        .withMessageContaining("deploymentTimeout=PT-1S");
+    assertThatIllegalArgumentException()
+        .isThrownBy(builder.setCodeTimeout(Duration.ZERO)::start)
+        .withMessageContaining("codeTimeout=PT0S");
+    assertThatIllegalArgumentException()
+        .isThrownBy(builder.setCacheLimitBytes(-1)::start)
+        .withMessageContaining("cacheLimitBytes=-1");
   }
 
   @Test

@@ -49,6 +49,23 @@ class StepTest extends EnvironmentFixture {
   }
 
   @Test
+  void forcedTakeoverReplaysTheTaskOnce() {
+    var runCount = new AtomicInteger();
+    TestTask task =
+        startTask(
+            (context, input) -> {
+              runCount.incrementAndGet();
+              context.sleep("delay", Duration.ofMinutes(1));
+              return context.runEffect("seat", createRequest("seat")).id();
+            });
+
+    environment.forceTakeover();
+
+    assertThat(task.awaitResult(String.class)).isEqualTo("seat-1");
+    assertThat(runCount).hasValue(2);
+  }
+
+  @Test
   void replaysRecordedValues() {
     environment.forceTakeoverAtEveryStep();
     var localRunCount = new AtomicInteger();
