@@ -58,6 +58,7 @@ final class Execution {
   private volatile @Nullable BooleanSupplier resumeCondition;
   private volatile boolean ended;
   private volatile long idleSinceNanos = System.nanoTime();
+  private volatile long earliestResumeNanos;
   private long retainedBytes;
   private int unwindCount;
 
@@ -162,9 +163,17 @@ final class Execution {
     }
   }
 
+  boolean isBlockedBefore(long timeNanos) {
+    return resumeCondition != null && idleSinceNanos - timeNanos < 0;
+  }
+
+  /** Returns the rest of a sleep. Any other wait is expected to last as long again as it has. */
+  long estimateRemainingWaitNanos(long nowNanos) {
+    return Math.abs(earliestResumeNanos - nowNanos);
+  }
+
   synchronized boolean discardIfBlockedBefore(long timeNanos) {
-    boolean isIdle =
-        resumeCondition != null && steps.isCommitted() && idleSinceNanos - timeNanos < 0;
+    boolean isIdle = isBlockedBefore(timeNanos) && steps.isCommitted();
     if (isIdle) {
       discard();
     }
@@ -287,6 +296,7 @@ final class Execution {
   private void markBlocked(BooleanSupplier condition) {
     resumeCondition = condition;
     idleSinceNanos = System.nanoTime();
+    earliestResumeNanos = idleSinceNanos + steps.estimateRemainingSleepNanos(idleSinceNanos);
     runningTickCount.set(-1);
     activity.isolationQueue.releaseExecution(this);
     activity.runningExecutions.remove(this);

@@ -5,11 +5,12 @@ import com.google.common.collect.SetMultimap;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.TaskNotification;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,9 @@ final class ExecutionCache {
 
   /** Notifications that were sent before the last update applied must not load the task again. */
   private static final Duration FINISHED_RETENTION = Duration.ofSeconds(5);
+
+  /** Each eviction ranks all executions, so it also frees this fraction of the limit. */
+  private static final double EVICTION_BATCH_FRACTION = 0.03;
 
   private static final Comparator<ExecutionId> ID_ORDER =
       Comparator.comparingLong(ExecutionId::getInstance)
@@ -34,11 +38,19 @@ final class ExecutionCache {
     }
   }
 
+  /** Ordered by descending wait: the longest one frees its memory for longest, for one reload. */
+  private record EvictionCandidate(Execution execution, long remainingWaitNanos)
+      implements Comparable<EvictionCandidate> {
+    @Override
+    public int compareTo(EvictionCandidate other) {
+      return Long.compare(other.remainingWaitNanos, remainingWaitNanos);
+    }
+  }
+
   private final RuntimeActivity activity;
   private final long limitBytes;
 
-  // Not in access order: the collector would have to track each relinking of old entries.
-  private final Map<String, Execution> executionsByTaskId = new LinkedHashMap<>();
+  private final Map<String, Execution> executionsByTaskId = new HashMap<>();
   private final SetMultimap<Ownership, Execution> executionsByOwnership = HashMultimap.create();
 
   ExecutionCache(RuntimeActivity activity, long limitBytes) {
@@ -78,20 +90,47 @@ final class ExecutionCache {
     listExecutions(isRevoked).forEach(this::discardExecution);
   }
 
-  /** Removes finished executions, then idle ones, oldest first, while the limit is exceeded. */
-  synchronized void evictExecutions(long nowNanos) {
+  /** Removes finished executions, and idle ones if the limit is exceeded. */
+  void evictExecutions(long nowNanos) {
+    removeFinishedExecutions(nowNanos);
+    if (activity.retainedBytes.get() <= limitBytes) {
+      return;
+    }
+    long targetBytes = (long) (limitBytes * (1 - EVICTION_BATCH_FRACTION));
+    long blockedBeforeNanos = nowNanos - MIN_IDLE_DURATION.toNanos();
+    Queue<EvictionCandidate> candidates = rankExecutions(blockedBeforeNanos, nowNanos);
+    while (activity.retainedBytes.get() > targetBytes && !candidates.isEmpty()) {
+      evictIfBlockedBefore(candidates.remove().execution(), blockedBeforeNanos);
+    }
+  }
+
+  /** Ranks outside the monitor, which every notification needs. */
+  private Queue<EvictionCandidate> rankExecutions(long blockedBeforeNanos, long nowNanos) {
+    List<Execution> executions;
+    synchronized (this) {
+      executions = new ArrayList<>(executionsByTaskId.values());
+    }
+    return new PriorityQueue<>(
+        executions.stream()
+            .filter(execution -> execution.isBlockedBefore(blockedBeforeNanos))
+            .map(
+                execution ->
+                    new EvictionCandidate(
+                        execution, execution.estimateRemainingWaitNanos(nowNanos)))
+            .toList());
+  }
+
+  private synchronized void evictIfBlockedBefore(Execution execution, long timeNanos) {
+    if (execution.discardIfBlockedBefore(timeNanos)) {
+      discardExecution(execution);
+    }
+  }
+
+  private synchronized void removeFinishedExecutions(long nowNanos) {
     Queue<Execution> finished = activity.finishedExecutions;
     while (!finished.isEmpty()
         && nowNanos - finished.element().getIdleSinceNanos() > FINISHED_RETENTION.toNanos()) {
       discardExecution(finished.remove());
-    }
-    Iterator<Execution> iterator = executionsByTaskId.values().iterator();
-    while (activity.retainedBytes.get() > limitBytes && iterator.hasNext()) {
-      Execution execution = iterator.next();
-      if (execution.discardIfBlockedBefore(nowNanos - MIN_IDLE_DURATION.toNanos())) {
-        iterator.remove();
-        executionsByOwnership.remove(new Ownership(execution), execution);
-      }
     }
   }
 

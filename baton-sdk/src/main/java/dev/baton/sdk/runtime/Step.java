@@ -1,6 +1,7 @@
 package dev.baton.sdk.runtime;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepKind;
@@ -10,18 +11,27 @@ import org.jspecify.annotations.Nullable;
 /** A scheduled step. Once it has completed, only futures and compensations retain it. */
 final class Step {
   private final String name;
+  private final long earliestEndNanos;
   private volatile @Nullable StepResult result;
   private int completionOrder;
   private volatile boolean outcomeRequired;
 
   Step(StepDefinition definition) {
     name = definition.getName();
+    long sleepMillis =
+        definition.getKind() == StepKind.STEP_KIND_SLEEP ? definition.getDurationMillis() : 0;
+    earliestEndNanos = System.nanoTime() + MILLISECONDS.toNanos(sleepMillis);
     outcomeRequired =
         definition.getKind() == StepKind.STEP_KIND_EFFECT && !definition.getCompensation();
   }
 
   String getName() {
     return name;
+  }
+
+  /** An estimate for eviction only: a replayed sleep counts from its replay. */
+  long getEarliestEndNanos() {
+    return earliestEndNanos;
   }
 
   boolean isCompleted() {

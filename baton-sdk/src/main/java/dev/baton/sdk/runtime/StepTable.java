@@ -72,6 +72,15 @@ final class StepTable {
     return completedCount;
   }
 
+  /** Returns the time until the first open step can end, which is 0 unless all are sleeps. */
+  long estimateRemainingSleepNanos(long nowNanos) {
+    long remainingNanos = openStepsByIndex.isEmpty() ? 0 : Long.MAX_VALUE;
+    for (Step step : openStepsByIndex.values()) {
+      remainingNanos = Math.min(remainingNanos, step.getEarliestEndNanos() - nowNanos);
+    }
+    return Math.max(0, remainingNanos);
+  }
+
   boolean isCommitted() {
     return uncommittedIndexes.isEmpty();
   }

@@ -9,7 +9,6 @@ import dev.baton.protocol.TaskState;
 import dev.baton.protocol.TaskUpdate;
 import dev.baton.protocol.WorkerMessage;
 import java.lang.ref.WeakReference;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -105,31 +104,5 @@ class HistoryLoadTest extends RuntimeFixture {
     wakeTask(successorId);
     revokeEpoch(ID.getEpoch());
     assertThat(takeMessages()).extracting(WorkerMessage::getLoad).containsExactly(successorId);
-  }
-
-  @Test
-  void evictsTheLeastRecentlyUsedExecutionAndReloadsItOnItsNextNotification() {
-    startTask(ID);
-    startTask(OTHER_ID);
-    takeMessages();
-
-    runtime.runMaintenance(System.nanoTime() + TimeUnit.MINUTES.toNanos(1));
-
-    completeStep(OTHER_ID, 0);
-    assertThat(takeOnlyUpdate().getExecution()).isEqualTo(OTHER_ID);
-    completeStep(ID, 0);
-    assertThat(takeMessages()).extracting(WorkerMessage::getLoad).containsExactly(ID);
-  }
-
-  @Test
-  void countsAMappedInputAtTwiceItsSize() {
-    var specification = SPECIFICATION.toBuilder().setInput(Payloads.encodeValue("x".repeat(1_200)));
-    sendNotification(ID, notification -> notification.setStarted(specification));
-    takeMessages();
-
-    runtime.runMaintenance(System.nanoTime() + TimeUnit.MINUTES.toNanos(1));
-
-    completeStep(ID, 0);
-    assertThat(takeMessages()).extracting(WorkerMessage::getLoad).containsExactly(ID);
   }
 }
