@@ -14,10 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -37,7 +34,6 @@ final class Execution {
   private static final int MAX_UNWIND_COUNT = 100;
 
   private static final Duration END_POLL_INTERVAL = Duration.ofSeconds(1);
-  private static final ThreadFactory THREAD_FACTORY = Thread.ofVirtual().factory();
 
   private final ExecutionId id;
   private final long initialHistoryBytes;
@@ -45,17 +41,8 @@ final class Execution {
   private final RuntimeActivity activity;
   private final StepTable steps = new StepTable();
   private final UpdateBuffer updates;
-
-  /** Watchdog ticks since the thread last resumed, or -1 while it waits. */
-  private final AtomicInteger runningTickCount = new AtomicInteger(-1);
-
+  private final ExecutionThread thread;
   private @Nullable List<TaskNotification> notificationsDuringLoad = new ArrayList<>();
-
-  /** Null before the start, and while {@link #continuation} waits. */
-  private volatile @Nullable Thread thread;
-
-  private @Nullable Runnable continuation;
-  private volatile @Nullable BooleanSupplier resumeCondition;
   private volatile boolean ended;
   private volatile long idleSinceNanos = System.nanoTime();
   private volatile long earliestResumeNanos;
@@ -68,6 +55,7 @@ final class Execution {
     this.session = session;
     this.activity = activity;
     updates = new UpdateBuffer(id, session.getSender());
+    thread = new ExecutionThread(this, activity.runningExecutions);
   }
 
   ExecutionId getId() {
@@ -88,7 +76,9 @@ final class Execution {
 
   /** Returns true until the execution has received a notification or has been started. */
   synchronized boolean isNew() {
-    return thread == null && notificationsDuringLoad != null && notificationsDuringLoad.isEmpty();
+    return getThread() == null
+        && notificationsDuringLoad != null
+        && notificationsDuringLoad.isEmpty();
   }
 
   long getIdleSinceNanos() {
@@ -96,7 +86,7 @@ final class Execution {
   }
 
   @Nullable Thread getThread() {
-    return thread;
+    return thread.getThread();
   }
 
   /**
@@ -107,10 +97,10 @@ final class Execution {
     var pendingLoad = new AtomicReference<>(load);
     Thread firstThread;
     synchronized (this) {
-      continuation = () -> code.accept(pendingLoad.getAndSet(() -> null).get());
-      firstThread = markRunning();
+      thread.setContinuation(() -> code.accept(pendingLoad.getAndSet(() -> null).get()));
+      firstThread = thread.markRunning();
     }
-    resumeThread(firstThread);
+    ExecutionThread.resumeThread(firstThread);
   }
 
   /**
@@ -141,13 +131,12 @@ final class Execution {
         if (!steps.applyNotification(notification)) {
           return false;
         }
-        BooleanSupplier condition = resumeCondition;
-        if (condition != null && condition.getAsBoolean()) {
-          resumedThread = markRunning();
+        if (thread.canResume()) {
+          resumedThread = thread.markRunning();
         }
       }
     }
-    resumeThread(resumedThread);
+    ExecutionThread.resumeThread(resumedThread);
     return true;
   }
 
@@ -155,16 +144,11 @@ final class Execution {
     addRetainedBytes(-retainedBytes);
     ended = true;
     activity.isolationQueue.releaseExecution(this);
-    if (continuation != null) {
-      continuation = null;
-      resumeCondition = null;
-    } else if (resumeCondition != null) {
-      resumeThread(markRunning());
-    }
+    thread.cancelWait();
   }
 
   boolean isBlockedBefore(long timeNanos) {
-    return resumeCondition != null && idleSinceNanos - timeNanos < 0;
+    return thread.isBlocked() && idleSinceNanos - timeNanos < 0;
   }
 
   /** Returns the rest of a sleep. Any other wait is expected to last as long again as it has. */
@@ -224,8 +208,7 @@ final class Execution {
     if (!blockUnless(condition)) {
       return false;
     }
-    this.continuation = continuation;
-    thread = null;
+    thread.setContinuation(continuation);
     return true;
   }
 
@@ -246,7 +229,7 @@ final class Execution {
     synchronized (this) {
       checkNotEnded();
       updates.flushAsRunnable(steps.getStepCount());
-      runningTickCount.set(-1);
+      thread.stopCountingTicks();
       activity.isolationQueue.releaseExecution(this);
     }
     long startNanos = System.nanoTime();
@@ -280,7 +263,7 @@ final class Execution {
 
   /** Returns the number of watchdog ticks for which the thread has run without blocking. */
   int countRunningTick() {
-    return runningTickCount.updateAndGet(count -> count < 0 ? count : count + 1);
+    return thread.countRunningTick();
   }
 
   private synchronized boolean blockUnless(BooleanSupplier condition) {
@@ -294,54 +277,14 @@ final class Execution {
   }
 
   private void markBlocked(BooleanSupplier condition) {
-    resumeCondition = condition;
     idleSinceNanos = System.nanoTime();
     earliestResumeNanos = idleSinceNanos + steps.estimateRemainingSleepNanos(idleSinceNanos);
-    runningTickCount.set(-1);
     activity.isolationQueue.releaseExecution(this);
-    activity.runningExecutions.remove(this);
+    thread.markBlocked(condition);
   }
 
-  /** Returns the thread, which the caller must pass to {@link #resumeThread}. */
-  private @Nullable Thread markRunning() {
-    activity.runningExecutions.add(this);
-    resumeCondition = null;
-    Runnable code = continuation;
-    if (code != null) {
-      continuation = null;
-      thread = THREAD_FACTORY.newThread(() -> runCode(code));
-    }
-    return thread;
-  }
-
-  /** Best called outside the monitor, which the thread enters as soon as it runs. */
-  private static void resumeThread(@Nullable Thread thread) {
-    if (thread != null && thread.getState() == Thread.State.NEW) {
-      thread.start();
-    } else {
-      LockSupport.unpark(thread);
-    }
-  }
-
-  private void runCode(Runnable code) {
-    runningTickCount.set(0);
-    try {
-      code.run();
-    } finally {
-      // The successor of a released thread may already be running.
-      if (Thread.currentThread().equals(thread)) {
-        activity.runningExecutions.remove(this);
-      }
-    }
-  }
-
-  /** Parks outside the monitor, which would pin the carrier thread before Java 24. */
   private void parkUntilResumed() {
-    while (resumeCondition != null) {
-      Thread.interrupted(); // An interrupt is not journaled, so it must not end the wait.
-      LockSupport.park(this);
-    }
-    runningTickCount.set(0);
+    thread.parkUntilResumed();
     checkNotEnded();
   }
 
