@@ -95,6 +95,7 @@ samples of a CPU profile, but a wall-clock profile showed that it never idled. T
 | A plan's history omits used bodies and unread replies (`CompactHistories`) | 57 | 235 | 10.1 |
 
 - Compaction costs the server's read threads about 50 µs a load. Other task types' events are sent as stored, without parsing.
+- The server records at a plan's start whether it reads replies. Searching the input's text at each load had repeated the parser's field names.
 - A new worker's first 5,000 loads took 490 to 860 µs each on the task threads, and 310 µs after 4,000 sample replays. Those cost 9 s of CPU, and leave the JDK's socket code cold.
 - Notifications pass the histories in the server's queue, and a session requests 32 MiB of histories instead of 64. Neither was measured alone.
 
@@ -103,7 +104,7 @@ and the pauses had a median of 51 ms and a maximum of 84 ms.
 
 ## Typed tasks
 
-`TripTask` retains 50 KB in 1,530 objects, of which about 1,400 are its own records of the input. 200,000 such tasks need 10 GB.
+`TripTask` retained 50 KB in 1,530 objects, of which about 1,400 were its own records of the input. 200,000 such tasks needed 10 GB.
 The cache counted 28 KB for each, so it filled the heap before it evicted anything. A mapped input now counts twice.
 The scenario's task was left unchanged, although releasing its finished steps would halve those records.
 
@@ -115,8 +116,38 @@ The scenario's task was left unchanged, although releasing its finished steps wo
 
 The look-ups for sharing cost about what the collector saved, and the table would keep values such as card security codes for the life of the process.
 
-Evicting the tasks with the longest sleeps first was rejected unbuilt. With exponential waits and room for 40% of the tasks, a model gives
-a reload after about 36% of the waits, against 45% for eviction in load order.
-
-**Typed tasks still need a heap that holds them.** With 30,000 tasks in 1,170 MiB, the proportions of two regions at peak, 15% of the calls needed a reload.
+With 30,000 tasks in 1,170 MiB, the proportions of two regions at peak, 15% of the calls needed a reload.
 A call cost 350 µs instead of 150, and the collector, which shared two cores, fell back to a full collection three times in 40 s.
+
+### What the SDK retains
+
+Heap histograms of 12,000 waiting `TripTask`s at 3,000 calls/s, against a throwaway server, without eviction. Each row adds to the one above.
+The collector's CPU time varied more between these single runs than any change could explain.
+
+| Change | KB a task | Objects a task |
+|---|---|---|
+| None | 49.5 | 1,517 |
+| A decimal keeps its source text only if that is not its plain form | 47.3 | 1,422 |
+| A waiting task drops its compensations and their replies | 38.8 | 1,354 |
+
+A task that then fails is replayed once, which registers its compensations again. That delays them by a load, and by a commit if a result is still speculative.
+The replay precedes the change to `compensating`, because a load could overtake that update, and the replay would then repeat it.
+
+Wrong guess: that replayed events, request bytes or input bytes were retained. The histogram has no room for any of them.
+About 34 KB of the rest are the task's own records, 3 KB its stack, and under 2 KB the runtime's objects.
+**So 200,000 such tasks need 7.8 GB, and no further trimming of the SDK fits them into 4 GiB.** Only eviction does, at the cost of reloads.
+
+### Eviction order
+
+Eviction in load order ignored when a task would resume. The cache now evicts the longest expected wait: the rest of a sleep, or for
+any other step the time already waited. It ranks all executions once for each 3% of the limit, so a task that blocks updates no shared structure.
+
+Reloads for each call, with 3,000 tasks at twice real speed and 38,000 calls a run:
+
+| Tasks that fit | At peak, that is about | Load order | Longest wait |
+|---|---|---|---|
+| 70% | 133,000 tasks in an 8 GiB heap | 0.091 | 0.052 |
+| 48% | 200,000 in 8 GiB | 0.165 | 0.109 |
+| 23% | 200,000 in 4 GiB | 0.241 | 0.216 |
+
+An earlier model had predicted a fifth fewer reloads at 40%, for which the change had been rejected unbuilt.

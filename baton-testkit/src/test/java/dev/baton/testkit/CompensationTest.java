@@ -13,6 +13,7 @@ import dev.baton.sdk.TaskFailedException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -48,6 +49,44 @@ class CompensationTest extends EnvironmentFixture {
 
     assertThat(task.awaitStop()).isEqualTo(TASK_STATE_FAILED);
     assertThat(task.getReason()).isEqualTo("Step \"capture\" was declined with status code 402");
+    assertCompensatedInReverseOrder();
+  }
+
+  @Test
+  void restoresDroppedCompensationsByOneReplayThatRepeatsNoLocalStep() {
+    var runCount = new AtomicInteger();
+    var localRunCount = new AtomicInteger();
+    TestTask task =
+        startTask(
+            (context, input) -> {
+              runCount.incrementAndGet();
+              context.runEffect("seat", createCompensatedRequest("seat"));
+              context.sleep("delay", Duration.ofMinutes(30));
+              context.runEffect("room", createCompensatedRequest("room"));
+              context.runLocalStep("check", Integer.class, localRunCount::incrementAndGet);
+              throw new TaskFailedException("rejected");
+            });
+
+    assertThat(task.awaitStop()).isEqualTo(TASK_STATE_FAILED);
+    assertCompensatedInReverseOrder();
+    assertThat(runCount).hasValue(2);
+    assertThat(localRunCount).hasValue(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void compensatesAnEffectThatIsStartedJustBeforeTheFailure(Faults faults) {
+    injectFaults(faults);
+    TestTask task =
+        startTask(
+            (context, input) -> {
+              context.runEffect("seat", createCompensatedRequest("seat"));
+              context.sleep("delay", Duration.ofMinutes(30));
+              var unused = context.startEffect("room", createCompensatedRequest("room"));
+              throw new TaskFailedException("rejected");
+            });
+
+    assertThat(task.awaitStop()).isEqualTo(TASK_STATE_FAILED);
     assertCompensatedInReverseOrder();
   }
 

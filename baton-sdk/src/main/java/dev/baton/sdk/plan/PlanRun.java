@@ -49,7 +49,7 @@ final class PlanRun implements ResumableCode {
 
   private long retainedBytes;
 
-  /** A scheduled step; {@code isRetained} if a reference or compensation keeps its result. */
+  /** A scheduled step; {@code isRetained} if a reference keeps its result. */
   private record StartedStep(StepFuture<?> future, boolean isRetained) {}
 
   PlanRun(TaskContext context, Plan plan) {
@@ -88,23 +88,16 @@ final class PlanRun implements ResumableCode {
         Messages.parseWithoutCopy(
             PlanStage.parser(), UnsafeByteOperations.unsafeWrap(serializedStage));
 
-    boolean hasCompensation = false;
     for (PlanStep step : stage.getStepsList()) {
-      hasCompensation |= step.hasCompensation();
       StepFuture<?> future = startStep(step);
       if (step.getDetached()) {
         future.detach();
       } else {
         awaitedSteps.add(
-            new StartedStep(
-                future,
-                step.hasCompensation() || referencedStepNames.contains(future.getStepName())));
+            new StartedStep(future, referencedStepNames.contains(future.getStepName())));
       }
     }
-    // The body of a compensation shares the memory of its stage.
-    if (!hasCompensation) {
-      retainedBytes -= serializedStage.length;
-    }
+    retainedBytes -= serializedStage.length;
   }
 
   private StepFuture<?> startStep(PlanStep step) {

@@ -46,12 +46,14 @@ final class Execution {
   private volatile boolean ended;
   private volatile long idleSinceNanos = System.nanoTime();
   private volatile long earliestResumeNanos;
+  private long latestHistoryBytes;
   private long retainedBytes;
   private int unwindCount;
 
   Execution(TaskNotification notification, RuntimeSession session, RuntimeActivity activity) {
     id = notification.getExecution();
     initialHistoryBytes = notification.getHistoryBytes();
+    latestHistoryBytes = initialHistoryBytes;
     this.session = session;
     this.activity = activity;
     updates = new UpdateBuffer(id, session.getSender());
@@ -64,6 +66,10 @@ final class Execution {
 
   long getInitialHistoryBytes() {
     return initialHistoryBytes;
+  }
+
+  synchronized long getLatestHistoryBytes() {
+    return latestHistoryBytes;
   }
 
   RuntimeSession getSession() {
@@ -125,6 +131,7 @@ final class Execution {
   boolean applyNotification(TaskNotification notification) {
     Thread resumedThread = null;
     synchronized (this) {
+      latestHistoryBytes = Math.max(latestHistoryBytes, notification.getHistoryBytes());
       if (notificationsDuringLoad != null) {
         notificationsDuringLoad.add(notification);
       } else if (!ended) {

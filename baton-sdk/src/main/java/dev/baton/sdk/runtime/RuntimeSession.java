@@ -148,14 +148,14 @@ public final class RuntimeSession implements AutoCloseable {
     }
   }
 
-  /** Recovers from a history that lacked the last update of an evicted execution. */
-  private synchronized void reloadExecution(Execution execution) {
+  /** Replaces an execution that lacks a step or a reply with a replay of the current history. */
+  synchronized void reloadExecution(Execution execution) {
     if (!execution.isEnded()) {
       cache.discardExecution(execution);
       handleNotification(
           TaskNotification.newBuilder()
               .setExecution(execution.getId())
-              .setHistoryBytes(execution.getInitialHistoryBytes())
+              .setHistoryBytes(execution.getLatestHistoryBytes())
               .setWake(true)
               .build());
     }

@@ -30,6 +30,7 @@ final class StepScheduler {
   private final Duration deploymentTimeout;
   private final StepNameSet usedStepNames = new StepNameSet();
   private @Nullable String runningLocalStepName;
+  private Runnable waitListener = () -> {};
 
   StepScheduler(Execution execution, RecordedHistory history, Duration deploymentTimeout) {
     this.execution = execution;
@@ -39,6 +40,11 @@ final class StepScheduler {
 
   Execution getExecution() {
     return execution;
+  }
+
+  /** {@code listener} runs before each wait for an open step, and so never during a replay. */
+  void setWaitListener(Runnable listener) {
+    waitListener = listener;
   }
 
   Step scheduleStep(StepDefinition definition) {
@@ -150,6 +156,7 @@ final class StepScheduler {
       return false;
     }
     requireReplayComplete("waited for an earlier step");
+    waitListener.run();
     return true;
   }
 

@@ -23,6 +23,7 @@ final class TaskRunner {
     this.history = history;
     scheduler = new StepScheduler(execution, history, deploymentTimeout);
     compensations = new CompensationStack(scheduler, history.getCompensationFailureCount());
+    scheduler.setWaitListener(compensations::dropCompletedEffects);
   }
 
   void runTask(TaskRegistry registry, InstantSource clock) {
@@ -48,7 +49,7 @@ final class TaskRunner {
     }
   }
 
-  /** Returns null if the code has released this thread. */
+  /** Returns null if the task continues on another thread. */
   private @Nullable StateChanged runCode(Supplier<?> code) {
     Object result;
     try {
@@ -86,7 +87,14 @@ final class TaskRunner {
     return false;
   }
 
-  private StateChanged compensateTask(TaskState finalState, String reason) {
+  private @Nullable StateChanged compensateTask(TaskState finalState, String reason) {
+    if (compensations.needsReplay()) {
+      // The history then holds every result that the code has seen, so the replay does not wait.
+      execution.awaitCommit();
+      execution.getSession().reloadExecution(execution);
+      return null;
+    }
+    scheduler.setWaitListener(() -> {});
     List<Step> openEffects = execution.listStepsWithRequiredOutcome();
     if (history.getCompensationReason() == null
         && !(openEffects.isEmpty() && compensations.isEmpty())) {
