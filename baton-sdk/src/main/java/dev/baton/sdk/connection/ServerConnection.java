@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /** Keeps a session with one server, on its own thread, until it is drained. */
 final class ServerConnection {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ServerConnection.class);
+  private static final Logger logger = LoggerFactory.getLogger(ServerConnection.class);
 
   /** The connect timeout detects a lost server, so this one can wait for an overloaded server. */
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(15);
@@ -92,7 +92,7 @@ final class ServerConnection {
           return;
         }
         if (wasEstablished || !cause.equals(previousCause)) {
-          LOGGER.warn("No session with {}, retrying: {}", serverUrl, cause);
+          logger.warn("No session with {}, retrying: {}", serverUrl, cause);
         }
         previousCause = cause;
         backoffMillis =
@@ -134,7 +134,7 @@ final class ServerConnection {
 
   private void handleWelcome(Welcome message) {
     if (welcome == null) {
-      LOGGER.info("Connected to node {} at {}", message.getNodeName(), serverUrl);
+      logger.info("Connected to node {} at {}", message.getNodeName(), serverUrl);
     }
     welcome = message;
     welcomeListener.run();

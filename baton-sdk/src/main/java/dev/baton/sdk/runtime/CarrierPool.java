@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
  * tasks would otherwise occupy every carrier thread. The MBean exists from Java 24.
  */
 final class CarrierPool {
-  private static final Logger LOGGER = LoggerFactory.getLogger(CarrierPool.class);
+  private static final Logger logger = LoggerFactory.getLogger(CarrierPool.class);
   private static final String SCHEDULER_NAME = "jdk.management:type=VirtualThreadScheduler";
   private static final String PARALLELISM = "Parallelism";
   private static final int MAX_EXTRA_CARRIER_COUNT = 128;
@@ -39,7 +39,7 @@ final class CarrierPool {
       // The scheduler starts a carrier thread only when work is submitted.
       Thread.startVirtualThread(() -> {});
     } catch (JMException e) {
-      LOGGER.warn(
+      logger.warn(
           "Cannot replace a carrier thread that task code occupies; this requires Java 24: {}",
           e.toString());
     }

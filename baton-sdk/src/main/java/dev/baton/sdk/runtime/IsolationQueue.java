@@ -30,7 +30,7 @@ final class IsolationQueue {
 
   private static final int PERMIT_COUNT = 256;
   private static final int PERMIT_FACTOR_PER_LOSS = 16;
-  private static final Logger LOGGER = LoggerFactory.getLogger(IsolationQueue.class);
+  private static final Logger logger = LoggerFactory.getLogger(IsolationQueue.class);
 
   private static final class Suspect {
     final Execution execution;
@@ -81,7 +81,8 @@ final class IsolationQueue {
     }
     startSuspects();
     if (waitingSuspects.isEmpty() && runningSuspects.isEmpty() && !unloggedLossCounts.isEmpty()) {
-      LOGGER.info("Resumed the tasks that lost workers ran: lossCounts={}", unloggedLossCounts);
+      logger.info(
+          "Resumed the tasks that were running on lost workers: lossCounts={}", unloggedLossCounts);
       unloggedLossCounts.clear();
     }
   }

@@ -8,7 +8,7 @@ import org.slf4j.LoggerFactory;
 
 /** Suspends tasks whose code cannot continue. */
 final class Suspensions {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Suspensions.class);
+  private static final Logger logger = LoggerFactory.getLogger(Suspensions.class);
 
   private Suspensions() {}
 
@@ -16,7 +16,7 @@ final class Suspensions {
   static void suspendTask(Execution execution, String reason, @Nullable Throwable cause) {
     if (!execution.isEnded()) {
       execution.finish(StateChanges.createChange(TaskState.TASK_STATE_SUSPENDED, reason));
-      LOGGER.warn(
+      logger.warn(
           "Suspended task {}: {}",
           quoteText(execution.getId().getTaskId()),
           quoteText(reason),
