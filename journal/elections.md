@@ -74,3 +74,11 @@ Real servers on 2 cores, with 24 shards, 10 starts/s and round trips of 40 to 80
 
 The second terms are probably split votes: a pre-vote that times out behind the voter's unsynced entries counts as a refusal, which disables the tie-break.
 A split vote on fast disks was not timed. The voter's two writes could be one, which would save up to two syncs, but the node would then hold an unsaved term while it answers other requests.
+
+### Balancing
+
+With the elections fixed, the balancer removed the winners again. With 4.8 s on all disks it started 17 handovers, and 14 of 24 shards had no leader 90 s after the fault.
+With 700 ms on one of three running servers it started 77 handovers in 56 s, and that server gained no shard: the others elected a leader before it had saved its vote.
+
+Each server's status now says whether its last log write took over 500 ms, and balancing needs a fast successor and one other fast replica. The commit latency was rejected as the signal,
+because it also rises in a takeover at peak, when balancing is needed most. The first case then had no handover, and all shards had a leader after 66 s, one of them in a second term.

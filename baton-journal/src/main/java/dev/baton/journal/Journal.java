@@ -194,6 +194,11 @@ public final class Journal implements AutoCloseable {
     FileOperations.deleteDirectory(dataDirectory.getShardDirectory(shard));
   }
 
+  /** Returns whether the last write and sync of the log took over 500 ms. */
+  public boolean isDiskSlow() {
+    return sharedLog.isLastWriteSlow();
+  }
+
   /** Stops every replica and releases the data directory. Must not run on a shard's executor. */
   @Override
   public void close() {

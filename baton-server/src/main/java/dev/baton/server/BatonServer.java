@@ -123,14 +123,14 @@ public final class BatonServer implements Closeable {
     gateway = new HttpEffectGateway(config.providers(), rateBudget);
     resources.register(gateway::close);
     workers = new WorkerEndpoint(node.name(), shards);
-    monitor = new NodeMonitor(shards, directory, exchange, createStatusSupplier());
+
+    Journal journal = Journal.open(createJournalOptions(options), transport);
+    resources.register(journal::close);
+    monitor = new NodeMonitor(shards, directory, exchange, createStatusSupplier(journal));
     metrics
         .getRegistry()
         .getPrometheusRegistry()
         .register(new StateCollector(monitor, gateway, shards));
-
-    Journal journal = Journal.open(createJournalOptions(options), transport);
-    resources.register(journal::close);
     membership.loadFile();
     var membershipClient = new MembershipClient(router, membership);
     transport.start();
@@ -229,7 +229,7 @@ public final class BatonServer implements Closeable {
             leaderMetrics));
   }
 
-  private Supplier<NodeStatus> createStatusSupplier() {
+  private Supplier<NodeStatus> createStatusSupplier(Journal journal) {
     // Sampled, because every change of the status is sent to every server.
     Supplier<CallCounters> callCounters =
         Suppliers.memoizeWithExpiration(
@@ -241,6 +241,7 @@ public final class BatonServer implements Closeable {
             .addAllUnreachableProviders(
                 gateway.getUnreachableProviders().stream().sorted().toList())
             .addAllRespondingProviders(gateway.getRespondingProviders().stream().sorted().toList())
+            .setSlowDisk(journal.isDiskSlow())
             .setCallCounters(callCounters.get())
             .build();
   }

@@ -40,6 +40,7 @@ public final class SharedLog implements Closeable {
   private final ExecutorService writerExecutor =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("log-writer").daemon().factory());
   private volatile @Nullable Long writeStartNanos;
+  private volatile boolean lastWriteSlow;
 
   /**
    * Recovers the log. The caller keeps ownership of {@code store} and {@code marker}.
@@ -105,6 +106,10 @@ public final class SharedLog implements Closeable {
     return startNanos != null
         && Math.min(nowNanos - startNanos, nowNanos - appender.getLastSyncNanos())
             > STALL_TIMEOUT.toNanos();
+  }
+
+  public boolean isLastWriteSlow() {
+    return lastWriteSlow;
   }
 
   public long getSyncedPosition() {
@@ -183,7 +188,8 @@ public final class SharedLog implements Closeable {
       writeStartNanos = null;
     }
     Duration duration = Duration.ofNanos(System.nanoTime() - startNanos);
-    if (duration.compareTo(SLOW_WRITE_THRESHOLD) > 0) {
+    lastWriteSlow = duration.compareTo(SLOW_WRITE_THRESHOLD) > 0;
+    if (lastWriteSlow) {
       logger.warn(
           "The disk took duration_ms={} for one write and sync of the log", duration.toMillis());
     }

@@ -168,7 +168,22 @@ final class HandoverPlanner {
         isToPreferredLeader(handover)
             && (leaderCount > getLeaderCount(successorName)
                 || trackers.keySet().stream().allMatch(name -> isReady(name) && isHealthy(name)));
-    return (isReturnDue || reducesSkew) && isHealthy(successorName) && hasWorkers(successorName);
+    return (isReturnDue || reducesSkew)
+        && isHealthy(successorName)
+        && hasWorkers(successorName)
+        && hasFastQuorum(handover);
+  }
+
+  /** The shard has no leader while the successor and one voter sync their logs several times. */
+  private boolean hasFastQuorum(Handover handover) {
+    return hasFastDisk(handover.successorName())
+        && placement.get().getReplicaNames(handover.shard()).stream()
+            .filter(name -> !name.equals(handover.successorName()))
+            .anyMatch(name -> hasFastDisk(name) && (name.equals(nodeName) || isReady(name)));
+  }
+
+  private boolean hasFastDisk(String name) {
+    return !statuses.apply(name).getSlowDisk();
   }
 
   /** Returns whether the shard's preferred leader is elsewhere and only has to become stable. */
@@ -177,6 +192,7 @@ final class HandoverPlanner {
     return !isToPreferredLeader(handover)
         && isHealthy(preferredName)
         && hasWorkers(preferredName)
+        && hasFastDisk(preferredName)
         && (isCatchingUp(preferredName) || hasCaughtUp(handover.shard(), preferredName));
   }
 

@@ -289,6 +289,33 @@ class HandoverPlannerTest {
     assertThat(listLeaderCounts()).containsExactly(12, 0, 12);
   }
 
+  @Test
+  void returnsNoShardToServerWithSlowDisk() {
+    startCluster(1, "a");
+    liveNodes.get("c1").setSlowDisk(true);
+
+    runForSeconds(60);
+    assertThat(listLeaderCounts()).containsExactly(12, 12, 0);
+
+    liveNodes.get("c1").setSlowDisk(false);
+    runForSeconds(60);
+    assertThat(listLeaderCounts()).containsOnly(8);
+  }
+
+  @Test
+  void balancesOnlyWhileMajorityOfDisksIsFast() {
+    startCluster(1, "a");
+    liveNodes.get("a1").setSlowDisk(true);
+    liveNodes.get("c1").setSlowDisk(true);
+
+    runForSeconds(60);
+    assertThat(handoverCount).isZero();
+
+    liveNodes.get("c1").setSlowDisk(false);
+    runForSeconds(60);
+    assertThat(listLeaderCounts()).containsOnly(8);
+  }
+
   private void startCluster(int nodesPerRegion, String leaderRegion) {
     var nodes = TestNodes.createNodes(nodesPerRegion, nodesPerRegion, nodesPerRegion);
     var placement = new Placement(InitialMembership.createProposal(nodes, SHARD_COUNT));
