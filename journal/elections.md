@@ -82,3 +82,4 @@ With 700 ms on one of three running servers it started 77 handovers in 56 s, and
 
 Each server's status now says whether its last log write took over 500 ms, and balancing needs a fast successor and one other fast replica. The commit latency was rejected as the signal,
 because it also rises in a takeover at peak, when balancing is needed most. The first case then had no handover, and all shards had a leader after 66 s, one of them in a second term.
+The second case had no handover either.
