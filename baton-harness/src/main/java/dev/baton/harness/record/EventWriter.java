@@ -24,11 +24,17 @@ public final class EventWriter implements Consumer<Event>, AutoCloseable {
   private static final int BUFFER_BYTES = 8 << 20;
   private static final Duration FLUSH_INTERVAL = Duration.ofMillis(50);
 
+  /**
+   * The kernel may otherwise write gigabytes at once, which stalls the servers on the same disk.
+   */
+  private static final int SYNC_INTERVAL_BYTES = 4 << 20;
+
   private final FileChannel file;
   private final Object flushLock = new Object();
   private ByteBuffer activeBuffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
   private ByteBuffer spareBuffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
   private @Nullable IOException writeFailure;
+  private long syncedBytes;
   private final Service flusher =
       new AbstractScheduledService() {
         @Override
@@ -96,6 +102,10 @@ public final class EventWriter implements Consumer<Event>, AutoCloseable {
         // Frames that follow a partial one could not be decoded, so the first failure is final.
         while (writeFailure == null && frames.hasRemaining()) {
           file.write(frames);
+        }
+        if (file.position() - syncedBytes >= SYNC_INTERVAL_BYTES) {
+          file.force(false);
+          syncedBytes = file.position();
         }
       } catch (IOException e) {
         writeFailure = e;
