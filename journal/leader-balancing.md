@@ -53,7 +53,11 @@ At full scenario size on four cores, one run each, the takeover was 11.31 s befo
 ## Drain
 
 Handing over is not enough when all servers get SIGTERM at once, because none can take the shards. After 3 s without a handover, the server
-admits no more calls, waits for the open ones, and commits an empty command behind their results.
+admits no more calls, waits for the open ones, and waits until their results are committed.
+
+That wait first used an empty command as a barrier. The [audit](promise-audit.md) lost 12 received replies in a drain on slow disks: the barrier was tried once,
+and a server that was elected again skipped the results of its earlier term. A [later change](inherited-permits.md) had also made the leader answer such a command without a commit.
+Each call now counts as open until its result is applied, which needs no barrier.
 
 ## A survivor that is not stable yet
 

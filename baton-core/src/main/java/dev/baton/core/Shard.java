@@ -117,9 +117,18 @@ public final class Shard {
     return leader != null && leader.prepareHandover(onPrepared);
   }
 
-  /** Returns whether the process can exit without leaving the outcome of any call unknown. */
+  /**
+   * Returns whether every call that this replica has sent has ended, and its result is committed.
+   */
+  public boolean areResultsSaved() {
+    return replica.outbox().isEmpty();
+  }
+
+  /**
+   * Returns whether this replica can be removed without leaving the outcome of any call unknown.
+   */
   public boolean isDrained() {
-    return leader == null && replica.outbox().isEmpty();
+    return leader == null && areResultsSaved();
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.baton.core;
 
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_SENT;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.port.SendPermit;
@@ -205,6 +206,27 @@ class TakeoverTest extends ShardFixture {
     runFor(Duration.ofMillis(20));
 
     assertThat(forwardedCommands.getLast().getGatewayReport().getAttemptsList()).hasSize(1);
+  }
+
+  @Test
+  void countsAResultAsUnsavedUntilItsCommit() {
+    startEffect(RecordingGateway.PLAIN).sendAndCompleteWith(ATTEMPT_STATUS_SUCCEEDED);
+
+    proposeCommands();
+    assertThat(shard.areResultsSaved()).isFalse();
+
+    commitEntries();
+    assertThat(shard.areResultsSaved()).isTrue();
+  }
+
+  @Test
+  void countsAResultOfAnEarlierTermAsUnsavedWhenItLeadsAgain() {
+    startEffect(RecordingGateway.PLAIN).sendAndCompleteWith(ATTEMPT_STATUS_SUCCEEDED);
+
+    startNextTerm();
+    settle();
+
+    assertThat(shard.areResultsSaved()).isFalse();
   }
 
   @Test

@@ -167,7 +167,7 @@ public final class BatonServer implements Closeable {
 
   /** Hands over this server's shards, and blocks until its open calls' results are saved. */
   public void drain() {
-    new ServerDrain(monitor, shards, gateway, router).run();
+    new ServerDrain(monitor, shards, gateway).run();
   }
 
   /** Stops at once. Without a preceding {@link #drain}, open calls become unresolved. */

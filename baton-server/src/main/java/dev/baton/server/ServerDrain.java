@@ -2,19 +2,11 @@ package dev.baton.server;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.baton.core.apply.CommandResults;
-import dev.baton.core.port.CommandRouter;
+import dev.baton.core.Shard;
 import dev.baton.gateway.HttpEffectGateway;
-import dev.baton.protocol.Command;
-import dev.baton.protocol.CommandResult;
-import dev.baton.protocol.GatewayReport;
 import dev.baton.server.cluster.NodeMonitor;
 import dev.baton.server.shard.LocalShards;
-import dev.baton.server.shard.ShardHost;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,23 +19,21 @@ final class ServerDrain {
   /** With no handover for this long, no other server is able to lead the remaining shards. */
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
 
-  private static final Duration DELIVERY_TIMEOUT = Duration.ofSeconds(10);
+  /** On slow disks a handover alone can take over 15 s. */
+  private static final Duration DELIVERY_TIMEOUT = Duration.ofSeconds(25);
 
   private final NodeMonitor monitor;
   private final LocalShards shards;
   private final HttpEffectGateway gateway;
-  private final CommandRouter router;
 
-  ServerDrain(
-      NodeMonitor monitor, LocalShards shards, HttpEffectGateway gateway, CommandRouter router) {
+  ServerDrain(NodeMonitor monitor, LocalShards shards, HttpEffectGateway gateway) {
     this.monitor = monitor;
     this.shards = shards;
     this.gateway = gateway;
-    this.router = router;
   }
 
   void run() {
-    logger.info("Draining: handing over leader_count={} shards", listLeaderShards().size());
+    logger.info("Draining: handing over leader_count={} shards", countLeaderShards());
     monitor.markDraining();
     waitForHandovers();
 
@@ -54,8 +44,7 @@ final class ServerDrain {
       Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
     }
 
-    boolean isDelivered = waitUntil(this::areReportsDelivered, DELIVERY_TIMEOUT);
-    if (commitQueuedCommands() && isDelivered) {
+    if (waitUntil(this::areResultsSaved, DELIVERY_TIMEOUT)) {
       logger.info("Drained");
     } else {
       logger.warn("Drained without a quorum: call results that are not saved will be reconciled");
@@ -64,40 +53,20 @@ final class ServerDrain {
 
   private void waitForHandovers() {
     while (true) {
-      int leaderCount = listLeaderShards().size();
+      long leaderCount = countLeaderShards();
       if (leaderCount == 0
-          || !waitUntil(() -> listLeaderShards().size() < leaderCount, HANDOVER_TIMEOUT)) {
+          || !waitUntil(() -> countLeaderShards() < leaderCount, HANDOVER_TIMEOUT)) {
         return;
       }
     }
   }
 
-  private List<Integer> listLeaderShards() {
-    return shards.getHosts().stream()
-        .filter(host -> host.getLeaderTerm() != 0)
-        .map(ShardHost::getIndex)
-        .toList();
+  private long countLeaderShards() {
+    return shards.getHosts().stream().filter(host -> host.getLeaderTerm() != 0).count();
   }
 
-  private boolean areReportsDelivered() {
-    return !shards
-        .inspectShards(shard -> shard.isLeader() || shard.isDrained())
-        .join()
-        .contains(false);
-  }
-
-  /** An empty report commits only after the results that the remaining leaders have queued. */
-  private boolean commitQueuedCommands() {
-    Command barrier =
-        Command.newBuilder().setGatewayReport(GatewayReport.getDefaultInstance()).build();
-    List<CompletableFuture<CommandResult>> results = new ArrayList<>();
-    for (int shard : listLeaderShards()) {
-      var result = new CompletableFuture<CommandResult>();
-      router.submitCommand(shard, barrier, result::complete);
-      results.add(result);
-    }
-    return results.stream().map(CompletableFuture::join).filter(CommandResults::isOk).count()
-        == results.size();
+  private boolean areResultsSaved() {
+    return !shards.inspectShards(Shard::areResultsSaved).join().contains(false);
   }
 
   private static boolean waitUntil(BooleanSupplier condition, Duration timeout) {

@@ -181,9 +181,8 @@ final class CallDispatcher {
   }
 
   private void proposeReport(ReportAttempt report) {
-    outbox.closeCall(context.term());
     if (context.lease().isReleased()) {
-      outbox.addReport(report);
+      outbox.closeCall(report, /* isSaved= */ false);
       return;
     }
     OpenStep step = context.state().getTasks().findOpenStep(report.getStep());
@@ -198,11 +197,7 @@ final class CallDispatcher {
             Command.newBuilder()
                 .setReportAttempt(report.toBuilder().setSpeculative(isSpeculative))
                 .build(),
-            result -> {
-              if (ProposalQueue.isAborted(result)) {
-                outbox.addReport(report);
-              }
-            });
+            result -> outbox.closeCall(report, /* isSaved= */ !ProposalQueue.isAborted(result)));
   }
 
   private ReportAttempt buildReport(ProposedPermit permit, AttemptResult result) {

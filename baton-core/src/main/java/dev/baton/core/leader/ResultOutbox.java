@@ -26,7 +26,7 @@ public final class ResultOutbox {
 
   private final Deque<ReportAttempt> reports = new ArrayDeque<>();
 
-  /** One occurrence for each open call and each undelivered result. */
+  /** One occurrence for each open call and each unsaved result. */
   private final Multiset<Long> openTerms = HashMultiset.create();
 
   private final int shard;
@@ -43,7 +43,7 @@ public final class ResultOutbox {
     lastReportNanos = environment.monotonicClock().getNanos();
   }
 
-  /** Returns whether no call is open and no result awaits delivery to another leader. */
+  /** Returns whether no call is open and every result is saved. */
   public boolean isEmpty() {
     return openTerms.isEmpty();
   }
@@ -89,8 +89,12 @@ public final class ResultOutbox {
     openTerms.add(term);
   }
 
-  void closeCall(long term) {
-    openTerms.remove(term);
+  /** Ends a call whose result is saved, or else must be delivered to a later leader. */
+  void closeCall(ReportAttempt report, boolean isSaved) {
+    openTerms.remove(report.getPermitTerm());
+    if (!isSaved) {
+      addReport(report);
+    }
   }
 
   void addReport(ReportAttempt report) {
