@@ -97,3 +97,6 @@ It had so few because a hold-down of 10 s preceded a ramp of 30 s. Failures thre
 | A hold-down of 2 s after a single failure, and half the ramp's delay once the server is ready | 8, after 37 s | 2.07 |
 
 The return caused no stall in the last run. A second failure within 2 minutes still waits 20 s, as before. The short hold-down made the exception for a first shard unnecessary.
+
+**The short hold-down first applied at every load, and `long-outage` failed.** The restarted server got eight shards 7 to 10 s after its start, on four shared cores,
+while its worker was still warming up. One call was delayed by 1,010 ms, which counts as a stall among 300 live tasks. A light load gains nothing from an early return, so it waits 10 s again.

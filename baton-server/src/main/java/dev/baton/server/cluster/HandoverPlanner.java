@@ -210,7 +210,8 @@ final class HandoverPlanner {
   }
 
   private boolean isStable(String name, long nowNanos) {
-    return requireNonNull(trackers.get(name)).isStable(nowNanos);
+    return requireNonNull(trackers.get(name))
+        .isStable(RampUpPacer.isLoadHigh(statuses.apply(nodeName)), nowNanos);
   }
 
   private boolean isRampUpDue(Handover handover, long nowNanos) {

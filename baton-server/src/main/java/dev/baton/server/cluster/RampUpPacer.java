@@ -18,10 +18,16 @@ final class RampUpPacer {
   /** Until it is ready, a server spends its spare cores on the backlogs of its other shards. */
   private static final int CATCH_UP_DELAY_FACTOR = 2;
 
+  private static final int HIGH_LOAD_OPEN_CALLS_PER_SHARD = 200;
+
   /** Since when a stable server has led {@code leaderCount} shards. */
   private record Stage(int leaderCount, long startNanos, boolean isReady) {}
 
   private final Map<String, Stage> stages = new HashMap<>();
+
+  static boolean isLoadHigh(NodeStatus status) {
+    return countOpenCallsPerShard(status) >= HIGH_LOAD_OPEN_CALLS_PER_SHARD;
+  }
 
   void recordStatus(String name, NodeStatus status, boolean isStable, long nowNanos) {
     Stage stage = stages.get(name);

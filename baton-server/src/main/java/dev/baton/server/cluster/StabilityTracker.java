@@ -3,15 +3,12 @@ package dev.baton.server.cluster;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-/**
- * Tells whether a server has been healthy for long enough to lead shards. That duration is short
- * after a single failure, because the next failure is absorbed best by evenly loaded servers.
- */
+/** Tells whether a server has been healthy for long enough. Each failure doubles that duration. */
 final class StabilityTracker {
-  private static final long MIN_HOLD_DOWN_NANOS = SECONDS.toNanos(2);
+  private static final long INITIAL_HOLD_DOWN_NANOS = SECONDS.toNanos(5);
 
-  /** Applies after the second of successive failures, and doubles with each further one. */
-  private static final long REPEATED_FAILURE_HOLD_DOWN_NANOS = SECONDS.toNanos(20);
+  /** Applies after a single failure. At a high load, the next one needs evenly loaded servers. */
+  private static final long HIGH_LOAD_HOLD_DOWN_NANOS = SECONDS.toNanos(2);
 
   private static final int MAX_FAILURE_COUNT = 4;
   private static final long FAILURE_RESET_NANOS = MINUTES.toNanos(2);
@@ -32,11 +29,11 @@ final class StabilityTracker {
     changedAtNanos = nowNanos;
   }
 
-  boolean isStable(long nowNanos) {
+  boolean isStable(boolean isLoadHigh, long nowNanos) {
     long holdDownNanos =
-        failureCount < 2
-            ? MIN_HOLD_DOWN_NANOS
-            : REPEATED_FAILURE_HOLD_DOWN_NANOS << (failureCount - 2);
+        isLoadHigh && failureCount < 2
+            ? HIGH_LOAD_HOLD_DOWN_NANOS
+            : INITIAL_HOLD_DOWN_NANOS << failureCount;
     return healthy && nowNanos - changedAtNanos >= holdDownNanos;
   }
 

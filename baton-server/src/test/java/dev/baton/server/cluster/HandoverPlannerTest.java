@@ -233,7 +233,7 @@ class HandoverPlannerTest {
       failForSeconds("c1", 10);
     }
 
-    runForSeconds(10);
+    runForSeconds(18);
 
     assertThat(listLeaderCounts()).containsOnly(8);
   }
