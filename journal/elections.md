@@ -83,3 +83,6 @@ With 700 ms on one of three running servers it started 77 handovers in 56 s, and
 Each server's status now says whether its last log write took over 500 ms, and balancing needs a fast successor and one other fast replica. The commit latency was rejected as the signal,
 because it also rises in a takeover at peak, when balancing is needed most. The first case then had no handover, and all shards had a leader after 66 s, one of them in a second term.
 The second case had no handover either.
+
+**A stopped replica looked like a slow disk.** In `full-disk` with a new seed, one shard had no leader for 21 s. The full server was alive, but its stopped replica answered no vote request.
+A candidate that the other survivor had refused therefore kept waiting, and refused that survivor's pre-votes. That order is inferred from the source. A stopped replica now fails such requests at once.

@@ -3,6 +3,10 @@ package dev.baton.journal;
 import static dev.baton.journal.TestCluster.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import dev.baton.journal.rpc.RpcDispatcher;
+import dev.baton.journal.rpc.RpcMethod;
+import dev.baton.journal.rpc.ShardChannel;
 import dev.baton.journal.transport.Lane;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -53,6 +57,37 @@ class DiskFaultTest extends ClusterTestBase {
 
     cluster.commitValues(5);
     cluster.assertNoLossOnAnyNode();
+  }
+
+  @Test
+  void failsVoteRequestsWhileItsReplicaIsStopped() {
+    TestNode node = cluster.awaitLeader();
+    ShardChannel channel =
+        new RpcDispatcher(cluster.network.createTransport("candidate")).openChannel(0);
+    RequestVoteRequest request =
+        RequestVoteRequest.newBuilder()
+            .setGroupId("shard")
+            .setServerId("candidate:1")
+            .setPeerId(node.name + ":1")
+            .setTerm(1)
+            .setLastLogTerm(0)
+            .setLastLogIndex(0)
+            .setPreVote(false)
+            .build();
+
+    node.disk.setFull(true);
+    cluster.commitValues(5);
+
+    // A candidate repeats a request that times out, and supports no other candidate meanwhile.
+    awaitCondition()
+        .untilAsserted(
+            () ->
+                assertThat(
+                        channel.sendRequest(
+                            node.name, Lane.CONTROL, RpcMethod.REQUEST_VOTE, request, TIMEOUT))
+                    .failsWithin(TIMEOUT)
+                    .withThrowableThat()
+                    .withMessageContaining("has stopped"));
   }
 
   @Test

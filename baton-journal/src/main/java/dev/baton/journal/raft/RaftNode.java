@@ -160,6 +160,15 @@ public final class RaftNode implements Replica {
 
   /** Blocks until neither the library nor the listener uses the log or the store. */
   public void stop() {
+    // Without an answer, a candidate would wait for this node's vote as for a slow disk.
+    context
+        .channel()
+        .setHandler(
+            RpcMethod.REQUEST_VOTE,
+            (_, _) ->
+                CompletableFuture.failedFuture(
+                    new IOException(
+                        "The replica of shard=%d has stopped".formatted(context.getShard()))));
     readIndexBatcher.close();
     stateMachine.stopDelivery();
     closurePool.switchToPlatformThreads();
