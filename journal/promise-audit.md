@@ -2,7 +2,7 @@
 
 **Problem.** The tests and the history checker share their authors' assumptions. The audit compared the product with P1 to P7 and the
 documented API, using a client, providers and a checker that share no code with the repository and are not kept in it. It covers the
-commits `eab64b8` to `c71ec5f`. A [second](#second-audit), a [third](#third-audit) and a [fourth audit](#fourth-audit) cover later changes.
+commits `eab64b8` to `c71ec5f`. A [second](#second-audit), a [third](#third-audit), a [fourth](#fourth-audit) and a [fifth audit](#fifth-audit) cover later changes.
 
 ## Findings
 
@@ -326,3 +326,124 @@ No limit, workload, seed or checker rule was loosened.
 | New scenarios, and more assertions in `HistoryLoadTest` and `ConnectionFailureTest` | Stricter. `overlapping-provider-cuts` restores the overlap that `a4bdeb7` removed. |
 
 The harness permits a listing only if the provider replied less than 1 s before the fault. A server that needs longer to replicate a reply loses it in a crash, so a correct listing can fail that rule under overload.
+
+## Fifth audit
+
+It covers `ff7e47c` to `efb9534`, and was done by a model that wrote none of the product's code. It found two defects, which are fixed.
+Twelve runs with new seeds were made at `a4b00de`, where [three failed](#failures-at-a4b00de). **At `efb9534` the same twelve and eight shorter ones all passed.**
+No run had a duplicate effect, a lost acknowledged write or a read that went back. An attempt at `cb4cf53` was stopped before any result, to include `a4b00de`.
+
+### Findings
+
+Runs found both. The audit had read `fd19409` and `95a982f` without seeing their part in them.
+
+| Promise | Defect | Fix |
+|---|---|---|
+| A drain saves its calls' results | With syncs of 900 ms, a draining server exited with 0 and left 19 calls unresolved, 12 of them with replies. It had won its shard back, and then skipped the results of its earlier term. Since `fd19409`, its final barrier also succeeded without a commit, on fast disks too. | `cb4cf53` |
+| The takeover limit of `full-disk`, 10 s. P6 held. | One shard had no leader for 21 s, with two healthy replicas. The cause is inferred from the code: the stopped replica of a live server never answered a vote request. Since `95a982f`, a candidate waits 30 s for that answer, and refuses the other survivor's pre-votes. | `efb9534` |
+
+The second is a race, so the later passes of `full-disk` are weak evidence. `DiskFaultTest.failsVoteRequestsWhileItsReplicaIsStopped` tests the fix directly.
+
+Reading found no defect in a follower's read in one round trip (concurrent votes, rejoins, changes of voters, forwarding), in group testing, `ignores_replies`,
+the replay before compensations or the bound on a worker's socket. Not read: `ad50078`, `df3add8`, `ea0fcf1`, the CLI's and launcher's changes, and most of the harness's and the new unit tests.
+
+**Open.** With syncs of 900 ms, a handover can exceed the transfer's timeout. The old leader then competes with its successor, and twice won the shard back after 9 to 10 s without a leader.
+
+### Failures at `a4b00de`
+
+One was `full-disk`. The audit attributes the other two to its own recorder, which shared four cores with the cluster. No rule was changed for them.
+Afterward the recorder got CPU priority, no garbage collection and fewer concurrent reads.
+
+| Seed | Flagged | Judgement |
+|---|---|---|
+| 9312 | P3: two calls of one task were recorded 262 ms after a read showed a later epoch | The recorder stalled for 250 ms of that, and the task's history puts their intents about 0.3 s before the read ended. They had probably arrived earlier, which the record cannot prove. Each applied once. |
+| 9312 | The test of worker losses was ineffective | Its timers fired during its own starts, so only 438 of 5,000 tasks were left. The timers are now later. |
+| 9313 | 103 calls in 5 s, at a limit of 20 a second | Every such window follows a recorder stall of at least 0.5 s. Windows without a preceding stall had at most 20 calls in 1 s. |
+
+At `efb9534` the maximum was 100 in 5 s, and 28 in 1 s. Only one excess, of one call, followed no recorded stall. The recorder still stalled often, so the limit for one second is not confirmed.
+
+### Recorded runs
+
+These are at `efb9534`, each on four cores. Seed 9313 uses TLS, tokens, a retention of 40 s and a worker with its own Java task.
+
+| Seed | Subject | Faults | Tasks | Requests | Provider calls | Further calls of the fault tests | Violations |
+|---|---|---|---|---|---|---|---|
+| 9311 | Witnesses, old disks, cuts and pauses | 36 | 868 | 22,979 | 6,255 | 9,225 | 0 |
+| 9312 | Slow disks, handovers and worker losses | 12 | 999 | 42,553 | 7,164 | 32,819 | 0 |
+| 9313 | Other documented features | 43 | 3,289 | 13,476 | 15,017 | | 0 |
+| 9313, 9325 to 9327 | Four shorter runs | 50 | 2,207 | 46,975 | 12,267 | Not counted | 0 |
+
+In the first two, 18,052 reads were sent just after a start was acknowledged, to all three servers, and found the task. None got 404.
+A run starts no fault after 365 s. That omitted three pauses, the spinning task and the crashing task, which had all passed at `a4b00de`. There, only those two tasks were suspended, one after six crashes.
+
+| Test of an earlier fix | Runs | Result | Limit |
+|---|---|---|---|
+| A leader is isolated, and every sync takes 900 ms through the election | 2 | New leaders after 9.1 and 9.9 s, and calls after 13.8 s or less | 24 syncs and 1 s |
+| A leader is killed, and every sync takes 2 s | 2 | New leaders after 20.3 and 22.4 s | The same |
+| Three workers are killed within 1.1 s, with over 3,100 runnable tasks at the last loss | 2 | All calls sent 2.3 and 4.8 s later | 30 s |
+| A server and two workers are killed, with over 4,000 | 2 | 3.0 and 6.3 s. 256 and 71 tasks had lost two workers. | 30 s |
+| A server returns, with commits of 2.4 s | 1 | 2 handovers with 290 calls open on their servers, and none listed | None listed |
+| A server drains, with commits of over 2 s | 2 | 9 handovers with 221 calls open, and none listed | None listed |
+
+Slow disks now postpone a return's handovers, so that test slows the syncs again at the first one. No task lost three workers in the worker tests.
+
+The fourth audit's limit of 5 s between calls is not valid at 900 ms, because a call can need two serial commits of up to four syncs.
+That test is unchanged at 600 ms, and had 4.9 s. The test at 900 ms got a limit of 10 s before its first run, and had 2.8 and 5.6 s.
+A reply that arrives under 3 s before the kill with syncs of 2 s need not be listed as a conflict. For other faults that margin remains 1 s.
+
+Each of the 34 new rules reported an edit of a record that was made to violate it.
+
+### Scenarios
+
+The scenario files are unchanged, and ran with `--seed`. The cells give the longest takeover.
+
+| Scenario | Seed | `a4b00de` | `efb9534` |
+|---|---|---|---|
+| `audit/witness-under-load`: over 5,800 calls/s | 9301 | 23.5 s | 29.1 s |
+| `replace-region` | 9302 | 1.7 s | 1.2 s |
+| `crash-during-move` | 9303 | 1.1 s | 2.0 s |
+| `clock-skew` | 9304 | 1.9 s | 2.0 s |
+| `corrupt-log` | 9305 | 1.8 s | 2.0 s |
+| `audit/repeated-power-loss` | 9306 | 12.6 s | 17.0 s |
+| `audit/secure-typed-tasks` | 9307 | 2.2 s | 2.9 s |
+| `full-disk` | 9308 | **Failed:** 23.5 s | 2.8 and 1.7 s |
+| `full-disk` | 9321 to 9323 | | 2.0 to 4.4 s |
+| `overlapping-provider-cuts` | 9309 | 8.1 s | 8.2 s |
+
+`witness-under-load` took 16.3 s in the fourth audit, with another seed. The difference was not investigated.
+At `efb9534` the harness warned of its own lag in `corrupt-log`, `repeated-power-loss` and `secure-typed-tasks`.
+
+### Coverage
+
+The runs cover the [fourth audit's table](#coverage), membership changes, clock errors, a corrupt log, a full disk and provider cuts. Seed 9313 adds these, during its faults:
+
+| Promise | Checked |
+|---|---|
+| Termination | After 498 acknowledged terminations there was no further step or compensation. |
+| Provider pauses | None of 293 tasks that started during a pause sent its call before the resume. |
+| Queries, local steps, times and UUIDs | In 1,607 tasks a recorded value never changed, and no sleep ended early. 332 queries ran again. |
+| Compensations in Java | 1,018 ran latest first, each with its effect's reply. |
+| Deployments | After a rolling deployment with `getVersion`, no older task took the new branch or was suspended. |
+| `retention`, `id_retention` | Nothing expired early. 614 repeats got 200 after the task's expiry, and 141 later ones got new keys. |
+| Roles, size limits | 1,957 requests of ten kinds, and 319 at or over six limits. No refused start was saved. |
+| Reloading, OAuth2 | Tokens and a provider's header changed every 15 s. Calls were resent after 57 replies of 401. |
+
+Not covered:
+
+- Peak load, and the figures for performance and disk use. The hold-down of 2 s at a high load has no test of its own here.
+- Corrupt snapshots, nearly full disks, overload, packet loss, shrinking a cluster, and syncs over 2 s.
+- Plug-ins, response rules, provider TLS, the circuit breaker, a change of `base_url` and certificate renewal.
+- The webhook role's own provider, bulk resolutions, and the limits on reasons, histories, signals and connections.
+- A damaged AOT cache, the test kit, the CLI and the console.
+
+### Changes to fault tests
+
+No existing scenario or checker rule changed, apart from names.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `ecfc056` | The flapping test of `HandoverPlannerTest` asserts after uptimes of 15 to 75 s, and no longer covers the first return | Stricter for repeated failures. **Less coverage:** it does not assert the first hold-down of 10 s, which `a4b00de` restored at a light load. |
+| `ecfc056` | The ramp's test expects one shard for 5 s instead of 12 s, and all after 25 s instead of 47 s | It follows the documented change of policy. |
+| `a4b00de` | The test of a prompt return, added in `ecfc056`, waits 18 s instead of 10 s | **Looser** by the 8 s that the hold-down grew. `long-outage` had failed, and the product was changed instead of that scenario. |
+| `6ca7c45` | Tests of group testing replace those of one suspect at a time, and the simulation's worker sends isolated loads | They follow the new protocol. The invariants are unchanged. |
+| `b6ef49a` | The harness syncs its records every 4 MiB | The rules are unchanged. It removes a disk stall that no scenario specifies. |
