@@ -81,6 +81,23 @@ Pauses still reached 260 to 430 ms, because G1 then grew the young generation to
 CPU limits two regions, so the second row was chosen. G1 also grows the heap whenever pauses take 8% of the time: on two cores that took
 2 GB of live data to a heap of 7.8 GB. `GCTimeRatio=4` raises that threshold to 20%. It was not measured alone.
 
+### Memory that is touched for the first time
+
+In a slow takeover, a worker was paused 25% of the time, but its eight collector threads together used less than one core during the pauses. On that virtual machine the first
+write to a page costs 3.4 ms for each MiB. A collection that promoted 20 to 30 MB into a growing heap took 90 to 170 ms, which fits.
+
+One run each, at 30,000 calls/s with 400-byte payloads: a crash, a return, and an isolation 50 s later. The last two rows also have the [faster return](leader-balancing.md).
+
+| Worker options | Pauses of one worker: count, sum in s | Call delay p99 ms | Takeovers s | Resident GiB |
+|---|---|---|---|---|
+| The defaults | 139, 8.7 | 469 | 2.04, 6.98 | 2.0 |
+| Generational Shenandoah | 113, 0.1 | 586 | 2.97, 15.8 | 4.2 |
+| `-Xms3g -XX:+AlwaysPreTouch` | 33, 2.8 | 360 | 1.94, 1.42 | 3.3 |
+| The defaults | 118, 7.0 | 433 | 1.68, 2.07 | 1.9 |
+| `-Xms3g`, without huge pages | 36, 4.0 | 452 | 1.69, 2.00 | 2.7 |
+
+Pre-touching is not a default, because every idle worker would then hold 3 GiB. [Sizing](../docs/sizing.md) recommends it for a loaded one.
+
 ## The loads of a takeover
 
 A second takeover took 14 s with CPU to spare. It needed 7,000 loads/s, but the session carried 40 to 100 MB/s, and every notification waited 1 to 3 s behind histories.
