@@ -135,6 +135,7 @@ class HandoverPlannerTest {
     runForSeconds(60);
     failForSeconds("c1", 15);
     runForSeconds(8);
+    assertThat(leaderNames).doesNotContain("c1");
     for (int uptimeSeconds : new int[] {15, 35, 75, 75}) {
       failForSeconds("c1", 15);
       runForSeconds(uptimeSeconds);
