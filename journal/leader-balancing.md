@@ -96,7 +96,10 @@ It had so few because a hold-down of 10 s preceded a ramp of 30 s. Failures thre
 | Before; the second run had a profiler | 4; not recorded | 6.98; 10.8 |
 | A hold-down of 2 s after a single failure, and half the ramp's delay once the server is ready | 8, after 37 s | 2.07 |
 
-The return caused no stall in the last run. A second failure within 2 minutes still waits 20 s, as before. The short hold-down made the exception for a first shard unnecessary.
+The return caused no stall in the last run, but [longer runs](peak-load-payloads.md#with-the-faster-return-at-smaller-payloads) still had slow isolations.
+A second failure within 2 minutes still waits 20 s, as before. The short hold-down made the exception for a first shard unnecessary.
 
 **The short hold-down first applied at every load, and `long-outage` failed.** The restarted server got eight shards 7 to 10 s after its start, on four shared cores,
 while its worker was still warming up. One call was delayed by 1,010 ms, which counts as a stall among 300 live tasks. A light load gains nothing from an early return, so it waits 10 s again.
+
+**A possible cost.** With three cores a region at 6,000 calls/s, `audit/witness-under-load` stalled for 5 s in the returned region, 24 s after its restart. The faster ramp may cause that; it was not compared.

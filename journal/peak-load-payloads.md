@@ -190,6 +190,25 @@ Six attempts have no report. Three were stopped in the preload and one before th
 at 210 s, with 5 stolen cores and 4.8 GiB of free disk space. `peak-empty-disk` reached the machine's time limit during its final reads.
 `peak-successive-faults` and `peak-two-regions` were not run at this commit.
 
+## With the faster return, at smaller payloads
+
+Single runs with `retention: 15s`, on a machine with 24 GiB of disk. None violated a promise.
+
+| Commit | Scenario, bytes | Takeovers s | Stalls after a return | Other |
+|---|---|---|---|---|
+| `ff7e47c` | A 60 s outage, then an isolation; 300 | 2.35, 2.21 | None | So the full-size run's stalls depend on its payloads or its machine. |
+| `ff7e47c` | The same, with the disk capped at 320 MiB/s | 1.92, 6.77 | None | The five-second means stayed under the cap, so this did not reproduce them. |
+| `ecfc056` | `peak-empty-disk`; 400 | 1.44, 1.78 | None | Passed |
+| `ecfc056` | `peak-successive-faults`; 150 | Crashes 1.86, 1.69, 2.06, 1.81, 0, 1.76; isolations 2.50, 1.57, 9.18, 2.16, 6.73, 2.00 | One, 2 s before the fifth isolation | The host took 1.3 cores on average. |
+| `4095f52` | `peak-two-regions`; 150 | 1.67, and a later stall | | 97/281 ms and 400 µs a call for 15 minutes |
+| `efb9534` | `peak-successive-faults`; 150 | Crashes 0, 1.86, 1.94, 1.55, 1.30, 1.72; isolations 2.30, 8.39, 5.30, 7.66, 4.27, 4.78 | One of 1.1 s | The host took 0.4 cores, nearly all before the third isolation. |
+| `efb9534` | `zimlo`; 250 | 1.56, 0 | None | Under 2 GiB were free from 20 s after the return, so starts were refused and the load fell. |
+
+- **The faster return did not remove the slow isolations.** One short run had suggested that. The second long run was worse than the first, without a busier host.
+  Between them, the bytes pending on a worker's socket were limited to 2 MiB, and elections and reads changed. None of these was compared alone.
+- **Two long runs stalled for 1 s, both 602 s after their start.** No server had been up that long in one of them. That machine writes dirty pages after 600 s, and the harness
+  had never synced its records, which share the servers' disk. It now syncs every 4 MiB, and the next run had no stall at that time.
+
 ## Open
 
 - Typed tasks saturated the survivors at 7.7 cores, and their workers paused for 1.3 to 1.4 s of the first 6 s.

@@ -61,6 +61,21 @@ The checker ignored the call but judged the step after it. It now judges that ca
 tripled its CPU use at intervals of about 600 s, and grew to its heap limit. Twice, one was silent for over 1.5 s and lost its sessions.
 A collection of the old generation that starts too late would explain it. The run had no garbage collection log.
 
+## Long runs
+
+Both use three servers and an `id_retention` of one minute. **Both missed their scenario's limits.** A [later lossy run](../docs/performance.md#targets) on one machine passed.
+
+| | `peak-lossy-network` | `peak-two-regions` at half rate |
+|---|---|---|
+| Conditions | 30 minutes with 20 ms of jitter and 1% loss | 15 minutes without region a |
+| Calls/s; CPU µs a call | 29,759; 484 | 14,967; 588 |
+| Call delay p50/p99 ms | 150/1,253 | 103/318, against limits of 75/250 |
+| Stalls | 37, the longest of 51 and 32 s | Until 3.5 s after the crash, and one of 0.9 s after 7 minutes |
+| False takeovers | No election, but a worker lost its session twice, which gave 279,712 tasks a new owner | Not checked |
+| Resident GiB of a server | 4.8 to 8.7, against a limit of 8; growth at most 5% | 3.6, level |
+| Resident GiB of a worker | 7.4 to 8.1; growth at most 3% | 4.6 to 4.9; growth up to 21% |
+| Disk GiB of a server | 8.0, level | 9.5, of which 6.1 is log; growth 35%, against a limit of 10% |
+
 ## Idle cost
 
 With 300 workers, `scale-idle` was never ready on one machine. Each of the 9,000 sessions had 4 pings a second, whatever the shard count: 72,000 messages a second.

@@ -52,6 +52,9 @@ the same as its answer to a heartbeat. The leader then answers at once. During a
 The follower still needs the commit index, which the heartbeats used to deliver. Without them, a read after a write on an idle shard would wait up to 100 ms,
 so the leader sends that follower one heartbeat and does not wait for it. Lease reads would save the remaining round trip, but P4 would then depend on clocks.
 
+At peak on three regions, reads took 137/246 to 156/276 ms (p50/p99) in the runs before the change, and 97/174 and 93/174 ms in two runs after it.
+The machine was also faster in those two: starts took 102 to 105 ms, against 105 to 125.
+
 ## Open
 
 The first two reads of a task still read the payloads of its steps, also with `include_payloads=false`.

@@ -62,5 +62,4 @@ lengthened the pauses. The default is now a minimum of 30% of the heap, which al
 **Result at `bad5d15`.** Twelve faults with 150-byte payloads took 1.63, 1.71, 1.59, 8.47, 2.24, 2.80, 2.18, 1.61, 1.04, 9.08, 2.20 and 5.50 s. The three above 3 s were isolations
 50 s after another region's restart. In two of them the restarted region sent most of the late calls, mostly after sleeps and signals, which need a load.
 
-**Open: calls listed during a return.** The [last `zimlo` run](peak-load-payloads.md) listed 22 calls that no fault had exposed, during an 11 s stall. After a planned handover,
-the successor lists the former leader's open calls unless that leader confirms them every 2 s. An overloaded server can miss that. This is a guess from the code, because the logs were not kept.
+The restarted region led too few shards at those faults; see [leader-balancing.md](leader-balancing.md#the-hold-down-made-the-next-takeover-slow).
