@@ -203,6 +203,7 @@ Single runs with `retention: 15s`, on a machine with 24 GiB of disk. None violat
 | `4095f52` | `peak-two-regions`; 150 | 1.67, and a later stall | | 97/281 ms and 400 µs a call for 15 minutes |
 | `efb9534` | `peak-successive-faults`; 150 | Crashes 0, 1.86, 1.94, 1.55, 1.30, 1.72; isolations 2.30, 8.39, 5.30, 7.66, 4.27, 4.78 | One of 1.1 s | The host took 0.4 cores, nearly all before the third isolation. |
 | `efb9534` | `zimlo`; 250 | 1.56, 0 | None | Under 2 GiB were free from 20 s after the return, so starts were refused and the load fell. |
+| `efb9534` | `zimlo`; 100 | 0, 1.36 | None | Passed at 246 µs a call, against 611 in the preceding run with 150 bytes. Pauses halved too, so the host probably changed. |
 
 - **The faster return did not remove the slow isolations.** One short run had suggested that. The second long run was worse than the first, without a busier host.
   Between them, the bytes pending on a worker's socket were limited to 2 MiB, and elections and reads changed. None of these was compared alone.
