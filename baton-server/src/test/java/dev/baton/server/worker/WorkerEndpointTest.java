@@ -103,7 +103,7 @@ class WorkerEndpointTest {
 
     sendMessage(connectWorker(), WorkerMessage.newBuilder().setHello(hello));
 
-    assertSessionEnds("format_version=99, expected " + FormatVersions.WORKER_PROTOCOL);
+    assertSessionEnds("format_version=99, expected 3");
   }
 
   @Test
