@@ -72,10 +72,7 @@ public final class TaskTestEnvironment implements AutoCloseable {
     // The shard only compares digests, so the value itself can serve as one.
     ByteString digest = specification.build().toByteString();
     specification.setTypeVersion(options.typeVersion()).putAllLabels(options.labels());
-    if (type.equals(Plan.TASK_TYPE)) {
-      specification.setIgnoresReplies(
-          PlanParser.parsePlan(specification.getInput()).ignoresReplies());
-    }
+    Plan.annotateSpecification(specification, PlanParser::parsePlan);
     if (options.timeout() != null) {
       specification.setTimeoutMillis(options.timeout().toMillis());
     }

@@ -1,14 +1,17 @@
 package dev.baton.protocol.plan;
 
+import com.google.protobuf.ByteString;
 import dev.baton.protocol.PlanStage;
 import dev.baton.protocol.PlanStep;
 import dev.baton.protocol.ProviderRequest;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepRules;
+import dev.baton.protocol.TaskSpecification;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 
 /**
  * A validated plan.
@@ -24,9 +27,16 @@ public record Plan(
   /** A request that a plan may send, with a sample in place of each value of an earlier reply. */
   public record PlannedRequest(String stepName, ProviderRequest request, boolean isEffect) {}
 
-  /** Returns true if the plan runs the same whatever its successful replies contain. */
-  public boolean ignoresReplies() {
-    return referencedStepNames.isEmpty();
+  /**
+   * If the task is a plan, validates its input with {@code planParser} and sets {@code
+   * ignores_replies}: whether it runs the same whatever its successful replies contain.
+   */
+  public static void annotateSpecification(
+      TaskSpecification.Builder specification, Function<ByteString, Plan> planParser) {
+    if (specification.getType().equals(TASK_TYPE)) {
+      Plan plan = planParser.apply(specification.getInput());
+      specification.setIgnoresReplies(plan.referencedStepNames.isEmpty());
+    }
   }
 
   /** Lists the requests of all effects, queries and compensations, for validation. */

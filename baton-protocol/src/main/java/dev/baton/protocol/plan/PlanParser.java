@@ -43,7 +43,6 @@ public final class PlanParser {
    * @throws InvalidPlanException if the plan is malformed or exceeds a limit
    */
   public static Plan parsePlan(ByteString input) {
-
     try (JsonParser parser = JsonCodec.PAYLOAD.createParser(input.toByteArray())) {
       try {
         parser.nextToken();

@@ -54,9 +54,7 @@ final class StartRequestParser {
     if (TRACE_PARENT.matcher(traceParent).matches()) {
       specification.setTraceParent(traceParent);
     }
-    if (type.equals(Plan.TASK_TYPE)) {
-      specification.setIgnoresReplies(parsePlan(input.source()).ignoresReplies());
-    }
+    Plan.annotateSpecification(specification, this::parsePlan);
     return StartTask.newBuilder()
         .setTaskId(taskId)
         .setSpecification(specification)
