@@ -1,5 +1,6 @@
 package dev.baton.cli;
 
+import static dev.baton.server.security.ClusterInitializer.readToken;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.util.concurrent.TimeUnit.MINUTES;
@@ -26,7 +27,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -44,7 +44,7 @@ import picocli.CommandLine.ExitCode;
     description =
         "Saves a class cache beside the JARs, with which servers and workers start faster.")
 final class CreateAotCacheCommand implements Callable<Integer> {
-  private static final ImmutableList<String> REGIONS = ImmutableList.of("a", "b", "c");
+  private static final ImmutableList<String> NODE_NAMES = ImmutableList.of("a1", "b1", "c1");
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final int PROCESS_TIMEOUT_MINUTES = 3;
   private static final int TASK_COUNT = 6;
@@ -67,7 +67,9 @@ final class CreateAotCacheCommand implements Callable<Integer> {
     try (var scope = new ResourceScope()) {
       Path directory = Files.createTempDirectory("baton-training-");
       scope.register(() -> Directories.deleteDirectory(directory));
-      List<NodeConfig> nodes = selectNodes();
+      int firstPort = LoopbackPorts.findFreeRange(NODE_NAMES.size() * NodeConfig.PORT_COUNT);
+      List<NodeConfig> nodes =
+          NodeConfig.createColocatedNodes(NODE_NAMES, LoopbackPorts.ADDRESS, firstPort);
       ClusterInitializer.initializeCluster(directory, "training", nodes, Map.of());
       Path configFile = directory.resolve(ClusterInitializer.CONFIG_FILE);
       Files.writeString(
@@ -83,17 +85,6 @@ final class CreateAotCacheCommand implements Callable<Integer> {
       runTasks(endpoint.withToken(readToken(directory, "client")));
     }
     return ExitCode.OK;
-  }
-
-  private static List<NodeConfig> selectNodes() throws IOException {
-    List<NodeConfig> nodes = new ArrayList<>();
-    int port = LoopbackPorts.findFreeRange(REGIONS.size() * NodeConfig.PORT_COUNT);
-    for (String region : REGIONS) {
-      nodes.add(
-          new NodeConfig(region + "1", region, HostAndPort.fromParts(LoopbackPorts.ADDRESS, port)));
-      port += NodeConfig.PORT_COUNT;
-    }
-    return nodes;
   }
 
   /** Returns the URL of a provider that accepts every call. */
@@ -115,10 +106,6 @@ final class CreateAotCacheCommand implements Callable<Integer> {
     return BatonServer.start(
         new ConfigWatcher(configFile, nodeName).getInitialConfig(),
         new ServerOptions(nodeName, directory.resolve("data"), directory.resolve("marker"), false));
-  }
-
-  private static String readToken(Path directory, String role) throws IOException {
-    return Files.readString(directory.resolve("tokens", role + ".token")).strip();
   }
 
   private static void runTasks(ClusterEndpoint endpoint)

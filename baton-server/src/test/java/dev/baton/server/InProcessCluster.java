@@ -3,15 +3,14 @@ package dev.baton.server;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
-import com.google.common.net.HostAndPort;
+import dev.baton.harness.system.LoopbackPorts;
 import dev.baton.sdk.ClusterEndpoint;
 import dev.baton.server.config.ClusterConfig;
 import dev.baton.server.config.ConfigLoader;
 import dev.baton.server.config.NodeConfig;
 import dev.baton.server.security.ClusterInitializer;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.BindException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -20,17 +19,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
 
 /** Real servers with TLS and tokens in this process, on loopback ports. */
 final class InProcessCluster implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final int SHARD_COUNT = 3;
-  private static final int PORTS_PER_NODE = 5;
 
   private final Path directory;
   private final ClusterConfig config;
@@ -49,26 +45,9 @@ final class InProcessCluster implements AutoCloseable {
   }
 
   /** The first letter of each name is the node's region. */
-  static List<NodeConfig> allocateNodes(String... names) {
-    List<NodeConfig> nodes = new ArrayList<>();
-    // Below the ephemeral range, so that no outgoing connection takes a port during a restart.
-    int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
-    for (String name : names) {
-      do {
-        port += PORTS_PER_NODE;
-      } while (!isPortFree(port) || !isPortFree(port + 1));
-      nodes.add(
-          new NodeConfig(name, name.substring(0, 1), HostAndPort.fromParts("127.0.0.1", port)));
-    }
-    return nodes;
-  }
-
-  private static boolean isPortFree(int port) {
-    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return true;
-    } catch (IOException e) {
-      return false;
-    }
+  static List<NodeConfig> allocateNodes(String... names) throws BindException {
+    int firstPort = LoopbackPorts.findFreeRange(names.length * NodeConfig.PORT_COUNT);
+    return NodeConfig.createColocatedNodes(List.of(names), LoopbackPorts.ADDRESS, firstPort);
   }
 
   /** Starts {@code nodeNames} with a configuration that lists no other node. */
@@ -123,7 +102,7 @@ final class InProcessCluster implements AutoCloseable {
   ClusterEndpoint createEndpoint(String nodeName, String role) throws IOException {
     return ClusterEndpoint.of("https://" + config.getNode(nodeName).address())
         .withCaFile(config.security().tls().caFile())
-        .withToken(Files.readString(directory.resolve("tokens", role + ".token")).strip());
+        .withToken(ClusterInitializer.readToken(directory, role));
   }
 
   HttpResponse<String> fetchPath(String nodeName, String path)

@@ -3,6 +3,8 @@ package dev.baton.server.config;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.net.HostAndPort;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * One server.
@@ -23,6 +25,20 @@ public record NodeConfig(String name, String region, HostAndPort address) {
         "address=%s must be HOST:PORT with a port from 1 to %s",
         address,
         MAX_PORT);
+  }
+
+  /**
+   * Returns nodes on one host, which use {@link #PORT_COUNT} ports each from {@code firstPort}. The
+   * first character of a name is the node's region.
+   */
+  public static List<NodeConfig> createColocatedNodes(
+      List<String> names, String host, int firstPort) {
+    List<NodeConfig> nodes = new ArrayList<>();
+    for (String name : names) {
+      int port = firstPort + nodes.size() * PORT_COUNT;
+      nodes.add(new NodeConfig(name, name.substring(0, 1), HostAndPort.fromParts(host, port)));
+    }
+    return nodes;
   }
 
   public boolean sharesPortWith(NodeConfig other) {

@@ -60,6 +60,11 @@ public final class ClusterInitializer {
     return initializer.writeFiles();
   }
 
+  /** Reads a token that {@link #initializeCluster} wrote under {@code directory}. */
+  public static String readToken(Path directory, String tokenName) throws IOException {
+    return Files.readString(resolveTokenFile(directory, tokenName)).strip();
+  }
+
   /** Returns the line for {@code token} under {@code security.tokens}. */
   public static String formatTokenEntry(TokenConfig token) {
     return "    - {name: %s, role: %s%s, sha256: %s}"
@@ -124,10 +129,13 @@ public final class ClusterInitializer {
       authority.issueCertificate(node, List.of(), tls);
     }
     for (Map.Entry<String, String> token : tokensByName.entrySet()) {
-      SecretFiles.writeSecret(
-          directory.resolve(TOKEN_DIRECTORY, token.getKey() + ".token"), token.getValue() + "\n");
+      SecretFiles.writeSecret(resolveTokenFile(directory, token.getKey()), token.getValue() + "\n");
     }
     return config;
+  }
+
+  private static Path resolveTokenFile(Path directory, String tokenName) {
+    return directory.resolve(TOKEN_DIRECTORY, tokenName + ".token");
   }
 
   private static void checkFileName(String name) {

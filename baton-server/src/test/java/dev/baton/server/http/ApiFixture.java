@@ -11,6 +11,7 @@ import dev.baton.server.config.SecurityConfig;
 import dev.baton.server.config.SecurityConfig.Mode;
 import dev.baton.server.http.exchange.HttpLimits;
 import dev.baton.server.membership.InitialMembership;
+import dev.baton.server.security.ClusterInitializer;
 import dev.baton.server.security.ServerSecurity;
 import dev.baton.server.security.TestCredentials;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -75,7 +76,7 @@ final class ApiFixture implements AutoCloseable {
   }
 
   String readToken(String name) throws IOException {
-    return Files.readString(directory.resolve("tokens", name + ".token")).strip();
+    return ClusterInitializer.readToken(directory, name);
   }
 
   void reloadWithoutToken(String name) {

@@ -1,7 +1,6 @@
 package dev.baton.benchmarks.features;
 
 import com.google.common.collect.Lists;
-import com.google.common.net.HostAndPort;
 import dev.baton.harness.system.Directories;
 import dev.baton.harness.system.LoopbackPorts;
 import dev.baton.harness.system.ManagedProcess;
@@ -19,7 +18,7 @@ import java.util.Map;
 
 /** Three servers and a plan worker, as processes on loopback with the default configuration. */
 final class LocalCluster implements AutoCloseable {
-  private static final List<String> REGIONS = List.of("a", "b", "c");
+  private static final List<String> NODE_NAMES = List.of("a", "b", "c");
 
   private final Path launcher;
   private final Path directory = Files.createTempDirectory("baton-features-");
@@ -30,13 +29,12 @@ final class LocalCluster implements AutoCloseable {
 
   LocalCluster(Path launcher, String providersConfig) throws IOException, GeneralSecurityException {
     this.launcher = launcher;
-    List<NodeConfig> nodes = new ArrayList<>();
-    int port = LoopbackPorts.findFreeRange(REGIONS.size() * NodeConfig.PORT_COUNT);
-    for (String name : REGIONS) {
-      var address = HostAndPort.fromParts(LoopbackPorts.ADDRESS, port);
-      port += NodeConfig.PORT_COUNT;
-      nodes.add(new NodeConfig(name, name, address));
-      serverUrls.add("https://" + address);
+    int firstPort = LoopbackPorts.findFreeRange(NODE_NAMES.size() * NodeConfig.PORT_COUNT);
+    List<NodeConfig> nodes =
+        NodeConfig.createColocatedNodes(NODE_NAMES, LoopbackPorts.ADDRESS, firstPort);
+    for (NodeConfig node : nodes) {
+      String name = node.name();
+      serverUrls.add("https://" + node.address());
       List<String> command =
           createCommand(
               "server",
@@ -77,7 +75,7 @@ final class LocalCluster implements AutoCloseable {
   }
 
   String readToken(String role) throws IOException {
-    return Files.readString(directory.resolve("tokens", role + ".token")).strip();
+    return ClusterInitializer.readToken(directory, role);
   }
 
   ClusterEndpoint createEndpoint(String role) throws IOException {
