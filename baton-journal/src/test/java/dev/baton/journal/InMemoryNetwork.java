@@ -6,7 +6,6 @@ import dev.baton.journal.transport.PeerTransport;
 import dev.baton.journal.transport.PeerUnreachableException;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +33,7 @@ final class InMemoryNetwork implements AutoCloseable {
   private volatile RequestFilter filter = (_, _, _, _) -> true;
 
   private volatile int suspendedServiceId = -1;
-  private final Queue<Runnable> suspendedDeliveries = new ArrayDeque<>();
+  private final Queue<Runnable> suspendedDeliveries = new LinkedBlockingQueue<>();
 
   /** Returns the transport of a new process of {@code nodeName}. */
   PeerTransport createTransport(String nodeName) {
@@ -68,6 +67,10 @@ final class InMemoryNetwork implements AutoCloseable {
   /** Delays the requests of {@code serviceId}, without a timeout, until {@link #resumeRequests}. */
   void suspendRequests(int serviceId) {
     suspendedServiceId = serviceId;
+  }
+
+  boolean hasSuspendedRequests() {
+    return !suspendedDeliveries.isEmpty();
   }
 
   void resumeRequests() {

@@ -120,14 +120,20 @@ class WitnessTest extends ClusterTestBase {
 
   @Test
   void replaysEntriesThatPeersReleasedDuringDownload() throws IOException {
-    var downloadCount = new AtomicInteger();
     cluster.network.suspendRequests(RpcMethod.READ_CHUNK.serviceId());
-    cluster.network.setFilter(
-        (_, _, _, serviceId) ->
-            serviceId != RpcMethod.OPEN_CHECKPOINT.serviceId()
-                || downloadCount.incrementAndGet() == 1);
+    cluster.network.clearFilter();
     TestNode witness = restartWithEmptyDisk("c");
-    awaitCondition().until(() -> downloadCount.get() == 1);
+    // A peer refuses a checkpoint until it has applied the snapshot that the witness copied.
+    awaitCondition().until(cluster.network::hasSuspendedRequests);
+    var laterOpenCount = new AtomicInteger();
+    cluster.network.setFilter(
+        (_, _, _, serviceId) -> {
+          if (serviceId != RpcMethod.OPEN_CHECKPOINT.serviceId()) {
+            return true;
+          }
+          laterOpenCount.incrementAndGet();
+          return false;
+        });
     cluster.commitUntilLogIsTruncated(List.of("a", "b"));
     assertThat(witness.replica.hasState()).isFalse();
 
@@ -143,7 +149,7 @@ class WitnessTest extends ClusterTestBase {
     cluster.cutPower(NODE_NAMES);
     cluster.startAllNodes();
     cluster.assertNoLossOnAnyNode();
-    assertThat(downloadCount).hasValue(1);
+    assertThat(laterOpenCount).hasValue(0);
   }
 
   @Test
