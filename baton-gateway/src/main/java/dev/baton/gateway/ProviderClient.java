@@ -206,7 +206,7 @@ final class ProviderClient {
   private StatusQueryResult parseStatusReply(String effectKey, ProviderReply reply) {
     try {
       return requireNonNull(statusQuery.parseReply(effectKey, reply));
-    } catch (RuntimeException | LinkageError e) {
+    } catch (Throwable e) {
       logger.warn("The StatusQuery for {} failed", config.baseUrl(), e);
       return new StatusQueryResult.Inconclusive();
     }

@@ -9,7 +9,11 @@ import dev.baton.gateway.config.ResponseRule;
 import dev.baton.gateway.spi.Classification;
 import dev.baton.gateway.spi.ProviderReply;
 import dev.baton.gateway.spi.ResponseClassifier;
+import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,27 +33,63 @@ final class ReplyClassifier {
   }
 
   Classification classifyReply(String method, String path, ProviderReply reply) {
-    Classification classification = classifyByPlugin(method, path, reply);
-    if (classification == null) {
-      classification = classifyByRules(method, path, reply);
-    }
-    return classification == Classification.DECLINED && isStoredResult(reply)
-        ? Classification.DECLINED_STORED
-        : classification;
+    var matcher = new ReplyMatcher(reply, /* hasHeaders= */ true);
+    return selectOutcome(
+        listCandidates(
+            classifyByPlugin(method, path, reply),
+            rule ->
+                matchesOperation(rule, method, path)
+                    ? matcher.matchCondition(rule.when())
+                    : Match.NO,
+            reply.statusCode()),
+        isStoredResult(reply));
   }
 
   /**
-   * Classifies the stored reply that a status query returned. Its operation is not known, so it is
-   * unknown if the rule of any operation would classify it differently.
+   * Classifies the stored reply that a status query returned, without its operation and headers.
    */
   Classification classifyStoredReply(ProviderReply reply) {
-    Classification classification = markStored(classifyReply("", "", reply));
-    var matcher = new ReplyMatcher(reply);
-    boolean isAmbiguous =
-        config.responseRules().stream()
-            .filter(rule -> !matchesOperation(rule, "", "") && matcher.mayMatch(rule.when()))
-            .anyMatch(rule -> markStored(rule.outcome()) != classification);
-    return isAmbiguous ? Classification.UNKNOWN : classification;
+    var matcher = new ReplyMatcher(reply, /* hasHeaders= */ false);
+    return selectOutcome(
+        listCandidates(
+            classifyByPlugin("", "", reply),
+            rule ->
+                matcher
+                    .matchCondition(rule.when())
+                    .and(
+                        rule.method() == null && rule.path() == null
+                            ? Match.YES
+                            : Match.UNDECIDABLE),
+            reply.statusCode()),
+        /* isStored= */ true);
+  }
+
+  /** Lists the outcomes that the reply can have, depending on which undecidable rules match. */
+  private List<Classification> listCandidates(
+      @Nullable Classification pluginOutcome,
+      Function<ResponseRule, Match> ruleMatcher,
+      int statusCode) {
+    if (pluginOutcome != null) {
+      return List.of(pluginOutcome);
+    }
+    var candidates = new ArrayList<Classification>();
+    for (ResponseRule rule : config.responseRules()) {
+      Match match = ruleMatcher.apply(rule);
+      if (match != Match.NO) {
+        candidates.add(rule.outcome());
+      }
+      if (match == Match.YES) {
+        return candidates;
+      }
+    }
+    candidates.add(classifyStatusCode(statusCode));
+    return candidates;
+  }
+
+  private static Classification selectOutcome(List<Classification> candidates, boolean isStored) {
+    Set<Classification> outcomes = EnumSet.noneOf(Classification.class);
+    candidates.forEach(candidate -> outcomes.add(isStored ? markStored(candidate) : candidate));
+    return outcomes.size() == 1 ? outcomes.iterator().next() : Classification.UNKNOWN;
   }
 
   private static Classification markStored(Classification classification) {
@@ -62,20 +102,10 @@ final class ReplyClassifier {
       String method, String path, ProviderReply reply) {
     try {
       return plugin == null ? null : plugin.classifyResponse(method, path, reply);
-    } catch (RuntimeException | LinkageError e) {
+    } catch (Throwable e) {
       logger.warn("The ResponseClassifier for {} failed", config.baseUrl(), e);
       return Classification.UNKNOWN;
     }
-  }
-
-  private Classification classifyByRules(String method, String path, ProviderReply reply) {
-    var matcher = new ReplyMatcher(reply);
-    for (ResponseRule rule : config.responseRules()) {
-      if (matchesOperation(rule, method, path) && matcher.mayMatch(rule.when())) {
-        return matcher.needsOmittedBody(rule.when()) ? Classification.UNKNOWN : rule.outcome();
-      }
-    }
-    return classifyStatusCode(reply.statusCode());
   }
 
   private Classification classifyStatusCode(int statusCode) {

@@ -3,40 +3,59 @@ package dev.baton.gateway;
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
+import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import dev.baton.gateway.config.ResponseCondition;
 import dev.baton.gateway.spi.ProviderReply;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates conditions against one reply, whose body it parses at most once. */
 final class ReplyMatcher {
   private final ProviderReply reply;
-  private @Nullable JsonNode tree;
+  private final boolean hasHeaders;
+  private final Supplier<JsonNode> tree;
 
-  ReplyMatcher(ProviderReply reply) {
+  /** {@code hasHeaders} is false for a stored reply, of which a status query returns none. */
+  ReplyMatcher(ProviderReply reply, boolean hasHeaders) {
     this.reply = reply;
+    this.hasHeaders = hasHeaders;
+    tree = Suppliers.memoize(() -> JsonBodies.parseTree(reply.body()));
   }
 
-  /** Returns whether the reply satisfies {@code condition}, or could if its body were known. */
-  boolean mayMatch(ResponseCondition condition) {
-    return matchesHead(condition) && (reply.bodyOmitted() || matchesBody(condition));
+  Match matchCondition(ResponseCondition condition) {
+    if (!condition.statusCodes().contains(reply.statusCode())) {
+      return Match.NO;
+    }
+    return matchHeaders(condition.headers())
+        .and(matchText(condition.bodyContains()))
+        .and(matchJson(condition.json()));
   }
 
-  boolean needsOmittedBody(ResponseCondition condition) {
-    return reply.bodyOmitted() && (!condition.json().isEmpty() || condition.bodyContains() != null);
+  private Match matchHeaders(Map<String, String> expectedValues) {
+    return hasHeaders || expectedValues.isEmpty()
+        ? Match.of(
+            matchesValues(expectedValues, name -> reply.headers().get(Ascii.toLowerCase(name))))
+        : Match.UNDECIDABLE;
   }
 
-  private boolean matchesHead(ResponseCondition condition) {
-    return condition.statusCodes().contains(reply.statusCode())
-        && matchesValues(condition.headers(), name -> reply.headers().get(Ascii.toLowerCase(name)));
+  private Match matchText(@Nullable String expectedText) {
+    if (expectedText == null || reply.body().toStringUtf8().contains(expectedText)) {
+      return Match.YES;
+    }
+    return reply.bodyOmitted() || !reply.body().isValidUtf8() ? Match.UNDECIDABLE : Match.NO;
   }
 
-  private boolean matchesBody(ResponseCondition condition) {
-    return (condition.bodyContains() == null
-            || reply.body().toStringUtf8().contains(condition.bodyContains()))
-        && matchesValues(condition.json(), this::findJsonText);
+  private Match matchJson(Map<String, String> expectedValues) {
+    if (expectedValues.isEmpty()) {
+      return Match.YES;
+    }
+    boolean isMalformed = !reply.body().isEmpty() && tree.get().isMissingNode();
+    return reply.bodyOmitted() || isMalformed
+        ? Match.UNDECIDABLE
+        : Match.of(matchesValues(expectedValues, this::findJsonText));
   }
 
   private static boolean matchesValues(
@@ -52,10 +71,7 @@ final class ReplyMatcher {
   }
 
   private @Nullable String findJsonText(String pointer) {
-    if (tree == null) {
-      tree = JsonBodies.parseTree(reply.body());
-    }
-    JsonNode node = tree.at(pointer);
+    JsonNode node = tree.get().at(pointer);
     if (node.isMissingNode() || node.isNull()) {
       return null;
     }

@@ -50,7 +50,7 @@ final class RequestSubmitter {
             OutboundRequest request;
             try {
               request = factory.get();
-            } catch (RuntimeException | LinkageError e) {
+            } catch (Throwable e) {
               logger.warn("Cannot build a request for {}: {}", config.baseUrl(), e.toString());
               callback.accept(new ExchangeResult.NotSent("invalid_request"));
               return;

@@ -21,11 +21,11 @@ final class RuleStatusQuery implements StatusQuery {
 
   @Override
   public StatusQueryResult parseReply(String effectKey, ProviderReply reply) {
-    var matcher = new ReplyMatcher(reply);
+    var matcher = new ReplyMatcher(reply, /* hasHeaders= */ true);
     return rules.stream()
-        .filter(rule -> matcher.mayMatch(rule.when()))
+        .filter(rule -> matcher.matchCondition(rule.when()) != Match.NO)
         .findFirst()
-        .filter(rule -> !matcher.needsOmittedBody(rule.when()))
+        .filter(rule -> matcher.matchCondition(rule.when()) == Match.YES)
         .map(rule -> applyRule(rule, reply))
         .orElseGet(StatusQueryResult.Inconclusive::new);
   }

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PluginTest {
   private static final String SOURCE =
@@ -37,14 +38,23 @@ class PluginTest {
 
         public Classification classifyResponse(String method, String path, ProviderReply reply) {
           String body = reply.body().toStringUtf8();
+          if (body.equals("error")) {
+            throw new AssertionError();
+          }
           return body.isEmpty() ? null : Classification.valueOf(body);
         }
 
         public OutboundRequest createRequest(String effectKey, OutboundRequest configuredRequest) {
+          if (effectKey.equals("unbuildable")) {
+            throw new AssertionError();
+          }
           return configuredRequest.withHeader("X-Reference", effectKey);
         }
 
         public StatusQueryResult parseReply(String effectKey, ProviderReply reply) {
+          if (effectKey.equals("unparsable")) {
+            throw new StackOverflowError();
+          }
           return new StatusQueryResult.NotFound();
         }
       }
@@ -74,7 +84,8 @@ class PluginTest {
   @CsvSource({
     "ACCEPTED, ATTEMPT_STATUS_ACCEPTED",
     "'', ATTEMPT_STATUS_SUCCEEDED",
-    "makes it throw, ATTEMPT_STATUS_UNKNOWN"
+    "makes it throw, ATTEMPT_STATUS_UNKNOWN",
+    "error, ATTEMPT_STATUS_UNKNOWN"
   })
   void authenticatesAndClassifies(String body, AttemptStatus expectedStatus) {
     provider.setHandler(arrival -> arrival.sendReply(200, body));
@@ -87,6 +98,12 @@ class PluginTest {
   void sendsNothingIfAuthenticatorThrows() {
     assertThat(fixture.sendCall("/unsignable").getStatus()).isEqualTo(ATTEMPT_STATUS_NOT_SENT);
     assertThat(provider.arrivals).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"unbuildable", "unparsable"})
+  void settlesNothingIfStatusQueryThrowsError(String effectKey) {
+    assertThat(fixture.queryStatus(effectKey)).isEqualTo(new StatusQueryResult.Inconclusive());
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.baton.gateway;
 
 import static dev.baton.gateway.GatewayFixture.KEY;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -16,6 +17,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplyClassificationTest {
   private static final String RULES =
@@ -81,6 +83,9 @@ class ReplyClassificationTest {
           """
       POST | /orders/7/pay?a=b | 200 | {"error":{"code":1}} | DECLINED
       POST | /orders/7/pay     | 200 | {"error":null}       | SUCCEEDED
+      POST | /orders/7/pay     | 200 | ''                   | SUCCEEDED
+      POST | /orders/7/pay     | 200 | {"error":{"code":    | UNKNOWN
+      POST | /orders/7/pay     | 200 | <html></html>        | UNKNOWN
       PUT  | /orders/7/pay     | 200 | {"error":1}          | SUCCEEDED
       POST | /orders/7/8/pay   | 200 | {"error":1}          | SUCCEEDED
       POST | /soap             | 500 | <a><SoldOut/></a>    | DECLINED_STORED
@@ -143,6 +148,30 @@ class ReplyClassificationTest {
     assertThat(completed.result().getOutcome()).isEqualTo(expectedOutcome);
     assertThat(completed.result().getResponse().getStatusCode()).isEqualTo(statusCode);
     assertThat(completed.result().getResponse().getBody().toStringUtf8()).isEqualTo(body);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"json: {/error: '*'}", "body_contains: refusé"})
+  void leavesReplyUnknownIfRuleNeedsBodyInAnotherCharset(String condition) {
+    var classifier =
+        createClassifier(
+            "response_rules: [{when: {status_codes: [200], %s}, outcome: declined}]"
+                .formatted(condition));
+    var reply =
+        new ProviderReply(
+            200, Map.of(), ByteString.copyFrom("{\"error\":\"refusé\"}", ISO_8859_1), false);
+
+    assertThat(classifier.classifyReply("POST", "/", reply)).isEqualTo(Classification.UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200, SUCCEEDED", "201, UNKNOWN", "402, DECLINED_STORED"})
+  void leavesStoredReplyUnknownIfHeaderWouldChangeOutcome(int statusCode, Classification expected) {
+    var classifier =
+        createClassifier(
+            "response_rules: [{when: {status_codes: [201, 402], headers: {X-Result: refused}}, outcome: declined}]");
+
+    assertThat(classifier.classifyStoredReply(createReply(statusCode, "{}"))).isEqualTo(expected);
   }
 
   @Test

@@ -137,7 +137,7 @@ final class Exchange {
     replyBufferBytes.release(body.size());
     try {
       callback.accept(result);
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
       // Propagating it would close the connection and lose the replies to the other calls on it.
       logger.error("The callback of a provider request failed", e);
     }

@@ -22,8 +22,9 @@ export function createAcknowledgeButton(effectKey) {
     openActionDialog({
       title: `Acknowledge the conflict of ${effectKey}`,
       description:
-        "The provider applied this effect after another outcome was saved. Correct that at the " +
-        "provider first. Acknowledging only removes the effect from the list.",
+        "The provider's result contradicts the saved outcome: it applied this effect " +
+        "(late_success) or declined it (late_decline). Correct that at the provider first. " +
+        "Acknowledging only removes the effect from the list.",
       submit: (values) => postJson(encodePath`v1/effects/${effectKey}/acknowledge`, values),
     }),
   );
