@@ -8,11 +8,14 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.protocol.json.JsonCodec;
 import dev.baton.sdk.FailoverHttpClient;
+import java.io.BufferedReader;
+import java.io.ByteArrayInputStream;
+import java.io.InputStreamReader;
 import java.net.HttpURLConnection;
 import java.net.http.HttpResponse;
-import java.util.List;
 import java.util.Optional;
 
 /** JSON requests to whichever server answers. */
@@ -43,18 +46,23 @@ final class ApiClient implements AutoCloseable {
         transport.sendRequest(method, path.encoded(), JsonCodec.ENVELOPE.writeValue(body)).body());
   }
 
-  /** Returns the events saved so far, or nothing if the task has finished and has no more. */
-  Optional<List<JsonNode>> getEvents(ApiPath path) throws InterruptedException {
+  /**
+   * Returns the events saved so far, or nothing if the task has finished and has no more. Each is
+   * parsed during the iteration, because the trees of a large history would fill the heap.
+   */
+  Optional<Iterable<JsonNode>> getEvents(ApiPath path) throws InterruptedException {
     HttpResponse<byte[]> response = sendGet(path.withQuery("follow", false));
     if (response.statusCode() == HttpURLConnection.HTTP_NO_CONTENT) {
       return Optional.empty();
     }
     return Optional.of(
-        new String(response.body(), UTF_8)
-            .lines()
-            .filter(line -> line.startsWith(EVENT_DATA_PREFIX))
-            .map(line -> parseJson(line.substring(EVENT_DATA_PREFIX.length()).getBytes(UTF_8)))
-            .toList());
+        () ->
+            new BufferedReader(
+                    new InputStreamReader(new ByteArrayInputStream(response.body()), UTF_8))
+                .lines()
+                .filter(line -> line.startsWith(EVENT_DATA_PREFIX))
+                .map(line -> parseJson(line.substring(EVENT_DATA_PREFIX.length()).getBytes(UTF_8)))
+                .iterator());
   }
 
   /** Joins the pages of a listing, up to {@code limit} items, into one of the same form. */
@@ -87,6 +95,6 @@ final class ApiClient implements AutoCloseable {
   }
 
   private static JsonNode parseJson(byte[] json) {
-    return JsonCodec.ENVELOPE.readTree(ByteString.copyFrom(json));
+    return JsonCodec.ENVELOPE.readTree(UnsafeByteOperations.unsafeWrap(json));
   }
 }

@@ -130,7 +130,7 @@ public final class TaskCommand {
     Integer lastEventId = null;
     try (ApiClient client = options.openClient()) {
       while (true) {
-        Optional<List<JsonNode>> events =
+        Optional<Iterable<JsonNode>> events =
             client.getEvents(path.withQuery("after_sequence", lastEventId));
         for (JsonNode event : events.orElse(List.of())) {
           output.printDocument(event, () -> output.printEvent(event));
