@@ -14,6 +14,7 @@ import dev.baton.cli.harness.FaultTestCommand;
 import dev.baton.cli.harness.TripWorkerCommand;
 import dev.baton.protocol.Durations;
 import java.io.PrintWriter;
+import java.lang.reflect.AnnotatedElement;
 import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine;
@@ -42,17 +43,24 @@ public final class BatonCommand {
           ProviderCommand.class,
           ClusterCommand.class,
           CreateAotCacheCommand.class);
+  private static final ImmutableList<String> CLIENT_COMMAND_NAMES =
+      ImmutableList.of("task", "effect", "provider", "cluster");
 
   private BatonCommand() {}
 
   public static void main(String[] arguments) {
+    if (arguments.length > 0 && CLIENT_COMMAND_NAMES.contains(arguments[0])) {
+      ClientPreloader.startPreloading();
+    }
     System.exit(createCommandLine(arguments).execute(arguments));
   }
 
   static CommandLine createCommandLine(String... arguments) {
     var commandLine =
         new CommandLine(new BatonCommand()).addSubcommand(CommandLine.HelpCommand.class);
-    selectSubcommands(arguments).forEach(commandLine::addSubcommand);
+    for (Class<?> commandClass : selectCommands(SUBCOMMANDS, arguments, 0)) {
+      commandLine.addSubcommand(createSubcommand(commandClass, arguments));
+    }
     return commandLine
         // An argument that starts with @ is a task ID or names a JSON file.
         .setExpandAtFiles(false)
@@ -67,15 +75,29 @@ public final class BatonCommand {
             (failure, command, _) -> ErrorHandler.reportFailure(failure, command));
   }
 
-  /** Omits the subcommands that cannot run, because picocli inspects each by reflection. */
-  private static List<Class<?>> selectSubcommands(String[] arguments) {
-    for (Class<?> subcommand : SUBCOMMANDS) {
-      if (arguments.length > 0
-          && subcommand.getAnnotation(Command.class).name().equals(arguments[0])) {
-        return List.of(subcommand);
+  /** Adds the command methods that {@code commandClass} does not let picocli add. */
+  private static CommandLine createSubcommand(Class<?> commandClass, String[] arguments) {
+    var subcommand = new CommandLine(commandClass);
+    if (!subcommand.getCommandSpec().isAddMethodSubcommands()) {
+      selectCommands(CommandLine.getCommandMethods(commandClass, null), arguments, 1)
+          .forEach(subcommand::addSubcommand);
+    }
+    return subcommand;
+  }
+
+  /**
+   * Returns the command that {@code arguments[nameIndex]} names, or else all {@code commands}.
+   * picocli inspects each added command by reflection, even if it does not run.
+   */
+  private static <T extends AnnotatedElement> List<T> selectCommands(
+      List<T> commands, String[] arguments, int nameIndex) {
+    for (T command : commands) {
+      if (nameIndex < arguments.length
+          && command.getAnnotation(Command.class).name().equals(arguments[nameIndex])) {
+        return List.of(command);
       }
     }
-    return SUBCOMMANDS;
+    return commands;
   }
 
   /** The JVM replaces bytes that the locale cannot decode, which would make different IDs equal. */

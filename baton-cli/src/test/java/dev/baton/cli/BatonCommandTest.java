@@ -13,6 +13,12 @@ class BatonCommandTest {
     "--help, fault-test",
     "help worker, Usage: baton worker",
     "worker --help, Usage: baton worker",
+    "task --help, terminate",
+    "help effect, acknowledge",
+    "task status --help, --retry-timeout=DURATION",
+    "task get --help, Usage: baton task status",
+    "cluster create-token --help, --role",
+    "cluster init --help, --output-dir",
     "distributed-test host --help, --output-dir=DIR",
     "distributed-test load --help, --output-dir=DIR"
   })

@@ -234,7 +234,7 @@ class ClientCommandsTest {
             .map(argument -> argument.replace("DIR", directory.toString()))
             .toArray(String[]::new);
     int exitCode =
-        BatonCommand.createCommandLine()
+        BatonCommand.createCommandLine(arguments)
             .setOut(new PrintWriter(output))
             .setErr(new PrintWriter(errors))
             .execute(arguments);

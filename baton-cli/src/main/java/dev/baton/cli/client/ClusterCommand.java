@@ -29,6 +29,7 @@ import picocli.CommandLine.Spec;
 /** The subcommands of {@code baton cluster}. */
 @Command(
     name = "cluster",
+    addMethodSubcommands = false,
     description = "Sets up a cluster, shows its state and changes its servers.",
     subcommands = {
       ClusterStatusCommand.class,

@@ -19,7 +19,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The subcommands of {@code baton effect}. */
-@Command(name = "effect", description = "Lists and resolves provider calls with unknown outcomes.")
+@Command(
+    name = "effect",
+    addMethodSubcommands = false,
+    description = "Lists and resolves provider calls with unknown outcomes.")
 public final class EffectCommand {
   private static final Splitter KEY_SPLITTER =
       Splitter.on(CharMatcher.whitespace().or(CharMatcher.is('\uFEFF'))).omitEmptyStrings();

@@ -7,7 +7,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** The subcommands of {@code baton provider}. */
-@Command(name = "provider", description = "Lists, pauses and resumes providers.")
+@Command(
+    name = "provider",
+    addMethodSubcommands = false,
+    description = "Lists, pauses and resumes providers.")
 public final class ProviderCommand {
   private static final List<String> COLUMNS =
       List.of("name", "state", "unresolved_count", "paused_by/actor", "paused_by/reason");

@@ -16,7 +16,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The subcommands of {@code baton task}. */
-@Command(name = "task", description = "Starts, inspects and controls tasks.")
+@Command(
+    name = "task",
+    addMethodSubcommands = false,
+    description = "Starts, inspects and controls tasks.")
 public final class TaskCommand {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final List<String> ACTIVE_STATES = List.of("running", "compensating");
