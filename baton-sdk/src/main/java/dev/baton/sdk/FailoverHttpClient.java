@@ -74,7 +74,7 @@ public final class FailoverHttpClient implements AutoCloseable {
       for (URI serverUrl : serverUrls) {
         attempts.startAttemptUnlessOpen(
             serverUrl, request.uri(URI.create(serverUrl + path)).build());
-        reply = attempts.awaitReply(FAILOVER_DELAY, serverUrl);
+        reply = awaitServer(attempts, serverUrl);
         if (reply != null) {
           return reply;
         }
@@ -88,6 +88,22 @@ public final class FailoverHttpClient implements AutoCloseable {
       }
       reply = attempts.awaitReply(backoff, null);
     }
+    return reply;
+  }
+
+  /**
+   * Returns null when the next server should be tried. A reply body that is still arriving extends
+   * the wait up to {@code ATTEMPT_TIMEOUT}, because a second download would compete with it.
+   */
+  private static RequestAttempts.@Nullable DefiniteReply awaitServer(
+      RequestAttempts attempts, URI serverUrl) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    RequestAttempts.DefiniteReply reply;
+    do {
+      reply = attempts.awaitReply(FAILOVER_DELAY, serverUrl);
+    } while (reply == null
+        && attempts.pollProgress(serverUrl)
+        && System.nanoTime() - startNanos < ATTEMPT_TIMEOUT.toNanos());
     return reply;
   }
 

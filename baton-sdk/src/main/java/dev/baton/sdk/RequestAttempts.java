@@ -2,18 +2,24 @@ package dev.baton.sdk;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodySubscriber;
+import java.net.http.HttpResponse.BodySubscribers;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -31,6 +37,7 @@ final class RequestAttempts implements AutoCloseable {
       new HashMap<>();
   private final BlockingQueue<URI> finishedServers = new LinkedBlockingQueue<>();
   private final Map<URI, String> failuresByServer = new LinkedHashMap<>();
+  private final Set<URI> serversWithProgress = ConcurrentHashMap.newKeySet();
   private Duration retryAfter = Duration.ZERO;
 
   /** A reply that repeating the request would not change. */
@@ -42,7 +49,8 @@ final class RequestAttempts implements AutoCloseable {
 
   void startAttemptUnlessOpen(URI serverUrl, HttpRequest request) {
     if (!openAttemptsByServer.containsKey(serverUrl)) {
-      var response = httpClient.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
+      serversWithProgress.remove(serverUrl);
+      var response = httpClient.sendAsync(request, responseInfo -> createBodySubscriber(serverUrl));
       openAttemptsByServer.put(serverUrl, response);
       failuresByServer.putIfAbsent(serverUrl, "no reply");
       var unused = response.whenComplete((reply, failure) -> finishedServers.add(serverUrl));
@@ -82,6 +90,11 @@ final class RequestAttempts implements AutoCloseable {
     return null;
   }
 
+  /** Returns whether the attempt is open and has received body bytes since the previous call. */
+  boolean pollProgress(URI serverUrl) {
+    return serversWithProgress.remove(serverUrl) && openAttemptsByServer.containsKey(serverUrl);
+  }
+
   /** Returns the delay that a server has last requested, or zero. */
   Duration getRetryAfter() {
     return retryAfter;
@@ -94,5 +107,16 @@ final class RequestAttempts implements AutoCloseable {
   @Override
   public void close() {
     openAttemptsByServer.values().forEach(response -> response.cancel(true));
+  }
+
+  private BodySubscriber<byte[]> createBodySubscriber(URI serverUrl) {
+    List<byte[]> chunks = new ArrayList<>();
+    return BodySubscribers.mapping(
+        BodySubscribers.ofByteArrayConsumer(
+            chunk -> {
+              chunk.ifPresent(chunks::add);
+              serversWithProgress.add(serverUrl);
+            }),
+        unused -> Bytes.concat(chunks.toArray(byte[][]::new)));
   }
 }

@@ -3,7 +3,9 @@ package dev.baton.sdk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -16,6 +18,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class BatonClientTest extends ServerFixture {
@@ -90,6 +93,40 @@ class BatonClientTest extends ServerFixture {
       assertThat(client.getStatus("trip").state()).isEqualTo("running");
     }
     assertThat(slowRequests).hasSize(1);
+  }
+
+  @Test
+  void doesNotFailOverWhileAReplyBodyIsArriving() throws Exception {
+    String slowUrl =
+        startServer(
+            request -> {
+              HttpServerResponse response = request.response().setChunked(true);
+              Vertx vertx = Vertx.currentContext().owner();
+              long timerId = vertx.setPeriodic(50, unused -> response.write(" "));
+              vertx.setTimer(
+                  3_500,
+                  unused -> {
+                    vertx.cancelTimer(timerId);
+                    response.end("{\"state\":\"running\"}");
+                  });
+            });
+    String nextUrl = startRecordingServer(200, () -> "{}");
+
+    try (var client = new BatonClient(ClusterEndpoint.of(slowUrl, nextUrl))) {
+      assertThat(client.getStatus("trip").state()).isEqualTo("running");
+    }
+    assertThat(requests).isEmpty();
+  }
+
+  @Test
+  @Timeout(15) // Less than the 20 s for which an arriving body defers the failover.
+  void failsOverWhenAReplyBodyStalls() throws Exception {
+    String stalledUrl = startServer(request -> request.response().setChunked(true).write("{"));
+    String nextUrl = startRecordingServer(200, () -> "{\"state\":\"running\"}");
+
+    try (var client = new BatonClient(ClusterEndpoint.of(stalledUrl, nextUrl))) {
+      assertThat(client.getStatus("trip").state()).isEqualTo("running");
+    }
   }
 
   @Test
