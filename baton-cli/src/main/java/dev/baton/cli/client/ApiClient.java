@@ -17,7 +17,6 @@ import java.io.InputStreamReader;
 import java.net.HttpURLConnection;
 import java.net.http.HttpResponse;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** JSON requests to whichever server answers. */
 final class ApiClient implements AutoCloseable {
@@ -49,18 +48,21 @@ final class ApiClient implements AutoCloseable {
 
   /**
    * Returns the events saved so far, or nothing if the task has finished and has no more. Each is
-   * parsed when it is consumed, because the trees of a large history would fill the heap.
+   * parsed during the iteration, because the trees of a large history would fill the heap.
    */
-  Optional<Stream<JsonNode>> getEvents(ApiPath path) throws InterruptedException {
+  Optional<Iterable<JsonNode>> getEvents(ApiPath path) throws InterruptedException {
     HttpResponse<byte[]> response = sendGet(path.withQuery("follow", false));
     if (response.statusCode() == HttpURLConnection.HTTP_NO_CONTENT) {
       return Optional.empty();
     }
     return Optional.of(
-        new BufferedReader(new InputStreamReader(new ByteArrayInputStream(response.body()), UTF_8))
-            .lines()
-            .filter(line -> line.startsWith(EVENT_DATA_PREFIX))
-            .map(line -> parseJson(line.substring(EVENT_DATA_PREFIX.length()).getBytes(UTF_8))));
+        () ->
+            new BufferedReader(
+                    new InputStreamReader(new ByteArrayInputStream(response.body()), UTF_8))
+                .lines()
+                .filter(line -> line.startsWith(EVENT_DATA_PREFIX))
+                .map(line -> parseJson(line.substring(EVENT_DATA_PREFIX.length()).getBytes(UTF_8)))
+                .iterator());
   }
 
   /** Joins the pages of a listing, up to {@code limit} items, into one of the same form. */

@@ -86,7 +86,7 @@ public final class EffectCommand {
           () -> {
             output.printFields(fields, STEP_FIELDS);
             output.printLine("");
-            effect.path("events").forEach(event -> output.printLine(output.formatEvent(event)));
+            effect.path("events").forEach(output::printEvent);
           });
     }
   }

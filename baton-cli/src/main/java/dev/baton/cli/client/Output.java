@@ -118,11 +118,8 @@ public final class Output {
     };
   }
 
-  /** Returns a history event as one line for {@link #printLine}. It is thread-safe. */
-  String formatEvent(JsonNode event) {
-    if (printsJson) {
-      return event.toString();
-    }
+  /** Prints a history event on one line. */
+  void printEvent(JsonNode event) {
     List<String> leadingNames = List.of("sequence", "time", "event");
     String details =
         event
@@ -132,12 +129,13 @@ public final class Output {
             .filter(field -> !field.getValue().isEmpty())
             .map(field -> field.getKey() + "=" + field.getValue())
             .collect(joining(" "));
-    return "%3d  %-24s  %-17s  %s"
-        .formatted(
-            event.path("sequence").asInt(),
-            event.path("time").asText(),
-            event.path("event").asText(),
-            details);
+    printLine(
+        "%3d  %-24s  %-17s  %s"
+            .formatted(
+                event.path("sequence").asInt(),
+                event.path("time").asText(),
+                event.path("event").asText(),
+                details));
   }
 
   private static String formatCell(JsonNode value) {

@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -50,8 +49,6 @@ public final class TaskCommand {
           "reason");
   private static final List<String> LIST_COLUMNS =
       List.of("id", "type", "state", "owner_region", "started_at", "labels");
-
-  private record EventLine(int sequence, String text) {}
 
   @Command(name = "start", description = "Starts a task. Repeating it with the same ID is safe.")
   int startTask(
@@ -136,20 +133,11 @@ public final class TaskCommand {
     Integer lastEventId = null;
     try (ApiClient client = options.openClient()) {
       while (true) {
-        Optional<Stream<JsonNode>> events =
+        Optional<Iterable<JsonNode>> events =
             client.getEvents(path.withQuery("after_sequence", lastEventId));
-        // Parsing and formatting the payloads takes half of the time for a large history.
-        List<EventLine> lines =
-            events
-                .orElseGet(Stream::empty)
-                .parallel()
-                .map(
-                    event ->
-                        new EventLine(event.path("sequence").asInt(), output.formatEvent(event)))
-                .toList();
-        for (EventLine line : lines) {
-          output.printLine(line.text());
-          lastEventId = line.sequence();
+        for (JsonNode event : events.orElse(List.of())) {
+          output.printDocument(event, () -> output.printEvent(event));
+          lastEventId = event.path("sequence").asInt();
         }
         if (!follows || events.isEmpty()) {
           return;
