@@ -78,6 +78,11 @@ public final class BatonClient implements AutoCloseable {
     return fetchStatus(createTaskPath(taskId));
   }
 
+  /** Omits the task's result and the steps' bodies, which dominate the cost of a large status. */
+  public TaskStatus getStatusWithoutPayloads(String taskId) throws InterruptedException {
+    return fetchStatus(createTaskPath(taskId) + "?include_payloads=false");
+  }
+
   /**
    * Waits until the task has completed. It keeps waiting for a suspended task.
    *
@@ -87,7 +92,7 @@ public final class BatonClient implements AutoCloseable {
       throws InterruptedException, TimeoutException {
     long startNanos = System.nanoTime();
     while (true) {
-      TaskStatus status = fetchStatus(createTaskPath(taskId) + "?include_payloads=false");
+      TaskStatus status = getStatusWithoutPayloads(taskId);
       if (status.state().equals("completed")) {
         return Payloads.decodeValue(
             JsonCodec.PAYLOAD.writeValue(getStatus(taskId).result()), resultType);

@@ -154,6 +154,16 @@ class BatonClientTest extends ServerFixture {
   }
 
   @Test
+  void requestsAStatusWithoutPayloads() throws Exception {
+    String url = startRecordingServer(200, () -> "{\"state\":\"running\"}");
+
+    try (var client = new BatonClient(ClusterEndpoint.of(url))) {
+      assertThat(client.getStatusWithoutPayloads("trip").state()).isEqualTo("running");
+    }
+    assertThat(requests).singleElement().asString().contains("/trip?include_payloads=false");
+  }
+
+  @Test
   void waitsForTheResult() throws Exception {
     String url =
         startRecordingServer(
