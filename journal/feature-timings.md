@@ -15,3 +15,51 @@
 | The same | ChaCha20 instead of AES as well | 7.8 s. Rejected: a proxy need not offer that cipher. |
 | The same | The optimizing compiler instead | 9.0 s, and a small command rises from 1.7 to 2.9 s. Rejected. |
 | A search for a label or state scans the live tasks: 110 ms, and 540 ms of CPU time, for 400,000 on 8 cores. | None | An index would cost memory and time at every start, for a request that only operators make. |
+
+## A profile of the client
+
+**Method.** Three stub HTTPS servers answered with generated tasks, and the client ran on two shared cores. One command's CPU time varied by 30% between
+consecutive runs, which hid every small gain. Running the variants concurrently, pinned to one core, usually kept their ratio within 5%. The CPU percentages are the medians
+of such ratios (3 to 5 rounds, or 1 to 2 for 56 MiB). Durations are the medians of alternating runs.
+
+### A small command
+
+`task status` of 15 calls used about 1.2 s of CPU time, with no dominant cost: 30% in the compiler, 21% in building picocli's model, 17% in the TLS handshake and
+the exchange, 9% in creating the HTTP client and 5% in initializing Jackson. Three suspects were wrong: the launcher takes 0.09 s even in a checkout, the exit takes
+5 ms, and logging does not appear in the profile.
+
+| Change, each by itself | CPU time | Verdict |
+|---|---|---|
+| picocli builds only the selected command method | -10% | **Adopted** |
+| Two threads initialize TLS and Jackson while picocli runs | -1% | **Adopted** for the duration: 0.92 to 0.87 s, and 0.63 to 0.56 s in the fastest of 15 runs. More than two cores were not measured. Without TLS, one thread's work is partly wasted. |
+| An AOT cache recorded from the same command | -8% | Rejected: the first command would take 6 s of CPU time, and the cache needs [its own checksum](start-up.md#damaged-caches). |
+| The servers' AOT cache, which would remove the archives from the launcher | 1.40 to 1.55 s, alternating | Rejected |
+| A static class archive | -4% | Rejected: it takes two steps to create. |
+| No verification of the archive | -2% | Rejected: a damaged archive could crash the JVM. |
+| picocli first on the class path | 0% | Its Java 5 class files are in neither the dynamic archive nor the AOT cache, but finding them is cheap. |
+| No inlining; four times the compilation thresholds | +3%; -1% | Rejected |
+| Only the interpreter | 1.2 to 4.1 s, alternating | Rejected |
+| No relocation of the archive; huge pages; fewer picocli converters; only X25519 key shares | Within the noise of alternating runs | Rejected |
+
+With both adopted changes, the CPU time is 11% lower. `task status` fell from 1.07 to 0.80 s, and `task cancel` from 0.94 to 0.79 s (15 runs each).
+A much faster command needs a native executable, which was not tried.
+
+### A history of 56 MiB
+
+`task events` spent 25% of its CPU time in AES-GCM, 23% in the collector, 13% in parsing and 16% in formatting and printing.
+
+| Change, each by itself | Result | Verdict |
+|---|---|---|
+| Each event is parsed just before it is printed | -14% CPU time, and 330 instead of 720 MB of memory | **Adopted** |
+| Events are parsed and formatted in a parallel stream (`1d256ef`) | 6.0 to 6.5 s, and 350 to 580 MB | Rejected on two cores. It might gain on more. |
+| The optimizing compiler, with five times the thresholds | -8% CPU time, and 7.2 to 5.3 s | Rejected: 15 calls rise from 0.87 to 1.05 s, and 9,998 calls from 1.5 to 2.2 s. |
+| The same with far higher thresholds, except for AES-GCM | 8.1 to 6.6 s | Rejected: the higher thresholds alone raise a small command from 1.3 to 1.6 s of CPU time. |
+
+With all adopted changes, the command fell from 9.1 to 7.2 s (3 runs each).
+
+**Duplicate downloads.** The client tried the next server after 2.5 s even while a reply's body was arriving, so up to three copies competed. With the stubs limited to 50 Mbit/s
+in total, `task export` failed with `UNAVAILABLE` after 16 s. Now an arriving body defers the next attempt, and the export succeeds in 10 s. The deferral ends after 20 s, so that a
+very slow server cannot hold the client. It has two costs: a body that stalls is detected after up to 5 s instead of 2.5 s, and a large download takes 4% more CPU time.
+
+**The SDK's status read** is slower than the benchmark's HTTP read because that one does not parse the reply. In a warm JVM, the download takes 0.4 to 0.7 s of CPU time, and building
+the payloads' trees 1.0 to 2.2 s. The trees are part of `TaskStatus`, so `getStatus` is unchanged. `getStatusWithoutPayloads` now avoids both costs.
