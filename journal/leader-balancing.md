@@ -24,7 +24,10 @@ In `HandoverPlannerTest`, with statuses one tick old, 24 shards on one server re
 
 A server that has sent no call reports no unreachable provider, so "another server reaches it" may only mean that it has not tried. Shards move
 only to a server whose unreachable providers are a strict subset of the leader's, and never to one that lacks a provider that the leader has.
-A provider that is down for everybody can therefore cause a few handovers, but no cycle.
+
+That prevents cycles, but the [audit](promise-audit.md) showed that it is not enough. With a provider down for everybody, a reload reset one server's
+report, and 2 s later the others handed it all their shards. One server cannot carry the peak. Every server now probes the providers that another reports,
+and shards move only if one of those answers. That replaced the 2 s delay of the next section.
 
 ## Overlapping provider cuts
 

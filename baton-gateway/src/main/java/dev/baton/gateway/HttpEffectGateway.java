@@ -136,9 +136,16 @@ public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
     return findProviders(client -> !client.isReachable());
   }
 
-  /** Returns the providers that have answered a call or PING in the last second. */
+  /** Returns the providers that have answered a call, a PING or a probe in the last second. */
   public Set<String> getRespondingProviders() {
     return findProviders(ProviderClient::isResponding);
+  }
+
+  /** Makes each of {@code names} that is configured either responding or unreachable soon. */
+  public void probeProviders(Set<String> names) {
+    Maps.filterKeys(providers, names::contains)
+        .values()
+        .forEach(admission -> admission.getClient().probeEndpoint());
   }
 
   private Set<String> findProviders(Predicate<ProviderClient> filter) {

@@ -170,6 +170,10 @@ final class ProviderClient {
         });
   }
 
+  void probeEndpoint() {
+    callSender.probeEndpoint();
+  }
+
   void stopProbing() {
     senders.forEach(HttpSender::stopProbing);
   }

@@ -18,6 +18,7 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -177,6 +178,26 @@ class ConnectionFailureTest {
       provider.arrivals.getLast().sendReply(200, "{}");
       assertThat(slow.join().getStatus()).isEqualTo(ATTEMPT_STATUS_SUCCEEDED);
     }
+  }
+
+  @Test
+  void probesIdleProviderWithoutRequest() {
+    fixture.configureProvider(provider.getUrl());
+    Set<String> names = Set.of(GatewayFixture.PROVIDER, "unconfigured");
+
+    waitUntil(
+        () -> {
+          fixture.gateway.probeProviders(names);
+          return !fixture.gateway.getRespondingProviders().isEmpty();
+        });
+    provider.close();
+    waitUntil(
+        () -> {
+          fixture.gateway.probeProviders(names);
+          return !fixture.gateway.getUnreachableProviders().isEmpty();
+        });
+
+    assertThat(provider.arrivals).isEmpty();
   }
 
   @Test

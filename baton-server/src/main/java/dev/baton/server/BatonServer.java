@@ -57,6 +57,7 @@ public final class BatonServer implements Closeable {
   private static final Logger logger = LoggerFactory.getLogger(BatonServer.class);
   private static final Duration MEMBERSHIP_INTERVAL = Duration.ofMillis(200);
   private static final Duration SAMPLING_INTERVAL = Duration.ofMillis(500);
+  private static final Duration PROBE_INTERVAL = Duration.ofMillis(250);
 
   private final ClusterConfig config;
   private final NodeConfig node;
@@ -134,7 +135,7 @@ public final class BatonServer implements Closeable {
     membership.loadFile();
     var membershipClient = new MembershipClient(router, membership);
     transport.start();
-    startPeriodicTasks(Files.getFileStore(options.dataDirectory()));
+    startPeriodicTasks(directory, Files.getFileStore(options.dataDirectory()));
     startMembershipTasks(
         membershipClient,
         new LocalShards.ReplicaDependencies(
@@ -198,7 +199,7 @@ public final class BatonServer implements Closeable {
             resources.register(new PeriodicTasks(name)).scheduleTask(MEMBERSHIP_INTERVAL, task));
   }
 
-  private void startPeriodicTasks(FileStore fileStore) {
+  private void startPeriodicTasks(ClusterDirectory directory, FileStore fileStore) {
     var balancer =
         new LeaderBalancer(
             node.name(), membership::getPlacement, shards, exchange, transport::isRelayed);
@@ -206,6 +207,8 @@ public final class BatonServer implements Closeable {
     controlTasks.scheduleTask(ClusterRouter.TICK_INTERVAL, router::tick);
     controlTasks.scheduleTask(NodeMonitor.TICK_INTERVAL, monitor::tick);
     controlTasks.scheduleTask(LeaderBalancer.TICK_INTERVAL, balancer::tick);
+    controlTasks.scheduleTask(
+        PROBE_INTERVAL, () -> gateway.probeProviders(directory.listUnreachableProviders()));
     // Has its own thread, because a failing disk can block it.
     resources
         .register(new PeriodicTasks("resource-usage"))

@@ -62,6 +62,17 @@ public final class HttpSender {
     return pool.isResponding();
   }
 
+  /** Connects without a request, unless the endpoint is responding. */
+  public void probeEndpoint() {
+    eventLoop.execute(
+        () -> {
+          if (!pool.isResponding()) {
+            pool.openConnections(1, System.nanoTime());
+            scheduleTick();
+          }
+        });
+  }
+
   /** Returns how many requests the connections can carry at once. */
   public long getMaxRequestCount() {
     return pool.getMaxExchangeCount();

@@ -13,7 +13,9 @@ import dev.baton.server.shard.ShardHost;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +67,13 @@ public final class ClusterDirectory implements ShardLocator {
       }
     }
     return names;
+  }
+
+  /** Returns the providers that some server reports as unreachable. */
+  public Set<String> listUnreachableProviders() {
+    return getPlacement().listMembers().stream()
+        .flatMap(node -> exchange.getStatus(node.getName()).getUnreachableProvidersList().stream())
+        .collect(Collectors.toSet());
   }
 
   ClusterStatus describeCluster() {

@@ -44,11 +44,8 @@ final class HandoverPlanner {
    */
   private static final long TAKEOVER_DURATION_NANOS = SECONDS.toNanos(2);
 
-  /** Gives other servers time to report the same providers, if those are down for everybody. */
-  private static final long PROVIDER_OUTAGE_DELAY_NANOS = SECONDS.toNanos(2);
-
-  /** Applies if such a provider still answers another server. It exceeds the age of a status. */
-  private static final long LOCAL_OUTAGE_DELAY_NANOS = MILLISECONDS.toNanos(500);
+  /** Exceeds the age of a status, which may predate an outage that affects every server. */
+  private static final long PROVIDER_OUTAGE_DELAY_NANOS = MILLISECONDS.toNanos(500);
 
   private final String nodeName;
   private final Supplier<Placement> placement;
@@ -92,7 +89,8 @@ final class HandoverPlanner {
           handover ->
               nowNanos - lastHandoverNanos >= DRAIN_INTERVAL_NANOS
                   && isReady(handover.successorName());
-    } else if (nowNanos - providersReachedAtNanos >= selectOutageDelayNanos()) {
+    } else if (nowNanos - providersReachedAtNanos >= PROVIDER_OUTAGE_DELAY_NANOS
+        && isProviderOutageLocal()) {
       filter = handover -> reachesMoreProviders(handover.successorName());
     } else if (trackers.values().stream()
         .anyMatch(tracker -> tracker.hasFailedSince(nowNanos - TAKEOVER_DURATION_NANOS))) {
@@ -254,15 +252,11 @@ final class HandoverPlanner {
         && getUnreachableProviders(name).size() < getUnreachableProviders(nodeName).size();
   }
 
-  /**
-   * A shard waits this long in each region that loses a provider. See journal/leader-balancing.md.
-   */
-  private long selectOutageDelayNanos() {
-    boolean isOutageLocal =
-        trackers.keySet().stream()
-            .flatMap(name -> statuses.apply(name).getRespondingProvidersList().stream())
-            .anyMatch(getUnreachableProviders(nodeName)::contains);
-    return isOutageLocal ? LOCAL_OUTAGE_DELAY_NANOS : PROVIDER_OUTAGE_DELAY_NANOS;
+  /** Every server probes the providers that another reports. See journal/leader-balancing.md. */
+  private boolean isProviderOutageLocal() {
+    return trackers.keySet().stream()
+        .flatMap(name -> statuses.apply(name).getRespondingProvidersList().stream())
+        .anyMatch(getUnreachableProviders(nodeName)::contains);
   }
 
   private List<String> getUnreachableProviders(String name) {

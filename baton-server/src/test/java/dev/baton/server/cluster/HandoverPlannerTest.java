@@ -90,6 +90,7 @@ class HandoverPlannerTest {
     runForSeconds(60);
 
     liveNodes.get("b1").addUnreachableProviders("card");
+    liveNodes.get("a1").addRespondingProviders("card");
     runForSeconds(5);
     assertThat(listLeaderCounts()).containsExactly(12, 0, 12);
 
@@ -106,7 +107,7 @@ class HandoverPlannerTest {
     handoverCount = 0;
 
     liveNodes.get("b1").addUnreachableProviders("card");
-    runForSeconds(1);
+    runForSeconds(10);
     liveNodes.get("a1").addUnreachableProviders("card");
     liveNodes.get("c1").addUnreachableProviders("card");
     runForSeconds(60);
