@@ -171,10 +171,10 @@ class ClientCommandsTest {
   void removeNodeCompletesWhenItPollsTheRemovedServer() {
     addReply(202, "{'membership_version':2}");
     String status =
-        "{'membership_version':3,'nodes':[{'name':'a1','state':'removing','reachable':true,'replica_count':%d},{'name':'b1','reachable':%b}]}";
-    addReply(200, status.formatted(1, false));
-    addReply(200, status.formatted(0, true));
-    addReply(200, status.formatted(0, false));
+        "{'membership_version':3,'observer':'%s','nodes':[{'name':'a1','state':'removing','reachable':true,'replica_count':%d},{'name':'b1','reachable':true}]}";
+    addReply(200, status.formatted("a1", 1));
+    addReply(200, status.formatted("b1", 0));
+    addReply(200, status.formatted("a1", 0));
 
     assertThat(runClient("cluster remove-node a1 --reason test").exitCode()).isZero();
     assertThat(replies).isEmpty();

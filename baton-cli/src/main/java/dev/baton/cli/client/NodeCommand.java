@@ -151,14 +151,8 @@ abstract class NodeCommand implements Callable<Integer> {
       // The other servers disconnect from a removed one, which therefore never learns of its
       // removal.
       boolean isAnsweredByRemovedNode =
-          node.path("reachable").asBoolean()
-              && node.path("replica_count").asInt() == 0
-              && cluster
-                      .path("nodes")
-                      .valueStream()
-                      .filter(other -> other.path("reachable").asBoolean())
-                      .count()
-                  == 1;
+          cluster.path("observer").asText().equals(nodeName)
+              && node.path("replica_count").asInt() == 0;
       return node.isMissingNode() || isAnsweredByRemovedNode;
     }
   }
