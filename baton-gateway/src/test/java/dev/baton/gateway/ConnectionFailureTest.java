@@ -209,9 +209,9 @@ class ConnectionFailureTest {
           proxy.getUrl(), HTTP_2, "request_timeout: 10m", "connect_timeout: 10m");
       provider.setHandler(_ -> {});
       var slow = fixture.startCall("/slow", VALID_PERMIT);
+      waitUntil(() -> provider.arrivals.size() == 1);
       Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(3));
       assertThat(fixture.gateway.getUnreachableProviders()).isEmpty();
-      waitUntil(() -> provider.arrivals.size() == 1);
 
       waitUntil(() -> !fixture.gateway.getRespondingProviders().isEmpty());
       isSilent.set(true);

@@ -13,9 +13,12 @@ class HistoryBackfillTest extends ClusterTestBase {
   @Test
   void commitsBeforeFinishedHistoriesAreCopiedAndMergesPartialCopies() throws IOException {
     cluster.network.setFilter(
-        (senderName, _, _, serviceId) ->
-            serviceId != RpcMethod.READ_HISTORY.serviceId()
-                || cluster.getNode(senderName).isCopyingRecentHistories());
+        (senderName, _, _, serviceId) -> {
+          // A request can arrive after its sender has crashed.
+          TestNode sender = cluster.getNode(senderName);
+          return serviceId != RpcMethod.READ_HISTORY.serviceId()
+              || (sender != null && sender.isCopyingRecentHistories());
+        });
 
     // Each round commits with the node that the previous round left without older histories.
     for (String name : List.of("c", "b")) {

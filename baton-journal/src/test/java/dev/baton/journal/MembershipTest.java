@@ -247,8 +247,12 @@ class MembershipTest extends ClusterTestBase {
     cluster.network.setFilter((senderName, _, _, _) -> !senderName.equals("d"));
     cluster.startNode("d");
 
-    assertThatThrownBy(leader.replica.replaceVoter(followerNames.getFirst(), "d")::join)
-        .hasMessageContaining("still copying");
+    // The leader refuses for another reason while no follower is current.
+    awaitCondition()
+        .untilAsserted(
+            () ->
+                assertThatThrownBy(leader.replica.replaceVoter(followerNames.getFirst(), "d")::join)
+                    .hasMessageContaining("node=d is still copying"));
     assertThatThrownBy(
             leader.replica.replaceVoter(followerNames.getFirst(), followerNames.getLast())::join)
         .hasMessageContaining("Exactly one of");

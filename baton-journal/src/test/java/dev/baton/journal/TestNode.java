@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -80,15 +81,20 @@ final class TestNode implements ReplicaListener, AutoCloseable {
   /** Completes with the entry as it was delivered, and fails if the leadership ends first. */
   CompletableFuture<LogEntry> proposeEntry(LogEntry entry) {
     var commit = new CompletableFuture<LogEntry>();
-    shardExecutor.execute(
-        () -> {
-          proposals.put(entry.getSequence(), commit);
-          if (isLeader()) {
-            replica.propose(leaderTerm, entry);
-          } else {
-            failProposals();
-          }
-        });
+    try {
+      shardExecutor.execute(
+          () -> {
+            proposals.put(entry.getSequence(), commit);
+            if (isLeader()) {
+              replica.propose(leaderTerm, entry);
+            } else {
+              failProposals();
+            }
+          });
+    } catch (RejectedExecutionException e) {
+      // Another thread has stopped this node since the caller selected it.
+      commit.completeExceptionally(e);
+    }
     return commit;
   }
 
