@@ -46,6 +46,8 @@ In `MovePlannerTest`, 24 shards grow from 3 to 6 servers in the minimum of 36 mo
 
 - Moves were limited for each target only, so growing from 3 to 30 servers at once moved all 24 shards together. The limit of two now holds for each source too.
 - `remove-node` never returned if it polled the server that it removed. Peers disconnect from that server, so it never receives the version without it.
+  The first fix waited until that server saw every peer as unreachable, as it did in the test's scripted replies. On a real cluster the command still hung:
+  peers close only the connections that they dialed. It now ends when the removed server itself reports no replicas.
 - A repeated `drain-node` turned a later removal back into a drain.
 - The default of 24 shards gives 24 of 30 servers a leader. It was kept, because a small cluster pays for every further shard, and splitting shards would need a second kind of move.
 
