@@ -4,6 +4,8 @@
 documented API, using a client, providers and a checker that share no code with the repository and are not kept in it. It covers the
 commits `eab64b8` to `c71ec5f`. A [second](#second-audit), a [third](#third-audit), a [fourth](#fourth-audit) and a [fifth audit](#fifth-audit) cover later changes.
 
+**The latest is the [sixth audit](#sixth-audit). Its 15 runs at `ccf6fc0` found no violation.** It lists [what is covered](#current-coverage), and what is not.
+
 ## Findings
 
 Reading the code, and the Raft library's, found all four. The recorded runs found none of them. Each test failed before its fix.
@@ -447,3 +449,130 @@ No existing scenario or checker rule changed, apart from names.
 | `a4b00de` | The test of a prompt return, added in `ecfc056`, waits 18 s instead of 10 s | **Looser** by the 8 s that the hold-down grew. `long-outage` had failed, and the product was changed instead of that scenario. |
 | `6ca7c45` | Tests of group testing replace those of one suspect at a time, and the simulation's worker sends isolated loads | They follow the new protocol. The invariants are unchanged. |
 | `b6ef49a` | The harness syncs its records every 4 MiB | The rules are unchanged. It removes a disk stall that no scenario specifies. |
+
+## Sixth audit
+
+It covers `e2d161d` to `ccf6fc0`, and was done by a model that wrote none of the product's code. It added runs for most of what the fifth audit left out,
+and found seven defects, which are fixed. Two of them saved a declined call as `succeeded`.
+**Six recorded runs and nine scenarios then ran once at `ccf6fc0`, with new seeds, and all passed.** The [console](#the-console) was tested separately.
+
+### Findings
+
+Reading the gateway suggested the first three, and each then occurred in every task that tested it. None needs a failed node.
+
+| Promise | Defect | Fix |
+|---|---|---|
+| A saved outcome is the provider's | A status query returns no headers, so a response rule with `headers` never matched. After a lost reply, a decline was saved as `succeeded`. | `ef93307` |
+| The same | A rule with `json` did not match a body that could not be parsed, such as one in ISO-8859-1 or nested 1,100 deep. A decline with status 200 was saved as `succeeded`. | `ef93307` |
+| P6 | After a `ResponseClassifier` threw `AssertionError` or `StackOverflowError`, the applied effect was still pending and unlisted 125 s later. After a `StatusQuery` threw `AssertionError` while building a request, the effect was not queried again. | `ef93307` |
+| Shards move only to a server that reaches the provider | A server that had not tried counted as reaching it, and a reload reset its report. With two providers unreachable for all servers, reloads caused over 100 handovers in 90 s. The final run had none. | `70d7751` |
+| The console | The dialog for a conflict always said that the provider had applied the effect, also for `late_decline`. | `ef93307` |
+| `providers.md` | It did not say that a `StatusQuery` plug-in requires `status_query`. | `ef93307` |
+| `providers.md` | It did not say that a reply's body is omitted if it does not fit the task's history. | `fdf8a4a` |
+
+The audit missed the defect that `ccf6fc0` fixes, because its `remove-node` never polled the removed server.
+
+### Recorded runs
+
+Each had three servers on four cores, with round trips of 40 to 80 ms. The tests of slow commits, handovers and worker losses made another 51,264 calls.
+
+| Seed | Subject | Faults | Tasks | Provider calls | Violations |
+|---|---|---|---|---|---|
+| 9511 | Witnesses, old disks, cuts and pauses | 38 | 823 | 6,082 | 0 |
+| 9512 | Slow disks, handovers and worker losses | 14 | 1,017 | 7,097 | 0 |
+| 9513 | The fifth audit's features, a spinning task and a crashing task | 43 | 3,109 | 14,003 | 0 |
+| 9514 | Corrupt files and packet loss | 32 | 563 | 4,190 | 0 |
+| 9515 | The gateway and the CLI, with TLS and tokens | 17 | 1,938 | 2,636 | 0 |
+| 9516 | Shrinking, packet loss and overload | 7 | 441 | 3,253 | 0 |
+
+Seed 9512 had no time for its last test, a pause during another server's catch-up. Its elections took 11.8 s with syncs of 900 ms, and 26.3 s with syncs of 2 s.
+
+| New subject | Test | Result |
+|---|---|---|
+| Corrupt files | 13 times, one region's table, blob, manifest, `CURRENT` or log files had a flipped bit, or were truncated or deleted. Twice its server was running. Each time, every status was requested from that server, and another region was isolated. | No wrong read. The server repaired itself. |
+| Packet loss | 3% of the packets between regions were dropped, 3% duplicated and 3% delayed, during kills and isolations. | 2,883 dropped |
+| Shrinking | A second server of a region was removed during an isolation, and another after it was killed. After each, another region lost its disk. | 12 replicas moved, and no data was lost. |
+| Overload | 14,358 starts of 200 steps each, never repeated, with an isolation after 10 s | None of the 9,986 refused starts was saved. All 4,257 acknowledged ones completed. Until the isolation, other tasks' calls paused for at most 0.7 s. |
+| Classification and plug-ins | 57 cases: rules, status codes, compressed, oversized and truncated replies, status queries, plug-ins that throw, and the next two rows | No outcome was wrong or saved without evidence, and no call was resent unsafely. |
+| Provider TLS | Mutual TLS, an untrusted authority and a wrong host name | The last two received no request, and their effects were listed. |
+| Effect keys | Three locations in the body, a retention of 5 s, and a changing `base_url` | No resend after the retention, or to another URL without `key_scope` |
+| Circuit breaker | 400 calls got 500 for 16 s. | 97 calls in the last 10 s. All succeeded within 1.4 s afterward. |
+| Limits | Reasons, unconsumed signals and the history | Each held exactly. Of 40 replies of 2 MB, 33 were saved and 7 marked as omitted. |
+| Credentials | 918 webhook requests, a certificate renewal, and reloads of an invalid file | The 340 requests for another provider got 403. The provider's secret was in no data directory or log. |
+| The CLI | Five rounds of starts, signals, listings, bulk resolutions, acknowledgements, cancellations and terminations | Exit codes 0 to 6 and the saved payloads were as documented. |
+
+Each of the 26 new rules, and again the fifth audit's 34, reported an edit of a record that was made to violate it.
+
+### Scenarios
+
+These use the project's harness and checker, with `--seed`.
+
+| Scenario | Seed | Longest takeover |
+|---|---|---|
+| Peak load | 9500 | 1.4 s |
+| `replace-region` | 9501 | 1.7 s |
+| `audit/repeated-power-loss` | 9502 | 11.0 s |
+| `provider-cut` | 9503 | 4.8 s |
+| `full-disk` | 9504 | 2.1 s |
+| `overlapping-provider-cuts` | 9505 | 7.3 s |
+| `clock-skew` | 9506 | 1.9 s |
+| `audit/secure-typed-tasks` | 9507 | 1.9 s |
+| `nearly-full-disk` | 9508 | No stall |
+
+**Peak load** is `zimlo.yaml` for 95 s, with payloads of 100 bytes and a snapshot interval of 256 MiB. Region b crashed at 4 s and returned at 20 s, and region a was isolated at 62 s.
+The run had 29,740 calls/s, and judged 658,256 tasks and 4.2 million calls. The harness warned of its own lag there and in `repeated-power-loss`.
+
+`grow-and-shrink`, `lossy-network`, `overload` and `corrupt-snapshot` passed in a trial at `74f75a1`, before the last three fixes.
+
+### The console
+
+The large machine had no browser. Headless Chromium ran on two shared cores instead, in a smaller run of the gateway's cases with seed 9517 and four faults.
+At `e888524`, which differs from `ccf6fc0` only in tests, it resolved 24 filtered effects with exact amounts, and cancelled and terminated six tasks each.
+No effect that the filter hid was resolved, and markup in a task ID stayed text. That run had no violation. A first attempt at `fdf8a4a` had the last three failures below.
+
+### Failures attributed to the audit
+
+No limit was changed for these. The first four preceded the final runs.
+
+| Failure | Cause | Change |
+|---|---|---|
+| Three rehearsals on two shared cores did not finish. | The cores were saturated, and the recorder makes a TLS handshake for each request. | Fewer concurrent requests. The limits are tested only on four cores. |
+| The circuit breaker admitted 129 calls in 10 s, against a limit of 110. | Each server has its own breaker, and shards were moving because of the defect that `70d7751` fixes. | That test runs first. |
+| A task completed although its replies exceeded the history limit. | The audit had guessed that it would be suspended. | The behaviour is now documented, and the check asserts it. |
+| An effect was reported as neither finished nor listed. | The recorder judged it after 49 s instead of two minutes. | Its timer restarts when a listed effect becomes pending again. |
+| A server exited at its start. | The recorder had just written its invalid configuration. By chance, seed 9515 had no such restart. | None is written once restarts begin. |
+| A renewed certificate was loaded after 5.9 s, against a limit of 4 s. | The server lacked CPU, and it waits until its files stop changing. | The configuration is not rewritten during a renewal. |
+| One handover, where none is allowed | It returned a shard after an election on the saturated machine. | None |
+
+### Current coverage
+
+| Page | Checked |
+|---|---|
+| `promises.md` | P1 to P6 in every scenario, at peak load too, and in the recorded runs. P7 with old, empty and corrupt disks. |
+| `http-api.md`, `plans.md` | Repeats, signals, cancellation, termination, events, listings, outcomes, conflicts, payloads, references and limits |
+| `sdk.md` | Recorded values, compensations, a deployment with `getVersion`, and tasks that spin or crash |
+| `providers.md` | Reconciliation, classification, keys, TLS, OAuth2, plug-ins, reloading, the circuit breaker, and the rate limit over 5 s |
+| `storage.md`, `architecture.md` | Witnesses, catching up, corrupt, full and slow disks, power loss, clock errors and the send lease |
+| `server.md`, `scaling.md` | Drains, handovers, provider cuts, overload, adding and removing servers, and replacing a region |
+| `security.md`, `configuration.md` | Roles, token and certificate changes, stored credentials and retention |
+| `cli.md`, `runbook.md` | The commands and console actions above |
+
+Not covered:
+
+- Peak load with full payloads, or for longer than 95 s. At that load only the project's own checker was used.
+- The figures for performance, sizing and disk use, and each separate threshold for overload.
+- The rate limit over one second. The maximum was 21 calls at a limit of 20, which the docs allow for a delayed request.
+- HTTP/2 `REFUSED_STREAM` and `GOAWAY`, the `rules` of status queries, and the provider examples.
+- The limits on connections, event streams and slow clients, replacing the certificate authority, and the origin checks of insecure mode.
+- Syncs over 2 s, `--confirm-disk-current`, `drain-node` and a damaged AOT cache.
+- `BatonClient`, the test kit, new type versions, metrics and alerts, the systemd units, and the remaining commands and console views.
+
+### Changes to fault tests
+
+No scenario or rule of the project's checker changed. These verdicts come from reading.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `12d972b` | `WitnessTest.replaysEntriesThatPeersReleasedDuringDownload` counts checkpoint requests only after the download has begun. | As strict. It still allows one download, which must begin before the entries are released. The old test wrongly required a peer to accept the first request. |
+| `70d7751` | `HandoverPlannerTest` needs a responding provider for a handover, and expects none for 10 s instead of 1 s without one. | It follows the new rule, and is stricter. |
+| `e888524` | Four races are removed from tests of the journal and the gateway. | As strict. `MembershipTest` now waits for the expected refusal. |
