@@ -63,3 +63,8 @@ very slow server cannot hold the client. It has two costs: a body that stalls is
 
 **The SDK's status read** is slower than the benchmark's HTTP read because that one does not parse the reply. In a warm JVM, the download takes 0.4 to 0.7 s of CPU time, and building
 the payloads' trees 1.0 to 2.2 s. The trees are part of `TaskStatus`, so `getStatus` is unchanged. `getStatusWithoutPayloads` now avoids both costs.
+
+## A machine that is not warm
+
+On 8 cores, `e2d161d` took 1.3 to 2.5 s for a small command soon after the machine's start, and `ccf6fc0` took 0.6 to 0.8 s 80 minutes later. Unchanged HTTP requests
+also became up to twice as fast, so most of that is the machine and not the changes above.

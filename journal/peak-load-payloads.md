@@ -210,6 +210,30 @@ Single runs with `retention: 15s`, on a machine with 24 GiB of disk. None violat
 - **Two long runs stalled for 1 s, both 602 s after their start.** No server had been up that long in one of them. That machine writes dirty pages after 600 s, and the harness
   had never synced its records, which share the servers' disk. It now syncs every 4 MiB, and the next run had no stall at that time.
 
+## After the change to the worker's heap
+
+[Performance](../docs/performance.md#targets) has these runs, and [worker-cost.md](worker-cost.md#a-heap-that-shrinks) the change. Further details:
+
+- The twelve takeovers at `ad1e61a` were 1.72, 1.17, 1.84, 1.54, 1.27 and 1.63 s for crashes, and 1.78, 1.72, 0, 1.47, 2.11 and 0 s for isolations. The host took 0.1 cores.
+  The short hold-down stayed, because none of the returns stalled.
+- In `peak-link-cut`, one of 19,186 exposed calls had no outcome at its final read, soon after the run ended 22 s after the cut. A lost reply takes 30 s to time out,
+  which is the probable cause. The record was not kept.
+- The storm took 15.9 s, against 10.1 s at `bad5d15` with larger payloads on another machine. Its clients lagged 29% of the time. The difference was not investigated.
+- `peak-short-overload` barely exceeds the capacity with 300 bytes, so it says little about refusals.
+
+**A profile of a survivor,** with 400 bytes, as shares of its 4.5 sampled cores:
+
+| Work | Share | Largest parts |
+|---|---|---|
+| Status reads | About 35% | RocksDB scans 12%, rendering 6%, HTTP/2 replies 5%, parsing events 2% |
+| Applying entries | 20% | Commands 10%, saving changes 6% |
+| The gateway | 9% | |
+| Garbage collection | 8% | |
+| Flushes and compaction | 5% | |
+
+Three ways to cheapen the reads were rejected unbuilt. A prefix filter would save an estimated 1.5%. Storing payloads apart from their events would double the writes of apply.
+Refusing reads during a takeover would free most of a core or more, but just when customers ask about their bookings.
+
 ## Open
 
 - Typed tasks saturated the survivors at 7.7 cores, and their workers paused for 1.3 to 1.4 s of the first 6 s.

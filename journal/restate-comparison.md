@@ -75,8 +75,25 @@ did not improve**: 844 against 866 µs at 10,000 calls/s, and 599 against 548 µ
 
 Restate stalled for 7 s at 10,000 calls/s, which it had sustained before. Host contention may be the cause, so the summary keeps its better run.
 
+| Offered calls/s | System | Calls/s | Stalls | CPU µs a call | Call delay p50/p99 ms | Start p50/p99 ms | Read p50/p99 ms |
+|---|---|---|---|---|---|---|---|
+| 10,000 | Restate, run 1 | 9,994 | 0 | 1,625 | 115/572 | 146/291 | 56/112 |
+| 10,000 | Restate, run 2 | 9,474 | 5 | 1,653 | 146/3,451 | 182/1,838 | 56/130 |
+| 12,000 | Restate | 10,680 | 9 | 1,569 | 154/6,545 | 191/5,951 | 54/137 |
+| 10,000 | Baton | 10,025 | 0 | 844 | 56/122 | 96/171 | 120/194 |
+| 20,000 | Baton | 20,186 | 0 | 680 | 64/147 | 101/189 | 131/211 |
+| 25,000 | Baton | 25,078 | 0 | 628 | 71/182 | 108/221 | 137/247 |
+| 30,000 | Baton | 29,589 | 0 | 599 | 87/377 | 139/617 | 162/527 |
+
+In the last three rows the providers lagged 3%, 6% and 10% of the time, and the clients 0%, 1% and 5%, by at most 191 ms.
+The machine's cores waited for the host for 70 s in total in Restate's run 2 and Baton's run at 10,000 calls/s, and for 14 s in Restate's run at 12,000.
+
 ## Fifth measurement
 
 One run each at 10,000 calls/s, one after the other on one machine: 976 µs a call for `bad5d15` and 1,615 µs for Restate, a ratio of 60%. The cores waited 44 and 8 s for the host.
 On another machine the same commit needed 774 to 834 µs. At this load a server uses 2.8 cores, against 4 to 5 at three times the load, so most of its cost is for wake-ups and small
 log entries. A longer batching interval would trade call delay for that CPU, and was not tried here.
+
+## Sixth measurement
+
+At `fdf8a4a`, in the same way: 892 against 1,619 µs, a ratio of 55%. Baton's six takeovers were repeated, and the worst fell from 2.01 to 1.69 s. Restate's were not repeated.

@@ -98,6 +98,28 @@ One run each, at 30,000 calls/s with 400-byte payloads: a crash, a return, and a
 
 Pre-touching is not a default, because every idle worker would then hold 3 GiB. [Sizing](../docs/sizing.md) recommends it for a loaded one.
 
+### A heap that shrinks
+
+Slow isolations recurred on a machine whose memory had all been touched, so that was not the whole cause. The collector's log showed `MaxHeapFreeRatio=25` shrinking the heap
+from 1.6 to 1.1 GB after a marking cycle. The young generation is a share of the heap, and a pause took 50 to 100 ms at either size, so the smaller heap only paused more often.
+The peak resident size had been reached by then anyway.
+
+The same scenario, one run each, in this order on one machine:
+
+| Worker options | Pauses of one worker: count, sum in s | Takeovers s | Resident GiB |
+|---|---|---|---|
+| The defaults; the machine's first run, in which the host took 4.4 cores | 122, 14.2 | 1.58, 19.1, and three stalls after the return | 2.1 |
+| The defaults, with a profiler | 118, 9.5 | 2.35, 6.51 | 2.0 |
+| `-Xms3g -XX:+AlwaysPreTouch` | 38, 3.0 | 1.90, 2.04 | 3.3 |
+| The defaults | 143, 9.3 | 1.69, 2.59 | 1.9 |
+| HotSpot's `MaxHeapFreeRatio=70` and `GCTimeRatio=12` | 90, 6.2 | 1.36, 1.51 | 2.1 |
+| `-Xms3g` | 36, 4.3 | 1.63, 2.37 | 2.8 |
+
+`MaxHeapFreeRatio` was removed. `GCTimeRatio=4` stayed, because the heap's growth with full payloads could not be measured. A default `-Xms` would prevent a start with a smaller `-Xmx`.
+
+Twelve faults then took at most 2.11 s, against 8.39 s before. **That is not this change's own gain:** the machine differed, and the host took less time in each successive run above.
+Only the shorter pauses are clearly due to the heap. The 2 MiB limit on a worker's socket, which had been suspected, was the same in all these runs.
+
 ## The loads of a takeover
 
 A second takeover took 14 s with CPU to spare. It needed 7,000 loads/s, but the session carried 40 to 100 MB/s, and every notification waited 1 to 3 s behind histories.
