@@ -219,6 +219,8 @@ Single runs with `retention: 15s`, on a machine with 24 GiB of disk. None violat
 - In `peak-link-cut`, one of 19,186 exposed calls had no outcome at its final read, soon after the run ended 22 s after the cut. A lost reply takes 30 s to time out,
   which is the probable cause. The record was not kept.
 - The storm took 15.9 s, against 10.1 s at `bad5d15` with larger payloads on another machine. Its clients lagged 29% of the time. The difference was not investigated.
+- Both late stalls of `peak-two-regions` were in region b, at about the time of mixed collections that paused its server for up to 130 ms and its worker for 210 ms. Those alone are too short to explain them.
+- On two saturated cores, `rolling-restart` and `provider-faults` missed their time limits, without a violation. Both passed on the eight and four cores that they are specified for.
 - `peak-short-overload` barely exceeds the capacity with 300 bytes, so it says little about refusals.
 
 **A profile of a survivor,** with 400 bytes, as shares of its 4.5 sampled cores:
