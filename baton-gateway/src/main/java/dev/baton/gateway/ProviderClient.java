@@ -12,7 +12,11 @@ import dev.baton.gateway.config.ProviderConfig;
 import dev.baton.gateway.config.StatusQueryConfig;
 import dev.baton.gateway.http.Endpoint;
 import dev.baton.gateway.http.ExchangeResult;
+import dev.baton.gateway.http.GrpcStatus;
+import dev.baton.gateway.http.HostResolver;
 import dev.baton.gateway.http.HttpSender;
+import dev.baton.gateway.http.SenderGroup;
+import dev.baton.gateway.spi.Classification;
 import dev.baton.gateway.spi.OutboundRequest;
 import dev.baton.gateway.spi.ProviderReply;
 import dev.baton.gateway.spi.RequestAuthenticator;
@@ -25,6 +29,7 @@ import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -46,21 +51,24 @@ final class ProviderClient {
   private final StatusQuery statusQuery;
   private final RequestSubmitter submitter;
   private final List<HttpSender> senders = new ArrayList<>();
-  private final HttpSender callSender;
+  private final SenderGroup callSenders;
   // Status queries have their own connections, so that neither kind of backlog delays the other.
-  private final HttpSender querySender;
+  private final SenderGroup querySenders;
 
   /**
    * Throws IllegalArgumentException if a file or class that {@code config} names cannot be used.
    */
-  ProviderClient(ProviderConfig config, EventLoop eventLoop) {
+  ProviderClient(ProviderConfig config, List<EventLoop> eventLoops) {
     this.config = config;
     policy = ProviderPolicies.createPolicy(config);
     requestFactory = new RequestFactory(config);
-    Endpoint endpoint = Endpoint.createEndpoint(config.baseUrl(), config.httpVersion(), config);
-    callSender = new HttpSender(eventLoop, endpoint);
-    querySender = new HttpSender(eventLoop, endpoint);
-    senders.addAll(List.of(callSender, querySender));
+    Endpoint endpoint =
+        Endpoint.createEndpoint(
+            config.baseUrl(), config.httpVersion(), config, HostResolver.SYSTEM);
+    callSenders = new SenderGroup(eventLoops, endpoint);
+    querySenders = new SenderGroup(List.of(eventLoops.getFirst()), endpoint);
+    senders.addAll(callSenders.getSenders());
+    senders.addAll(querySenders.getSenders());
 
     Object plugin = config.plugin() == null ? null : PluginLoader.loadPlugin(config.plugin());
     classifier =
@@ -75,11 +83,13 @@ final class ProviderClient {
           "oauth2 cannot be combined with a RequestAuthenticator plug-in");
       var tokenSender =
           new HttpSender(
-              eventLoop, Endpoint.createEndpoint(config.oauth2().tokenUrl(), null, config));
+              eventLoops.getFirst(),
+              Endpoint.createEndpoint(
+                  config.oauth2().tokenUrl(), null, config, HostResolver.SYSTEM));
       senders.add(tokenSender);
       authenticator = new OAuth2Authenticator(config.oauth2(), tokenSender);
     }
-    submitter = new RequestSubmitter(config, eventLoop, authenticator);
+    submitter = new RequestSubmitter(config, authenticator);
   }
 
   ProviderConfig getConfig() {
@@ -91,25 +101,32 @@ final class ProviderClient {
   }
 
   boolean isReachable() {
-    return callSender.isReachable() && querySender.isReachable();
+    return callSenders.isReachable() && querySenders.isReachable();
   }
 
   boolean isResponding() {
-    return callSender.isResponding();
+    return callSenders.isResponding();
   }
 
   long getMaxOpenCallCount() {
-    // The excess covers the reservations whose permits are still being committed.
-    long connectionCapacity = Math.ceilDiv(callSender.getMaxRequestCount() * 9, 8);
-    return Math.min(config.maxConcurrentCallsPerServer(), connectionCapacity);
+    return Math.min(config.maxConcurrentCallsPerServer(), getMaxOpenRequestCount(callSenders));
+  }
+
+  long getMaxOpenQueryCount() {
+    return getMaxOpenRequestCount(querySenders);
+  }
+
+  private static long getMaxOpenRequestCount(SenderGroup group) {
+    // The excess covers the requests that wait for their permit or a rate limit.
+    return Math.ceilDiv(group.getMaxRequestCount() * 9, 8);
   }
 
   boolean canSendCall() {
-    return callSender.isReachable() && !callSender.isSaturated();
+    return callSenders.isReachable() && !callSenders.isSaturated();
   }
 
   boolean canQueryStatus() {
-    return querySender.isReachable() && !querySender.isSaturated();
+    return querySenders.isReachable() && !querySenders.isSaturated();
   }
 
   @Nullable String findRequestError(ProviderRequest request, boolean isEffect) {
@@ -124,24 +141,19 @@ final class ProviderClient {
   void sendCall(ProviderCall call, SendPermit permit, Consumer<AttemptResult> callback) {
     String method = call.request().getMethod();
     String path = call.request().getPath();
-    boolean canFetchReplyAgain =
-        call.effectKey().isEmpty()
-            || config.deduplication() != null
-            || config.statusQuery() != null;
     submitter.submitRequest(
-        callSender,
+        callSenders.selectSender(),
         () -> requestFactory.createCallRequest(call),
         permit,
         result ->
             callback.accept(
                 switch (result) {
-                  case ExchangeResult.Replied(_, boolean truncated)
-                      when truncated && canFetchReplyAgain ->
+                  case ExchangeResult.Replied(ProviderReply reply) ->
                       AttemptResults.createResult(
-                          AttemptStatus.ATTEMPT_STATUS_UNKNOWN, "response_truncated");
-                  case ExchangeResult.Replied(ProviderReply reply, _) ->
-                      AttemptResults.createResult(
-                          classifier.classifyReply(method, path, reply), reply);
+                          classifyReply(method, path, reply),
+                          call.request(),
+                          reply,
+                          config.acceptedTimeout());
                   case ExchangeResult.NotSent(String reason) ->
                       AttemptResults.createResult(AttemptStatus.ATTEMPT_STATUS_NOT_SENT, reason);
                   case ExchangeResult.Unprocessed(String reason) ->
@@ -157,12 +169,11 @@ final class ProviderClient {
       SendPermit permit,
       BiConsumer<StatusQueryResult, @Nullable ProviderReply> callback) {
     submitter.submitRequest(
-        querySender,
+        querySenders.selectSender(),
         () -> createStatusRequest(effectKey),
         permit,
         result -> {
-          if (result instanceof ExchangeResult.Replied(ProviderReply reply, boolean truncated)
-              && !truncated) {
+          if (result instanceof ExchangeResult.Replied(ProviderReply reply)) {
             callback.accept(parseStatusReply(effectKey, reply), reply);
           } else {
             callback.accept(new StatusQueryResult.Inconclusive(), null);
@@ -171,7 +182,15 @@ final class ProviderClient {
   }
 
   void probeEndpoint() {
-    callSender.probeEndpoint();
+    callSenders.getPrimarySender().probeEndpoint();
+  }
+
+  void monitorPath(boolean isRequested) {
+    callSenders.getPrimarySender().monitorPath(isRequested);
+  }
+
+  OptionalLong findPathDelayMillis() {
+    return callSenders.getPrimarySender().findPathDelayMillis();
   }
 
   void stopProbing() {
@@ -193,6 +212,12 @@ final class ProviderClient {
         : new RuleStatusQuery(config.rules());
   }
 
+  private Classification classifyReply(String method, String path, ProviderReply reply) {
+    Classification outcome = classifier.classifyReply(method, path, reply);
+    boolean isPositive = outcome == Classification.SUCCEEDED || outcome == Classification.ACCEPTED;
+    return isPositive && GrpcStatus.isUnsuccessful(reply) ? Classification.UNKNOWN : outcome;
+  }
+
   private OutboundRequest createStatusRequest(String effectKey) {
     StatusQueryConfig query = requireNonNull(config.statusQuery());
     var request =
@@ -208,10 +233,13 @@ final class ProviderClient {
   }
 
   private StatusQueryResult parseStatusReply(String effectKey, ProviderReply reply) {
+    if (GrpcStatus.isUnsuccessful(reply)) {
+      return new StatusQueryResult.Inconclusive();
+    }
     try {
       return requireNonNull(statusQuery.parseReply(effectKey, reply));
     } catch (Throwable e) {
-      logger.warn("The StatusQuery for {} failed", config.baseUrl(), e);
+      logger.warn("The StatusQuery for {} failed", config.baseUrl(), new RedactedException(e));
       return new StatusQueryResult.Inconclusive();
     }
   }

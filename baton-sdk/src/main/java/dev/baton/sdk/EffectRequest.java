@@ -1,15 +1,20 @@
 package dev.baton.sdk;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.Header;
 import dev.baton.protocol.PathTemplate;
 import dev.baton.protocol.ProviderRequest;
+import dev.baton.protocol.ReplyHeaders;
 import dev.baton.sdk.runtime.Payloads;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -23,26 +28,29 @@ import org.jspecify.annotations.Nullable;
  * replaced by the next path value, percent-encoded. The reply type is a class that Jackson maps,
  * {@link Void} to ignore the body, or {@link ProviderReply}.
  */
-public final class EffectRequest<T> {
+public final class EffectRequest<T> implements StepRequest {
   private final ProviderRequest request;
   private final Class<T> replyType;
   private final @Nullable Duration timeout;
-  private final @Nullable Function<? super T, EffectRequest<?>> compensation;
+  private final @Nullable Function<? super T, ? extends @Nullable StepRequest> compensation;
+  private final List<String> supersededStepNames;
 
   private EffectRequest(
       ProviderRequest request,
       Class<T> replyType,
       @Nullable Duration timeout,
-      @Nullable Function<? super T, EffectRequest<?>> compensation) {
+      @Nullable Function<? super T, ? extends @Nullable StepRequest> compensation,
+      List<String> supersededStepNames) {
     Payloads.checkSize(request.getBody());
     this.request = request;
     this.replyType = replyType;
     this.timeout = timeout;
     this.compensation = compensation;
+    this.supersededStepNames = supersededStepNames;
   }
 
   public static <T> EffectRequest<T> of(ProviderRequest request, Class<T> replyType) {
-    return new EffectRequest<>(request, replyType, null, null);
+    return new EffectRequest<>(request, replyType, null, null, List.of());
   }
 
   /** Returns a request with any method and no body. */
@@ -107,17 +115,50 @@ public final class EffectRequest<T> {
         request.toBuilder().addHeaders(Header.newBuilder().setName(name).setValue(value)));
   }
 
+  /**
+   * Saves this header of the reply for {@link ProviderReply#getHeader}. No other header is saved.
+   *
+   * @throws IllegalArgumentException for a cookie's or a credential's name, or a ninth name
+   */
+  public EffectRequest<T> withReplyHeader(String name) {
+    ProviderRequest.Builder changed =
+        request.toBuilder().addReplyHeaderNames(Ascii.toLowerCase(name));
+    String error = ReplyHeaders.findError(changed.getReplyHeaderNamesList());
+    checkArgument(error == null, "%s", error);
+    return withRequest(changed);
+  }
+
   /** Stops trying after {@code timeout}, but only once the call is known to have had no effect. */
   public EffectRequest<T> withTimeout(Duration timeout) {
-    return new EffectRequest<>(request, replyType, timeout, compensation);
+    return new EffectRequest<>(request, replyType, timeout, compensation, supersededStepNames);
   }
 
   /**
-   * Declares the effect that reverses this one. If this one succeeds and the task then fails, is
-   * cancelled or times out, {@code compensation} is called with the reply.
+   * Declares the step that reverses this effect. If it succeeds and the task then fails, is
+   * cancelled or times out, {@code compensation} is called with the reply. It returns null if there
+   * is nothing to reverse.
    */
-  public EffectRequest<T> withCompensation(Function<? super T, EffectRequest<?>> compensation) {
-    return new EffectRequest<>(request, replyType, timeout, compensation);
+  public EffectRequest<T> withCompensation(
+      Function<? super T, ? extends @Nullable StepRequest> compensation) {
+    return new EffectRequest<>(request, replyType, timeout, compensation, supersededStepNames);
+  }
+
+  /**
+   * Drops the compensation of the earlier step {@code stepName} if this effect succeeds, as a
+   * capture supersedes the void of its authorization. The outcome decides, whether or not the code
+   * has waited for it.
+   */
+  public EffectRequest<T> withSupersededStep(String stepName) {
+    return new EffectRequest<>(
+        request,
+        replyType,
+        timeout,
+        compensation,
+        ImmutableList.<String>builder().addAll(supersededStepNames).add(stepName).build());
+  }
+
+  public List<String> getSupersededStepNames() {
+    return supersededStepNames;
   }
 
   public ProviderRequest getProviderRequest() {
@@ -132,11 +173,12 @@ public final class EffectRequest<T> {
     return timeout;
   }
 
-  public @Nullable Function<? super T, EffectRequest<?>> getCompensation() {
+  public @Nullable Function<? super T, ? extends @Nullable StepRequest> getCompensation() {
     return compensation;
   }
 
   private EffectRequest<T> withRequest(ProviderRequest.Builder changedRequest) {
-    return new EffectRequest<>(changedRequest.build(), replyType, timeout, compensation);
+    return new EffectRequest<>(
+        changedRequest.build(), replyType, timeout, compensation, supersededStepNames);
   }
 }

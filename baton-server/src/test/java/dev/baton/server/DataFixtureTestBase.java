@@ -47,12 +47,16 @@ abstract class DataFixtureTestBase extends ServerTestBase {
   }
 
   void startServers(long snapshotIntervalBytes) throws IOException {
+    startServers(snapshotIntervalBytes, RETENTION);
+  }
+
+  void startServers(long snapshotIntervalBytes, Duration retention) throws IOException {
     ClusterConfig base = cluster.getConfig();
     var config =
         new ClusterConfig(
             base.clusterName(),
             base.shardCount(),
-            RETENTION,
+            retention,
             RETENTION,
             snapshotIntervalBytes,
             base.nodes(),
@@ -61,6 +65,10 @@ abstract class DataFixtureTestBase extends ServerTestBase {
     for (String nodeName : NODE_NAMES) {
       cluster.startServer(nodeName, config);
     }
+    waitUntilReady();
+  }
+
+  void waitUntilReady() {
     NODE_NAMES.forEach(cluster::waitUntilReady);
   }
 

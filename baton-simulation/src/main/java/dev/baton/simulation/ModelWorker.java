@@ -1,12 +1,14 @@
 package dev.baton.simulation;
 
-import dev.baton.protocol.TaskType;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** A worker process, which keeps a session with each server that it can reach. */
 final class ModelWorker {
-  static final TaskType TASK_TYPE = TaskType.newBuilder().setName("booking").setVersion(1).build();
+  static final String TASK_TYPE = "booking";
+
+  /** Every worker offers versions 1 to this, which have the same code. */
+  static final int MAX_TYPE_VERSION = 2;
 
   private static final int RECONNECT_INTERVAL_MILLIS = 400;
 
@@ -14,12 +16,12 @@ final class ModelWorker {
   final SimulatedThread thread;
 
   private final Map<Integer, ModelSession> sessionsByMachine = new TreeMap<>();
-  private final Cluster cluster;
+  private final SimulatedShard shard;
 
-  ModelWorker(Cluster cluster, int region) {
-    this.cluster = cluster;
+  ModelWorker(SimulatedShard shard, int region) {
+    this.shard = shard;
     this.region = region;
-    thread = new SimulatedThread(cluster.scheduler);
+    thread = new SimulatedThread(shard.scheduler);
     thread.repeat(RECONNECT_INTERVAL_MILLIS, this::connectSessions);
   }
 
@@ -28,14 +30,14 @@ final class ModelWorker {
   }
 
   private void connectSessions() {
-    for (Machine machine : cluster.machines) {
-      ModelSession session = sessionsByMachine.get(machine.id);
+    for (SimulatedHost host : shard.listHosts()) {
+      ModelSession session = sessionsByMachine.get(host.server.id);
       if ((session == null || session.isClosed())
-          && !cluster.network.isCut(region, machine.region)) {
-        ServerProcess server = machine.getServer();
-        ModelSession newSession = new ModelSession(cluster, this, server);
-        sessionsByMachine.put(machine.id, newSession);
-        server.thread.execute(() -> server.addSession(newSession));
+          && shard.cluster.raft.network.isConnected(
+              shard.cluster.getFirstServer(region), host.server)) {
+        ModelSession newSession = new ModelSession(shard, this, host);
+        sessionsByMachine.put(host.server.id, newSession);
+        host.thread.execute(() -> host.addSession(newSession));
       }
     }
   }

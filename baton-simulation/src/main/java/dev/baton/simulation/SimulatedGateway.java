@@ -12,6 +12,10 @@ import dev.baton.core.port.StatusQueryResult;
 import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.AttemptStatus;
 import dev.baton.protocol.ProviderRequest;
+import dev.baton.simulation.raft.Scheduler;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,20 +25,21 @@ final class SimulatedGateway implements EffectGateway {
   private static final int REQUEST_TIMEOUT_MILLIS = 2_500;
   private static final int HOLD_INTERVAL_MILLIS = 40;
 
-  private final Cluster cluster;
+  private final SimulatedShard shard;
   private final Scheduler scheduler;
   private final SimulatedThread thread;
+  private final Set<Runnable> queuedWrites = new LinkedHashSet<>();
   private int reservedCount;
 
-  SimulatedGateway(Cluster cluster, SimulatedThread thread) {
-    this.cluster = cluster;
-    this.scheduler = cluster.scheduler;
+  SimulatedGateway(SimulatedShard shard, SimulatedThread thread) {
+    this.shard = shard;
+    this.scheduler = shard.scheduler;
     this.thread = thread;
   }
 
   @Override
   public ProviderPolicy getPolicy(String provider) {
-    return cluster.getProvider(provider).getPolicy();
+    return shard.getProvider(provider).getPolicy();
   }
 
   @Override
@@ -43,7 +48,7 @@ final class SimulatedGateway implements EffectGateway {
   }
 
   @Override
-  public @Nullable Reservation tryReserve(String provider, int requestBytes) {
+  public @Nullable Reservation tryReserve(String provider, String taskId, int requestBytes) {
     if (reservedCount == CAPACITY) {
       return null;
     }
@@ -53,17 +58,28 @@ final class SimulatedGateway implements EffectGateway {
 
   @Override
   public boolean tryQueryStatus(
-      String provider, String effectKey, Consumer<StatusQueryResult> callback) {
+      String provider, String taskId, String effectKey, Consumer<StatusQueryResult> callback) {
     if (scheduler.drawBoolean(0.5)) {
       return false;
     }
-    StatusQueryResult result = cluster.getProvider(provider).queryStatus(effectKey);
+    StatusQueryResult result = shard.getProvider(provider).queryStatus(effectKey);
     thread.schedule(drawDelayMillis(), () -> callback.accept(result));
     return true;
   }
 
+  /** Ends the wait of every queued call. */
+  void flushQueue() {
+    thread.execute(() -> List.copyOf(queuedWrites).forEach(this::runWrite));
+  }
+
+  private void runWrite(Runnable write) {
+    if (queuedWrites.remove(write)) {
+      write.run();
+    }
+  }
+
   private int drawDelayMillis() {
-    return scheduler.drawInt(0, scheduler.drawBoolean(0.3) ? 2_000 : 10);
+    return scheduler.drawInt(0, scheduler.drawElement(List.of(10, 10, 10, 400, 2_000)));
   }
 
   private final class CallReservation implements Reservation {
@@ -78,7 +94,9 @@ final class SimulatedGateway implements EffectGateway {
               callback.accept(AttemptResult.newBuilder().setStatus(status).build());
             }
           };
-      thread.schedule(drawDelayMillis(), () -> tryWrite(call, permit, finish));
+      Runnable write = () -> tryWrite(call, permit, finish);
+      queuedWrites.add(write);
+      thread.schedule(drawDelayMillis(), () -> runWrite(write));
     }
 
     @Override
@@ -93,9 +111,10 @@ final class SimulatedGateway implements EffectGateway {
         case HOLD -> thread.schedule(HOLD_INTERVAL_MILLIS, () -> tryWrite(call, permit, finish));
         case DROP -> finish.accept(ATTEMPT_STATUS_NOT_SENT);
         case SEND -> {
-          cluster.committedLog.checkEpoch(
+          shard.committedLog.checkEpoch(
               TaskProgram.parseTaskId(call.request().getPath()), call.ownerEpoch());
-          cluster
+          shard.committedLog.getAttempts().recordSend(call.request().getPath());
+          shard
               .getProvider(call.request().getProvider())
               .transmitCall(call, status -> thread.execute(() -> finish.accept(status)));
           thread.schedule(REQUEST_TIMEOUT_MILLIS, () -> finish.accept(ATTEMPT_STATUS_UNKNOWN));

@@ -19,10 +19,7 @@ final class Arguments {
   private Arguments() {}
 
   static JsonNode readJson(String name, String argument) throws IOException {
-    ByteString json =
-        argument.startsWith("@")
-            ? readFile(argument.substring(1))
-            : ByteString.copyFromUtf8(argument);
+    ByteString json = readBytes(argument);
     try {
       return JsonCodec.PAYLOAD.readTree(json);
     } catch (InvalidJsonException e) {
@@ -30,8 +27,15 @@ final class Arguments {
     }
   }
 
+  /** Returns the content of @FILE, or else the argument itself. */
+  static ByteString readBytes(String argument) throws IOException {
+    return argument.startsWith("@")
+        ? readFile(argument.substring(1))
+        : ByteString.copyFromUtf8(argument);
+  }
+
   /** Reads standard input if {@code fileName} is a hyphen. */
-  static ByteString readFile(String fileName) throws IOException {
+  private static ByteString readFile(String fileName) throws IOException {
     try (InputStream input =
         fileName.equals("-") ? System.in : Files.newInputStream(Path.of(fileName))) {
       byte[] content = input.readNBytes(Limits.MAX_PAYLOAD_BYTES + 1);

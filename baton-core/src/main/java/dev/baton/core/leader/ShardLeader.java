@@ -15,6 +15,7 @@ import dev.baton.core.state.ShardState;
 import dev.baton.core.state.Task;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
+import dev.baton.protocol.DataLoss;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.LogEntry;
 import dev.baton.protocol.ReleaseSendLease;
@@ -42,6 +43,9 @@ public final class ShardLeader implements ApplyObserver {
   private final CommandAdmission admission;
   private final InheritedPermits inheritedPermits;
 
+  /** The state does not show yet which timers to hold. */
+  private boolean isDataLossUnapplied;
+
   /** The parts of a replica that outlive a term. */
   public record ReplicaParts(
       ShardSettings settings,
@@ -50,15 +54,15 @@ public final class ShardLeader implements ApplyObserver {
       ResultOutbox outbox,
       StartAdmission admission) {}
 
-  public ShardLeader(
+  ShardLeader(
       ReplicaParts replica,
       ShardState state,
       WorkerDirectory workers,
       ReplicatedLog log,
-      Election election) {
+      Election election,
+      TermClock clock) {
     long term = election.term();
     long nowNanos = replica.environment().monotonicClock().getNanos();
-    replica.clock().followWallClock(state);
     var lease = new SendLease(state.getRecord(), election, nowNanos);
     context =
         new LeaderContext(
@@ -66,11 +70,16 @@ public final class ShardLeader implements ApplyObserver {
             replica.settings(),
             replica.environment(),
             state,
-            replica.clock(),
+            clock,
             lease,
             new ProposalQueue(
-                log, term, lease, new EntryPacer(replica.environment().minimumCommitLatency())));
-    owners = new OwnerNotifier(replica.settings().shard());
+                log,
+                term,
+                replica.environment().formatVersion(),
+                lease,
+                new EntryPacer(replica.environment().minimumCommitLatency()),
+                clock));
+    owners = new OwnerNotifier(replica.settings().shard(), term);
     assigner = new GroupAssigner(context, owners, workers);
     dispatcher = new CallDispatcher(context, owners, replica.outbox());
     reconciliation = new ReconciliationScheduler(context, owners, dispatcher);
@@ -78,8 +87,23 @@ public final class ShardLeader implements ApplyObserver {
     loads.setWorkers(workers);
     admission = new CommandAdmission(context, replica.admission());
     timers = new TimerScheduler(context, owners);
-    inheritedPermits = new InheritedPermits(context, election, replica.outbox().listOpenTerms());
+    inheritedPermits =
+        new InheritedPermits(
+            context,
+            election,
+            replica.outbox().listOpenTerms(),
+            reconciliation::scheduleUnsentCalls);
     stateMachine = new StateMachine(replica.settings().clusterName(), state, this);
+  }
+
+  /** Must precede every other command of the term. */
+  void proposeDataLoss(DataLoss loss) {
+    isDataLossUnapplied = true;
+    context
+        .proposals()
+        .addCommand(
+            Command.newBuilder().setRecordDataLoss(loss).build(),
+            result -> isDataLossUnapplied = false);
   }
 
   public long getTerm() {
@@ -127,7 +151,8 @@ public final class ShardLeader implements ApplyObserver {
   public void submitCommand(Command command, Consumer<CommandResult> callback) {
     boolean changesVersion = command.getRetryTask().getTypeVersion() != 0;
     // Only the expiry of its send lease revokes the permits of a former leader.
-    boolean revokesPermits = changesVersion || command.hasResolveEffect();
+    boolean revokesPermits =
+        changesVersion || command.hasResolveEffect() || command.hasTerminateTask();
     if (context.lease().isReleased() || (revokesPermits && !mayChangeEpochs())) {
       callback.accept(NOT_LEADER);
       return;
@@ -146,6 +171,8 @@ public final class ShardLeader implements ApplyObserver {
       callback.accept(refusal);
     } else if (command.hasResolveEffect()) {
       dispatcher.proposeResolution(command, callback);
+    } else if (command.hasGatewayReport()) {
+      dispatcher.proposeGatewayReport(command.getGatewayReport(), callback);
     } else if (changesVersion) {
       assigner.proposeVersionChange(command, callback);
     } else {
@@ -155,20 +182,21 @@ public final class ShardLeader implements ApplyObserver {
 
   public void tick() {
     ProposalQueue proposals = context.proposals();
-    context.clock().followWallClock(context.state());
-    long timeMillis = context.clock().getMillis();
     if (!context.lease().isReleased()) {
       inheritedPermits.proposeExpiries();
       if (mayChangeEpochs()) {
-        assigner.proposeTransfers();
+        assigner.proposeTransfers(
+            /* areEpochsPredictable= */ !isDataLossUnapplied && !timers.isExpiryProposed());
         reconciliation.startDueActions();
       }
-      timers.proposeDueCommands(timeMillis);
+      if (!isDataLossUnapplied) {
+        timers.proposeDueCommands(context.clock().getMillis());
+      }
       if (context.lease().isRenewalRequested() && proposals.isIdle()) {
-        proposals.proposeEntry(context.getNanos(), timeMillis);
+        proposals.proposeEntry(context.getNanos());
       }
     }
-    proposals.proposeQueuedCommands(context.getNanos(), timeMillis);
+    proposals.proposeQueuedCommands(context.getNanos());
   }
 
   /** See {@link dev.baton.core.Shard#prepareHandover}. */
@@ -206,12 +234,27 @@ public final class ShardLeader implements ApplyObserver {
   public void onTaskStarted(Task task, TaskSpecification specification) {
     assigner.requestOwner(task.getGroup());
     owners.announceStart(task, specification);
+    context.environment().metrics().recordTaskStart(specification.getType());
+  }
+
+  @Override
+  public void onStateChanged(Task task) {
+    if (!task.isActive()) {
+      long ageMillis = context.state().getCalendarMillis() - task.getHeader().getStartedAtMillis();
+      context
+          .environment()
+          .metrics()
+          .recordTaskOutcome(task.getHeader().getType(), task.getProgress().getState(), ageMillis);
+    }
   }
 
   @Override
   public void onExecutionInvalidated(Task task) {
     if (!task.isActive()) {
       loads.removeTask(task);
+    }
+    if (task.getProgress().getTerminated()) {
+      task.getOpenSteps().forEach(dispatcher::revokePermit);
     }
     owners.restartExecution(task);
   }

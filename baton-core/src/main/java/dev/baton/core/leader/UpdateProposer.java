@@ -1,9 +1,7 @@
 package dev.baton.core.leader;
 
-import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 import static java.util.Objects.requireNonNull;
 
-import dev.baton.core.apply.CommandResults;
 import dev.baton.core.leader.CallDispatcher.ProposedPermit;
 import dev.baton.core.port.EffectGateway;
 import dev.baton.core.port.ProviderPolicy;
@@ -14,7 +12,6 @@ import dev.baton.protocol.Command;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.InitialPermit;
 import dev.baton.protocol.InputBodies;
-import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.TaskUpdate;
 import dev.baton.protocol.UpdateTask;
@@ -46,11 +43,7 @@ final class UpdateProposer {
   /** Returns the task if {@code session} owns it and {@code execution} is its current one. */
   @Nullable Task findOwnedTask(WorkerSession session, ExecutionId execution) {
     Task task = context.state().getTasks().findLiveTask(execution.getTaskId());
-    return task != null
-            && task.isCurrentExecution(execution)
-            && session.equals(owners.findOwner(task.getGroup()))
-        ? task
-        : null;
+    return task != null && owners.isCurrentOwner(task, session, execution) ? task : null;
   }
 
   void proposeUpdate(WorkerSession session, TaskUpdate update) {
@@ -62,7 +55,7 @@ final class UpdateProposer {
     loads.removeTask(task);
     String error = UpdateValidator.findError(task.getHeader(), update, context.getGateway());
     if (error != null) {
-      proposeSuspension(task, update, error);
+      proposeRefusal(update, error);
       return;
     }
     UpdateTask.Builder command =
@@ -102,7 +95,9 @@ final class UpdateProposer {
       return null;
     }
     EffectGateway.Reservation reservation =
-        context.getGateway().tryReserve(provider, step.getRequest().getSerializedSize());
+        context
+            .getGateway()
+            .tryReserve(provider, task.getId(), step.getRequest().getSerializedSize());
     if (reservation == null) {
       return null;
     }
@@ -116,23 +111,20 @@ final class UpdateProposer {
         context.getNanos());
   }
 
-  private void proposeSuspension(Task task, TaskUpdate update, String reason) {
-    TaskUpdate.Builder suspension =
+  private void proposeRefusal(TaskUpdate update, String reason) {
+    TaskUpdate.Builder refused =
         TaskUpdate.newBuilder()
             .setExecution(update.getExecution())
-            .setFirstStepIndex(update.getFirstStepIndex())
-            .setStateChange(
-                StateChanged.newBuilder().setState(TASK_STATE_SUSPENDED).setReason(reason));
+            .setFirstStepIndex(update.getFirstStepIndex());
+    if (UpdateValidator.isSingleCompensation(update)) {
+      refused.addSteps(update.getSteps(0).toBuilder().clearRequest());
+    }
     context
         .proposals()
         .addCommand(
             Command.newBuilder()
-                .setUpdateTask(UpdateTask.newBuilder().setUpdate(suspension))
+                .setUpdateTask(UpdateTask.newBuilder().setUpdate(refused).setRefusal(reason))
                 .build(),
-            result -> {
-              if (CommandResults.isOk(result)) {
-                owners.restartExecution(task);
-              }
-            });
+            result -> {});
   }
 }

@@ -12,7 +12,9 @@ import org.jspecify.annotations.Nullable;
  * Produces numbers whose {@code toString}, which Jackson's generator writes, is their source text.
  * A plain {@link BigDecimal} would turn {@code 1e3} into {@code 1E+3} and drop the sign of a zero.
  */
-final class ExactNumberParser extends JsonParserDelegate {
+class ExactNumberParser extends JsonParserDelegate {
+  static final String EXPONENT_ERROR = "The exponent is out of range";
+
   private static final String NEGATIVE_ZERO_LITERAL = "-0";
   private static final BigInteger NEGATIVE_ZERO =
       new BigInteger("0") {
@@ -31,7 +33,7 @@ final class ExactNumberParser extends JsonParserDelegate {
     try {
       return new LiteralDecimal(getText());
     } catch (NumberFormatException e) {
-      throw new JsonParseException(this, "The exponent of " + getText() + " is out of range", e);
+      throw new JsonParseException(this, EXPONENT_ERROR, e);
     }
   }
 

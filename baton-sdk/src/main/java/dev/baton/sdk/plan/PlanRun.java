@@ -20,7 +20,6 @@ import dev.baton.sdk.JsonPayload;
 import dev.baton.sdk.StepFuture;
 import dev.baton.sdk.TaskContext;
 import dev.baton.sdk.TaskFailedException;
-import dev.baton.sdk.runtime.ResumableCode;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -32,7 +31,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of a plan. It retains only later stages and results that requests refer to. */
-final class PlanRun implements ResumableCode {
+final class PlanRun {
 
   private final TaskContext context;
   private final boolean continueOnDecline;
@@ -44,16 +43,11 @@ final class PlanRun implements ResumableCode {
   private final Map<String, StepFuture<JsonPayload>> referencedSteps = new HashMap<>();
   private final List<String> declinedStepNames = new ArrayList<>();
 
-  /** Of the current stage. Between calls of {@link #runUntilWait}, the first is being awaited. */
-  private final Queue<StartedStep> awaitedSteps = new ArrayDeque<>(1);
-
   private long retainedBytes;
 
-  /** A scheduled step; {@code isRetained} if a reference keeps its result. */
-  private record StartedStep(StepFuture<?> future, boolean isRetained) {}
-
-  PlanRun(TaskContext context, Plan plan) {
+  PlanRun(TaskContext context, Plan plan, long retainedInputBytes) {
     this.context = context;
+    retainedBytes = retainedInputBytes;
     continueOnDecline = plan.continueOnDecline();
     referencedStepNames = plan.referencedStepNames();
     remainingStages = new ArrayDeque<>(plan.stages().size());
@@ -63,41 +57,33 @@ final class PlanRun implements ResumableCode {
     }
   }
 
-  @Override
-  public @Nullable StepFuture<?> runUntilWait() {
-    if (!awaitedSteps.isEmpty()) {
-      handleResult(awaitedSteps.remove());
-    }
-    while (awaitedSteps.isEmpty()) {
-      if (remainingStages.isEmpty()) {
-        return null;
+  PlanTask.Result runStages() {
+    while (!remainingStages.isEmpty()) {
+      Queue<StepFuture<?>> futures = startStage(remainingStages.remove());
+      while (!futures.isEmpty()) {
+        context.reportRetainedBytes(retainedBytes);
+        awaitResult(futures.remove());
       }
-      startStage(remainingStages.remove());
     }
-    context.reportRetainedBytes(retainedBytes);
-    return awaitedSteps.element().future();
-  }
-
-  @Override
-  public PlanTask.Result getResult() {
     return new PlanTask.Result(declinedStepNames);
   }
 
-  private void startStage(byte[] serializedStage) {
+  /** Returns the steps that are not detached. */
+  private Queue<StepFuture<?>> startStage(byte[] serializedStage) {
     PlanStage stage =
         Messages.parseWithoutCopy(
             PlanStage.parser(), UnsafeByteOperations.unsafeWrap(serializedStage));
-
+    Queue<StepFuture<?>> futures = new ArrayDeque<>(stage.getStepsCount());
     for (PlanStep step : stage.getStepsList()) {
       StepFuture<?> future = startStep(step);
       if (step.getDetached()) {
         future.detach();
       } else {
-        awaitedSteps.add(
-            new StartedStep(future, referencedStepNames.contains(future.getStepName())));
+        futures.add(future);
       }
     }
     retainedBytes -= serializedStage.length;
+    return futures;
   }
 
   private StepFuture<?> startStep(PlanStep step) {
@@ -140,16 +126,17 @@ final class PlanRun implements ResumableCode {
     return future;
   }
 
-  private void handleResult(StartedStep step) {
+  private void awaitResult(StepFuture<?> future) {
     try {
-      if (step.future().get() instanceof JsonPayload value && step.isRetained()) {
+      if (future.get() instanceof JsonPayload value
+          && referencedStepNames.contains(future.getStepName())) {
         retainedBytes += value.bytes().size();
       }
     } catch (EffectDeclinedException | EffectNotAppliedException e) {
       if (!continueOnDecline) {
         throw e;
       }
-      declinedStepNames.add(step.future().getStepName());
+      declinedStepNames.add(future.getStepName());
     }
   }
 

@@ -11,6 +11,7 @@ import dev.baton.server.config.SecurityConfig;
 import dev.baton.server.config.SecurityConfig.Mode;
 import dev.baton.server.http.exchange.HttpLimits;
 import dev.baton.server.membership.InitialMembership;
+import dev.baton.server.routing.ShardRouter;
 import dev.baton.server.security.ClusterInitializer;
 import dev.baton.server.security.ServerSecurity;
 import dev.baton.server.security.TestCredentials;
@@ -26,6 +27,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 
 /** The HTTP API on an ephemeral port, in front of a {@link FakeCluster}. */
 final class ApiFixture implements AutoCloseable {
@@ -40,6 +42,11 @@ final class ApiFixture implements AutoCloseable {
   private final Vertx vertx = Vertx.vertx();
 
   ApiFixture(Path directory, Mode mode, HttpLimits limits) throws Exception {
+    this(directory, mode, limits, UnaryOperator.identity());
+  }
+
+  ApiFixture(Path directory, Mode mode, HttpLimits limits, UnaryOperator<ShardRouter> wrapRouter)
+      throws Exception {
     this.directory = directory;
     TestCredentials.initializeCluster(directory);
     Path file = directory.resolve("cluster.yaml");
@@ -51,12 +58,13 @@ final class ApiFixture implements AutoCloseable {
     security = new ServerSecurity(config, "a1");
     var backend =
         new ApiBackend(
-            cluster,
+            wrapRouter.apply(cluster),
             cluster,
             change ->
                 CompletableFuture.completedFuture(
                         InitialMembership.createProposal(config.nodes(), 1))
                     .thenApply(change),
+            _ -> CompletableFuture.completedFuture(null),
             cluster,
             context -> context.request().toWebSocket(),
             context -> context.end("metrics"),

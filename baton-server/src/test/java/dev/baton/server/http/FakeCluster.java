@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Records what the API submits, and answers from data that the test sets. */
 final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
@@ -41,6 +42,13 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
   volatile List<EffectSummary> effects = List.of();
   volatile Set<Integer> unreachableShards = Set.of();
   volatile String notReadyReason;
+  volatile String slowCause;
+  volatile Supplier<ClusterStatus> statusSource = Samples::createStatusWithoutRegionC;
+
+  /** Is merged into the summary of every shard. */
+  volatile ShardSummary summaryOverrides = ShardSummary.getDefaultInstance();
+
+  volatile boolean dropsQueries;
 
   @Override
   public void submitCommand(int shard, Command command, Consumer<CommandResult> callback) {
@@ -54,7 +62,9 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
   @Override
   public void submitQuery(int shard, Query query, Consumer<QueryResult> callback) {
     queries.add(query);
-    callback.accept(answerQuery(shard, query).build());
+    if (!dropsQueries) {
+      callback.accept(answerQuery(shard, query).build());
+    }
   }
 
   private QueryResult.Builder answerQuery(int shard, Query query) {
@@ -93,7 +103,7 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
               : result;
       case LIST_EFFECTS -> result.setEffects(listEffects(shard, query.getListEffects()));
       default -> {
-        var summary = ShardSummary.newBuilder().setLiveTaskCount(1000);
+        var summary = ShardSummary.newBuilder().setLiveTaskCount(1000).mergeFrom(summaryOverrides);
         yield result.setSummary(
             summary.putUnresolvedCountsByProvider("card", shard == 0 ? effects.size() : 0));
       }
@@ -121,8 +131,13 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
   }
 
   @Override
+  public String findSlowCause() {
+    return slowCause;
+  }
+
+  @Override
   public ClusterStatus getStatus() {
-    return Samples.createStatusWithoutRegionC();
+    return statusSource.get();
   }
 
   @Override
@@ -136,13 +151,13 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
   }
 
   @Override
-  public Reservation tryReserve(String provider, int requestBytes) {
+  public Reservation tryReserve(String provider, String taskId, int requestBytes) {
     throw new UnsupportedOperationException();
   }
 
   @Override
   public boolean tryQueryStatus(
-      String provider, String effectKey, Consumer<StatusQueryResult> callback) {
+      String provider, String taskId, String effectKey, Consumer<StatusQueryResult> callback) {
     throw new UnsupportedOperationException();
   }
 }

@@ -104,9 +104,9 @@ public final class ConnectionGuard {
     }
   }
 
-  boolean hasBodyBacklog(HttpConnection connection) {
+  long getBodyBacklogMillis(HttpConnection connection) {
     ConnectionState state = states.get(connection);
-    return state != null && state.backlogDetector.hasBacklog();
+    return state == null ? 0 : state.backlogDetector.getBacklogMillis();
   }
 
   void recordWriteStarted(HttpConnection connection) {

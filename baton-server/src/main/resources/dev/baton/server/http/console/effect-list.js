@@ -5,7 +5,6 @@ import { getJson } from "./api.js";
 import {
   createBadge,
   createButton,
-  createEffectLink,
   createElement,
   createField,
   createIncompleteNotice,
@@ -16,8 +15,14 @@ import {
   formatCount,
   updateChildren,
 } from "./dom.js";
+import { createEffectLink } from "./effect.js";
 import { PagedTable } from "./paged-table.js";
-import { createAcknowledgeButton, createResolveButton } from "./resolution.js";
+import {
+  createAcknowledgeButton,
+  createResolveButton,
+  mayAcknowledgeConflicts,
+  mayResolveEffects,
+} from "./resolution.js";
 
 const EFFECTS_PER_REQUEST = 5_000;
 const MAX_LOADED_COUNT = 100_000;
@@ -48,6 +53,7 @@ class EffectList {
   #state;
   #effects = [];
   #unreachableShards = [];
+  #listedAtMillis = Date.now();
   #hasMore = true;
   #filters = {};
   #selectedKeys = new Set();
@@ -66,7 +72,7 @@ class EffectList {
       const oninput = (event) => this.#setFilter(name, event.target.value);
       return createField(
         label,
-        createElement("input", { name, type: "search", placeholder: "contains", oninput }),
+        createElement("input", { name, type: "search", placeholder: "exact value", oninput }),
       );
     });
     const reloadButton = createButton("Reload", () => location.reload());
@@ -90,6 +96,7 @@ class EffectList {
       this.#noticeArea,
       createIncompleteNotice(this.#unreachableShards),
       this.#hasMore && createNotice("neutral", loadedText),
+      createElement("p", { className: "muted" }, "Listed at ", createTime(this.#listedAtMillis)),
     );
     this.#renderRows();
   }
@@ -104,7 +111,7 @@ class EffectList {
   #findMatches() {
     const filters = Object.entries(this.#filters);
     return this.#effects.filter((effect) =>
-      filters.every(([name, text]) => effect[name].includes(text)),
+      filters.every(([name, text]) => text === "" || effect[name] === text),
     );
   }
 
@@ -116,7 +123,7 @@ class EffectList {
   }
 
   #renderActions() {
-    if (this.#state !== "unresolved") {
+    if (this.#state !== "unresolved" || !mayResolveEffects()) {
       return;
     }
     const matches = this.#findMatches();
@@ -124,13 +131,13 @@ class EffectList {
       this.#selectedKeys = new Set(effects.map((effect) => effect.effect_key));
       this.#renderRows();
     };
-    const keys = [...this.#selectedKeys];
-    const disabled = keys.length === 0;
+    const selection = matches.filter((effect) => this.#selectedKeys.has(effect.effect_key));
+    const disabled = selection.length === 0;
     this.#actionArea.replaceChildren(
       createToolbar(
         createButton(`Select all ${formatCount(matches.length)}`, () => selectEffects(matches)),
         createButton("Select none", () => selectEffects([]), { disabled }),
-        createResolveButton(`Resolve ${formatCount(keys.length)} selected`, keys, {
+        createResolveButton(`Resolve ${formatCount(selection.length)} selected`, selection, {
           className: "primary",
           disabled,
         }),
@@ -155,13 +162,16 @@ class EffectList {
       return {
         ...sharedColumns,
         "Saved outcome": (effect) => createBadge(effect.saved_outcome),
-        Actions: (effect) => createAcknowledgeButton(effect.effect_key),
+        ...(mayAcknowledgeConflicts() && { Actions: createAcknowledgeButton }),
       };
+    }
+    if (!mayResolveEffects()) {
+      return sharedColumns;
     }
     return {
       "": (effect) => this.#createCheckbox(effect.effect_key),
       ...sharedColumns,
-      Actions: (effect) => createResolveButton("Resolve", [effect.effect_key]),
+      Actions: (effect) => createResolveButton("Resolve", [effect]),
     };
   }
 

@@ -1,12 +1,19 @@
-import { createElement, createNotice, updateChildren } from "./dom.js";
+import { createElement, createNotice, createTime, updateChildren } from "./dom.js";
+import { renderRegionLinks } from "./session.js";
 
 const POLL_INTERVAL_MILLIS = 2_000;
 
+/** A request to a server that has lost power fails only at its much longer timeout. */
+const STALE_AFTER_PENDING_MILLIS = 3_000;
+
 /** The content and background work of one view, until the user leaves it. */
 export class Page {
-  #errorArea = createElement("div");
+  #noticeArea = createElement("div", { className: "page-notices" });
   #errorsByTask = new Map();
-  #root = createElement("div", {}, this.#errorArea);
+
+  /** The time of the last success of each polled task whose elements are stale. */
+  #staleTimesByTask = new Map();
+  #root = createElement("div", {}, this.#noticeArea);
 
   constructor(container) {
     container.replaceChildren(this.#root);
@@ -20,25 +27,56 @@ export class Page {
     this.#root.append(...elements);
   }
 
-  /** Shows the error of `task` until the same task has succeeded. */
+  /** Shows the error of `task` until the same task has succeeded. Returns whether it has. */
   async runTask(task) {
     try {
       await task();
       this.#errorsByTask.delete(task);
     } catch (error) {
-      this.#errorsByTask.set(task, error.message);
+      this.#errorsByTask.set(task, error);
     }
-    const messages = [...new Set(this.#errorsByTask.values())];
-    updateChildren(
-      this.#errorArea,
-      messages.map((message) => createNotice("failure", message)),
-    );
+    this.#renderNotices();
+    return !this.#errorsByTask.has(task);
   }
 
-  async pollTask(task) {
+  /** Repeats `task`, which updates `elements`. They are marked stale while it fails or is late. */
+  async pollTask(elements, task) {
+    let updatedAtMillis;
+    const setStale = (isStale) => {
+      elements.forEach((element) => element.classList.toggle("stale", isStale));
+      if (isStale && updatedAtMillis) {
+        this.#staleTimesByTask.set(task, updatedAtMillis);
+      } else {
+        this.#staleTimesByTask.delete(task);
+      }
+      this.#renderNotices();
+    };
     while (this.isOpen) {
-      await this.runTask(task);
+      const timer = updatedAtMillis && setTimeout(setStale, STALE_AFTER_PENDING_MILLIS, true);
+      const hasSucceeded = await this.runTask(task);
+      clearTimeout(timer);
+      if (hasSucceeded) {
+        updatedAtMillis = Date.now();
+      }
+      setStale(!hasSucceeded);
       await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MILLIS));
     }
+  }
+
+  #renderNotices() {
+    const errors = [...this.#errorsByTask.values()];
+    const messages = [...new Set(errors.map((error) => error.message))];
+    const staleTimes = [...this.#staleTimesByTask.values()];
+    const staleText = staleTimes.length > 0 && [
+      "The gray values are stale: last updated at ",
+      createTime(Math.min(...staleTimes)),
+      ".",
+    ];
+    const links = (staleText || errors.some((error) => error.isUnavailable)) && renderRegionLinks();
+    updateChildren(
+      this.#noticeArea,
+      messages.map((message) => createNotice("failure", message)),
+      (staleText || links) && createNotice("warning", staleText, links),
+    );
   }
 }

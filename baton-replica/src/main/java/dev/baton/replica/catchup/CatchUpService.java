@@ -1,0 +1,151 @@
+package dev.baton.replica.catchup;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.baton.core.port.Keyspace;
+import dev.baton.core.state.StateKeys;
+import dev.baton.raft.LogPosition;
+import dev.baton.replica.format.CopiedHistory;
+import dev.baton.replica.format.HistoryReference;
+import dev.baton.replica.format.PositionResponse;
+import dev.baton.replica.format.ReadHistoryRequest;
+import dev.baton.replica.format.ReadHistoryResponse;
+import dev.baton.replica.raft.ReplicaContext;
+import dev.baton.replica.rpc.RpcMethod;
+import dev.baton.storage.log.ShardLog;
+import dev.baton.storage.store.StoreDirectory;
+import dev.baton.storage.store.StoreView;
+import dev.baton.storage.store.UnreadableHistoryException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+
+/** Serves peers that are catching up. It answers whether or not this replica has joined. */
+public final class CatchUpService {
+
+  private static final int MAX_RESPONSE_BYTES = 2 << 20;
+
+  @FunctionalInterface
+  private interface BlockingHandler<Q, R> {
+    R handleRequest(Q request) throws IOException;
+  }
+
+  private final ReplicaContext context;
+  private final ShardLog log;
+  private final StoreDirectory storeDirectory;
+  private final StateProgress replica;
+
+  /** Creates a service that answers once its handlers are registered. */
+  public CatchUpService(
+      ReplicaContext context, StoreDirectory storeDirectory, StateProgress replica) {
+    this.context = context;
+    this.log = context.log();
+    this.storeDirectory = storeDirectory;
+    this.replica = replica;
+  }
+
+  /** {@code readPermits} limits the concurrent reads of chunks and histories of all shards. */
+  public void registerHandlers(CheckpointExporter exporter, Semaphore readPermits) {
+    Executor executor = context.blockingExecutor();
+    setHandler(RpcMethod.GET_POSITION, executor, _ -> getPosition());
+    setHandler(
+        RpcMethod.READ_HISTORY, executor, limitConcurrency(readPermits, this::readHistories));
+    setHandler(RpcMethod.OPEN_CHECKPOINT, executor, exporter::openCheckpoint);
+    setHandler(
+        RpcMethod.READ_CHUNK,
+        MoreExecutors.newSequentialExecutor(executor),
+        limitConcurrency(readPermits, exporter::readChunk));
+    var bulkReader = limitConcurrency(readPermits, exporter::readRanges);
+    setHandler(
+        RpcMethod.READ_RANGES,
+        executor,
+        request ->
+            request.getBulk() ? bulkReader.handleRequest(request) : exporter.readRanges(request));
+    setHandler(RpcMethod.CLOSE_CHECKPOINT, executor, exporter::closeCheckpoint);
+  }
+
+  private PositionResponse getPosition() throws IOException {
+    LogPosition position = log.getLastPosition();
+    var response =
+        PositionResponse.newBuilder()
+            .setLastLogTerm(position.term())
+            .setLastLogIndex(position.index())
+            .setSnapshotIndex(log.getSnapshotIndex())
+            .setJoined(log.hasJoined());
+    replica
+        .findStateIndex()
+        .ifPresent(
+            index ->
+                response
+                    .setStateIndex(index)
+                    .setHistoryComplete(storeDirectory.hasCompleteHistory()));
+    return response.build();
+  }
+
+  private ReadHistoryResponse readHistories(ReadHistoryRequest request) {
+    var response = ReadHistoryResponse.newBuilder();
+    long sizeBytes = 0;
+    // A view does not fill the block cache.
+    try (StoreView view = storeDirectory.getStore().openView()) {
+      for (int index = 0;
+          index < request.getHistoriesCount() && sizeBytes < MAX_RESPONSE_BYTES;
+          index++) {
+        CopiedHistory history = readHistory(view, request.getHistories(index));
+        response.addHistories(history);
+        sizeBytes += history.getSerializedSize();
+      }
+    }
+    return response.build();
+  }
+
+  private static CopiedHistory readHistory(StoreView view, HistoryReference reference) {
+    var events = new ArrayList<ByteString>();
+    try {
+      view.scan(
+          Keyspace.HISTORY,
+          StateKeys.encodeEventKey(reference.getInstance(), 0),
+          StateKeys.encodeEventKey(reference.getInstance(), reference.getEventCount()),
+          (_, event) -> events.add(UnsafeByteOperations.unsafeWrap(event)));
+    } catch (UnreadableHistoryException _) {
+      return CopiedHistory.getDefaultInstance();
+    }
+    return events.size() == reference.getEventCount()
+        ? CopiedHistory.newBuilder().addAllEvents(events).build()
+        : CopiedHistory.getDefaultInstance();
+  }
+
+  private <Q extends Message, R extends Message> void setHandler(
+      RpcMethod<Q, R> method, Executor executor, BlockingHandler<Q, R> handler) {
+    context
+        .channel()
+        .setHandler(
+            method,
+            (_, request) ->
+                CompletableFuture.supplyAsync(() -> callHandler(handler, request), executor));
+  }
+
+  private static <Q, R> BlockingHandler<Q, R> limitConcurrency(
+      Semaphore permits, BlockingHandler<Q, R> handler) {
+    return request -> {
+      permits.acquireUninterruptibly();
+      try {
+        return handler.handleRequest(request);
+      } finally {
+        permits.release();
+      }
+    };
+  }
+
+  private static <Q, R> R callHandler(BlockingHandler<Q, R> handler, Q request) {
+    try {
+      return handler.handleRequest(request);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

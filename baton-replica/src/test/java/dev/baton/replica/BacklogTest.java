@@ -1,0 +1,281 @@
+package dev.baton.replica;
+
+import static dev.baton.replica.TestCluster.awaitCondition;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Multiset;
+import dev.baton.replica.catchup.StateProgress;
+import dev.baton.replica.raft.BacklogScheduler;
+import dev.baton.replica.raft.EnvelopeSender;
+import dev.baton.replica.rpc.RpcMethod;
+import dev.baton.transport.TrafficClass;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Returns a replica that lacks several snapshot intervals of entries. */
+class BacklogTest extends ClusterTestBase {
+  private static final int BACKLOG_BYTES = 20 << 20;
+
+  /** After a crash the leader sends the backlog. After a power loss the replica copies it. */
+  enum Outage {
+    CRASH,
+    POWER_LOSS
+  }
+
+  private final Multiset<Integer> returningNodeServiceIds = ConcurrentHashMultiset.create();
+  private TestNode leader;
+  private String returningName;
+  private String otherName;
+  private volatile boolean isAnotherShardAdmitted;
+  private volatile boolean isAnotherShardApplying;
+  private volatile boolean isOtherFollowerStalled;
+
+  @Override
+  long getSnapshotIntervalBytes() {
+    return BACKLOG_BYTES / 5;
+  }
+
+  @BeforeEach
+  void assignRoles() {
+    leader = cluster.awaitLeader();
+    // Not the preferred leader, which would be admitted before any other shard.
+    returningName = TestCluster.getOtherNames(leader.name).getLast();
+    otherName = TestCluster.getOtherNames(leader.name).getFirst();
+    cluster.network.setFilter(this::observeRequest);
+  }
+
+  @Test
+  void resendsNoEntriesThatReplicaHasCopied() throws IOException {
+    createBacklog(Outage.POWER_LOSS);
+
+    cluster.startNode(returningName);
+
+    cluster.assertNoLoss(returningName);
+    assertThat(cluster.network.getReceivedRequestBytes(returningName))
+        .isLessThan(BACKLOG_BYTES / 10);
+  }
+
+  @Test
+  void savesSnapshotsDuringOutageAndReleasesEntriesAfterIt() throws IOException {
+    Path firstSegment = cluster.listFiles(otherName, ".segment").getFirst();
+    createBacklog(Outage.CRASH);
+    TestNode follower = cluster.getNode(otherName);
+    awaitCondition().until(() -> ((StateProgress) follower.replica).findStateIndex().orElse(0) > 0);
+
+    cluster.crashNode(leader.name);
+    cluster.startNode(returningName);
+
+    cluster.assertNoLoss(returningName);
+    assertThat(returningNodeServiceIds).doesNotContain(RpcMethod.OPEN_CHECKPOINT.serviceId());
+    awaitCondition().until(() -> !Files.exists(firstSegment));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void waitsForAdmissionWhilePeersCommit(Outage outage) throws IOException {
+    startDeferredReplica(outage);
+    cluster.commitValues(5);
+
+    assertThat(cluster.getNode(returningName).readValues()).failsWithin(TIMEOUT);
+    assertThat(cluster.network.getReceivedRequestBytes(returningName))
+        .isLessThan(BACKLOG_BYTES / 2);
+
+    isAnotherShardAdmitted = false;
+    cluster.assertNoLoss(returningName);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void needsNoAdmissionOnceOtherFollowerHasCrashed(Outage outage) throws IOException {
+    startDeferredReplica(outage);
+
+    cluster.crashNode(otherName);
+
+    cluster.commitValues(5);
+    cluster.assertNoLossOnAnyNode();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void needsNoAdmissionOnceOtherFollowerAnswersOnlyHeartbeats(Outage outage) throws IOException {
+    startDeferredReplica(outage);
+
+    isOtherFollowerStalled = true;
+
+    cluster.commitValues(5);
+    cluster.assertNoLoss(returningName);
+  }
+
+  @Test
+  void acknowledgesEntriesWhileItsBacklogAwaitsApply() throws IOException {
+    startDeferredReplica(Outage.CRASH);
+    TestNode node = cluster.getNode(returningName);
+    Semaphore applyPermit = blockApplyOfBacklog(node);
+    try {
+      isAnotherShardApplying = true;
+      isAnotherShardAdmitted = false;
+      cluster.crashNode(otherName);
+      cluster.commitValues(5);
+    } finally {
+      applyPermit.release();
+    }
+
+    assertThat(node.readValues()).failsWithin(TIMEOUT);
+    assertThat(node.replica.hasBacklog()).isTrue();
+    assertThat(leader.replica.isFollowerCurrent(returningName)).isFalse();
+
+    isAnotherShardApplying = false;
+    cluster.assertNoLoss(returningName);
+    awaitCondition().until(() -> leader.replica.isFollowerCurrent(returningName));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesEntriesBeyondTheLogLimitOnlyWhileTheOthersCommit(boolean isOtherFollowerAlive) {
+    TestNode node = cluster.getNode(returningName);
+    cluster.commitValues(1);
+    cluster.assertNoLoss(returningName);
+    var applyPermit = new Semaphore(0);
+    node.shardExecutor.execute(applyPermit::acquireUninterruptibly);
+    try {
+      cluster.commitValues(2 * BACKLOG_BYTES / (256 << 10), 256 << 10);
+      // The leader's window fills once the follower refuses entries.
+      awaitCondition()
+          .until(
+              () -> {
+                long receivedBytes = cluster.network.getReceivedRequestBytes(returningName);
+                cluster.commitValues(4, 256 << 10);
+                return cluster.network.getReceivedRequestBytes(returningName) - receivedBytes
+                    < 256 << 10;
+              });
+      if (isOtherFollowerAlive) {
+        isOtherFollowerStalled = true;
+      } else {
+        cluster.crashNode(otherName);
+      }
+
+      cluster.commitValues(5);
+    } finally {
+      applyPermit.release();
+    }
+
+    cluster.assertNoLoss(returningName);
+  }
+
+  @Test
+  void clearsBacklogOfIdleShardOnceItIsApplied() throws IOException {
+    startDeferredReplica(Outage.CRASH);
+    TestNode node = cluster.getNode(returningName);
+    Semaphore applyPermit = blockApplyOfBacklog(node);
+    try {
+      cluster.crashNode(otherName);
+      cluster.commitValues(1);
+    } finally {
+      applyPermit.release();
+    }
+    cluster.assertNoLoss(returningName);
+    awaitCondition().until(() -> !node.replica.hasBacklog());
+  }
+
+  @Test
+  void delaysOtherTasksOfItsExecutorByOneEntryOfItsBacklog() throws IOException {
+    startDeferredReplica(Outage.CRASH);
+    TestNode node = cluster.getNode(returningName);
+    Semaphore applyPermit = blockApplyOfBacklog(node);
+    List<Integer> entryCounts = new ArrayList<>();
+    var lastProbe = new CompletableFuture<Void>();
+    try {
+      cluster.crashNode(otherName);
+      cluster.commitValues(1);
+      probeExecutor(node, entryCounts, lastProbe);
+    } finally {
+      applyPermit.release();
+    }
+
+    assertThat(lastProbe).succeedsWithin(TIMEOUT.multipliedBy(10));
+    // The first probe also waits for the entries that arrived before the replica fell behind.
+    assertThat(entryCounts)
+        .hasSizeGreaterThan(100)
+        .containsExactlyElementsOf(
+            ContiguousSet.closed(entryCounts.getFirst(), entryCounts.getLast()));
+  }
+
+  /**
+   * Records each entry count that a task sees, and repeats that task until the backlog is applied.
+   */
+  private static void probeExecutor(
+      TestNode node, List<Integer> entryCounts, CompletableFuture<Void> lastProbe) {
+    node.shardExecutor.execute(
+        () -> {
+          if (entryCounts.isEmpty() || entryCounts.getLast() != node.entryCount.get()) {
+            entryCounts.add(node.entryCount.get());
+          }
+          if (node.replica.hasBacklog()) {
+            probeExecutor(node, entryCounts, lastProbe);
+          } else {
+            lastProbe.complete(null);
+          }
+        });
+  }
+
+  private void createBacklog(Outage outage) throws IOException {
+    switch (outage) {
+      case CRASH -> cluster.crashNode(returningName);
+      case POWER_LOSS -> cluster.cutPower(List.of(returningName));
+    }
+    // Two sizes, so that a copy underestimates the size of its ranges.
+    for (int entryBytes : List.of(16 << 10, 64 << 10)) {
+      cluster.commitValues(BACKLOG_BYTES / 2 / entryBytes, entryBytes);
+    }
+  }
+
+  /** Returns once the replica has waited for long enough to have caught up otherwise. */
+  private void startDeferredReplica(Outage outage) throws IOException {
+    createBacklog(outage);
+    isAnotherShardAdmitted = true;
+    returningNodeServiceIds.clear();
+    cluster.startNode(returningName);
+    awaitCondition().until(() -> returningNodeServiceIds.count(EnvelopeSender.SERVICE_ID) >= 120);
+  }
+
+  private boolean observeRequest(
+      String senderName, String receiverName, TrafficClass trafficClass, int serviceId) {
+    TestNode sender = cluster.getNode(senderName);
+    if (sender != null) {
+      var candidate = new BacklogScheduler.Candidate(1, sender.shardExecutor, true);
+      if (isAnotherShardAdmitted) {
+        var _ = sender.replicaHost.getCopyScheduler(returningName).requestAdmission(candidate);
+      }
+      if (isAnotherShardApplying && senderName.equals(returningName)) {
+        var _ = sender.replicaHost.applyScheduler.requestAdmission(candidate);
+      }
+    }
+    if (trafficClass == TrafficClass.REPLICATION) {
+      return !isOtherFollowerStalled || !receiverName.equals(otherName);
+    }
+    if (senderName.equals(returningName) || receiverName.equals(returningName)) {
+      returningNodeServiceIds.add(serviceId);
+    }
+    return true;
+  }
+
+  /** Waits until {@code node} has a backlog, then blocks its apply until the result is released. */
+  private Semaphore blockApplyOfBacklog(TestNode node) {
+    awaitCondition().until(node.replica::hasBacklog);
+    var applyPermit = new Semaphore(0);
+    node.shardExecutor.execute(applyPermit::acquireUninterruptibly);
+    return applyPermit;
+  }
+}

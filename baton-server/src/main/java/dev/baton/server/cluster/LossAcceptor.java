@@ -1,0 +1,33 @@
+package dev.baton.server.cluster;
+
+import com.google.protobuf.ByteString;
+import dev.baton.replica.ReplicaHost;
+import dev.baton.server.routing.ServiceIds;
+import dev.baton.transport.PeerTransport;
+import dev.baton.transport.TrafficClass;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** Passes an operator's acceptance of a data loss to the replicas that wait for it. */
+@FunctionalInterface
+public interface LossAcceptor {
+  CompletableFuture<?> acceptLoss(String nodeName);
+
+  /** Registers the receiving side on {@code transport}, and returns the sending side. */
+  static LossAcceptor connect(PeerTransport transport, ReplicaHost replicaHost) {
+    transport.registerHandler(
+        ServiceIds.ACCEPT_LOSS,
+        (_, _) -> {
+          replicaHost.acceptLoss();
+          return CompletableFuture.completedFuture(ByteString.EMPTY);
+        });
+    return nodeName ->
+        transport.sendRequest(
+            nodeName,
+            TrafficClass.CONTROL,
+            0,
+            ServiceIds.ACCEPT_LOSS,
+            ByteString.EMPTY,
+            Duration.ofSeconds(2));
+  }
+}

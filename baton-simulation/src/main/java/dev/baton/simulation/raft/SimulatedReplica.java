@@ -1,0 +1,243 @@
+package dev.baton.simulation.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.raft.Entry;
+import dev.baton.raft.Event;
+import dev.baton.raft.Replica;
+import dev.baton.raft.ReplicaStatus;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The caller's side of one replica: it applies entries, serves reads and copies the state. */
+public final class SimulatedReplica {
+  /** {@code minIndex} was committed when the read began. {@code status} is null on a follower. */
+  private record Read(
+      long readId,
+      long minIndex,
+      long startMillis,
+      @Nullable ReplicaStatus status,
+      LongConsumer callback) {}
+
+  public final Replica replica;
+  public final SimulatedServer server;
+
+  ReplicaApplication application = ReplicaApplication.NONE;
+  long appliedIndex;
+  public boolean hasState;
+
+  /** The term in which this replica leads, or 0. */
+  long leaderTerm;
+
+  /** The last term in which this process has asked for votes or sent an append. */
+  long claimedTerm;
+
+  private final SimulatedCluster cluster;
+
+  private final ShardImage image;
+  private final ShardChecker checker;
+  private final PromiseChecker promiseChecker;
+  private final int shard;
+  private final Deque<Read> reads = new ArrayDeque<>();
+  private long reportedIndex;
+  private long installedIndex;
+  private boolean isDownloading;
+
+  SimulatedReplica(
+      SimulatedCluster cluster, SimulatedServer server, Replica replica, ShardImage image) {
+    this.cluster = cluster;
+    this.server = server;
+    this.replica = replica;
+    this.image = image;
+    shard = replica.getShard();
+    checker = cluster.checkers.get(shard);
+    promiseChecker = cluster.promiseCheckers.get(shard);
+    appliedIndex = image.storeIndex;
+    hasState = image.hasState();
+    reportedIndex = image.snapshot.position().index();
+    installedIndex = reportedIndex;
+  }
+
+  void startApplication() {
+    application = cluster.applicationFactory.apply(this);
+    if (hasState) {
+      application.loadState(new SavedState(image.storeIndex, image.store));
+    }
+  }
+
+  /** Returns the index up to which the application has received the entries, or 0 on a witness. */
+  public long getDeliveredIndex() {
+    return hasState ? Math.min(appliedIndex, reportedIndex) : 0;
+  }
+
+  /** Runs {@code input} on the server's thread, unless this replica has stopped by then. */
+  public void runInput(Runnable input) {
+    server.runInput(
+        () -> {
+          if (equals(server.replicas[shard])) {
+            input.run();
+          }
+        });
+  }
+
+  boolean hasPendingReads() {
+    return !reads.isEmpty();
+  }
+
+  void requestRead() {
+    requestRead(_ -> {});
+  }
+
+  /** Passes the read index to {@code callback} once it is confirmed. */
+  public void requestRead(LongConsumer callback) {
+    reads.add(
+        new Read(
+            replica.requestRead(),
+            checker.getCommitIndex(),
+            cluster.scheduler.getNowMillis(),
+            leaderTerm == 0 ? null : replica.getStatus(),
+            callback));
+  }
+
+  void handleEvent(Event event) {
+    switch (event) {
+      case Event.EntriesCommitted committed -> applyEntries(committed);
+      case Event.SnapshotInstalled installed -> {
+        checker.checkSnapshot(installed.snapshot());
+        reportedIndex = installed.snapshot().position().index();
+        discardState();
+      }
+      case Event.LeaderChanged change ->
+          leaderTerm = server.name.equals(change.leaderName()) ? change.term() : 0;
+      case Event.Elected election -> {
+        checker.checkElection(server, election);
+        promiseChecker.checkElection(server);
+      }
+      case Event.ReadsConfirmed confirmation -> {
+        while (!reads.isEmpty() && reads.getFirst().readId() <= confirmation.lastReadId()) {
+          Read read = reads.removeFirst();
+          checkRead(read, confirmation.readIndex());
+          read.callback().accept(confirmation.readIndex());
+        }
+      }
+      case Event.EntriesRequested request -> loadEntries(request);
+      case Event.VotersChanged change -> cluster.moves.finishMove(shard, change.assignment());
+    }
+    application.handleEvent(event);
+  }
+
+  /** Deletes the store. The replica is a witness until it has copied a peer's. */
+  public void discardState() {
+    hasState = false;
+    image.storeIndex = ShardImage.NO_STORE;
+    installedIndex = reportedIndex;
+    replica.setHasState(false);
+    application.unloadState();
+  }
+
+  public void saveSnapshot() {
+    if (hasState) {
+      image.saveState(application.saveState(appliedIndex));
+      replica.saveSnapshot(Math.min(reportedIndex, image.storeIndex), image.storeIndex);
+    }
+  }
+
+  public void releaseEntries() {
+    long index = Math.min(image.snapshot.position().index(), cluster.getReleasableIndex(shard));
+    replica.releaseEntries(index);
+    server.disk.releaseEntries(shard, index);
+  }
+
+  /** Copies the state of a reachable peer, if this replica is a witness. */
+  void startDownload() {
+    if (hasState || isDownloading) {
+      return;
+    }
+    for (SimulatedServer peer : cluster.servers) {
+      SimulatedReplica source = peer.replicas[shard];
+      if (source != null
+          && source.hasState
+          && source.appliedIndex >= installedIndex
+          && cluster.network.isConnected(peer, server)) {
+        SavedState state = source.application.saveState(source.appliedIndex);
+        isDownloading = true;
+        scheduleInput(
+            cluster.random.nextInt(cluster.maxDownloadMillis), () -> finishDownload(state));
+        return;
+      }
+    }
+  }
+
+  private void checkRead(Read read, long readIndex) {
+    checker.checkRead(server, read.minIndex(), readIndex);
+    ReplicaStatus status = read.status();
+    if (status != null
+        && server.name.equals(status.leaderName())
+        && status.term() == replica.getStatus().term()
+        && status.configuration().equals(replica.getStatus().configuration())) {
+      promiseChecker.checkRead(server, status.term(), status.configuration(), read.startMillis());
+    }
+  }
+
+  private void finishDownload(SavedState state) {
+    isDownloading = false;
+    if (state.index() >= installedIndex) {
+      image.saveState(state);
+      appliedIndex = state.index();
+      hasState = true;
+      replica.setHasState(true);
+      application.loadState(state);
+      deliverEntries();
+    }
+  }
+
+  private void deliverEntries() {
+    while (hasState && appliedIndex < reportedIndex) {
+      application.applyEntry(requireNonNull(image.findEntry(++appliedIndex)));
+    }
+  }
+
+  private void applyEntries(Event.EntriesCommitted committed) {
+    List<Entry> cachedEntries = committed.cachedEntries();
+    long firstCachedIndex = committed.lastIndex() - cachedEntries.size() + 1;
+    if (committed.firstIndex() != reportedIndex + 1) {
+      throw new InvariantViolation("OrderedDelivery", committed + " follows " + reportedIndex);
+    }
+    for (long index = committed.firstIndex(); index <= committed.lastIndex(); index++) {
+      Entry entry = image.findEntry(index);
+      if (entry == null
+          || (index >= firstCachedIndex
+              && !entry.equals(cachedEntries.get((int) (index - firstCachedIndex))))) {
+        throw new InvariantViolation("DurableDelivery", server.name + " lacks index=" + index);
+      }
+      if (index == committed.lastIndex() && entry.term() == leaderTerm) {
+        promiseChecker.checkCommit(server, entry);
+      }
+      checker.recordCommit(entry, image.hardState.term());
+    }
+    checker.checkElectableLogs();
+    reportedIndex = committed.lastIndex();
+    deliverEntries();
+  }
+
+  private void loadEntries(Event.EntriesRequested request) {
+    List<Entry> entries =
+        server.disk.readEntries(
+            shard, request.firstIndex(), request.lastIndex(), request.maxBytes());
+    // After a long delay, the log may no longer hold these entries.
+    int maxDelayMillis =
+        cluster.random.nextDouble() < cluster.network.longDelayProbability
+            ? SimulatedNetwork.MAX_LONG_DELAY_MILLIS
+            : Math.min(server.disk.maxSyncMillis, 100);
+    cluster.scheduler.scheduleTask(
+        cluster.random.nextInt(maxDelayMillis + 1),
+        () -> server.disk.completeRead(() -> runInput(() -> replica.supplyEntries(entries))));
+  }
+
+  private void scheduleInput(long delayMillis, Runnable input) {
+    cluster.scheduler.scheduleTask(delayMillis, () -> runInput(input));
+  }
+}

@@ -1,0 +1,610 @@
+package dev.baton.storage.store;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Sets;
+import com.google.common.io.Closer;
+import com.google.common.primitives.Longs;
+import dev.baton.core.port.EventRun;
+import dev.baton.core.port.Keyspace;
+import dev.baton.core.port.Mutation;
+import dev.baton.core.port.StateStore;
+import dev.baton.core.state.StateKeys;
+import dev.baton.protocol.LogEntry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.DBOptions;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Snapshot;
+
+/** One shard's RocksDB database and history files. Writes become durable at the next flush. */
+public final class RocksStateStore implements StateStore, AutoCloseable {
+  private static final byte[] APPLIED_INDEX_KEY = "applied_index".getBytes(UTF_8);
+  private static final byte[] APPLIED_TERM_KEY = "applied_term".getBytes(UTF_8);
+  private static final byte[] PRIOR_LOSS_TERM_KEY = "prior_loss_term".getBytes(UTF_8);
+  private static final byte[] BACKFILL_CURSOR_KEY = "backfill_cursor".getBytes(UTF_8);
+  private static final byte[] RECENT_CURSOR_KEY = "recent_backfill_cursor".getBytes(UTF_8);
+  static final long INCOMPLETE_INDEX = -1;
+
+  // A larger sync would delay those of the log.
+  private static final long MAX_UNSYNCED_HISTORY_BYTES = 2 << 20;
+
+  /** About half an hour at the peak. Reads of live tasks then rarely decompress a block. */
+  private static final long UNCOMPRESSED_HISTORY_BYTES = 4L << 30;
+
+  @FunctionalInterface
+  private interface Operation {
+    void run() throws RocksDBException, IOException;
+  }
+
+  private final Path directory;
+  private final Consumer<StoreException> failureHandler;
+  private final Closer resources = Closer.create();
+  private final Database database;
+  private final HistoryStore history;
+  private final IndexPayloads indexPayloads;
+  private final LabelEraser labelEraser;
+  private final StoreMigration migration;
+  private final Prefetcher prefetcher;
+  private final Scrubber scrubber;
+  private final Lock collectionLock = new ReentrantLock();
+
+  // Use of a closed native handle crashes the process, so closing excludes every operation.
+  private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
+  private final Set<Snapshot> openSnapshots = ConcurrentHashMap.newKeySet();
+  private final Set<Snapshot> indexSnapshots = ConcurrentHashMap.newKeySet();
+  private volatile boolean closed;
+
+  /**
+   * Opens or creates the store.
+   *
+   * @param failureHandler receives each failure before it is thrown, on the calling thread
+   */
+  public RocksStateStore(
+      Path directory, StoreResources sharedResources, Consumer<StoreException> failureHandler) {
+    this(directory, sharedResources, failureHandler, new Disk());
+  }
+
+  RocksStateStore(
+      Path directory,
+      StoreResources sharedResources,
+      Consumer<StoreException> failureHandler,
+      Disk disk) {
+    this.directory = directory;
+    this.failureHandler = failureHandler;
+    prefetcher = new Prefetcher(this, sharedResources.prefetchExecutor);
+    var barrier =
+        new FlushBarrier(cause -> failureHandler.accept(new StoreException(directory, cause)));
+    resources.register(barrier::close);
+    var listeners = new ArrayList<>(disk.listDatabaseListeners());
+    listeners.add(barrier);
+    DBOptions options = new DBOptions(sharedResources.databaseOptions).setListeners(listeners);
+    resources.register(options::close);
+    try {
+      database = new Database(directory, options, sharedResources);
+      resources.register(database::close);
+      history = new HistoryStore(database, directory, disk);
+      barrier.setAppender(history.getAppender());
+      // The database closes first, because a flush in progress uses the files.
+      resources.register(history);
+      resources.register(database::close);
+      indexPayloads = new IndexPayloads(database);
+      labelEraser = new LabelEraser(database);
+      scrubber = new Scrubber(database, history);
+      prefetcher.setIndexBytes(database.readSizeBytes(Family.INDEX));
+      migration =
+          new StoreMigration(
+              database,
+              history,
+              indexPayloads,
+              /* hasState= */ database.getValue(null, Family.DEFAULT, APPLIED_INDEX_KEY) != null);
+    } catch (RocksDBException | IOException e) {
+      closeResources();
+      throw reportFailure(e);
+    }
+  }
+
+  /**
+   * Returns the index of the last entry that was written, or 0. It is negative during an import.
+   */
+  public long getAppliedIndex() {
+    return readAppliedIndex(null);
+  }
+
+  /** Returns the term of the entry at the applied index, or 0 if its write did not have one. */
+  public long getAppliedTerm() {
+    return readNumber(null, APPLIED_TERM_KEY);
+  }
+
+  /** Returns the term of an accepted loss that preceded the creation of this store, or 0. */
+  public long getPriorLossTerm() {
+    return readNumber(null, PRIOR_LOSS_TERM_KEY);
+  }
+
+  public void setPriorLossTerm(long term) {
+    writeMetadata(batch -> batch.put(PRIOR_LOSS_TERM_KEY, Longs.toByteArray(term)));
+  }
+
+  long readAppliedIndex(@Nullable Snapshot snapshot) {
+    return readNumber(snapshot, APPLIED_INDEX_KEY);
+  }
+
+  private long readNumber(@Nullable Snapshot snapshot, byte[] key) {
+    byte[] value = getMetadata(snapshot, key);
+    return value == null ? 0 : Longs.fromByteArray(value);
+  }
+
+  /** Returns the position after which finished histories may be missing, or null if none is. */
+  public byte @Nullable [] getBackfillCursor() {
+    return getMetadata(null, BACKFILL_CURSOR_KEY);
+  }
+
+  /** Returns the position after which histories are copied first, or null once they have been. */
+  public byte @Nullable [] getRecentBackfillCursor() {
+    return getMetadata(null, RECENT_CURSOR_KEY);
+  }
+
+  @Override
+  public byte @Nullable [] get(Keyspace keyspace, byte[] key) {
+    return getValue(null, keyspace, key);
+  }
+
+  @Override
+  public void scan(
+      Keyspace keyspace, byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
+    scanValues(null, keyspace, fromKey, toKey, visitor);
+  }
+
+  @Override
+  public void scanOutlines(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
+    runOperation(
+        () -> migration.scanEvents(null, fromKey, toKey, EventPart.OUTLINE, visitor::test));
+  }
+
+  @Override
+  public void scanEventKeys(byte[] fromKey, byte[] toKey, Predicate<byte[]> visitor) {
+    scanEventKeys(null, fromKey, toKey, visitor);
+  }
+
+  void scanEventKeys(
+      @Nullable Snapshot snapshot, byte[] fromKey, byte[] toKey, Predicate<byte[]> visitor) {
+    runOperation(
+        () ->
+            migration.scanEvents(
+                snapshot, fromKey, toKey, EventPart.NONE, (key, _) -> visitor.test(key)));
+  }
+
+  void scanValues(
+      @Nullable Snapshot snapshot,
+      Keyspace keyspace,
+      byte[] fromKey,
+      byte[] toKey,
+      BiPredicate<byte[], byte[]> visitor) {
+    runOperation(
+        () -> {
+          switch (keyspace) {
+            case LIVE -> database.scanValues(snapshot, Family.LIVE, fromKey, toKey, visitor::test);
+            case INDEX ->
+                database.scanValues(
+                    snapshot,
+                    Family.INDEX,
+                    fromKey,
+                    toKey,
+                    (key, value) ->
+                        visitor.test(key, indexPayloads.resolveValue(snapshot, key, value)));
+            case HISTORY ->
+                migration.scanEvents(snapshot, fromKey, toKey, EventPart.ALL, visitor::test);
+          }
+        });
+  }
+
+  @Override
+  public void write(long appliedIndex, List<Mutation> mutations) {
+    write(appliedIndex, /* appliedTerm= */ 0, mutations);
+  }
+
+  /** Also saves the term of the entry at {@code appliedIndex}, for a comparison with the log. */
+  public void write(long appliedIndex, long appliedTerm, List<Mutation> mutations) {
+    writeBatch(
+        mutations,
+        /* isImport= */ false,
+        batch -> {
+          batch.put(APPLIED_INDEX_KEY, Longs.toByteArray(appliedIndex));
+          batch.put(APPLIED_TERM_KEY, Longs.toByteArray(appliedTerm));
+        });
+  }
+
+  @Override
+  public void appendEvents(List<EventRun> runs) {
+    runOperation(() -> database.writeBatch(_ -> history.appendRuns(runs)));
+  }
+
+  @Override
+  public void prefetchExpiries(byte[] expiredKey) {
+    prefetcher.prefetchExpiries(expiredKey);
+  }
+
+  /** Reads in the background what apply will read for the starts in a log entry. */
+  public void prefetchEntry(Supplier<LogEntry> entry) {
+    prefetcher.prefetchEntry(entry);
+  }
+
+  /**
+   * Deletes everything but the history, of which this may be one of the last copies. The store is
+   * incomplete until the next {@link #write}.
+   */
+  public void startImport(byte[] backfillCursor, byte[] recentBackfillCursor) {
+    writeMetadata(
+        batch -> {
+          for (KeyRange range : KeyRange.listStateRanges()) {
+            byte[] fromKey = range.fromKey().toByteArray();
+            byte[] toKey = range.toKey().toByteArray();
+            batch.deleteRange(getHandle(range.keyspace()), fromKey, toKey);
+            if (range.keyspace() == Keyspace.INDEX) {
+              indexPayloads.deleteRange(batch, fromKey, toKey);
+            }
+          }
+          history.evictLists();
+          labelEraser.recordDeletion(batch);
+          batch.put(APPLIED_INDEX_KEY, Longs.toByteArray(INCOMPLETE_INDEX));
+          batch.put(BACKFILL_CURSOR_KEY, backfillCursor);
+          batch.put(RECENT_CURSOR_KEY, recentBackfillCursor);
+        });
+  }
+
+  void deleteIndexRange(byte[] fromKey, byte[] toKey) {
+    writeMetadata(
+        batch -> {
+          batch.deleteRange(getHandle(Keyspace.INDEX), fromKey, toKey);
+          labelEraser.recordDeletion(batch);
+        });
+  }
+
+  /** Returns the size of the index's files. */
+  public long readIndexBytes() {
+    var sizeBytes = new AtomicLong();
+    runOperation(() -> sizeBytes.setPlain(database.readSizeBytes(Family.INDEX)));
+    return sizeBytes.getPlain();
+  }
+
+  /** Atomically applies mutations that belong to no log entry. Any thread may call this. */
+  public void importValues(List<Mutation> mutations) {
+    writeBatch(mutations, /* isImport= */ true, _ -> {});
+  }
+
+  /**
+   * Imports the first events of a task if {@code isRetained} is true. No write comes between that
+   * test and the import, so a history cannot outlast a deletion that overtook its copy.
+   */
+  public void importHistory(long instance, List<byte[]> events, BooleanSupplier isRetained) {
+    List<Mutation> mutations =
+        IntStream.range(0, events.size())
+            .mapToObj(sequence -> HistoryStore.buildPut(instance, sequence, events.get(sequence)))
+            .toList();
+    writeMetadata(
+        batch -> {
+          if (isRetained.getAsBoolean()) {
+            history.writeMutations(batch, mutations, /* freesReplacedEvents= */ true);
+            migration.deleteOldEvents(batch, mutations);
+          }
+        });
+  }
+
+  /** Returns the chunks that reads have found damaged since the store was opened. */
+  public List<DamagedChunk> listDamagedChunks() {
+    var chunks = new ArrayList<DamagedChunk>();
+    runOperation(() -> chunks.addAll(history.listDamagedChunks()));
+    return chunks;
+  }
+
+  /** {@code events} are the task's first {@link DamagedChunk#getEndSequence} events. */
+  public void repairChunk(DamagedChunk chunk, List<byte[]> events) {
+    writeMetadata(batch -> history.repairChunk(batch, chunk, events));
+  }
+
+  /** See {@link Scrubber#scrubBatch}. One thread at a time calls this. */
+  public boolean scrubBatch(long batchBytes) {
+    var hasMore = new AtomicBoolean();
+    runOperation(() -> hasMore.setPlain(scrubber.scrubBatch(batchBytes)));
+    return hasMore.getPlain();
+  }
+
+  /** Compresses one old history file, and returns false if none was due. */
+  public boolean compressNextFile() {
+    return compressNextFile(UNCOMPRESSED_HISTORY_BYTES);
+  }
+
+  /** Leaves the newest {@code uncompressedBytes} of the history files as they are. */
+  public boolean compressNextFile(long uncompressedBytes) {
+    var hasCompressed = new AtomicBoolean();
+    runOperation(
+        () -> {
+          collectionLock.lock();
+          try {
+            hasCompressed.setPlain(history.getCollector().compressNextFile(uncompressedBytes));
+          } finally {
+            collectionLock.unlock();
+          }
+        });
+    return hasCompressed.getPlain();
+  }
+
+  public void setBackfillCursor(byte[] cursor) {
+    writeMetadata(batch -> batch.put(BACKFILL_CURSOR_KEY, cursor));
+  }
+
+  public void finishRecentBackfill() {
+    flush();
+    writeMetadata(batch -> batch.delete(RECENT_CURSOR_KEY));
+  }
+
+  /** Records that no history is missing, after the copied histories have become durable. */
+  public void finishBackfill() {
+    flush();
+    writeMetadata(batch -> batch.delete(BACKFILL_CURSOR_KEY));
+  }
+
+  /** Blocks until every earlier write is durable, and frees the space of deleted events. */
+  public void flush() {
+    checkState(!Thread.currentThread().isVirtual(), "A flush would block the carrier thread");
+    runOperation(
+        () -> {
+          // A snapshot must not wait for an erasure.
+          if (!collectionLock.tryLock()) {
+            database.flush();
+            return;
+          }
+          try {
+            collectGarbage(/* includesErasure= */ false);
+          } finally {
+            collectionLock.unlock();
+          }
+        });
+  }
+
+  /**
+   * Removes from every file the payloads that had been deleted at the previous call, unless a view
+   * is open. The first call covers those that were deleted before the store was opened.
+   */
+  public void eraseDeletedPayloads() {
+    runOperation(
+        () -> {
+          collectionLock.lock();
+          try {
+            // In a batch, so that each write precedes the flush or sets the flag again.
+            var hasIndexGarbage = new AtomicBoolean();
+            database.writeBatch(_ -> hasIndexGarbage.set(indexPayloads.takeGarbageFlag()));
+            if (!collectGarbage(/* includesErasure= */ true)) {
+              indexPayloads.restoreGarbageFlag();
+            } else if (hasIndexGarbage.get()) {
+              if (!indexSnapshots.isEmpty()) {
+                indexPayloads.restoreGarbageFlag();
+              }
+              database.compactRange(Family.INDEX_PAYLOADS, null, null);
+            }
+          } finally {
+            collectionLock.unlock();
+          }
+        });
+  }
+
+  /**
+   * Syncs recent events, and continues a migration. One thread calls this several times a second.
+   */
+  public void runMaintenance() {
+    runOperation(
+        () -> {
+          if (migration.isPending() && !migration.moveBatch() && listOpenSnapshots().isEmpty()) {
+            database.flush();
+            migration.finishMigration();
+          }
+          if (history.getAppender().getUnsyncedBytes() >= MAX_UNSYNCED_HISTORY_BYTES) {
+            history.getAppender().syncFiles();
+          }
+        });
+  }
+
+  /** See {@link LabelEraser#eraseLabels}. */
+  public void eraseDeletedLabels() {
+    runOperation(
+        () ->
+            labelEraser.eraseLabels(
+                () -> !listOpenSnapshots().isEmpty() || !indexSnapshots.isEmpty()));
+  }
+
+  /** Flushes, and returns false if a view may still read the garbage, which then stays. */
+  private boolean collectGarbage(boolean includesErasure) throws RocksDBException, IOException {
+    GarbageCollector collector = history.getCollector();
+    var jobs = new ArrayList<GarbageCollector.Job>();
+    var endFileNumber = new AtomicInteger();
+    database.writeBatch(
+        batch -> {
+          endFileNumber.setPlain(history.sealFile(batch));
+          jobs.addAll(collector.listJobs(includesErasure));
+        });
+    Set<Snapshot> earlierSnapshots = listOpenSnapshots();
+    // Invariant: a chunk leaves its file only after its deletion has become durable.
+    database.flush();
+    collector.addSealedFiles(endFileNumber.getPlain());
+    prefetcher.setIndexBytes(database.readSizeBytes(Family.INDEX));
+    if (!Collections.disjoint(earlierSnapshots, openSnapshots)) {
+      return false;
+    }
+    collector.runJobs(jobs);
+    return true;
+  }
+
+  /** Returns a view of the current contents that later writes do not change. */
+  public StoreView openView() {
+    return openView(openSnapshots);
+  }
+
+  private StoreView openView(Set<Snapshot> snapshots) {
+    var snapshot = new AtomicReference<Snapshot>();
+    runOperation(
+        () -> {
+          synchronized (openSnapshots) {
+            snapshot.setPlain(database.createSnapshot());
+            snapshots.add(snapshot.getPlain());
+          }
+        });
+    return new StoreView(this, requireNonNull(snapshot.getPlain()));
+  }
+
+  /** Returns a view that must not read histories, and so does not delay their erasure. */
+  public StoreView openIndexView() {
+    return openView(indexSnapshots);
+  }
+
+  boolean hasSnapshot(Snapshot snapshot) {
+    return !closed && (openSnapshots.contains(snapshot) || indexSnapshots.contains(snapshot));
+  }
+
+  /** Includes each snapshot that precedes the latest write, also one that is being opened. */
+  private Set<Snapshot> listOpenSnapshots() {
+    synchronized (openSnapshots) {
+      return Set.copyOf(openSnapshots);
+    }
+  }
+
+  void releaseSnapshot(Snapshot snapshot) {
+    closeLock.readLock().lock();
+    try {
+      if (!closed && (openSnapshots.remove(snapshot) || indexSnapshots.remove(snapshot))) {
+        database.releaseSnapshot(snapshot);
+      }
+    } finally {
+      closeLock.readLock().unlock();
+    }
+  }
+
+  /** Discards the writes since the last flush, which the log still holds. */
+  @Override
+  public void close() {
+    closeLock.writeLock().lock();
+    try {
+      if (!closed) {
+        closed = true;
+        Sets.union(openSnapshots, indexSnapshots).forEach(database::releaseSnapshot);
+        closeResources();
+      }
+    } finally {
+      closeLock.writeLock().unlock();
+    }
+  }
+
+  private void closeResources() {
+    try {
+      resources.close();
+    } catch (IOException e) {
+      throw reportFailure(e);
+    }
+  }
+
+  private void writeMetadata(Database.BatchEditor editor) {
+    writeBatch(List.of(), /* isImport= */ false, editor);
+  }
+
+  private void writeBatch(List<Mutation> mutations, boolean isImport, Database.BatchEditor editor) {
+    runOperation(
+        () ->
+            database.writeBatch(
+                batch -> {
+                  var events = new ArrayList<Mutation>();
+                  for (Mutation mutation : mutations) {
+                    byte[] value = mutation.value();
+                    if (mutation.keyspace() == Keyspace.HISTORY) {
+                      events.add(mutation);
+                    } else if (mutation.keyspace() == Keyspace.INDEX
+                        && StateKeys.isPayloadKey(mutation.key())) {
+                      indexPayloads.writeValue(batch, mutation.key(), value);
+                    } else if (value == null) {
+                      batch.delete(getHandle(mutation.keyspace()), mutation.key());
+                    } else {
+                      batch.put(getHandle(mutation.keyspace()), mutation.key(), value);
+                    }
+                  }
+                  history.writeMutations(batch, events, /* freesReplacedEvents= */ isImport);
+                  migration.deleteOldEvents(batch, events);
+                  labelEraser.observeWrite(batch, mutations);
+                  editor.editBatch(batch);
+                }));
+  }
+
+  byte @Nullable [] getValue(@Nullable Snapshot snapshot, Keyspace keyspace, byte[] key) {
+    var value = new AtomicReference<byte[]>();
+    if (keyspace == Keyspace.INDEX) {
+      runOperation(
+          () -> {
+            byte[] indexValue = database.getValue(snapshot, Family.INDEX, key);
+            value.setPlain(
+                indexValue == null ? null : indexPayloads.resolveValue(snapshot, key, indexValue));
+          });
+    } else {
+      scanValues(
+          snapshot,
+          keyspace,
+          key,
+          StateKeys.computeSuccessor(key),
+          (_, match) -> {
+            value.setPlain(match);
+            return false;
+          });
+    }
+    return value.getPlain();
+  }
+
+  private byte @Nullable [] getMetadata(@Nullable Snapshot snapshot, byte[] key) {
+    var value = new AtomicReference<byte[]>();
+    runOperation(() -> value.setPlain(database.getValue(snapshot, Family.DEFAULT, key)));
+    return value.getPlain();
+  }
+
+  private ColumnFamilyHandle getHandle(Keyspace keyspace) {
+    return database.getHandle(keyspace == Keyspace.LIVE ? Family.LIVE : Family.INDEX);
+  }
+
+  private void runOperation(Operation operation) {
+    closeLock.readLock().lock();
+    try {
+      checkState(!closed, "The state store in %s is closed", directory);
+      operation.run();
+    } catch (RocksDBException | IOException e) {
+      throw reportFailure(e);
+    } finally {
+      closeLock.readLock().unlock();
+    }
+  }
+
+  private StoreException reportFailure(Exception cause) {
+    var failure =
+        cause instanceof RocksDBException databaseFailure
+            ? new StoreException(directory, databaseFailure)
+            : new StoreException(directory, (IOException) cause);
+    failureHandler.accept(failure);
+    return failure;
+  }
+}

@@ -1,0 +1,36 @@
+package dev.baton.storage.store;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+
+/** An operation on the database or the history files failed. */
+public final class StoreException extends RuntimeException {
+  private static final long serialVersionUID = 1L;
+
+  private final boolean corruption;
+
+  StoreException(Path directory, RocksDBException cause) {
+    super("The state store in %s failed: %s".formatted(directory, cause.getMessage()), cause);
+    Status status = cause.getStatus();
+    corruption =
+        status != null
+            && switch (status.getCode()) {
+              case Corruption -> true;
+              case IOError -> String.valueOf(cause.getMessage()).contains("No such file");
+              // InvalidArgument and NotSupported can occur on every replica, with intact files.
+              default -> false;
+            };
+  }
+
+  StoreException(Path directory, IOException cause) {
+    super("The state store in %s failed: %s".formatted(directory, cause), cause);
+    corruption = false;
+  }
+
+  /** Returns whether the database is damaged, as opposed to a condition such as a full disk. */
+  public boolean isCorruption() {
+    return corruption;
+  }
+}
