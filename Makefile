@@ -1,9 +1,8 @@
 .PHONY: test test-faults test-faults-short test-examples compile-benchmarks install-sdk format dist clean
 
-# Starts from a clean tree, because the linter only sees the files that are compiled. Two modules
-# build at once, because many tests wait.
+# Starts from a clean tree, because the linter only sees the files that are compiled.
 test: clean
-	bin/maven --threads 2 --activate-profiles lint spotless:check verify
+	bin/maven --activate-profiles lint spotless:check verify
 	$(MAKE) test-examples compile-benchmarks
 	bin/baton create-aot-cache
 	$(MAKE) test-faults-short
@@ -16,7 +15,7 @@ JOBS ?= 1
 
 test-faults:
 	bin/baton fault-test --jobs $(JOBS) \
-		$(filter-out scenarios/aged-% scenarios/zimlo% scenarios/main-job% scenarios/peak-% scenarios/scale-%,$(wildcard scenarios/*.yaml))
+		$(filter-out scenarios/zimlo% scenarios/peak-% scenarios/scale-%,$(wildcard scenarios/*.yaml))
 
 # The examples are separate projects, which resolve the SDK from the local Maven repository.
 test-examples: install-sdk
@@ -27,12 +26,12 @@ test-examples: install-sdk
 # The benchmarks are outside the Maven build, so an API change would break them unnoticed.
 compile-benchmarks:
 	bin/baton --version
-	find benchmarks/datapath/src benchmarks/features/src benchmarks/restate/adapter/src -name '*.java' \
+	find benchmarks/features/src benchmarks/restate/adapter/src -name '*.java' \
 		-exec "$$(bin/find-jdk)/bin/javac" -proc:none -cp 'baton-cli/target/lib/*' \
 		-sourcepath baton-testkit/src/main/java -d target/benchmarks {} +
 
 install-sdk:
-	bin/maven --quiet --activate-profiles documentation --projects baton-testkit --also-make -Dmaven.test.skip install
+	bin/maven --quiet --projects baton-testkit --also-make -Dmaven.test.skip install
 
 format:
 	bin/maven --quiet spotless:apply
@@ -42,9 +41,9 @@ dist:
 	set -e; version=$$(bin/baton --version); name=baton-$${version#baton }; \
 	rm -rf target/$$name; \
 	mkdir -p target/$$name/bin target/$$name/lib; \
-	cp bin/baton bin/find-jdk bin/*jvm.options target/$$name/bin; \
+	cp bin/baton bin/find-jdk bin/jvm.options bin/worker.jvm.options target/$$name/bin; \
 	cp baton-cli/target/lib/*.jar target/$$name/lib; \
-	cp -R LICENSE README.md CHANGELOG.md deploy docs journal scenarios target/$$name; \
+	cp -R LICENSE README.md deploy docs journal scenarios target/$$name; \
 	tar -czf target/$$name.tar.gz -C target $$name
 
 clean:
@@ -53,28 +52,13 @@ clean:
 # Negative seeds also move replicas between machines.
 FIRST_SEED ?= 0
 SEED_COUNT ?= 10000
-TRACE ?= false
-SIMULATION_JAVA = java="$$(bin/find-jdk)/bin/java" && cd baton-simulation && "$$java" -XX:+UseParallelGC \
-	--sun-misc-unsafe-memory-access=allow -Dtrace=$(TRACE) -cp 'target/classes:target/test-classes:../baton-cli/target/lib/*'
 
-.PHONY: compile-simulation simulate simulate-raft mutate-raft benchmark-raft
-compile-simulation:
-	bin/baton --version
-	bin/maven --quiet --projects baton-simulation --also-make test-compile
-
-simulate: compile-simulation
-	$(SIMULATION_JAVA) dev.baton.simulation.Simulation $(FIRST_SEED) $(SEED_COUNT)
-
-# Without tasks, a seed takes about 12 ms on one core.
-simulate-raft: compile-simulation
-	$(SIMULATION_JAVA) dev.baton.simulation.raft.RaftSimulation $(FIRST_SEED) $(SEED_COUNT)
-
-mutate-raft: SEED_COUNT = 50000
-mutate-raft: compile-simulation
-	$(SIMULATION_JAVA) dev.baton.simulation.raft.MutationTable $(SEED_COUNT)
-
-benchmark-raft: compile-simulation
-	$(SIMULATION_JAVA) dev.baton.simulation.raft.TakeoverBenchmark
+.PHONY: simulate
+simulate:
+	bin/maven --quiet --projects baton-cli,baton-simulation --also-make -Dmaven.test.skip package
+	"$$(bin/find-jdk)/bin/java" -XX:+UseParallelGC --sun-misc-unsafe-memory-access=allow \
+		-cp 'baton-simulation/target/classes:baton-cli/target/lib/*' \
+		dev.baton.simulation.Simulation $(FIRST_SEED) $(SEED_COUNT)
 
 # Saves a data directory of the current format versions, which the tests of later releases open.
 .PHONY: data-fixture

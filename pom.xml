@@ -20,10 +20,7 @@
     <module>baton-test-support</module>
     <module>baton-protocol</module>
     <module>baton-core</module>
-    <module>baton-raft</module>
-    <module>baton-transport</module>
-    <module>baton-storage</module>
-    <module>baton-replica</module>
+    <module>baton-journal</module>
     <module>baton-gateway</module>
     <module>baton-server</module>
     <module>baton-sdk</module>
@@ -76,27 +73,12 @@
       </dependency>
       <dependency>
         <groupId>dev.baton</groupId>
-        <artifactId>baton-raft</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>dev.baton</groupId>
         <artifactId>baton-core</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>dev.baton</groupId>
-        <artifactId>baton-transport</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>dev.baton</groupId>
-        <artifactId>baton-storage</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>dev.baton</groupId>
-        <artifactId>baton-replica</artifactId>
+        <artifactId>baton-journal</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -135,19 +117,14 @@
         <version>33.8.0-jre</version>
       </dependency>
       <dependency>
+        <groupId>com.alipay.sofa</groupId>
+        <artifactId>jraft-core</artifactId>
+        <version>1.4.1</version>
+      </dependency>
+      <dependency>
         <groupId>org.rocksdb</groupId>
         <artifactId>rocksdbjni</artifactId>
         <version>11.8.1</version>
-      </dependency>
-      <dependency>
-        <groupId>com.github.luben</groupId>
-        <artifactId>zstd-jni</artifactId>
-        <version>1.5.7-9</version>
-      </dependency>
-      <dependency>
-        <groupId>it.unimi.dsi</groupId>
-        <artifactId>fastutil-core</artifactId>
-        <version>8.5.18</version>
       </dependency>
       <dependency>
         <groupId>io.vertx</groupId>
@@ -264,7 +241,6 @@
             <includes>
               <include>src/*/java/**/*.java</include>
               <include>examples/*/src/**/*.java</include>
-              <include>benchmarks/datapath/src/**/*.java</include>
               <include>benchmarks/features/src/**/*.java</include>
             </includes>
             <googleJavaFormat>
@@ -277,45 +253,6 @@
   </build>
 
   <profiles>
-    <!-- Source JARs, and Javadoc JARs of the modules that set maven.javadoc.skip to false. -->
-    <profile>
-      <id>documentation</id>
-      <properties>
-        <maven.javadoc.skip>true</maven.javadoc.skip>
-      </properties>
-      <build>
-        <plugins>
-          <plugin>
-            <artifactId>maven-source-plugin</artifactId>
-            <version>3.3.1</version>
-            <executions>
-              <execution>
-                <goals>
-                  <goal>jar-no-fork</goal>
-                </goals>
-              </execution>
-            </executions>
-          </plugin>
-          <plugin>
-            <artifactId>maven-javadoc-plugin</artifactId>
-            <version>3.11.2</version>
-            <configuration>
-              <doclint>all,-missing</doclint>
-              <detectOfflineLinks>false</detectOfflineLinks>
-              <excludePackageNames>dev.baton.sdk.*</excludePackageNames>
-            </configuration>
-            <executions>
-              <execution>
-                <goals>
-                  <goal>jar</goal>
-                </goals>
-              </execution>
-            </executions>
-          </plugin>
-        </plugins>
-      </build>
-    </profile>
-
     <!-- Static analysis: Error Prone on all code, NullAway on the main sources. -->
     <profile>
       <id>lint</id>

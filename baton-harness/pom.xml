@@ -41,6 +41,7 @@
     <dependency>
       <groupId>it.unimi.dsi</groupId>
       <artifactId>fastutil-core</artifactId>
+      <version>8.5.18</version>
     </dependency>
   </dependencies>
 </project>

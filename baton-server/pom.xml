@@ -16,7 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.baton</groupId>
-      <artifactId>baton-replica</artifactId>
+      <artifactId>baton-journal</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.baton</groupId>

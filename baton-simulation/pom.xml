@@ -11,24 +11,12 @@
   </parent>
 
   <artifactId>baton-simulation</artifactId>
-  <description>Seeded simulation of the core and of Raft.</description>
+  <description>Seeded simulation of the protocol code.</description>
 
   <dependencies>
     <dependency>
       <groupId>dev.baton</groupId>
       <artifactId>baton-core</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.baton</groupId>
-      <artifactId>baton-raft</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.baton</groupId>
-      <artifactId>baton-replica</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.baton</groupId>
-      <artifactId>baton-server</artifactId>
     </dependency>
   </dependencies>
 </project>

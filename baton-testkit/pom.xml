@@ -15,7 +15,6 @@
 
   <properties>
     <maven.compiler.release>21</maven.compiler.release>
-    <maven.javadoc.skip>false</maven.javadoc.skip>
   </properties>
 
   <dependencies>

@@ -32,33 +32,3 @@ that of an empty virtual thread, and the age of the oldest load that has not bee
 
 A leader refuses a type's starts while all its candidate workers report over 3 s, which exceeds an ordinary takeover. Without a worker, starts are still accepted.
 Unit tests cover the rule, and it was not measured under load. A takeover whose loads queue for longer also refuses starts.
-
-## One mechanism
-
-Six rules had their own thresholds and formulas. Four of them measure a queue, and they now pass a `Load` to one rule, `StartAdmission`: the limit is
-4 x the usual rate x (1 - value / limit). The others protect memory or disk and remain fixed bounds, because a rate limit bounds neither.
-
-| Earlier rule | Now |
-|---|---|
-| Commit delay | Unchanged: it is the rule. |
-| Workers over 3 s: refuse all | A load with the same limit, so a surge is refused from 600 ms. |
-| Twice the accepted rate after any refusal by a leader | The refused share as a load. The fixed point is the same: forwarded = 4 x accepted x accepted / forwarded. It now acts before the body is read. |
-| A body backlog of 0.5 s: refuse all | A load with the same limit. |
-| Thread lag over 250 ms: refuse all | A bound of 500 ms, at which the commit delay admits nothing either. The smoothed commit delay is too slow to replace it. |
-
-The rule runs in two places, because the leader alone was [not enough](#attempts).
-
-**A missing bound.** A shard thread's queue was said to be bounded by the routers' pending bytes. A router releases those at a timeout, or when another replica answers,
-while the request is still queued. A slow server therefore queued signals and reads without limit. They are now refused above 2 s of lag. A count of bytes was not used, because one
-lost callback would leak from it for good.
-
-`OverloadSimulationTest` puts the rule in front of one queue, with tasks of 15 calls over 200 s. It models neither the cost of a refusal nor clients' repeats.
-
-| Offered load | Signal | Completed, of capacity | Longest delay |
-|---|---|---|---|
-| 0.8 x capacity | Commit delay | No refusal | 69 ms |
-| 2 x, first 10 minutes | Commit delay; worker delay | 91%; 91% | 649 ms; 2.8 s |
-| 2 x, next 20 minutes | | 100%; 99% | 603 ms; 2.5 s |
-| 0.6 x, from 5 minutes later | | No refusal | 25 ms; 29 ms |
-
-`overload` has no verdict for this version. Two runs on two cores with a load average of 14 to 31 did not finish in 235 s, and the first had overdue calls before its fault. In both, starts were refused and calls continued.

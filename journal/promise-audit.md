@@ -4,10 +4,7 @@
 documented API, using a client, providers and a checker that share no code with the repository and are not kept in it. It covers the
 commits `eab64b8` to `c71ec5f`. A [second](#second-audit), a [third](#third-audit), a [fourth](#fourth-audit) and a [fifth audit](#fifth-audit) cover later changes.
 
-**The latest at peak load is the [sixth audit](#sixth-audit). Its 15 runs at `ccf6fc0` found no violation.** It lists [what is covered](#current-coverage), and what is not.
-The [seventh](#seventh-audit) checks the fixes that followed the release `866e7f8`.
-The [eighth](#eighth-audit) checks the new consensus core and the storage changes at 300 calls/s.
-The [ninth](#ninth-audit) runs all small scenarios on a contended machine, where 31 of 41 failed, with no duplicate or loss.
+**The latest is the [sixth audit](#sixth-audit). Its 15 runs at `ccf6fc0` found no violation.** It lists [what is covered](#current-coverage), and what is not.
 
 ## Findings
 
@@ -579,174 +576,3 @@ No scenario or rule of the project's checker changed. These verdicts come from r
 | `12d972b` | `WitnessTest.replaysEntriesThatPeersReleasedDuringDownload` counts checkpoint requests only after the download has begun. | As strict. It still allows one download, which must begin before the entries are released. The old test wrongly required a peer to accept the first request. |
 | `70d7751` | `HandoverPlannerTest` needs a responding provider for a handover, and expects none for 10 s instead of 1 s without one. | It follows the new rule, and is stricter. |
 | `e888524` | Four races are removed from tests of the journal and the gateway. | As strict. `MembershipTest` now waits for the expected refusal. |
-
-## Seventh audit
-
-It covers `866e7f8` to `d705f2e`, the fixes of every known duplicate, wrong outcome, loss and leak, and was done by a model that wrote none of them.
-Each reported case has a mechanism and a test. The audit found two wrong outcomes, which are fixed, and two limits, which are now documented.
-
-### Findings
-
-| Finding | Result |
-|---|---|
-| An effect that was dropped when it was scheduled had no outcome record, so a resolution was compared with `succeeded`. `not_applied` got 409, `declined` was listed as a conflict, and `succeeded` was not. | Fixed in `74553b7`: the command carries the history's outcome, which also covers the released data. |
-| After a restore, a task's timeout had passed. Its capture, which the lost writes had sent, was saved as `not_applied` and not listed. | Fixed in `2d276a3`. The step stays open, and is queried or listed. It is not resent, because that could be its first send, after a cancellation. |
-| After the same restore, a task that had been waiting for a signal timed out and started to compensate. It never reaches its capture, so that is in no listing. By the code, a deduplicating provider gets the compensation before an operator decides. | Fixed after the audit: timeouts wait for the operator's decision. After an accepted loss they fire, which the runbook states. |
-| With the header `X-Merchant-Key: 10000001`, the reply `{"id": "10000001-77"}` was saved as `{"id": "********-77"}`. | Fixed after the audit: a value under 16 characters is kept if it is a number or starts a longer ID. Other text that equals a credential is still masked. |
-
-A shard that has never applied an entry does not suspect a restore. It has no task to hold, but its lost tasks are reported only by the other shards' suspicion.
-
-### Runs
-
-Three server processes with three shards and 1 GiB heaps, one plan worker and a stub provider, on two overloaded cores. Each case ran once unless it says otherwise.
-The clock agent supplied the clock errors and the outages of 11 and 20 minutes.
-
-| Case | `866e7f8` | Fixed |
-|---|---|---|
-| `retention` from 3 s to 7 d, then a repeated start | 201, and a second capture | 200, and one capture |
-| c1 down, a1 restarted 8 days ahead and leading every shard | 3 of 9 finished tasks were 404, and 2 of 9 timeouts fired | None. A new task showed the true time. |
-| 48 sleeps across three kills and a restart of all regions | None was early, so **this run does not reproduce the defect** | None was early. The 47 that started were 77 to 1,089 ms late. |
-| Three copies restored without markers | Three captures repeated, with no listing | Held and listed, and a new task ran. `accept-data-loss` sent none. `confirm-disks` sent the running task's, and dropped those of a cancelled and a terminated task. |
-| The same with the markers | Not run | No server was ready, `confirm-disks` got 409, and after `accept-data-loss` the captures were listed. |
-| 500 failing queries beside 30 other tasks, twice | 10 and 9 calls were unsent 3 s after the last start | All were sent. The slowest took 3.7 s, and 1.3 s after a warm-up. |
-| Upgrade with ten tasks: finished, waiting, sleeping, unresolved, compensating, `compensation_failed`, and with steps `seat` and `seat#2` | | The nine compared statuses were unchanged but for one resend. All ten ended correctly, and no effect applied twice. |
-| Upgrade with a released worker and an outage of 20 minutes | | No loss was suspected. One task completed and one compensated. |
-| Cancel and retry after a path of 7,000 bytes | Not run | Compensated |
-| 200 unread event streams of a task with five 1 MB signals; 1,800 parallel effects after a pause | Not run | No `OutOfMemoryError`, and each effect was sent once. |
-
-**Format 3.** The logs of 60 simulation seeds, reduced to the fields of format 3, were applied by both releases: 27,141 commands of 17 kinds.
-Every result code was equal, and so was every stored value at each 50th index and at the end, except for the shard record's format version. No compared state held a conflict.
-
-Reading the reservations of HTTP requests, history loads and unsaved replies showed no leak and no cycle of waits.
-
-Not covered: the fault scenarios, SDK task types other than `plan` across the upgrade, and whether each new test fails at `866e7f8`.
-The path over 6 KiB and the two heap exhaustions have tests of their mechanisms only.
-
-### Changes to fault tests
-
-| Test | Verdict |
-|---|---|
-| `TakeoverTest.continuesTheLogTimeOfALeaderWhoseClockWasBehind` | As strict. Its entry gains the samples that a real leader writes, and the assertion is unchanged. |
-| `TaskLifecycleTest`'s clock jump | As strict. All three clocks jump, with the same bounds. |
-| `DataFixtureTest` | The assertions are unchanged, but it now accepts a data loss, because the fixture has one disk. **No test upgrades three intact disks**, which only the runs above did. |
-| The simulation's clock faults | Stricter. Errors reach decades. All clocks are wrong in 40% of the seeds instead of 50%, and one region's in the rest, where keys still expire. |
-| The simulation's `MONOTONIC_READS` | As strict. It excuses a missing task only if the committed log has expired it. |
-| `ConflictTest` | New. Its later change adds cases and a parameter. |
-| `CallMemoryTest` | New. Its bound rose from 64 to 98 MiB with the reply reserve. That still refuses the 120 MiB that it offers, and the count of saved bodies is exact. |
-| `PathTemplateFuzzTest` | It no longer requires the template in the message, which is now a leak. It does not forbid it either. |
-| `ProviderLimitsTest`'s 429 | It follows the new rule with two tasks. `TaskIsolationTest` covers one. |
-| `ConnectionFailureTest`'s truncated reply | Stricter: eight forms are unknown, where one was `succeeded`. |
-
-## Eighth audit
-
-It covers the move to `baton-raft` (`bd5c5dd`, `0f8e163`) and the repair, compression, hashed IDs and prefetching of the store (`009d6ea`, `5f13244`, `758914a`, `2553f0f`).
-It was done at `b33da26` by a model that wrote none of them, with the project's own harness and checker.
-**Six of eight scenarios passed. One aborted and one failed, both through errors in the test. Reading found one defect, after an accepted data loss.**
-
-### Promises that the changes touch
-
-| Promise | Changed mechanism |
-|---|---|
-| P1 | Votes and acknowledgements wait for the sync. Commits during a move, snapshot installs, and repaired or compressed histories. |
-| P2 | Permits survive an election. An expired ID is remembered as a hash. |
-| P3 | The send lease lasts 400 ms, and the wait for it counts from the core's last foreign entry. |
-| P4 | ReadIndex, which answers a voter without a round. Reads during a checkpoint import or a backfill. |
-| P5, P6 | Pre-votes, check-quorum, failure detection for a whole server, and handovers by witnesses. |
-| P7 | The rejoin floor, the marker, and the wait for an operator after two lost logs. |
-
-### Runs
-
-Each scenario ran once with a new seed, at 300 calls/s for 85 to 100 s. All ran at once on four cores each, with a load average of 50.
-The seven that reached the checker had 249,067 judged steps and 82,802 judged reads, and no violation of P1 to P5.
-
-| Scenario | Seed | Result |
-|---|---|---|
-| `secure-typed-tasks` | 9807 | Passed, with 24 checkpoint installs. |
-| `witness-power-loss` | 9808 | Passed, with 48 installs. |
-| `power-loss-during-election` | 9801 | Passed. |
-| `power-loss-during-move` | 9803 | Passed, with 24 moves. The takeover after the power loss of all six servers took 33 s. |
-| `successive-corruptions` | 9804 | Passed. The damage to the log and the database was found and repaired. **No server reported the history file's**, so its repair did not run. |
-| `starts-after-expiry` | 9806 | Passed, with a retention of 5 s and 72 installs. Whether any start arrived after its task's expiry was not determined. |
-| An old disk, a power loss during its rejoin, then an empty disk and an isolation | 9802 | **Aborted** at the power loss, so nothing was checked. The harness does not sync a restored disk, and the power loss emptied its files. The server refused the empty `identity.properties`. |
-| Pauses during elections, a duty cycle, one-way cuts and a clock shift | 9805 | **Failed** with 17 violations of "only an exposed call or a lost reply is listed". The scenario stopped a server for 700 of every 1,400 ms. That exceeds the 400 ms that P6 assumes, and the checker lets a duty cycle expose no call. |
-
-In the last run, the three reported examples and every other listing without a reset stream between 8 and 52 s fell into two takeovers during the duty cycle.
-The only `ERROR` in the servers' logs was the injected corruption of the database.
-
-### Findings from reading
-
-The reading covered the driver's writes, markers, rejoin, elections and reads, and the hashed IDs.
-
-| Finding | Result |
-|---|---|
-| A replica's store can be ahead of its log after that was cut at a corrupt record. If a second disk is lost and an operator accepts the loss, new entries get indexes that the store has applied. `EntryApplier` skips them, and the replica's state differs from its peers'. | Open at `b33da26`, and not reproduced. The code before `bd5c5dd` had no check either. |
-| A server logs `This replica lacks the event` after a checkpoint install. | No wrong answer. All four lines of an earlier run lay between a shard's restored state and its complete history. The read fails instead of returning a part, and goes to the next replica. A read that overlaps an import fails on the closed store. Two passing runs logged it too. |
-
-Not covered: peak load, a history's repair, compression and the scrub, which need 4 GiB or 10 minutes, and prefetching, which needs an index of 32 MiB.
-The code of the repair and the compression was not read. No run reached `id_retention`, accepted a loss or upgraded a directory, and none isolated a region while another was a witness.
-
-### Changes to fault tests
-
-These verdicts come from reading.
-
-| Commit | Change | Verdict |
-|---|---|---|
-| `bd5c5dd` | The journal's tests filter the core's messages. The tests of the removed wrapper are deleted. | As strict. The core tests the refusal of votes by a stopped replica. |
-| `bd5c5dd` | `BacklogTest` and `SlowFollowerTest` no longer bound the bytes that a slow follower receives. | They follow the new design, and bound its queue instead. `ReplicationTest` checks the retention limit. |
-| `bd5c5dd` | `assertNoLoss` accepts acknowledgements in any order. | Every acknowledged value must still be read once and in order. |
-| `bd5c5dd` | `keepsSourceOfMoveUntilStateIsCopied` hides the other stores from the new voter. | Narrower: it tests [one of two orders](raft-driver.md#removed-replicas). |
-| `0f8e163` | `LeaderRejectionTest` requires that the rejected leader's entries are not applied. | Stricter. |
-| `24565a0` | `SimulationTest` runs the real core with 64 seeds instead of 700, and replays 3 instead of 25. | The invariants remain, but **it samples less, and is [not shown](simulation.md) to detect a missing lease check at a send**. `FencingTest` covers that. |
-| `24565a0` | `RejoinProtocolTest` is deleted with its class. | `FloorTest`, the simulation's `RejoinTest` and `RejoinChecker` test the core's protocol. The cases were not matched one by one. |
-| `0eb16b3`, `c2fdaa2` | The tests of `CompactHistories`, `ResumableCode` and `DiskReserve` are deleted with them. | The race with a result, the eviction and the new reserve are tested. |
-| `32c1116` | `TakeoverTest` waits 400 ms instead of 600, and `TerminationTest` 5 s instead of 10. | As strict. The first is the lease. The second sets the fixture's tick, a twentieth of it, which must be shorter than the lease. |
-| `c439db7`, `b818f09` | More starts repeat an expired ID. Credentials are checked at the provider. | Stricter, and as strict. |
-| `3416f6b` | The Raft simulation adds faults and checks. One seed in eight skips the phase with a lasting fault. | Stricter overall. |
-| `4486856` | `RestoredPromise` requires the promised index of voters only. | It withdraws a part of what `3416f6b` had added for announced voters. Their term and vote are still checked. |
-| `b0c3ad4` | `CommitQuorum` skips one more case in which an unsynced configuration is in effect. Checks of writes and rejoins are new. | Looser in that case, and stricter otherwise. |
-
-### After the audit
-
-The store that outlives its log was reproduced and [fixed](data-loss.md#a-store-that-outlives-its-log). The two faulty scenarios were corrected and run at `30fcbdf`. The auditor has checked none of this.
-
-- `pauses-during-election` injects the same 14 stops as `pause` faults, and passed.
-- `interrupted-rejoin` failed again after the harness synced its restored disks: the isolation waited for a log line of the wrong server. With a fixed time for the isolation it passed.
-
-## Ninth audit
-
-Each of the 41 small scenarios ran once with the code of `3c69838`, on its specified cores, with its own seed and limits. The auditor wrote none of that code, and used the project's harness and checker.
-**10 passed and 31 failed. The 40 that reached the checker had no violation of P1 to P5** in 1,391,298 steps and 472,139 reads, and each of their 121,340 tasks ran or was listed.
-
-**The machine did not provide the idle cores that the limits need.** Steal time was 41% of the CPU time that its 32 virtual cores requested. The load generator or the providers lagged in 39 runs,
-and the median call delay before any fault was 101 to 399 ms. The run therefore shows neither that the limits hold nor that the code has regressed. It must be repeated on an idle machine.
-
-| Result | Scenarios |
-|---|---|
-| Passed | `empty-disk`, `host-pause`, `link-cut`, `lossy-network`, `nearly-full-disk`, `replace-region`, `replace-server`, `restart-during-outage`, `server-loss`, `timer-burst` |
-| **P6**: effects listed that no fault had exposed | `overload` 155, `region-partition` 66, `clock-skew` 44, `old-disk` 8, `total-power-loss` 4, `crash-during-move` 2, `signal-burst` 1. Most also missed a takeover limit, and in `overload` 1,933 tasks changed their owner. |
-| Only a takeover limit, with the takeover in seconds | `concurrent-starts` 14, `corrupt-log` 28, `corrupt-snapshot` 28, `flapping-region` 17, `full-disk` 14, `grow-and-shrink` 37, `kill-during-snapshot-transfer` 20, `long-outage` 60, `long-partition` 27, `old-disk-without-witness` 24, `one-way-cuts` 16, `overlapping-provider-cuts` 12, `power-loss` 13, `provider-cut` 31, `rolling-restart` 33, `server-pause` 14, `successive-crashes` 18, `successive-partitions` 13, `successive-worker-crashes` 20, `worker-crash` 12, `worker-pause` 81 |
-| Only another limit | `provider-faults`: a p99 of 340 ms against 250. `region-crash`: 570 calls/s against 600. |
-| Aborted, so nothing was checked | `random-faults` |
-
-### Causes
-
-- **Listings.** In each of the seven runs, a server without an injected fault was silent for longer than the 400 ms that P6 assumes. In four, listings began in the warm-up.
-  The 280 listings were not matched with those pauses one by one.
-- **Takeover limits.** At this load one call that is a second late is a stall. The 60 s of `long-outage` are one task that was overdue for 30 ms, a minute after the crash.
-  Its other stalls, and those of `long-partition` and `successive-crashes`, cluster 14 to 33 s after a region's return. An idle machine must show whether that return is at fault.
-  Only about a third of the runs were examined.
-- **`random-faults`.** Region b needed about 13 s to start with an empty disk, and the schedule erased the disk of region a after 11 s. With two disks lost, all 24 shards waited for an operator, as P7 requires.
-  The schedule does not wait for a rejoin before the next fault.
-
-**Control.** `rolling-restart` then ran on both this code and `278dc6c`, six commits after the last run in which all 41 passed. The two runs overlapped, on separate cores, and failed alike.
-That points to the machine, but for this scenario only.
-
-| Code | Takeover s | Call delay p50/p99 ms | CPU µs a call |
-|---|---|---|---|
-| `278dc6c` | 47.2 | 191/551 | 13,236 |
-| `3c69838` | 37.1 | 186/545 | 12,830 |
-
-**`audit/secure-typed-tasks` aborted** at `78a07a0` with seed 9901, so its history was not checked. Server c returned with an old disk, and 23 of its 24 shards had rejoined when region a crashed permanently.
-Shard 22 then waited for a, as P7 requires. Why its rejoin had not finished is not established; the servers were silent for 400 ms dozens of times in that run. No other scenario of `audit/` ran.
-
-No code, scenario or limit was changed. The [simulation](simulation.md#runs-at-3c69838) and [30 minutes of jitter](slow-regions.md#jitter-and-loss) ran on the same machine.

@@ -68,36 +68,6 @@ heal; its median call delay was 282 ms even before the fault.
 A shorter PING timeout was rejected: without deduplication, it would turn a pause of the provider into work for an operator.
 A slow provider still answers PINGs, a late tick judges nothing, and a false alarm ends with the next byte that is read.
 
-## PINGs and real servers
-
-A PING after each 0.4 s of silence made Tomcat 11 close the connection, so a slow call was applied and ended unknown. `SlowCallTest` reproduced it with a call of 7 s on
-Tomcat 11.0.29. Jetty 12.1 and nginx 1.22 accepted the same PINGs.
-
-| Server | Default limit | Source |
-|---|---|---|
-| Tomcat | A score starts at -100 and must not exceed 0. A PING or a setting adds 10 and a reset 50. A HEADERS or DATA frame subtracts 20. | `Http2UpgradeHandler` |
-| grpc-java | Closes at the third PING within 5 minutes, unless it has sent HEADERS or DATA in between. | `KeepAliveEnforcer`; not run |
-| Envoy | Limits the control frames that are queued for sending. One PING at a time queues one. | `max_outbound_control_frames`; not run |
-
-| Option | Finding |
-|---|---|
-| A longer interval, or backoff | Not built. Both limits count PINGs, so a longer call reaches them again, and detection becomes slower. |
-| TCP keep-alive alone | Not built. It is inactive while data is unacknowledged, which is the state of a busy connection after a cut, and a proxy's kernel answers it. |
-| Unlimited PINGs on a connection of their own | Not built. The provider would still close it as abusive, and it says nothing about the connections that carry calls. |
-| One PING after a request, at most two between replies, and handshakes during longer silence | Chosen. |
-
-Under load nothing changes: replies renew the allowance, and a cut is noticed 2.4 s after the last read. When only slow calls are open, it takes 3 s plus one handshake time,
-and costs a handshake a second. These times follow from the constants, and `provider-cut` has not been measured since.
-
-Tomcat's source showed a second fault. Each request timeout sent RST_STREAM, which costs more than the request earned. With 40 timeouts, a later call on the connection
-ended as `connection_lost`. A stream that transfers nothing is now abandoned without a reset. It keeps its slot until the server answers or the connection has no other call.
-
-## Incomplete replies
-
-A reply that was cut off kept the outcome of its status code unless it could be fetched again. Its body or trailers may say the opposite, so it is now always unknown.
-A close-delimited body has no end marker. Treating all of them as unknown would make an HTTP/1.0 provider unusable, and TLS's closure alert alone is not
-enough behind a proxy, so JSON, XML and gzip are checked by their own syntax. A test also showed that Netty's HTTP/2 decoder accepts a body below its `content-length`.
-
 ## Coupling between providers
 
 In `provider-faults` a healthy provider's p99 was just over 250 ms. Reading the code found no queue, limit or connection that

@@ -8,7 +8,7 @@ justify, and an ordinary deployment must not need an operator.
 | Matching | By position; by name | By name, so that reordering parallel steps is harmless. One invariant gives safety: nothing is sent while a recorded step is unmatched |
 | Request comparison | Bytes; JSON values | Bytes, then values. `Map.of` iterates in another order in each JVM, so bytes alone would suspend correct tasks, and only after a real takeover |
 | An unexpected exception | Fail and compensate; suspend | Suspend. A defect in one release must not cancel every booking that reaches it |
-| A local step that throws | Let the code catch it; suspend | Suspend. The failure is not journaled, so a catch block would take another path on replay. [`LocalStep`](local-steps.md) later journaled it |
+| A local step that throws | Let the code catch it; suspend | Suspend. The failure is not journaled, so a catch block would take another path on replay |
 | Compensations | Journal them with the intent; register them again on replay | Replay. They are functions of the reply, and a declined one can then be corrected by a deployment |
 | A failed compensation | Continue with the others; stop | Stop, because the reverse order is the guarantee |
 | References in plans | `${...}` in strings; separate fields | Separate fields, so that no customer text in a body is interpreted |

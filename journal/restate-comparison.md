@@ -97,17 +97,3 @@ log entries. A longer batching interval would trade call delay for that CPU, and
 ## Sixth measurement
 
 At `fdf8a4a`, in the same way: 892 against 1,619 µs, a ratio of 55%. Baton's six takeovers were repeated, and the worst fell from 2.01 to 1.69 s. Restate's were not repeated.
-
-## Seventh measurement
-
-The first on `baton-raft`: `benchmarks/scenarios/steady.yaml --rate 300` with seeds 1 and 2. All six runs ran at once, each on its own 5 of a machine's 32 cores, which waited 183 s
-for the host. The regions of a run shared those cores, so every JVM had the harness's options for low overhead. Restate had 6 partitions. All runs passed.
-
-| System | CPU µs a call | Cores of all servers | Cores of all workers | Call delay p50/p99 ms |
-|---|---|---|---|---|
-| Baton, `278dc6c` | 7,937; 7,690 | 2.09; 2.12 | 0.26; 0.27 | 59/127; 59/129 |
-| Baton, `3d22e04` | 7,788; 7,540 | 2.07; 2.10 | 0.25; 0.26 | 61/128; 61/131 |
-| Restate | 4,214; 4,590 | 0.85; 0.96 | 0.41; 0.47 | 90/417; 92/426 |
-
-**Baton needs 1.7 times Restate's CPU, against a target of half.** The excess is in the servers, which were not profiled in these runs.
-The two commits differ by less than the two seeds.

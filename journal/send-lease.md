@@ -17,8 +17,3 @@ A new leader holds every committed entry, and waits for the duration in the last
 
 **Cost.** The takeover from a leader whose commits took over 300 ms waits longer, by up to 8 s. Commits slower than 8 s still stop calls.
 `SlowCommitTest` covers the liveness and both waits, and the simulation's delayed messages and pauses produce such leases.
-
-## 400 ms instead of 600
-
-With a failure timeout of 400 ms, a leader is elected about 500 ms after the last entry, and then waited until 660 ms. A lease of 400 ms ends the wait first.
-It costs nothing in safety, because a lease only refuses calls. A commit that takes over 400 ms without warning now holds its calls for one more round trip.

@@ -37,7 +37,7 @@ run of each version, on a busy 2-core machine. The store, the network and HTTP a
 The canonical form is now built in one buffer, instead of one for each object member. The saved store reads were not measured.
 
 Netty's `FlushConsolidationHandler` was added to HTTP/2 connections, to share socket writes, and removed again. With it, one benchmark run
-over TLS lost a stream after what looked like the 30 s write timeout. [http-cost.md](http-cost.md) has the cause and the replacement.
+over TLS lost a stream after what looked like the 30 s write timeout. A flush that the handler held back is the suspected cause; that was not confirmed.
 
 A digest of the raw bytes, with a canonical comparison after a mismatch, would remove most of the remaining cost of a start. It was rejected
 because a reordered repeat would get 409 once the task's input has expired.

@@ -25,17 +25,8 @@ status_query:
     - when: {status_codes: [200], json: {"": "[]"}}
       state: not_found
 response_rules:
-  # The traveler must pass a payment challenge before the rooms are booked.
-  - when: {status_codes: [201], json: {/encoded_challenge_config: "*"}}
-    outcome: accepted
-  - when: {status_codes: [201], json: {/itinerary_id: "*"}}
-    outcome: succeeded
   # The booking exists, and the status query retrieves it.
   - when: {status_codes: [400], body_contains: duplicate_itinerary}
     outcome: accepted
   - when: {status_codes: [409], json: {/type: price_mismatch}}
     outcome: declined
-  # A reply that is not listed above is no success.
-  - method: POST
-    when: {status_codes: [200, 201, 204]}
-    outcome: unknown

@@ -1,6 +1,5 @@
 package dev.baton.cli;
 
-import com.google.common.net.HostAndPort;
 import dev.baton.server.BatonServer;
 import dev.baton.server.ServerOptions;
 import dev.baton.server.config.ConfigWatcher;
@@ -45,15 +44,6 @@ final class ServerCommand implements Callable<Integer> {
   private Path dataDirectory;
 
   @Option(
-      names = "--listen",
-      paramLabel = "HOST[:PORT]",
-      defaultValue = "${env:BATON_LISTEN}",
-      description =
-          "The address to bind, such as 0.0.0.0, if others reach this server through NAT. Its peers"
-              + " connect to the next port. Default: BATON_LISTEN, or the node's address.")
-  private @Nullable String listenAddress;
-
-  @Option(
       names = "--marker-dir",
       paramLabel = "DIR",
       defaultValue = "${env:BATON_MARKER_DIR}",
@@ -75,12 +65,7 @@ final class ServerCommand implements Callable<Integer> {
     CarrierThreads.limitCount(CORES_PER_CARRIER);
     var configWatcher = new ConfigWatcher(configFile, nodeName);
     var options =
-        new ServerOptions(
-            nodeName,
-            dataDirectory,
-            selectMarkerDirectory(),
-            diskConfirmedCurrent,
-            listenAddress == null ? null : HostAndPort.fromString(listenAddress));
+        new ServerOptions(nodeName, dataDirectory, selectMarkerDirectory(), diskConfirmedCurrent);
     BatonServer server = BatonServer.start(configWatcher.getInitialConfig(), options);
     ShutdownHook.closeOnShutdown(
         () -> {

@@ -25,18 +25,7 @@ class ArchitectureTest {
   void modulesDependOnlyOnTheModulesBelowThem() {
     var architecture = layeredArchitecture().consideringOnlyDependenciesInLayers();
     for (String module :
-        List.of(
-            "protocol",
-            "core",
-            "raft",
-            "transport",
-            "storage",
-            "replica",
-            "gateway",
-            "server",
-            "sdk",
-            "harness",
-            "cli")) {
+        List.of("protocol", "core", "journal", "gateway", "server", "sdk", "harness", "cli")) {
       architecture = architecture.layer(module).definedBy("dev.baton." + module + "..");
     }
     architecture
@@ -44,19 +33,12 @@ class ArchitectureTest {
         .mayNotAccessAnyLayer()
         .whereLayer("core")
         .mayOnlyAccessLayers("protocol")
-        .whereLayer("raft")
-        .mayNotAccessAnyLayer()
-        .whereLayer("transport")
-        .mayOnlyAccessLayers("protocol")
-        .whereLayer("storage")
-        .mayOnlyAccessLayers("raft", "core", "protocol")
-        .whereLayer("replica")
-        .mayOnlyAccessLayers("storage", "transport", "raft", "core", "protocol")
+        .whereLayer("journal")
+        .mayOnlyAccessLayers("core", "protocol")
         .whereLayer("gateway")
         .mayOnlyAccessLayers("core", "protocol")
         .whereLayer("server")
-        .mayOnlyAccessLayers(
-            "replica", "storage", "transport", "raft", "gateway", "core", "protocol")
+        .mayOnlyAccessLayers("journal", "gateway", "core", "protocol")
         .whereLayer("sdk")
         .mayOnlyAccessLayers("protocol")
         .whereLayer("harness")
@@ -65,10 +47,10 @@ class ArchitectureTest {
   }
 
   @Test
-  void coreAndRaftUseNoSocketsOrFiles() {
+  void coreUsesNoSocketsOrFiles() {
     noClasses()
         .that()
-        .resideInAnyPackage("dev.baton.core..", "dev.baton.raft..")
+        .resideInAPackage("dev.baton.core..")
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage("java.io..", "java.net..", "java.nio.file..", "java.nio.channels..")
@@ -76,10 +58,10 @@ class ArchitectureTest {
   }
 
   @Test
-  void coreAndRaftUseNoThreadsClocksOrUnseededRandomness() {
+  void coreUsesNoThreadsClocksOrUnseededRandomness() {
     noClasses()
         .that()
-        .resideInAnyPackage("dev.baton.core..", "dev.baton.raft..")
+        .resideInAPackage("dev.baton.core..")
         .should()
         .dependOnClassesThat(
             JavaClass.Predicates.belongToAnyOf(

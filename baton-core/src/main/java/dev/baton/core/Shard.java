@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.apply.ApplyObserver;
 import dev.baton.core.apply.StateMachine;
-import dev.baton.core.leader.LeaderStarter;
 import dev.baton.core.leader.LoadDecision;
 import dev.baton.core.leader.ResultOutbox;
 import dev.baton.core.leader.ShardClock;
@@ -19,14 +18,12 @@ import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.port.ShardSettings;
 import dev.baton.core.port.StateStore;
 import dev.baton.core.port.WorkerSession;
-import dev.baton.core.query.PreparedQuery;
 import dev.baton.core.query.QueryPlanner;
 import dev.baton.core.state.ShardState;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.LogEntry;
-import dev.baton.protocol.Messages;
 import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.ShardSummary;
@@ -34,9 +31,9 @@ import dev.baton.protocol.TaskHistory;
 import dev.baton.protocol.TaskUpdate;
 import dev.baton.protocol.WorkerMessage;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,13 +46,8 @@ public final class Shard {
 
   private final ShardLeader.ReplicaParts replica;
   private final HistoryLoader historyLoader;
-  private final SampleSender samples;
   private WorkerDirectory workers;
   private @Nullable LoadedState loaded;
-
-  /** Set from the election until the leadership ends. */
-  private @Nullable LeaderStarter starter;
-
   private @Nullable ShardLeader leader;
 
   public Shard(ShardSettings settings, ShardEnvironment environment) {
@@ -67,8 +59,7 @@ public final class Shard {
             new ResultOutbox(settings.shard(), environment),
             new StartAdmission());
     historyLoader = new HistoryLoader(environment);
-    samples = new SampleSender(settings, historyLoader, environment.monotonicClock().getNanos());
-    workers = new WorkerDirectory(settings.region(), List.of(), Set.of());
+    workers = new WorkerDirectory(settings.region(), List.of());
   }
 
   /** Loads the live tasks of {@code store}, at the start and after each installed snapshot. */
@@ -87,7 +78,7 @@ public final class Shard {
       return;
     }
     stopLeading();
-    replica.clock().observeEntry(term, entry);
+    replica.clock().observeEntry(entry);
     requireNonNull(loaded).followerStateMachine().applyEntry(index, term, entry);
   }
 
@@ -99,34 +90,19 @@ public final class Shard {
   /** Starts to lead, once all entries of earlier terms have been applied. */
   public void startLeading(ReplicatedLog log, Election election) {
     stopLeading();
-    starter = new LeaderStarter(replica, log, election);
-    tryStartLeader();
-  }
-
-  private void tryStartLeader() {
-    if (leader == null && starter != null) {
-      leader = starter.tryStartLeader(requireNonNull(loaded).state(), workers);
-    }
+    leader = new ShardLeader(replica, requireNonNull(loaded).state(), workers, log, election);
   }
 
   public void stopLeading() {
     ShardLeader stopped = leader;
     leader = null;
-    starter = null;
     if (stopped != null) {
       stopped.stopLeading();
     }
   }
 
   public boolean isLeader() {
-    return starter != null;
-  }
-
-  /**
-   * Returns whether this replica leads, and holds calls until an operator vouches for the disks.
-   */
-  public boolean isDataLossSuspected() {
-    return leader != null && requireNonNull(loaded).state().isDataLossSuspected();
+    return leader != null;
   }
 
   /**
@@ -152,7 +128,7 @@ public final class Shard {
    * Returns whether this replica can be removed without leaving the outcome of any call unknown.
    */
   public boolean isDrained() {
-    return !isLeader() && areResultsSaved();
+    return leader == null && areResultsSaved();
   }
 
   /**
@@ -160,12 +136,8 @@ public final class Shard {
    * between calls is therefore the batching delay, and should be a few milliseconds on a leader.
    */
   public void tick() {
-    tryStartLeader();
     if (leader != null) {
       leader.tick();
-      samples.stopWarmUps();
-    } else if (loaded != null && samples.isActive()) {
-      samples.sendSampleIfDue(loaded.state(), replica.environment().monotonicClock().getNanos());
     }
     replica.outbox().sendReport(leader == null ? 0 : leader.getTerm());
     historyLoader.tick();
@@ -184,8 +156,8 @@ public final class Shard {
   }
 
   /**
-   * Reads the applied state, and calls {@code callback} once, on any thread and possibly before
-   * returning. For a linearizable result the caller first waits for the read index.
+   * Reads the applied state, and calls {@code callback} once, on any thread. For a linearizable
+   * result the caller first waits for the read index.
    */
   public void submitQuery(Query query, Consumer<QueryResult> callback) {
     if (loaded == null) {
@@ -194,44 +166,13 @@ public final class Shard {
               RESULT_CODE_NO_QUORUM, "The replica has not loaded its state."));
       return;
     }
-    PreparedQuery read;
+    Supplier<QueryResult> read = QueryPlanner.prepareQuery(loaded.state(), query);
     try {
-      read = QueryPlanner.prepareQuery(loaded.state(), query);
-    } catch (RuntimeException e) {
-      callback.accept(reportQueryFailure(query, e));
-      return;
-    }
-    if (read.isInline()) {
-      callback.accept(runRead(query, read));
-      return;
-    }
-    try {
-      replica.environment().readExecutor().execute(() -> callback.accept(runRead(query, read)));
+      replica.environment().readExecutor().execute(() -> callback.accept(read.get()));
     } catch (RejectedExecutionException e) {
       callback.accept(
           QueryPlanner.buildFailure(RESULT_CODE_OVERLOADED, "The server's read queue is full."));
     }
-  }
-
-  private QueryResult runRead(Query query, PreparedQuery read) {
-    try {
-      return read.readResult();
-    } catch (RuntimeException e) {
-      return reportQueryFailure(query, e);
-    }
-  }
-
-  /** The store is being replaced by a snapshot or repaired, and another replica can answer. */
-  private QueryResult reportQueryFailure(Query query, RuntimeException cause) {
-    String subject = "query=" + query.getKindCase() + " of shard=" + replica.settings().shard();
-    replica.environment().metrics().recordReadFailure(subject, cause);
-    return QueryPlanner.buildFailure(
-        RESULT_CODE_NO_QUORUM, "The replica's store cannot be read: " + cause);
-  }
-
-  /** Returns the total size of the live tasks' histories. */
-  public long getLiveHistoryBytes() {
-    return loaded == null ? 0 : loaded.state().getTasks().getLiveHistoryBytes();
   }
 
   /** Returns counts from the applied state, for metrics. */
@@ -243,24 +184,10 @@ public final class Shard {
 
   /** Sets the sessions that may own groups: those with a valid lease that are not draining. */
   public void setWorkers(List<? extends WorkerSession> sessions) {
-    setWorkers(sessions, Set.of());
-  }
-
-  /** Each of {@code slowSessions} owns only the groups that no other session can own. */
-  public void setWorkers(List<? extends WorkerSession> sessions, Set<WorkerSession> slowSessions) {
-    workers = new WorkerDirectory(replica.settings().region(), List.copyOf(sessions), slowSessions);
-    samples.setWorkers(sessions);
-    sessions.stream()
-        .flatMap(session -> session.getHello().getTaskTypesList().stream())
-        .forEach(type -> replica.environment().metrics().recordOfferedType(type.getName()));
+    workers = new WorkerDirectory(replica.settings().region(), List.copyOf(sessions));
     if (leader != null) {
       leader.setWorkers(workers);
     }
-  }
-
-  /** Returns whether a new worker of this region still replays samples of this shard's tasks. */
-  public boolean isWarmingUpWorkers() {
-    return loaded != null && samples.isActive();
   }
 
   /** Returns whether {@code session} still owns a group of this shard. */
@@ -281,9 +208,7 @@ public final class Shard {
   }
 
   private void submitUpdate(WorkerSession session, TaskUpdate update) {
-    if (Messages.isSample(update.getExecution())) {
-      samples.finishSample(session, update.getExecution());
-    } else if (leader == null) {
+    if (leader == null) {
       replica.environment().metrics().recordFencedUpdate();
     } else {
       leader.submitUpdate(session, update);
@@ -291,10 +216,6 @@ public final class Shard {
   }
 
   private void answerLoad(WorkerSession session, ExecutionId execution, boolean isIsolated) {
-    if (loaded != null && Messages.isSample(execution)) {
-      samples.answerLoad(loaded.state(), session, execution);
-      return;
-    }
     TaskHistory.Builder history = TaskHistory.newBuilder().setExecution(execution);
     LoadDecision decision =
         leader == null ? null : leader.recordLoad(session, execution, isIsolated);

@@ -42,7 +42,6 @@ final class RecordingGateway implements EffectGateway {
   long endpointFingerprint = 1;
   int statusQueryBudget = Integer.MAX_VALUE;
   boolean hasCapacity = true;
-  String throttledTaskId = "";
   int openReservationCount;
 
   @Override
@@ -61,8 +60,8 @@ final class RecordingGateway implements EffectGateway {
   }
 
   @Override
-  public Reservation tryReserve(String provider, String taskId, int requestBytes) {
-    if (!hasCapacity || isTaskThrottled(provider, taskId)) {
+  public Reservation tryReserve(String provider, int requestBytes) {
+    if (!hasCapacity) {
       return null;
     }
     openReservationCount++;
@@ -82,14 +81,7 @@ final class RecordingGateway implements EffectGateway {
 
   @Override
   public boolean tryQueryStatus(
-      String provider, String taskId, String effectKey, Consumer<StatusQueryResult> callback) {
-    return statusQueries.size() < statusQueryBudget
-        && !isTaskThrottled(provider, taskId)
-        && statusQueries.add(callback);
-  }
-
-  @Override
-  public boolean isTaskThrottled(String provider, String taskId) {
-    return taskId.equals(throttledTaskId);
+      String provider, String effectKey, Consumer<StatusQueryResult> callback) {
+    return statusQueries.size() < statusQueryBudget && statusQueries.add(callback);
   }
 }

@@ -1,10 +1,7 @@
 package dev.baton.core;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import dev.baton.core.port.WorkerSession;
 import dev.baton.protocol.ExecutionId;
-import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.Hello;
 import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.TaskHistory;
@@ -23,24 +20,16 @@ final class RecordingWorker implements WorkerSession {
   final List<TaskNotification> notifications = new ArrayList<>();
   final List<TaskHistory> histories = new ArrayList<>();
   long queueingDelayMillis;
-  boolean isBroken;
-  long availableLoadBytes = Long.MAX_VALUE;
   private final Map<String, ExecutionId> executions = new HashMap<>();
   private final Hello hello;
 
   RecordingWorker(String name, String region, int version) {
-    this(
+    hello =
         Hello.newBuilder()
-            .setFormatVersion(FormatVersions.WORKER_PROTOCOL.newest())
             .setWorkerName(name)
             .setRegion(region)
-            .setReplaysSamples(true)
             .addTaskTypes(TaskType.newBuilder().setName(TASK_TYPE).setVersion(version))
-            .build());
-  }
-
-  RecordingWorker(Hello hello) {
-    this.hello = hello;
+            .build();
   }
 
   ExecutionId getExecution(String taskId) {
@@ -58,17 +47,7 @@ final class RecordingWorker implements WorkerSession {
   }
 
   @Override
-  public Runnable tryReserveLoad(long historyBytes) {
-    if (historyBytes > availableLoadBytes) {
-      return null;
-    }
-    availableLoadBytes -= historyBytes;
-    return () -> availableLoadBytes += historyBytes;
-  }
-
-  @Override
   public void sendMessage(ServerMessage message) {
-    checkState(!isBroken, "The session is broken");
     if (message.hasHistory()) {
       histories.add(message.getHistory());
     } else if (message.hasNotification()) {

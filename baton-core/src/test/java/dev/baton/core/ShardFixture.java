@@ -6,10 +6,8 @@ import static dev.baton.protocol.StepKind.STEP_KIND_SLEEP;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import dev.baton.core.port.DiskProof;
 import dev.baton.core.port.Election;
 import dev.baton.core.port.MinimumCommitLatency;
-import dev.baton.core.port.ReplicaSample;
 import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.port.ShardMetrics;
 import dev.baton.core.port.ShardSettings;
@@ -19,7 +17,6 @@ import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.FindEffects;
-import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.GetTask;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.ListEffects;
@@ -41,14 +38,13 @@ import dev.baton.protocol.TaskState;
 import dev.baton.protocol.TaskUpdate;
 import dev.baton.protocol.WorkerMessage;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 
 /** A shard leader on a manual clock, whose log commits only when the test says so. */
@@ -61,25 +57,13 @@ abstract class ShardFixture {
   final List<LogEntry> committedEntries = new ArrayList<>();
   final List<Command> forwardedCommands = new ArrayList<>();
   final Set<Long> liveLeaderTerms = new HashSet<>();
-  final List<String> failedReads = new ArrayList<>();
-  final List<String> taskMetrics = new ArrayList<>();
   RecordingWorker worker;
   Shard shard;
   InMemoryStateStore store = new InMemoryStateStore();
-  ObservedStore observedStore;
   long term;
   int readCount;
   boolean areAllVotersAlive;
-  long acceptedLossTerm;
-  Duration lastEntryAge = Duration.ZERO;
-  int formatVersion = FormatVersions.CLUSTER.newest();
-  Duration historyRetention = HISTORY_RETENTION;
-
-  /** The servers that a leader can sample, with the error of each one's wall clock. */
-  final Map<String, Duration> clockErrors =
-      new TreeMap<>(Map.of("a", Duration.ZERO, "b", Duration.ZERO, "c", Duration.ZERO));
-
-  final Map<String, DiskProof> diskProofs = new TreeMap<>();
+  long wallClockOffsetMillis = 1_800_000_000_000L;
 
   private final Deque<LogEntry> proposedEntries = new ArrayDeque<>();
   private final Deque<Runnable> shardQueue = new ArrayDeque<>();
@@ -99,11 +83,10 @@ abstract class ShardFixture {
     store = store.createCopy();
     shard =
         new Shard(
-            new ShardSettings("test", 0, "a", historyRetention, ID_RETENTION),
+            new ShardSettings("test", 0, "a", HISTORY_RETENTION, ID_RETENTION),
             new ShardEnvironment(
                 () -> nowNanos,
-                this::sampleReplicas,
-                () -> formatVersion,
+                () -> Instant.ofEpochMilli(wallClockOffsetMillis).plusNanos(nowNanos),
                 gateway,
                 (shardIndex, command, callback) -> forwardedCommands.add(command),
                 shardQueue::add,
@@ -112,52 +95,16 @@ abstract class ShardFixture {
                   read.run();
                 },
                 new MinimumCommitLatency(),
-                new ShardMetrics() {
-                  @Override
-                  public void recordTaskStart(String type) {
-                    taskMetrics.add("started");
-                  }
-
-                  @Override
-                  public void recordTaskOutcome(String type, TaskState state, long ageMillis) {
-                    taskMetrics.add(state + " " + ageMillis);
-                  }
-
-                  @Override
-                  public void recordReadFailure(String subject, RuntimeException cause) {
-                    failedReads.add(subject + ": " + cause.getMessage());
-                  }
-                }));
-    observedStore = new ObservedStore(store);
-    shard.loadState(observedStore);
+                new ShardMetrics() {}));
+    shard.loadState(store);
     replaceWorker(1);
     startNextTerm();
-  }
-
-  long getTrueWallMillis() {
-    return 1_800_000_000_000L + nowNanos / 1_000_000;
-  }
-
-  private List<ReplicaSample> sampleReplicas() {
-    List<ReplicaSample> samples = new ArrayList<>();
-    clockErrors.forEach(
-        (name, error) -> {
-          long wallMillis = getTrueWallMillis() + error.toMillis();
-          DiskProof proof = diskProofs.getOrDefault(name, new DiskProof(1, false));
-          samples.add(new ReplicaSample(name, wallMillis, wallMillis, proof));
-        });
-    return samples.size() < 2 ? List.of() : samples;
   }
 
   void startNextTerm() {
     shard.startLeading(
         (unusedTerm, entry) -> proposedEntries.add(entry),
-        new Election(
-            ++term,
-            nowNanos - lastEntryAge.toNanos(),
-            areAllVotersAlive,
-            liveLeaderTerms::contains,
-            acceptedLossTerm));
+        new Election(++term, nowNanos, areAllVotersAlive, liveLeaderTerms::contains));
   }
 
   void takeOver() {
@@ -185,14 +132,10 @@ abstract class ShardFixture {
 
   /** Runs the queued callbacks and proposes their commands, but commits nothing. */
   void proposeCommands() {
-    runQueuedCallbacks();
-    shard.tick();
-  }
-
-  void runQueuedCallbacks() {
     while (!shardQueue.isEmpty()) {
       shardQueue.remove().run();
     }
+    shard.tick();
   }
 
   void commitEntries() {
@@ -243,19 +186,6 @@ abstract class ShardFixture {
         .setTaskId(taskId)
         .setDigest(ByteString.copyFromUtf8("digest"))
         .setSpecification(TaskSpecification.newBuilder().setType(RecordingWorker.TASK_TYPE));
-  }
-
-  void commitFormat3Command(Duration delay, Command.Builder command) {
-    advanceClock(delay);
-    LogEntry last = committedEntries.getLast();
-    commitEntry(
-        last.toBuilder()
-            .setFormatVersion(3)
-            .setSequence(last.getSequence() + 1)
-            .setTimeMillis(last.getTimeMillis() + delay.toMillis())
-            .clearCommands()
-            .addCommands(command)
-            .build());
   }
 
   ResultCode startTask(String taskId) {

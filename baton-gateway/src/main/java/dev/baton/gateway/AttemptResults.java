@@ -6,9 +6,6 @@ import dev.baton.gateway.spi.ProviderReply;
 import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.AttemptStatus;
 import dev.baton.protocol.Limits;
-import dev.baton.protocol.ProviderRequest;
-import dev.baton.protocol.ProviderResponse;
-import dev.baton.protocol.ReplyHeaders;
 import io.netty.handler.codec.DateFormatter;
 import java.time.Duration;
 import java.time.Instant;
@@ -25,32 +22,17 @@ final class AttemptResults {
     return AttemptResult.newBuilder().setStatus(status).setReason(reason).build();
   }
 
-  /**
-   * The result is journaled. Of a reply that is no outcome it holds only the status code, because
-   * an error page can echo the request and its credentials.
-   */
-  static AttemptResult createResult(
-      Classification classification,
-      ProviderRequest request,
-      ProviderReply reply,
-      Duration acceptedTimeout) {
-    ProviderResponse response =
-        classification == Classification.NOT_APPLIED || classification == Classification.UNKNOWN
-            ? ProviderResponse.newBuilder().setStatusCode(reply.statusCode()).build()
-            : buildResponse(request, reply);
+  static AttemptResult createResult(Classification classification, ProviderReply reply) {
     AttemptResult.Builder result =
         AttemptResult.newBuilder()
-            .setResponse(response)
+            .setResponse(reply.toResponse())
             .setRetryAfterMillis(getRetryAfter(reply).toMillis());
     switch (classification) {
       case SUCCEEDED -> result.setStatus(AttemptStatus.ATTEMPT_STATUS_SUCCEEDED);
       case DECLINED -> result.setStatus(AttemptStatus.ATTEMPT_STATUS_DECLINED);
       case DECLINED_STORED -> result.setStatus(AttemptStatus.ATTEMPT_STATUS_DECLINED_STORED);
       case ACCEPTED ->
-          result
-              .setStatus(AttemptStatus.ATTEMPT_STATUS_ACCEPTED)
-              .setReason("accepted")
-              .setAcceptedTimeoutMillis(acceptedTimeout.toMillis());
+          result.setStatus(AttemptStatus.ATTEMPT_STATUS_ACCEPTED).setReason("accepted");
       case NOT_APPLIED ->
           result
               .setStatus(AttemptStatus.ATTEMPT_STATUS_NOT_APPLIED)
@@ -59,15 +41,6 @@ final class AttemptResults {
           result.setStatus(AttemptStatus.ATTEMPT_STATUS_UNKNOWN).setReason("ambiguous_response");
     }
     return result.build();
-  }
-
-  private static ProviderResponse buildResponse(ProviderRequest request, ProviderReply reply) {
-    ProviderResponse response = reply.toResponse();
-    return request.getReplyHeaderNamesCount() == 0
-        ? response
-        : response.toBuilder()
-            .addAllHeaders(ReplyHeaders.selectHeaders(request, reply.headers()))
-            .build();
   }
 
   /** Returns the delay in the Retry-After header, which holds seconds or a date, or else zero. */

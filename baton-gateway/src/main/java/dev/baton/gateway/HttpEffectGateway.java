@@ -3,8 +3,6 @@ package dev.baton.gateway;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.baton.core.port.EffectGateway;
@@ -15,11 +13,9 @@ import dev.baton.gateway.http.BatchingSelectStrategy;
 import dev.baton.gateway.limit.ClusterRateLimits;
 import dev.baton.gateway.limit.RateCoordinatorClient;
 import dev.baton.protocol.ProviderRequest;
-import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends a server's provider calls and status queries over HTTP, on its own threads. */
 public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
-  private static final int MAX_THREAD_COUNT = 8;
+  private static final int MAX_THREAD_COUNT = 4;
 
   /** Each thread adds its own wake-ups. See journal/provider-http-client.md. */
   private static final int PROCESSORS_PER_THREAD = 4;
@@ -47,19 +43,11 @@ public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
   /** Throws IllegalArgumentException if a file or class that a provider names cannot be used. */
   public HttpEffectGateway(
       Map<String, ProviderConfig> configs, RateCoordinatorClient coordinatorClient) {
-    this(
-        configs,
-        coordinatorClient,
+    int threadCount =
         Math.clamp(
             Runtime.getRuntime().availableProcessors() / PROCESSORS_PER_THREAD,
             1,
-            MAX_THREAD_COUNT));
-  }
-
-  HttpEffectGateway(
-      Map<String, ProviderConfig> configs,
-      RateCoordinatorClient coordinatorClient,
-      int threadCount) {
+            MAX_THREAD_COUNT);
     eventLoops =
         new MultiThreadIoEventLoopGroup(
             threadCount,
@@ -81,12 +69,10 @@ public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
    */
   public synchronized void reloadProviders(Map<String, ProviderConfig> configs) {
     Map<String, ProviderClient> clients = new TreeMap<>();
-    List<EventLoop> loops = Lists.newArrayList(Iterables.filter(eventLoops, EventLoop.class));
     configs.forEach(
         (name, config) -> {
-          Collections.rotate(loops, 1); // Spreads the providers' primary senders.
           try {
-            clients.put(name, new ProviderClient(config, loops));
+            clients.put(name, new ProviderClient(config, eventLoops.next()));
           } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException("providers." + name + ": " + e.getMessage(), e);
           }
@@ -123,24 +109,16 @@ public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
   }
 
   @Override
-  public @Nullable Reservation tryReserve(String provider, String taskId, int requestBytes) {
+  public @Nullable Reservation tryReserve(String provider, int requestBytes) {
     ProviderAdmission admission = providers.get(provider);
-    return admission == null || admissionStopped
-        ? null
-        : admission.tryReserve(taskId, requestBytes);
+    return admission == null || admissionStopped ? null : admission.tryReserve(requestBytes);
   }
 
   @Override
   public boolean tryQueryStatus(
-      String provider, String taskId, String effectKey, Consumer<StatusQueryResult> callback) {
+      String provider, String effectKey, Consumer<StatusQueryResult> callback) {
     ProviderAdmission admission = providers.get(provider);
-    return admission != null && admission.tryQueryStatus(taskId, effectKey, callback);
-  }
-
-  @Override
-  public boolean isTaskThrottled(String provider, String taskId) {
-    ProviderAdmission admission = providers.get(provider);
-    return admission != null && admission.isTaskThrottled(taskId);
+    return admission != null && admission.tryQueryStatus(effectKey, callback);
   }
 
   /** Refuses further reservations, for a drain. Reserved and open calls finish normally. */
@@ -168,26 +146,6 @@ public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
     Maps.filterKeys(providers, names::contains)
         .values()
         .forEach(admission -> admission.getClient().probeEndpoint());
-  }
-
-  /**
-   * Measures the round trip to each of {@code names}, and to every provider whose replies are
-   * unusually late. Must be called about ten times a second.
-   */
-  public void monitorPaths(Set<String> names) {
-    providers.forEach((name, admission) -> admission.getClient().monitorPath(names.contains(name)));
-  }
-
-  /** Returns the round trips that {@link #monitorPaths} is measuring, in order of provider name. */
-  public Map<String, Long> getPathDelaysMillis() {
-    Map<String, Long> delays = new TreeMap<>();
-    providers.forEach(
-        (name, admission) ->
-            admission
-                .getClient()
-                .findPathDelayMillis()
-                .ifPresent(millis -> delays.put(name, millis)));
-    return delays;
   }
 
   private Set<String> findProviders(Predicate<ProviderClient> filter) {

@@ -8,13 +8,11 @@ import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.protobuf.ByteString;
-import dev.baton.protocol.json.InvalidJsonException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
@@ -27,12 +25,11 @@ final class JsonBodies {
           // A provider's parser could prefer the duplicate to the member that holds the key.
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .build();
-  private static final ObjectMapper MAPPER =
-      new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+  private static final ObjectMapper MAPPER = new ObjectMapper();
 
   private JsonBodies() {}
 
-  /** Returns a missing node if {@code json} is not exactly one JSON value. */
+  /** Returns a missing node if {@code json} is malformed. */
   static JsonNode parseTree(ByteString json) {
     try {
       return MAPPER.readTree(json.newInput());
@@ -84,7 +81,8 @@ final class JsonBodies {
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException(
           "body must be JSON to carry the idempotency key at %s: %s"
-              .formatted(pointer, new InvalidJsonException(e).getMessage()));
+              .formatted(pointer, e.getOriginalMessage()),
+          e);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -12,11 +12,7 @@ import dev.baton.gateway.config.ProviderConfig;
 import dev.baton.gateway.config.StatusQueryConfig;
 import dev.baton.gateway.http.Endpoint;
 import dev.baton.gateway.http.ExchangeResult;
-import dev.baton.gateway.http.GrpcStatus;
-import dev.baton.gateway.http.HostResolver;
 import dev.baton.gateway.http.HttpSender;
-import dev.baton.gateway.http.SenderGroup;
-import dev.baton.gateway.spi.Classification;
 import dev.baton.gateway.spi.OutboundRequest;
 import dev.baton.gateway.spi.ProviderReply;
 import dev.baton.gateway.spi.RequestAuthenticator;
@@ -29,7 +25,6 @@ import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -51,24 +46,21 @@ final class ProviderClient {
   private final StatusQuery statusQuery;
   private final RequestSubmitter submitter;
   private final List<HttpSender> senders = new ArrayList<>();
-  private final SenderGroup callSenders;
+  private final HttpSender callSender;
   // Status queries have their own connections, so that neither kind of backlog delays the other.
-  private final SenderGroup querySenders;
+  private final HttpSender querySender;
 
   /**
    * Throws IllegalArgumentException if a file or class that {@code config} names cannot be used.
    */
-  ProviderClient(ProviderConfig config, List<EventLoop> eventLoops) {
+  ProviderClient(ProviderConfig config, EventLoop eventLoop) {
     this.config = config;
     policy = ProviderPolicies.createPolicy(config);
     requestFactory = new RequestFactory(config);
-    Endpoint endpoint =
-        Endpoint.createEndpoint(
-            config.baseUrl(), config.httpVersion(), config, HostResolver.SYSTEM);
-    callSenders = new SenderGroup(eventLoops, endpoint);
-    querySenders = new SenderGroup(List.of(eventLoops.getFirst()), endpoint);
-    senders.addAll(callSenders.getSenders());
-    senders.addAll(querySenders.getSenders());
+    Endpoint endpoint = Endpoint.createEndpoint(config.baseUrl(), config.httpVersion(), config);
+    callSender = new HttpSender(eventLoop, endpoint);
+    querySender = new HttpSender(eventLoop, endpoint);
+    senders.addAll(List.of(callSender, querySender));
 
     Object plugin = config.plugin() == null ? null : PluginLoader.loadPlugin(config.plugin());
     classifier =
@@ -83,13 +75,11 @@ final class ProviderClient {
           "oauth2 cannot be combined with a RequestAuthenticator plug-in");
       var tokenSender =
           new HttpSender(
-              eventLoops.getFirst(),
-              Endpoint.createEndpoint(
-                  config.oauth2().tokenUrl(), null, config, HostResolver.SYSTEM));
+              eventLoop, Endpoint.createEndpoint(config.oauth2().tokenUrl(), null, config));
       senders.add(tokenSender);
       authenticator = new OAuth2Authenticator(config.oauth2(), tokenSender);
     }
-    submitter = new RequestSubmitter(config, authenticator);
+    submitter = new RequestSubmitter(config, eventLoop, authenticator);
   }
 
   ProviderConfig getConfig() {
@@ -101,32 +91,25 @@ final class ProviderClient {
   }
 
   boolean isReachable() {
-    return callSenders.isReachable() && querySenders.isReachable();
+    return callSender.isReachable() && querySender.isReachable();
   }
 
   boolean isResponding() {
-    return callSenders.isResponding();
+    return callSender.isResponding();
   }
 
   long getMaxOpenCallCount() {
-    return Math.min(config.maxConcurrentCallsPerServer(), getMaxOpenRequestCount(callSenders));
-  }
-
-  long getMaxOpenQueryCount() {
-    return getMaxOpenRequestCount(querySenders);
-  }
-
-  private static long getMaxOpenRequestCount(SenderGroup group) {
-    // The excess covers the requests that wait for their permit or a rate limit.
-    return Math.ceilDiv(group.getMaxRequestCount() * 9, 8);
+    // The excess covers the reservations whose permits are still being committed.
+    long connectionCapacity = Math.ceilDiv(callSender.getMaxRequestCount() * 9, 8);
+    return Math.min(config.maxConcurrentCallsPerServer(), connectionCapacity);
   }
 
   boolean canSendCall() {
-    return callSenders.isReachable() && !callSenders.isSaturated();
+    return callSender.isReachable() && !callSender.isSaturated();
   }
 
   boolean canQueryStatus() {
-    return querySenders.isReachable() && !querySenders.isSaturated();
+    return querySender.isReachable() && !querySender.isSaturated();
   }
 
   @Nullable String findRequestError(ProviderRequest request, boolean isEffect) {
@@ -141,19 +124,24 @@ final class ProviderClient {
   void sendCall(ProviderCall call, SendPermit permit, Consumer<AttemptResult> callback) {
     String method = call.request().getMethod();
     String path = call.request().getPath();
+    boolean canFetchReplyAgain =
+        call.effectKey().isEmpty()
+            || config.deduplication() != null
+            || config.statusQuery() != null;
     submitter.submitRequest(
-        callSenders.selectSender(),
+        callSender,
         () -> requestFactory.createCallRequest(call),
         permit,
         result ->
             callback.accept(
                 switch (result) {
-                  case ExchangeResult.Replied(ProviderReply reply) ->
+                  case ExchangeResult.Replied(_, boolean truncated)
+                      when truncated && canFetchReplyAgain ->
                       AttemptResults.createResult(
-                          classifyReply(method, path, reply),
-                          call.request(),
-                          reply,
-                          config.acceptedTimeout());
+                          AttemptStatus.ATTEMPT_STATUS_UNKNOWN, "response_truncated");
+                  case ExchangeResult.Replied(ProviderReply reply, _) ->
+                      AttemptResults.createResult(
+                          classifier.classifyReply(method, path, reply), reply);
                   case ExchangeResult.NotSent(String reason) ->
                       AttemptResults.createResult(AttemptStatus.ATTEMPT_STATUS_NOT_SENT, reason);
                   case ExchangeResult.Unprocessed(String reason) ->
@@ -169,11 +157,12 @@ final class ProviderClient {
       SendPermit permit,
       BiConsumer<StatusQueryResult, @Nullable ProviderReply> callback) {
     submitter.submitRequest(
-        querySenders.selectSender(),
+        querySender,
         () -> createStatusRequest(effectKey),
         permit,
         result -> {
-          if (result instanceof ExchangeResult.Replied(ProviderReply reply)) {
+          if (result instanceof ExchangeResult.Replied(ProviderReply reply, boolean truncated)
+              && !truncated) {
             callback.accept(parseStatusReply(effectKey, reply), reply);
           } else {
             callback.accept(new StatusQueryResult.Inconclusive(), null);
@@ -182,15 +171,7 @@ final class ProviderClient {
   }
 
   void probeEndpoint() {
-    callSenders.getPrimarySender().probeEndpoint();
-  }
-
-  void monitorPath(boolean isRequested) {
-    callSenders.getPrimarySender().monitorPath(isRequested);
-  }
-
-  OptionalLong findPathDelayMillis() {
-    return callSenders.getPrimarySender().findPathDelayMillis();
+    callSender.probeEndpoint();
   }
 
   void stopProbing() {
@@ -212,12 +193,6 @@ final class ProviderClient {
         : new RuleStatusQuery(config.rules());
   }
 
-  private Classification classifyReply(String method, String path, ProviderReply reply) {
-    Classification outcome = classifier.classifyReply(method, path, reply);
-    boolean isPositive = outcome == Classification.SUCCEEDED || outcome == Classification.ACCEPTED;
-    return isPositive && GrpcStatus.isUnsuccessful(reply) ? Classification.UNKNOWN : outcome;
-  }
-
   private OutboundRequest createStatusRequest(String effectKey) {
     StatusQueryConfig query = requireNonNull(config.statusQuery());
     var request =
@@ -233,13 +208,10 @@ final class ProviderClient {
   }
 
   private StatusQueryResult parseStatusReply(String effectKey, ProviderReply reply) {
-    if (GrpcStatus.isUnsuccessful(reply)) {
-      return new StatusQueryResult.Inconclusive();
-    }
     try {
       return requireNonNull(statusQuery.parseReply(effectKey, reply));
     } catch (Throwable e) {
-      logger.warn("The StatusQuery for {} failed", config.baseUrl(), new RedactedException(e));
+      logger.warn("The StatusQuery for {} failed", config.baseUrl(), e);
       return new StatusQueryResult.Inconclusive();
     }
   }

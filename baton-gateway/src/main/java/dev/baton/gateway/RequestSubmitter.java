@@ -9,6 +9,7 @@ import dev.baton.gateway.http.HttpSender;
 import dev.baton.gateway.spi.OutboundRequest;
 import dev.baton.gateway.spi.ProviderReply;
 import dev.baton.gateway.spi.RequestAuthenticator;
+import io.netty.channel.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
@@ -27,13 +28,14 @@ final class RequestSubmitter {
   private static final Logger logger = LoggerFactory.getLogger(RequestSubmitter.class);
 
   private final ProviderConfig config;
+  private final EventLoop eventLoop;
   private final @Nullable RequestAuthenticator authenticator;
-  private final CredentialRedactor redactor;
 
-  RequestSubmitter(ProviderConfig config, @Nullable RequestAuthenticator authenticator) {
+  RequestSubmitter(
+      ProviderConfig config, EventLoop eventLoop, @Nullable RequestAuthenticator authenticator) {
     this.config = config;
+    this.eventLoop = eventLoop;
     this.authenticator = authenticator;
-    redactor = new CredentialRedactor(config);
   }
 
   // The request is built on the event loop, because the caller is a shard's thread.
@@ -43,7 +45,7 @@ final class RequestSubmitter {
       SendPermit permit,
       Consumer<ExchangeResult> callback) {
     try {
-      sender.prepareRequest(
+      eventLoop.execute(
           () -> {
             OutboundRequest request;
             try {
@@ -54,10 +56,7 @@ final class RequestSubmitter {
               return;
             }
             if (authenticator == null) {
-              sender.sendRequest(
-                  request,
-                  permit,
-                  CredentialRedactor.wrapCallback(callback, redactor::redactReply));
+              sender.sendRequest(request, permit, callback);
             } else {
               sendAuthenticatedRequest(authenticator, sender, request, permit, callback);
             }
@@ -80,27 +79,21 @@ final class RequestSubmitter {
             .whenComplete(
                 (authenticated, failure) -> {
                   if (authenticated == null) {
-                    logger.debug(
-                        "Cannot authenticate a request for {}",
-                        config.baseUrl(),
-                        failure == null ? null : new RedactedException(failure));
+                    logger.debug("Cannot authenticate a request for {}", config.baseUrl(), failure);
                     callback.accept(new ExchangeResult.NotSent(AUTHENTICATION_FAILED));
                     return;
                   }
-                  Consumer<ExchangeResult> redactingCallback =
-                      CredentialRedactor.wrapCallback(
-                          callback, reply -> redactor.redactReply(reply, request, authenticated));
                   sender.sendRequest(
                       authenticated,
                       permit,
                       result -> {
                         try {
-                          if (result instanceof ExchangeResult.Replied(ProviderReply reply)
+                          if (result instanceof ExchangeResult.Replied(ProviderReply reply, _)
                               && reply.statusCode() == 401) {
                             authenticator.invalidateCredentials(authenticated);
                           }
                         } finally {
-                          redactingCallback.accept(result);
+                          callback.accept(result);
                         }
                       });
                 });

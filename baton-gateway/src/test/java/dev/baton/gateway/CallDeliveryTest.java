@@ -253,13 +253,11 @@ class CallDeliveryTest {
     var newCall = fixture.startCall("/new", VALID_PERMIT);
     waitUntil(() -> provider.arrivals.size() == 2);
     assertThat(fixture.gateway.getOpenCallCount()).isEqualTo(2);
-    assertThat(provider.arrivals)
-        .extracting(arrival -> arrival.request().getHeader("Authorization"))
-        .containsExactly("Bearer secret", "Bearer rotated");
-    provider.arrivals.forEach(arrival -> arrival.sendReply(200, arrival.request().path()));
+    provider.arrivals.forEach(
+        arrival -> arrival.sendReply(200, arrival.request().getHeader("Authorization")));
 
-    assertThat(openCall.join().getResponse().getBody().toStringUtf8()).isEqualTo("/v1/old");
-    assertThat(newCall.join().getResponse().getBody().toStringUtf8()).isEqualTo("/v1/new");
+    assertThat(openCall.join().getResponse().getBody().toStringUtf8()).isEqualTo("Bearer secret");
+    assertThat(newCall.join().getResponse().getBody().toStringUtf8()).isEqualTo("Bearer rotated");
   }
 
   @Test
@@ -269,7 +267,7 @@ class CallDeliveryTest {
     var inFlight = fixture.startCall("/sent", VALID_PERMIT);
     waitUntil(() -> provider.arrivals.size() == 1);
 
-    var reservation = fixture.gateway.tryReserve(PROVIDER, fixture.createTaskId(), 0);
+    var reservation = fixture.gateway.tryReserve(PROVIDER, 0);
     var late = new CompletableFuture<AttemptResult>();
 
     fixture.close();

@@ -28,7 +28,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ConnectionFailureTest {
   private static final String HTTP_2 = "http_version: '2'";
@@ -64,52 +63,19 @@ class ConnectionFailureTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "HTTP/1.1 200 OK|Content-Length: 10||{",
-        "HTTP/1.1 200 OK|Transfer-Encoding: chunked||2|{}|",
-        "HTTP/1.1 200 OK|Content-Type: application/json||{\"status\": \"decl",
-        "HTTP/1.1 200 OK||{}{",
-        "HTTP/1.1 200 OK||19",
-        "HTTP/1.1 200 OK||<reply><status>decl",
-        "HTTP/1.1 200 OK||status=decl",
-        "HTTP/1.1 200 OK||"
-      })
-  void leavesReplyUnknownUnlessItIsProvablyComplete(String response) throws IOException {
-    try (var server = createHttp1Server(response, new AtomicInteger())) {
+  @Test
+  void leavesTruncatedReplyUnknownOnlyIfItCanBeFetchedAgain() throws IOException {
+    try (var server =
+        createHttp1Server("HTTP/1.1 200 OK|Content-Length: 10||{", new AtomicInteger())) {
       fixture.configureProvider(server.getUrl());
+      AttemptResult result = fixture.sendCall("/holds");
+      assertThat(result.getStatus()).isEqualTo(ATTEMPT_STATUS_SUCCEEDED);
+      assertThat(result.getResponse().getBodyOmitted()).isTrue();
 
+      fixture.configureProvider(server.getUrl(), "deduplication: {retention: 1h}");
       assertThat(fixture.sendCall("/holds"))
           .isEqualTo(AttemptResults.createResult(ATTEMPT_STATUS_UNKNOWN, "response_truncated"));
     }
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "HTTP/1.0 200 OK||[1]|",
-        "HTTP/1.0 200 OK||<?xml version='1.0'?><a:reply><ok/></a:reply>",
-        "HTTP/1.0 204 No Content||"
-      })
-  void acceptsCompleteReplyWithoutLength(String response) throws IOException {
-    try (var server = createHttp1Server(response, new AtomicInteger())) {
-      fixture.configureProvider(server.getUrl());
-
-      assertThat(fixture.sendCall("/holds").getStatus()).isEqualTo(ATTEMPT_STATUS_SUCCEEDED);
-    }
-  }
-
-  @Test
-  void leavesHttp2ReplyBelowContentLengthUnknown() {
-    fixture.configureProvider(provider.getUrl(), HTTP_2);
-    provider.setHandler(
-        arrival -> {
-          var response = arrival.addReplyHeader("content-length", "10").request().response();
-          response.write("{").onComplete(_ -> response.end());
-        });
-
-    assertThat(fixture.sendCall("/holds").getStatus()).isEqualTo(ATTEMPT_STATUS_UNKNOWN);
   }
 
   @Test
@@ -229,42 +195,6 @@ class ConnectionFailureTest {
         () -> {
           fixture.gateway.probeProviders(names);
           return !fixture.gateway.getUnreachableProviders().isEmpty();
-        });
-
-    assertThat(provider.arrivals).isEmpty();
-  }
-
-  @Test
-  void reportsRevokedCallAsUnsentWhileItWaitsForAConnection() throws IOException {
-    try (var proxy = new ScriptedSocketServer(client -> forwardBytes(client, _ -> true))) {
-      fixture.configureProvider(proxy.getUrl(), HTTP_2, "connect_timeout: 10m");
-      var revokedPermit =
-          new SendPermit() {
-            @Override
-            public Decision tryConsume() {
-              return Decision.DROP;
-            }
-
-            @Override
-            public boolean isRevoked() {
-              return true;
-            }
-          };
-
-      var call = fixture.startCall("/holds", revokedPermit);
-
-      assertThat(call.join().getReason()).isEqualTo("permit_revoked");
-    }
-  }
-
-  @Test
-  void measuresThePathToAProviderOnRequestWithoutSendingARequest() {
-    fixture.configureProvider(provider.getUrl(), HTTP_2);
-
-    waitUntil(
-        () -> {
-          fixture.gateway.monitorPaths(Set.of(GatewayFixture.PROVIDER));
-          return !fixture.gateway.getPathDelaysMillis().isEmpty();
         });
 
     assertThat(provider.arrivals).isEmpty();

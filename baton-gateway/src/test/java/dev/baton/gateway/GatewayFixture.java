@@ -24,14 +24,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /** A gateway with one provider, which coordinates its own rate limits. */
 final class GatewayFixture implements AutoCloseable {
   static final String PROVIDER = "card";
-  static final int THREAD_COUNT = 2;
   static final String KEY = "k7f3k7f3k7f3k7f3k7f3";
   static final SendPermit VALID_PERMIT = () -> SendPermit.Decision.SEND;
 
@@ -43,10 +41,7 @@ final class GatewayFixture implements AutoCloseable {
           .addModule(new SimpleModule().addDeserializer(Duration.class, new DurationDeserializer()))
           .build();
 
-  final HttpEffectGateway gateway =
-      new HttpEffectGateway(Map.of(), this::handleRateRequest, THREAD_COUNT);
-
-  private final AtomicInteger taskCount = new AtomicInteger();
+  final HttpEffectGateway gateway = new HttpEffectGateway(Map.of(), this::handleRateRequest);
 
   GatewayFixture() {
     gateway.startRateCoordination();
@@ -83,31 +78,21 @@ final class GatewayFixture implements AutoCloseable {
     gateway.reloadProviders(Map.of(PROVIDER, parseConfig(yaml)));
   }
 
-  String createTaskId() {
-    return "task-" + taskCount.incrementAndGet();
-  }
-
   boolean canReserve() {
-    var reservation = gateway.tryReserve(PROVIDER, createTaskId(), 0);
+    var reservation = gateway.tryReserve(PROVIDER, 0);
     if (reservation != null) {
       reservation.release();
     }
     return reservation != null;
   }
 
-  /** Starts the call for a new task. */
-  CompletableFuture<AttemptResult> startCall(ProviderCall call, SendPermit permit) {
-    return startCall(createTaskId(), call, permit);
-  }
-
   /** Waits for a reservation, then starts the call. */
-  CompletableFuture<AttemptResult> startCall(String taskId, ProviderCall call, SendPermit permit) {
+  CompletableFuture<AttemptResult> startCall(ProviderCall call, SendPermit permit) {
     var result = new CompletableFuture<AttemptResult>();
     BooleanSupplier attempt =
         () -> {
           var reservation =
-              gateway.tryReserve(
-                  call.request().getProvider(), taskId, call.request().getSerializedSize());
+              gateway.tryReserve(call.request().getProvider(), call.request().getSerializedSize());
           if (reservation != null) {
             reservation.sendCall(call, permit, result::complete);
           }
@@ -139,7 +124,7 @@ final class GatewayFixture implements AutoCloseable {
 
   StatusQueryResult queryStatus(String effectKey) {
     var result = new CompletableFuture<StatusQueryResult>();
-    waitUntil(() -> gateway.tryQueryStatus(PROVIDER, createTaskId(), effectKey, result::complete));
+    waitUntil(() -> gateway.tryQueryStatus(PROVIDER, effectKey, result::complete));
     return result.orTimeout(TIMEOUT.toSeconds(), SECONDS).join();
   }
 

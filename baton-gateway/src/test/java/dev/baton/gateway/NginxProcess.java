@@ -14,20 +14,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
-/** An nginx reverse proxy on loopback that requires mutual TLS. */
+/** An nginx reverse proxy on loopback that requires mutual TLS and closes connections early. */
 final class NginxProcess implements AutoCloseable {
+  static final int KEEP_ALIVE_TIMEOUT_MILLIS = 40;
+
   private static final Path EXECUTABLE = Path.of("/usr/sbin/nginx");
 
   private final Path directory;
   private final int port;
   private final Process master;
 
-  NginxProcess(
-      Path directory,
-      TestCertificate server,
-      TestCertificate client,
-      String upstreamUrl,
-      String directives)
+  NginxProcess(Path directory, TestCertificate server, TestCertificate client, String upstreamUrl)
       throws IOException {
     this.directory = directory;
     try (var socket = new ServerSocket(0, 0, InetAddress.ofLiteral("127.0.0.1"))) {
@@ -37,7 +34,7 @@ final class NginxProcess implements AutoCloseable {
         directory.resolve("nginx.conf"),
         Resources.toString(Resources.getResource("nginx.conf.template"), UTF_8)
             .formatted(
-                directives,
+                KEEP_ALIVE_TIMEOUT_MILLIS,
                 port,
                 server.certificateFile(),
                 server.keyFile(),

@@ -7,7 +7,6 @@ import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -53,32 +52,6 @@ class OAuth2Test {
     assertThat(fixture.sendCall("/holds").getStatus()).isEqualTo(ATTEMPT_STATUS_SUCCEEDED);
 
     assertThat(getAuthorizations(provider)).containsExactly("Bearer token-1", "Bearer token-2");
-  }
-
-  @Test
-  void fetchesOneTokenForManyRejections() {
-    configureOAuth2("basic", 3_600);
-    provider.setHandler(arrival -> arrival.sendReply(401, "{}"));
-    long startedAtNanos = System.nanoTime();
-
-    for (int index = 0; index < 15; index++) {
-      assertThat(fixture.sendCall("/holds").getStatus()).isEqualTo(ATTEMPT_STATUS_NOT_APPLIED);
-    }
-
-    int intervalCount = (int) Duration.ofNanos(System.nanoTime() - startedAtNanos).toSeconds() / 10;
-    assertThat(tokenServer.arrivals).hasSizeBetween(2, 2 + intervalCount);
-  }
-
-  @Test
-  void keepsRejectedTokenIfItCannotBeReplaced() {
-    configureOAuth2("basic", 3_600);
-    provider.setHandler(
-        arrival -> arrival.sendReply(arrival.request().path().equals("/admin") ? 401 : 200, "{}"));
-    fixture.sendCall("/admin");
-    tokenServer.setHandler(arrival -> arrival.sendReply(429, "{}"));
-
-    assertThat(fixture.sendCall("/holds").getStatus()).isEqualTo(ATTEMPT_STATUS_SUCCEEDED);
-    assertThat(tokenServer.arrivals).hasSize(2);
   }
 
   @Test

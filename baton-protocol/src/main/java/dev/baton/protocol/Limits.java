@@ -11,18 +11,6 @@ public final class Limits {
   public static final int MAX_STEP_COUNT = 10_000;
   public static final int MAX_HISTORY_BYTES = 64 << 20;
 
-  /** How far the replies to effects that are already scheduled may exceed the history's limit. */
-  public static final int EFFECT_REPLY_RESERVE_BYTES = 32 << 20;
-
-  /** Replaces {@link #MAX_STEP_COUNT} in a compensating task: each step may need two attempts. */
-  public static final int MAX_COMPENSATING_STEP_COUNT = 3 * MAX_STEP_COUNT;
-
-  /**
-   * Replaces {@link #MAX_HISTORY_BYTES} in a compensating task, whose requests may echo replies.
-   */
-  public static final int MAX_COMPENSATING_HISTORY_BYTES =
-      2 * MAX_HISTORY_BYTES + EFFECT_REPLY_RESERVE_BYTES;
-
   /** The number of signals that a task may have received and not yet consumed. */
   public static final int MAX_QUEUED_SIGNAL_COUNT = 1_000;
 
@@ -34,9 +22,6 @@ public final class Limits {
 
   /** The longest delay that a provider's Retry-After header can cause. */
   public static final Duration MAX_RETRY_AFTER = Duration.ofHours(1);
-
-  /** How long an accepted effect awaits its outcome before it is listed as unresolved. */
-  public static final Duration DEFAULT_ACCEPTED_TIMEOUT = Duration.ofMinutes(10);
 
   private Limits() {}
 }

@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
-/** Request paths with {@code {name}} placeholders. A path is a payload, so no error quotes it. */
+/** Request paths with {@code {name}} placeholders. */
 public final class PathTemplate {
   private static final Pattern PLACEHOLDER = Pattern.compile("\\{([^{}]*)}");
   private static final Escaper ESCAPER = new PercentEscaper("-._~", /* plusForSpace= */ false);
@@ -28,10 +28,15 @@ public final class PathTemplate {
             template,
             name -> {
               Object value = iterator.hasNext() ? iterator.next() : null;
-              checkArgument(value != null, "The path value for {%s} is missing or null", name);
+              checkArgument(
+                  value != null,
+                  "The value for {%s} in path %s is missing or null",
+                  name,
+                  template);
               return value.toString();
             });
-    checkArgument(!iterator.hasNext(), "The path has fewer than %s placeholders", values.size());
+    checkArgument(
+        !iterator.hasNext(), "Path %s has fewer than %s placeholders", template, values.size());
     return path;
   }
 
@@ -47,9 +52,10 @@ public final class PathTemplate {
               String value = valueByName.apply(match.group(1));
               checkArgument(
                   !REFUSED_VALUES.contains(value),
-                  "\"%s\" is not a valid value for %s in a path",
+                  "\"%s\" is not a valid value for %s in path %s",
                   value,
-                  match.group());
+                  match.group(),
+                  template);
               return ESCAPER.escape(value);
             });
   }

@@ -3,7 +3,6 @@ package dev.baton.sdk;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.protocol.PathTemplate;
-import dev.baton.protocol.TraceParents;
 import dev.baton.protocol.json.JsonCodec;
 import dev.baton.sdk.runtime.Payloads;
 import java.time.Duration;
@@ -15,9 +14,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
 /**
- * A thread-safe client of the HTTP API. Every request is idempotent, so after a failure or a few
- * normal latencies it is repeated at the next server. Refusals are thrown as {@link
- * BatonException}.
+ * A thread-safe client of the HTTP API. Every request is idempotent, so after a failure or a
+ * timeout it is repeated at the next server. Refusals are thrown as {@link BatonException}.
  */
 public final class BatonClient implements AutoCloseable {
   private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(30);
@@ -54,12 +52,7 @@ public final class BatonClient implements AutoCloseable {
     if (options.typeVersion() != 0) {
       body.put("type_version", options.typeVersion());
     }
-    String traceParent = options.traceParent();
-    httpClient.sendRequest(
-        "PUT",
-        createTaskPath(taskId),
-        traceParent == null ? Map.of() : Map.of(TraceParents.HEADER_NAME, traceParent),
-        JsonCodec.ENVELOPE.writeValue(body));
+    httpClient.sendRequest("PUT", createTaskPath(taskId), JsonCodec.ENVELOPE.writeValue(body));
   }
 
   /** Saves the task's only signal of this name. */

@@ -1,20 +1,15 @@
 package dev.baton.sdk;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Ascii;
-import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.Header;
 import dev.baton.protocol.PathTemplate;
 import dev.baton.protocol.ProviderRequest;
-import dev.baton.protocol.ReplyHeaders;
 import dev.baton.sdk.runtime.Payloads;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -28,29 +23,26 @@ import org.jspecify.annotations.Nullable;
  * replaced by the next path value, percent-encoded. The reply type is a class that Jackson maps,
  * {@link Void} to ignore the body, or {@link ProviderReply}.
  */
-public final class EffectRequest<T> implements StepRequest {
+public final class EffectRequest<T> {
   private final ProviderRequest request;
   private final Class<T> replyType;
   private final @Nullable Duration timeout;
-  private final @Nullable Function<? super T, ? extends @Nullable StepRequest> compensation;
-  private final List<String> supersededStepNames;
+  private final @Nullable Function<? super T, EffectRequest<?>> compensation;
 
   private EffectRequest(
       ProviderRequest request,
       Class<T> replyType,
       @Nullable Duration timeout,
-      @Nullable Function<? super T, ? extends @Nullable StepRequest> compensation,
-      List<String> supersededStepNames) {
+      @Nullable Function<? super T, EffectRequest<?>> compensation) {
     Payloads.checkSize(request.getBody());
     this.request = request;
     this.replyType = replyType;
     this.timeout = timeout;
     this.compensation = compensation;
-    this.supersededStepNames = supersededStepNames;
   }
 
   public static <T> EffectRequest<T> of(ProviderRequest request, Class<T> replyType) {
-    return new EffectRequest<>(request, replyType, null, null, List.of());
+    return new EffectRequest<>(request, replyType, null, null);
   }
 
   /** Returns a request with any method and no body. */
@@ -115,50 +107,17 @@ public final class EffectRequest<T> implements StepRequest {
         request.toBuilder().addHeaders(Header.newBuilder().setName(name).setValue(value)));
   }
 
-  /**
-   * Saves this header of the reply for {@link ProviderReply#getHeader}. No other header is saved.
-   *
-   * @throws IllegalArgumentException for a cookie's or a credential's name, or a ninth name
-   */
-  public EffectRequest<T> withReplyHeader(String name) {
-    ProviderRequest.Builder changed =
-        request.toBuilder().addReplyHeaderNames(Ascii.toLowerCase(name));
-    String error = ReplyHeaders.findError(changed.getReplyHeaderNamesList());
-    checkArgument(error == null, "%s", error);
-    return withRequest(changed);
-  }
-
   /** Stops trying after {@code timeout}, but only once the call is known to have had no effect. */
   public EffectRequest<T> withTimeout(Duration timeout) {
-    return new EffectRequest<>(request, replyType, timeout, compensation, supersededStepNames);
+    return new EffectRequest<>(request, replyType, timeout, compensation);
   }
 
   /**
-   * Declares the step that reverses this effect. If it succeeds and the task then fails, is
-   * cancelled or times out, {@code compensation} is called with the reply. It returns null if there
-   * is nothing to reverse.
+   * Declares the effect that reverses this one. If this one succeeds and the task then fails, is
+   * cancelled or times out, {@code compensation} is called with the reply.
    */
-  public EffectRequest<T> withCompensation(
-      Function<? super T, ? extends @Nullable StepRequest> compensation) {
-    return new EffectRequest<>(request, replyType, timeout, compensation, supersededStepNames);
-  }
-
-  /**
-   * Drops the compensation of the earlier step {@code stepName} if this effect succeeds, as a
-   * capture supersedes the void of its authorization. The outcome decides, whether or not the code
-   * has waited for it.
-   */
-  public EffectRequest<T> withSupersededStep(String stepName) {
-    return new EffectRequest<>(
-        request,
-        replyType,
-        timeout,
-        compensation,
-        ImmutableList.<String>builder().addAll(supersededStepNames).add(stepName).build());
-  }
-
-  public List<String> getSupersededStepNames() {
-    return supersededStepNames;
+  public EffectRequest<T> withCompensation(Function<? super T, EffectRequest<?>> compensation) {
+    return new EffectRequest<>(request, replyType, timeout, compensation);
   }
 
   public ProviderRequest getProviderRequest() {
@@ -173,12 +132,11 @@ public final class EffectRequest<T> implements StepRequest {
     return timeout;
   }
 
-  public @Nullable Function<? super T, ? extends @Nullable StepRequest> getCompensation() {
+  public @Nullable Function<? super T, EffectRequest<?>> getCompensation() {
     return compensation;
   }
 
   private EffectRequest<T> withRequest(ProviderRequest.Builder changedRequest) {
-    return new EffectRequest<>(
-        changedRequest.build(), replyType, timeout, compensation, supersededStepNames);
+    return new EffectRequest<>(changedRequest.build(), replyType, timeout, compensation);
   }
 }

@@ -1,13 +1,9 @@
 package dev.baton.sdk;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
-import dev.baton.sdk.failover.FailoverPolicy;
-import dev.baton.sdk.failover.FailoverRequest;
-import dev.baton.sdk.failover.ReplyKind;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -20,67 +16,92 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Runs one {@link FailoverRequest} over HTTP, on the calling thread. */
+/**
+ * The attempts of one request, at most one open at each server. A slow attempt stays open while the
+ * next server is tried: cancelling it would discard the work of a server that is overloaded.
+ */
 final class RequestAttempts implements AutoCloseable {
-  private static final int TOO_MANY_REQUESTS = 429;
-  private static final Set<Integer> UNAVAILABLE_STATUS_CODES = Set.of(502, 503, 504);
+  private static final Set<Integer> RETRYABLE_STATUS_CODES = Set.of(429, 502, 503, 504);
 
   private final HttpClient httpClient;
-  private final List<URI> serverUrls;
-  private final HttpRequest.Builder request;
-  private final String path;
-  private final Map<Integer, CompletableFuture<HttpResponse<byte[]>>> openAttemptsByServer =
+  private final Map<URI, CompletableFuture<HttpResponse<byte[]>>> openAttemptsByServer =
       new HashMap<>();
-  private final BlockingQueue<Integer> finishedServers = new LinkedBlockingQueue<>();
-  private final Map<Integer, Long> progressNanosByServer = new ConcurrentHashMap<>();
-
-  /** A server's refusal does not replace the failure of an attempt that may have been saved. */
+  private final BlockingQueue<URI> finishedServers = new LinkedBlockingQueue<>();
   private final Map<URI, String> failuresByServer = new LinkedHashMap<>();
+  private final Set<URI> serversWithProgress = ConcurrentHashMap.newKeySet();
+  private Duration retryAfter = Duration.ZERO;
 
-  RequestAttempts(
-      HttpClient httpClient, List<URI> serverUrls, HttpRequest.Builder request, String path) {
+  /** A reply that repeating the request would not change. */
+  record DefiniteReply(URI serverUrl, HttpResponse<byte[]> response) {}
+
+  RequestAttempts(HttpClient httpClient) {
     this.httpClient = httpClient;
-    this.serverUrls = serverUrls;
-    this.request = request;
-    this.path = path;
   }
 
-  /** Returns a reply that a repetition would not change, or null if no server gave one. */
-  @Nullable HttpResponse<byte[]> awaitDefiniteReply(
-      FailoverPolicy policy, boolean isWrite, Duration retryTimeout) throws InterruptedException {
-    long startNanos = System.nanoTime();
-    FailoverRequest.RetryRule retryRule =
-        backoff ->
-            retryTimeout.minusNanos(System.nanoTime() - startNanos).compareTo(backoff) > 0
-                ? backoff
-                : null;
-    var failover =
-        new FailoverRequest<Optional<HttpResponse<byte[]>>>(
-            policy, isWrite, retryRule, this::startAttempt, startNanos);
-    while (failover.advance(System.nanoTime())) {
-      Integer serverIndex =
-          finishedServers.poll(failover.getWakeUpNanos() - System.nanoTime(), NANOSECONDS);
-      progressNanosByServer.forEach(failover::recordProgress);
-      if (serverIndex != null) {
-        finishAttempt(failover, serverIndex);
+  void startAttemptUnlessOpen(URI serverUrl, HttpRequest request) {
+    if (!openAttemptsByServer.containsKey(serverUrl)) {
+      serversWithProgress.remove(serverUrl);
+      var response = httpClient.sendAsync(request, responseInfo -> createBodySubscriber(serverUrl));
+      openAttemptsByServer.put(serverUrl, response);
+      failuresByServer.putIfAbsent(serverUrl, "no reply");
+      var unused = response.whenComplete((reply, failure) -> finishedServers.add(serverUrl));
+    }
+  }
+
+  /**
+   * Returns null after {@code timeout}, or once the attempt at {@code awaitedServer} has failed.
+   */
+  @Nullable DefiniteReply awaitReply(Duration timeout, @Nullable URI awaitedServer)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    for (URI serverUrl;
+        (serverUrl = finishedServers.poll(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS))
+            != null; ) {
+      try {
+        HttpResponse<byte[]> response =
+            requireNonNull(openAttemptsByServer.remove(serverUrl)).get();
+        if (!RETRYABLE_STATUS_CODES.contains(response.statusCode())) {
+          return new DefiniteReply(serverUrl, response);
+        }
+        failuresByServer.put(serverUrl, BatonException.parseProblem(response).getCode());
+        retryAfter =
+            response
+                .headers()
+                .firstValue("Retry-After")
+                .map(Longs::tryParse)
+                .map(Duration::ofSeconds)
+                .orElse(retryAfter);
+      } catch (ExecutionException e) {
+        failuresByServer.put(serverUrl, String.valueOf(e.getCause()));
+      }
+      if (serverUrl.equals(awaitedServer)) {
+        break;
       }
     }
-    return failover.hasDefiniteReply() ? requireNonNull(failover.getResult()).orElseThrow() : null;
+    return null;
+  }
+
+  /** Returns whether the attempt is open and has received body bytes since the previous call. */
+  boolean pollProgress(URI serverUrl) {
+    return serversWithProgress.remove(serverUrl) && openAttemptsByServer.containsKey(serverUrl);
+  }
+
+  /** Returns the delay that a server has last requested, or zero. */
+  Duration getRetryAfter() {
+    return retryAfter;
   }
 
   String describeFailures() {
-    Map<URI, String> failures = new LinkedHashMap<>(failuresByServer);
-    openAttemptsByServer.keySet().forEach(index -> failures.put(serverUrls.get(index), "no reply"));
-    return failures.toString();
+    return failuresByServer.toString();
   }
 
   @Override
@@ -88,62 +109,13 @@ final class RequestAttempts implements AutoCloseable {
     openAttemptsByServer.values().forEach(response -> response.cancel(true));
   }
 
-  private void startAttempt(int serverIndex) {
-    var response =
-        httpClient.sendAsync(
-            request.uri(URI.create(serverUrls.get(serverIndex) + path)).build(),
-            responseInfo -> createBodySubscriber(serverIndex));
-    openAttemptsByServer.put(serverIndex, response);
-    var unused = response.whenComplete((reply, failure) -> finishedServers.add(serverIndex));
-  }
-
-  private void finishAttempt(
-      FailoverRequest<Optional<HttpResponse<byte[]>>> failover, int serverIndex)
-      throws InterruptedException {
-    progressNanosByServer.remove(serverIndex);
-    URI serverUrl = serverUrls.get(serverIndex);
-    HttpResponse<byte[]> response;
-    try {
-      response = requireNonNull(openAttemptsByServer.remove(serverIndex)).get();
-    } catch (ExecutionException e) {
-      failuresByServer.put(serverUrl, String.valueOf(e.getCause()));
-      failover.recordReply(serverIndex, ReplyKind.UNKNOWN, Optional.empty(), System.nanoTime());
-      return;
-    }
-    ReplyKind kind = classifyResponse(response);
-    if (kind == ReplyKind.UNKNOWN) {
-      failuresByServer.put(serverUrl, BatonException.parseProblem(response).getCode());
-    } else if (!kind.isDefinite()) {
-      failuresByServer.putIfAbsent(serverUrl, BatonException.parseProblem(response).getCode());
-    }
-    response
-        .headers()
-        .firstValue("Retry-After")
-        .map(Longs::tryParse)
-        .map(Duration::ofSeconds)
-        .ifPresent(failover::deferRetry);
-    failover.recordReply(serverIndex, kind, Optional.of(response), System.nanoTime());
-  }
-
-  private static ReplyKind classifyResponse(HttpResponse<byte[]> response) {
-    if (response.statusCode() == TOO_MANY_REQUESTS) {
-      return ReplyKind.OVERLOADED;
-    }
-    if (UNAVAILABLE_STATUS_CODES.contains(response.statusCode())) {
-      return BatonException.parseProblem(response).getCode().equals("NO_QUORUM")
-          ? ReplyKind.NO_QUORUM
-          : ReplyKind.UNKNOWN;
-    }
-    return response.statusCode() / 100 == 2 ? ReplyKind.SUCCESS : ReplyKind.REJECTION;
-  }
-
-  private BodySubscriber<byte[]> createBodySubscriber(int serverIndex) {
+  private BodySubscriber<byte[]> createBodySubscriber(URI serverUrl) {
     List<byte[]> chunks = new ArrayList<>();
     return BodySubscribers.mapping(
         BodySubscribers.ofByteArrayConsumer(
             chunk -> {
               chunk.ifPresent(chunks::add);
-              progressNanosByServer.put(serverIndex, System.nanoTime());
+              serversWithProgress.add(serverUrl);
             }),
         unused -> Bytes.concat(chunks.toArray(byte[][]::new)));
   }

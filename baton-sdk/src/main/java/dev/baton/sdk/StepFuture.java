@@ -18,8 +18,7 @@ public interface StepFuture<T> {
 
   /**
    * Lets the task fail or be cancelled without this effect's outcome, as suits an email. An unknown
-   * outcome stays listed. An effect with a compensation is still awaited before that is decided. A
-   * cancelled task does not complete without this effect: it compensates instead.
+   * outcome stays listed. An effect with a compensation is still awaited before that is decided.
    */
   void detach();
 }

@@ -23,6 +23,7 @@ import dev.baton.protocol.TaskState;
 import dev.baton.protocol.TaskUpdate;
 import dev.baton.protocol.WorkerMessage;
 import dev.baton.protocol.json.JsonCodec;
+import dev.baton.protocol.plan.CompactHistories;
 import dev.baton.protocol.plan.Plan;
 import dev.baton.sdk.plan.PlanTask;
 import dev.baton.sdk.runtime.RuntimeSession;
@@ -35,9 +36,16 @@ import java.util.concurrent.LinkedBlockingQueue;
 
 /**
  * Runs and replays a plan in memory. A new worker would otherwise load classes while its first
- * tasks wait, which takes seconds on a busy machine.
+ * tasks wait, and interpret the replays of its first takeover. Each takes seconds on a busy
+ * machine.
  */
 final class WorkerWarmUp {
+  /** Reaches the optimizing compiler's threshold for the methods that run for each step. */
+  private static final int COMPILATION_RUN_COUNT = 4_000;
+
+  /** With fewer cores, the compilation would delay the worker's first tasks. */
+  private static final int MIN_COMPILATION_CORE_COUNT = 4;
+
   private static final String BODY =
       """
       {"reference":"sample","items":[{"id":1,"unit_amount":19.90,"is_refundable_fare":false}]}""";
@@ -56,6 +64,7 @@ final class WorkerWarmUp {
           .setType(Plan.TASK_TYPE)
           .setTypeVersion(PlanTask.VERSION)
           .setInput(ByteString.copyFromUtf8(INPUT))
+          .setIgnoresReplies(true)
           .build();
 
   private static final StepResult RESULT =
@@ -78,20 +87,31 @@ final class WorkerWarmUp {
             .openSession(reply -> replies.add(reply.toByteString()));
   }
 
+  /** Returns when the classes are loaded. Compilation continues in the background. */
   static synchronized void warmUpOnce() {
     if (hasRun) {
       return;
     }
     hasRun = true;
-    runPlan();
+    runSamples(1);
     // Unlike a plan, other tasks also map JSON to their own types.
     JsonCodec.PAYLOAD.readValue(SPECIFICATION.getInput(), PlanTask.Result.class);
+    if (Runtime.getRuntime().availableProcessors() >= MIN_COMPILATION_CORE_COUNT) {
+      Thread.ofPlatform()
+          .daemon()
+          .name("baton-warm-up")
+          .start(() -> runSamples(COMPILATION_RUN_COUNT));
+    }
   }
 
-  static void runPlan() {
+  static void runSamples(int runCount) {
     var warmUp = new WorkerWarmUp();
     try (warmUp.session) {
-      warmUp.replayTask(warmUp.runTask(ExecutionId.newBuilder().setTaskId("warm-up").build()));
+      for (int instance = 0; instance < runCount; instance++) {
+        warmUp.replayTask(
+            warmUp.runTask(
+                ExecutionId.newBuilder().setTaskId("warm-up").setInstance(instance).build()));
+      }
     }
   }
 
@@ -118,6 +138,7 @@ final class WorkerWarmUp {
       }
       update = takeReply().getUpdate();
     }
+    CompactHistories.compactHistory(history);
     return history.build();
   }
 

@@ -7,6 +7,6 @@ import org.junit.jupiter.api.Test;
 class WorkerWarmUpTest {
   @Test
   void completesEveryReplayOfSuccessiveSamples() {
-    assertThatCode(WorkerWarmUp::runPlan).doesNotThrowAnyException();
+    assertThatCode(() -> WorkerWarmUp.runSamples(100)).doesNotThrowAnyException();
   }
 }

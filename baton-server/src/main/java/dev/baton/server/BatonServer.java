@@ -1,36 +1,29 @@
 package dev.baton.server;
 
-import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.io.Closer;
-import com.google.common.net.HostAndPort;
 import dev.baton.core.Shard;
 import dev.baton.core.port.MinimumCommitLatency;
-import dev.baton.core.port.ServerSampleTable;
 import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.port.ShardSettings;
 import dev.baton.gateway.HttpEffectGateway;
+import dev.baton.journal.Journal;
+import dev.baton.journal.JournalOptions;
+import dev.baton.journal.PeriodicTasks;
+import dev.baton.journal.transport.NettyPeerTransport;
+import dev.baton.journal.transport.TransportConfig;
 import dev.baton.protocol.CallCounters;
-import dev.baton.protocol.FormatRange;
-import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.Membership;
 import dev.baton.protocol.NodeStatus;
-import dev.baton.replica.ReplicaHost;
-import dev.baton.replica.ReplicaHostOptions;
 import dev.baton.server.cluster.ClusterDirectory;
-import dev.baton.server.cluster.CpuSampler;
-import dev.baton.server.cluster.DelaySampler;
 import dev.baton.server.cluster.LeaderBalancer;
-import dev.baton.server.cluster.LossAcceptor;
 import dev.baton.server.cluster.NodeMonitor;
 import dev.baton.server.cluster.NodeStatusExchange;
-import dev.baton.server.cluster.ServerSampler;
 import dev.baton.server.config.ClusterConfig;
 import dev.baton.server.config.NodeConfig;
 import dev.baton.server.http.ApiBackend;
 import dev.baton.server.http.HttpApi;
-import dev.baton.server.membership.FormatCoordinator;
 import dev.baton.server.membership.InitialMembership;
 import dev.baton.server.membership.LocalMembership;
 import dev.baton.server.membership.MembershipClient;
@@ -47,9 +40,6 @@ import dev.baton.server.shard.LocalShards;
 import dev.baton.server.shard.OverloadDetector;
 import dev.baton.server.shard.ResourceUsage;
 import dev.baton.server.worker.WorkerEndpoint;
-import dev.baton.transport.NettyPeerTransport;
-import dev.baton.transport.PeriodicTasks;
-import dev.baton.transport.TransportConfig;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.FileStore;
@@ -76,15 +66,12 @@ public final class BatonServer implements Closeable {
   private final NettyPeerTransport transport;
   private final OverloadDetector overloadDetector = new OverloadDetector();
   private final MinimumCommitLatency minimumCommitLatency = new MinimumCommitLatency();
-  private final CpuSampler cpu = new CpuSampler();
   private final LocalShards shards;
   private final NodeStatusExchange exchange;
   private final ClusterRouter router;
   private final HttpEffectGateway gateway;
   private final LeaderMetrics leaderMetrics;
   private final WorkerEndpoint workers;
-  private final ServerSampler sampler;
-  private final ReplicaHost replicaHost;
   private final NodeMonitor monitor;
   private final ServerSecurity security;
   private final HttpApi api;
@@ -95,32 +82,23 @@ public final class BatonServer implements Closeable {
    * @throws IOException if the data directory or a port cannot be used
    */
   public static BatonServer start(ClusterConfig config, ServerOptions options) throws IOException {
-    return start(config, options, FormatVersions.CLUSTER);
-  }
-
-  @VisibleForTesting
-  static BatonServer start(ClusterConfig config, ServerOptions options, FormatRange formats)
-      throws IOException {
     Closer resources = Closer.create();
     try {
-      return new BatonServer(config, options, formats, resources);
+      return new BatonServer(config, options, resources);
     } catch (IOException | RuntimeException e) {
       resources.close();
       throw e;
     }
   }
 
-  private BatonServer(
-      ClusterConfig config, ServerOptions options, FormatRange formats, Closer resources)
+  private BatonServer(ClusterConfig config, ServerOptions options, Closer resources)
       throws IOException {
     this.config = config;
     this.resources = resources;
     node = config.getNode(options.nodeName());
-    HostAndPort listenAddress = options.resolveListenAddress(node);
     membership =
         new LocalMembership(
             InitialMembership.createProposal(config.nodes(), config.shardCount()),
-            formats,
             options.dataDirectory(),
             this::updateAddresses);
     security = new ServerSecurity(config, node.name());
@@ -134,8 +112,7 @@ public final class BatonServer implements Closeable {
                 config.clusterName(),
                 config.shardCount(),
                 node.name(),
-                NodeAddresses.toPeerAddress(listenAddress),
-                membership::getUsableFormats,
+                NodeAddresses.toPeerAddress(node.address()),
                 security.getPeerTls()));
     resources.register(transport::close);
     shards = new LocalShards(overloadDetector);
@@ -146,32 +123,23 @@ public final class BatonServer implements Closeable {
     var rateBudget = new RateBudgetChannel(transport, directory);
     gateway = new HttpEffectGateway(config.providers(), rateBudget);
     resources.register(gateway::close);
-    security.recordProviderCertificates(config.providers());
     workers = new WorkerEndpoint(node.name(), shards);
 
-    replicaHost = ReplicaHost.open(createReplicaHostOptions(options), transport);
-    resources.register(replicaHost::close);
-    sampler =
-        new ServerSampler(
-            new ServerSampleTable(
-                node.name(), replicaHost.getDiskProof(), System::nanoTime, InstantSource.system()),
-            membership::getPlacement,
-            transport);
-    var delays = new DelaySampler(shards, directory, replicaHost, gateway, cpu);
-    monitor = new NodeMonitor(shards, directory, exchange, delays, createStatusSupplier());
+    Journal journal = Journal.open(createJournalOptions(options), transport);
+    resources.register(journal::close);
+    monitor = new NodeMonitor(shards, directory, exchange, createStatusSupplier(journal));
     metrics
         .getRegistry()
         .getPrometheusRegistry()
-        .register(new StateCollector(monitor, gateway, shards, security));
+        .register(new StateCollector(monitor, gateway, shards));
     membership.loadFile();
     var membershipClient = new MembershipClient(router, membership);
-    LossAcceptor lossAcceptor = LossAcceptor.connect(transport, replicaHost);
     transport.start();
     startPeriodicTasks(directory, Files.getFileStore(options.dataDirectory()));
     startMembershipTasks(
         membershipClient,
         new LocalShards.ReplicaDependencies(
-            node.name(), replicaHost, this::createShard, rateBudget.attachGateway(gateway)));
+            node.name(), journal, this::createShard, rateBudget.attachGateway(gateway)));
 
     api =
         new HttpApi(
@@ -179,20 +147,14 @@ public final class BatonServer implements Closeable {
                 router,
                 monitor,
                 membershipClient,
-                lossAcceptor,
                 gateway,
                 workers,
                 metrics,
                 metrics.getRegistry()),
             config,
             security);
-    resources.register(new HttpListener()).startListening(api, listenAddress);
-    logger.info(
-        "Started node={} region={} address={} listen_address={}",
-        node.name(),
-        node.region(),
-        node.address(),
-        listenAddress);
+    resources.register(new HttpListener()).startListening(api, node.address());
+    logger.info("Started node={} region={} address={}", node.name(), node.region(), node.address());
   }
 
   /** Adopts the certificates, tokens and providers of {@code newConfig}. This call blocks. */
@@ -201,7 +163,6 @@ public final class BatonServer implements Closeable {
     security.loadCredentials(newConfig.security());
     api.reloadCertificate();
     gateway.reloadProviders(newConfig.providers());
-    security.recordProviderCertificates(newConfig.providers());
     api.setProviderNames(newConfig.providers().keySet());
   }
 
@@ -222,20 +183,17 @@ public final class BatonServer implements Closeable {
     Map<String, Runnable> tasks =
         Map.of(
             "membership-gossip",
-            new MembershipGossip(
-                    membership,
-                    transport,
-                    exchange::getStatus,
-                    Lists.transform(config.nodes(), NodeConfig::name))
-                ::tick,
+                new MembershipGossip(
+                        membership,
+                        transport,
+                        exchange::getStatus,
+                        Lists.transform(config.nodes(), NodeConfig::name))
+                    ::tick,
             "replica-reconciler",
-            new ReplicaReconciler(membership, client, shards, dependencies)::tick,
+                new ReplicaReconciler(membership, client, shards, dependencies)::tick,
             "move-coordinator",
-            new MoveCoordinator(membership, client, shards, exchange::getStatus)::tick,
-            "format-coordinator",
-            new FormatCoordinator(membership, client, shards, exchange::getStatus)::tick,
-            "move-executor",
-            new MoveExecutor(node.name(), membership, client, shards)::tick);
+                new MoveCoordinator(membership, client, shards, exchange::getStatus)::tick,
+            "move-executor", new MoveExecutor(node.name(), membership, client, shards)::tick);
     tasks.forEach(
         (name, task) ->
             resources.register(new PeriodicTasks(name)).scheduleTask(MEMBERSHIP_INTERVAL, task));
@@ -247,22 +205,16 @@ public final class BatonServer implements Closeable {
             node.name(), membership::getPlacement, shards, exchange, transport::isRelayed);
     PeriodicTasks controlTasks = resources.register(new PeriodicTasks("server-control"));
     controlTasks.scheduleTask(ClusterRouter.TICK_INTERVAL, router::tick);
-    controlTasks.scheduleTask(ServerSampler.TICK_INTERVAL, sampler::tick);
     controlTasks.scheduleTask(NodeMonitor.TICK_INTERVAL, monitor::tick);
     controlTasks.scheduleTask(LeaderBalancer.TICK_INTERVAL, balancer::tick);
     controlTasks.scheduleTask(
         PROBE_INTERVAL, () -> gateway.probeProviders(directory.listUnreachableProviders()));
-    controlTasks.scheduleTask(
-        NodeMonitor.TICK_INTERVAL, () -> gateway.monitorPaths(directory.listDistantProviders()));
-    controlTasks.scheduleTask(SAMPLING_INTERVAL, cpu::tick);
     // Has its own thread, because a failing disk can block it.
     resources
         .register(new PeriodicTasks("resource-usage"))
         .scheduleTask(
             SAMPLING_INTERVAL,
-            () ->
-                overloadDetector.recordUsage(
-                    ResourceUsage.measureUsage(fileStore), shards.sumLiveHistoryBytes()));
+            () -> overloadDetector.recordUsage(ResourceUsage.measureUsage(fileStore)));
   }
 
   private Shard createShard(int index, Executor shardExecutor, Executor readExecutor) {
@@ -271,8 +223,7 @@ public final class BatonServer implements Closeable {
             config.clusterName(), index, node.region(), config.retention(), config.idRetention()),
         new ShardEnvironment(
             System::nanoTime,
-            () -> sampler.getSamples(index),
-            () -> membership.getUsableFormats().oldest(),
+            InstantSource.system(),
             gateway,
             router,
             shardExecutor,
@@ -281,12 +232,7 @@ public final class BatonServer implements Closeable {
             leaderMetrics));
   }
 
-  @VisibleForTesting
-  ReplicaHost getReplicaHost() {
-    return replicaHost;
-  }
-
-  private Supplier<NodeStatus> createStatusSupplier() {
+  private Supplier<NodeStatus> createStatusSupplier(Journal journal) {
     // Sampled, because every change of the status is sent to every server.
     Supplier<CallCounters> callCounters =
         Suppliers.memoizeWithExpiration(
@@ -294,20 +240,17 @@ public final class BatonServer implements Closeable {
             SAMPLING_INTERVAL);
     return () ->
         NodeStatus.newBuilder()
-            .setRelease(FormatVersions.RELEASE)
-            .setFormatVersion(membership.getUsableFormats().newest())
             .addAllWorkers(workers.listWorkers())
-            .setWarmingUp(shards.isWarmingUpWorkers())
             .addAllUnreachableProviders(
                 gateway.getUnreachableProviders().stream().sorted().toList())
-            .putAllCertificateExpiryMillis(security.getCertificateExpiries())
-            .addAllLostShards(replicaHost.listShardsAwaitingLossAcceptance())
+            .addAllRespondingProviders(gateway.getRespondingProviders().stream().sorted().toList())
+            .setSlowDisk(journal.isDiskSlow())
             .setCallCounters(callCounters.get())
             .build();
   }
 
-  private ReplicaHostOptions createReplicaHostOptions(ServerOptions options) {
-    return new ReplicaHostOptions(
+  private JournalOptions createJournalOptions(ServerOptions options) {
+    return new JournalOptions(
         config.clusterName(),
         node.name(),
         config.shardCount(),

@@ -3,11 +3,11 @@ package dev.baton.server;
 import com.google.protobuf.ByteString;
 import dev.baton.gateway.HttpEffectGateway;
 import dev.baton.gateway.limit.RateCoordinatorClient;
+import dev.baton.journal.transport.Lane;
+import dev.baton.journal.transport.PeerTransport;
 import dev.baton.server.routing.ServiceIds;
 import dev.baton.server.routing.ShardLocator;
 import dev.baton.server.shard.ShardHost;
-import dev.baton.transport.PeerTransport;
-import dev.baton.transport.TrafficClass;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -35,7 +35,7 @@ final class RateBudgetChannel implements RateCoordinatorClient {
           new IOException("No leader of shard=" + COORDINATOR_SHARD + " is reachable"));
     }
     return transport.sendRequest(
-        nodeName, TrafficClass.CONTROL, 0, ServiceIds.RATE_BUDGET, request, TIMEOUT);
+        nodeName, Lane.CONTROL, 0, ServiceIds.RATE_BUDGET, request, TIMEOUT);
   }
 
   /** Passes requests to {@code gateway}. The returned listener starts and stops its coordinator. */

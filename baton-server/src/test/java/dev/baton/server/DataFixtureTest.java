@@ -2,16 +2,15 @@ package dev.baton.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import dev.baton.core.state.HistoryCatalog;
+import dev.baton.journal.JournalOptions;
+import dev.baton.journal.store.RocksStateStore;
+import dev.baton.journal.store.StoreResources;
 import dev.baton.protocol.json.JsonCodec;
-import dev.baton.replica.ReplicaHostOptions;
 import dev.baton.sdk.TaskStatus;
-import dev.baton.storage.store.RocksStateStore;
-import dev.baton.storage.store.StoreResources;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -34,7 +33,7 @@ class DataFixtureTest extends DataFixtureTestBase {
       copyDirectory(archive.getPath("/data"), cluster.getDataDirectory("a1"));
       assertThat(countLiveTasksInStores(archive)).as("half of the live tasks").isEqualTo(2);
 
-      startServers(ReplicaHostOptions.DEFAULT_SNAPSHOT_INTERVAL_BYTES);
+      startServers(JournalOptions.DEFAULT_SNAPSHOT_INTERVAL_BYTES);
       for (String prefix : ID_PREFIXES) {
         for (String suffix : ID_SUFFIXES) {
           assertTaskIsUnchanged(archive, prefix + suffix);
@@ -53,19 +52,6 @@ class DataFixtureTest extends DataFixtureTestBase {
       }
     }
     assertThat(receivedKeys).isEmpty();
-  }
-
-  /** A fixture holds one disk, so the two others count as lost. */
-  @Override
-  void waitUntilReady() {
-    await()
-        .atMost(InProcessCluster.TIMEOUT)
-        .until(
-            () -> {
-              sendRequest("POST", "/v1/cluster/accept-data-loss", "{\"reason\": \"test\"}");
-              return cluster.isReady("b1") && cluster.isReady("c1");
-            });
-    super.waitUntilReady();
   }
 
   private void assertTaskIsUnchanged(FileSystem archive, String taskId) throws Exception {

@@ -47,16 +47,12 @@ abstract class DataFixtureTestBase extends ServerTestBase {
   }
 
   void startServers(long snapshotIntervalBytes) throws IOException {
-    startServers(snapshotIntervalBytes, RETENTION);
-  }
-
-  void startServers(long snapshotIntervalBytes, Duration retention) throws IOException {
     ClusterConfig base = cluster.getConfig();
     var config =
         new ClusterConfig(
             base.clusterName(),
             base.shardCount(),
-            retention,
+            RETENTION,
             RETENTION,
             snapshotIntervalBytes,
             base.nodes(),
@@ -65,10 +61,6 @@ abstract class DataFixtureTestBase extends ServerTestBase {
     for (String nodeName : NODE_NAMES) {
       cluster.startServer(nodeName, config);
     }
-    waitUntilReady();
-  }
-
-  void waitUntilReady() {
     NODE_NAMES.forEach(cluster::waitUntilReady);
   }
 

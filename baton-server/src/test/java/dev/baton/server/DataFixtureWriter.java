@@ -1,10 +1,9 @@
 package dev.baton.server;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.baton.journal.JournalOptions;
 import dev.baton.protocol.FormatVersions;
-import dev.baton.replica.ReplicaHostOptions;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -51,12 +50,6 @@ class DataFixtureWriter extends DataFixtureTestBase {
       waitForStatus(idPrefix + FINISHED, "/state", "completed");
       startTask(idPrefix + WAITING);
       waitForStatus(idPrefix + WAITING, "/steps/1/state", "pending");
-      // A signal that stays queued, in a log entry that is large enough to be compressed.
-      String value = "\"" + "note".repeat(2_000) + "\"";
-      assertThat(
-              sendRequest("PUT", "/v1/tasks/" + idPrefix + WAITING + "/signals/unused", value)
-                  .statusCode())
-          .isBetween(200, 202);
       startTask(idPrefix + UNRESOLVED);
       await().atMost(InProcessCluster.TIMEOUT).until(replyPermits::hasQueuedThreads);
     }
@@ -66,7 +59,7 @@ class DataFixtureWriter extends DataFixtureTestBase {
   private void restartServers() throws IOException {
     stopServers();
     replyPermits.release();
-    startServers(ReplicaHostOptions.DEFAULT_SNAPSHOT_INTERVAL_BYTES);
+    startServers(JournalOptions.DEFAULT_SNAPSHOT_INTERVAL_BYTES);
   }
 
   private void stopServers() throws IOException {

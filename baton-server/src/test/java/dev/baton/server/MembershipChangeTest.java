@@ -155,7 +155,7 @@ class MembershipChangeTest extends ServerTestBase {
         .untilAsserted(
             () -> {
               JsonNode status = fetchCluster(serverName);
-              assertThat(status.path("nodes").valueStream().map(node -> node.path("name").asText()))
+              assertThat(status.path("nodes").findValuesAsText("name"))
                   .as("%s", status)
                   .hasSameElementsAs(expectedNames);
             });

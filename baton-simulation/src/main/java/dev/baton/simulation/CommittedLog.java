@@ -5,22 +5,28 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.core.apply.ApplyObserver;
 import dev.baton.core.apply.CommandResults;
 import dev.baton.core.apply.StateMachine;
+import dev.baton.core.query.QueryPlanner;
 import dev.baton.core.state.InMemoryStateStore;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.Task;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.ExecutionId;
-import dev.baton.raft.Entry;
+import dev.baton.protocol.TaskSnapshot;
+import dev.baton.simulation.Disk.RaftEntry;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 
 /** The entries that any replica knows to be committed, and the state that results from them. */
 final class CommittedLog {
+  private final List<RaftEntry> entries = new ArrayList<>();
+  private final Set<Long> termsWithLeader = new HashSet<>();
   private final InMemoryStateStore store = new InMemoryStateStore();
   private final ShardState state = new ShardState(store);
-  private final TaskArchive archive = new TaskArchive(state);
-  private final AttemptLedger attempts = new AttemptLedger(state);
   private final Deque<Command> unappliedCommands = new ArrayDeque<>();
   private final StateMachine stateMachine =
       new StateMachine(
@@ -29,26 +35,13 @@ final class CommittedLog {
           new ApplyObserver() {
             @Override
             public void onCommandApplied(CommandResult result) {
-              checkCommand(unappliedCommands.remove(), result);
+              Command command = unappliedCommands.remove();
+              if (command.hasUpdateTask() && CommandResults.isOk(result)) {
+                ExecutionId execution = command.getUpdateTask().getUpdate().getExecution();
+                checkEpoch(execution.getTaskId(), execution.getEpoch());
+              }
             }
           });
-
-  private final boolean checksLogTime;
-
-  /** The lowest log time minus real time of any committed entry. */
-  private long minTimeOffsetMillis = Long.MAX_VALUE;
-
-  CommittedLog(boolean checksLogTime) {
-    this.checksLogTime = checksLogTime;
-  }
-
-  TaskArchive getArchive() {
-    return archive;
-  }
-
-  AttemptLedger getAttempts() {
-    return attempts;
-  }
 
   InMemoryStateStore getStore() {
     return store;
@@ -58,24 +51,36 @@ final class CommittedLog {
     return state;
   }
 
-  void applyEntry(Entry entry, TaskEntry payload) {
-    unappliedCommands.addAll(payload.entry.getCommandsList());
-    if (unappliedCommands.stream().anyMatch(Command::hasExpireTasks)) {
-      archive.saveFinishedTasks();
-    }
-    stateMachine.applyEntry(entry.index(), entry.term(), payload.entry);
-    state.saveChanges();
-    archive.recordFinishTimes();
-    checkLogTime(payload.proposedAtMillis);
+  Voters getVoters() {
+    return entries.isEmpty() ? Voters.INITIAL : entries.getLast().voters();
   }
 
-  private void checkLogTime(long realMillis) {
-    long offsetMillis = state.getTimeMillis() - realMillis;
-    Invariant.NO_EARLY_TIMER.check(
-        !checksLogTime || offsetMillis <= minTimeOffsetMillis,
-        "log time has gained %d ms on real time",
-        offsetMillis - minTimeOffsetMillis);
-    minTimeOffsetMillis = Math.min(minTimeOffsetMillis, offsetMillis);
+  int getElectionCount() {
+    return termsWithLeader.size();
+  }
+
+  TaskSnapshot readTask(String taskId) {
+    return QueryPlanner.prepareQuery(state, Clients.buildStatusQuery(taskId)).get().getTask();
+  }
+
+  void recordElection(long term) {
+    Invariant.SINGLE_LOG.check(termsWithLeader.add(term), "term=%d has a second leader", term);
+  }
+
+  void recordCommit(int index, RaftEntry entry) {
+    if (index <= entries.size()) {
+      Invariant.SINGLE_LOG.check(
+          entries.get(index - 1).equals(entry),
+          "the committed entry at index=%d was replaced",
+          index);
+      return;
+    }
+    entries.add(entry);
+    if (entry.payload() != null) {
+      unappliedCommands.addAll(entry.payload().getCommandsList());
+      stateMachine.applyEntry(index, entry.term(), entry.payload());
+      state.saveChanges();
+    }
   }
 
   void checkEpoch(String taskId, long epoch) {
@@ -87,21 +92,5 @@ final class CommittedLog {
         taskId,
         epoch,
         expectedEpoch);
-  }
-
-  private void checkCommand(Command command, CommandResult result) {
-    if (command.hasExpireTasks()) {
-      archive.checkExpiry(command.getExpireTasks());
-    }
-    if (!CommandResults.isOk(result)) {
-      return;
-    }
-    attempts.recordCommand(command);
-    if (command.hasStartTask()) {
-      archive.recordStart(command.getStartTask().getTaskId());
-    } else if (command.hasUpdateTask()) {
-      ExecutionId execution = command.getUpdateTask().getUpdate().getExecution();
-      checkEpoch(execution.getTaskId(), execution.getEpoch());
-    }
   }
 }

@@ -1,14 +1,10 @@
 package dev.baton.simulation;
 
-import static dev.baton.protocol.TaskState.TASK_STATE_COMPENSATION_FAILED;
-import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
-
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.protobuf.ByteString;
 import dev.baton.core.port.WorkerSession;
-import dev.baton.protocol.DiscardedSteps;
 import dev.baton.protocol.ExecutionId;
-import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.Hello;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.Messages;
@@ -19,17 +15,11 @@ import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepResult;
 import dev.baton.protocol.TaskHistory;
 import dev.baton.protocol.TaskNotification;
-import dev.baton.protocol.TaskState;
-import dev.baton.protocol.TaskType;
 import dev.baton.protocol.TaskUpdate;
 import dev.baton.protocol.WorkerMessage;
-import dev.baton.simulation.raft.Scheduler;
-import dev.baton.simulation.raft.SimulatedServer;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /**
  * A worker's connection to a server, and the worker's side of the protocol. After its lease has
@@ -38,34 +28,24 @@ import java.util.stream.IntStream;
 final class ModelSession implements WorkerSession {
   private final Map<ExecutionId, Execution> executions = new HashMap<>();
   private final Multiset<ExecutionId> outstandingLoads = HashMultiset.create();
-  private final SimulatedShard shard;
-  private final SimulatedHost host;
+  private final Cluster cluster;
+  private final ServerProcess server;
   private final Hello hello;
   private final Channel toWorker;
   private final Channel toServer;
   private boolean isLeaseExpiring;
 
-  ModelSession(SimulatedShard shard, ModelWorker worker, SimulatedHost host) {
-    this.shard = shard;
-    this.host = host;
+  ModelSession(Cluster cluster, ModelWorker worker, ServerProcess server) {
+    this.cluster = cluster;
+    this.server = server;
     hello =
         Hello.newBuilder()
-            .setFormatVersion(FormatVersions.WORKER_PROTOCOL.newest())
             .setWorkerName("worker-" + worker.region)
             .setRegion(String.valueOf(worker.region))
-            .addAllTaskTypes(
-                IntStream.rangeClosed(1, ModelWorker.MAX_TYPE_VERSION)
-                    .mapToObj(
-                        version ->
-                            TaskType.newBuilder()
-                                .setName(ModelWorker.TASK_TYPE)
-                                .setVersion(version)
-                                .build())
-                    .toList())
+            .addTaskTypes(ModelWorker.TASK_TYPE)
             .build();
-    SimulatedServer uplink = shard.cluster.getFirstServer(worker.region);
-    toWorker = new Channel(host.server, uplink, worker.thread);
-    toServer = new Channel(uplink, host.server, host.thread);
+    toWorker = new Channel(server.region, worker.region, worker.thread);
+    toServer = new Channel(worker.region, server.region, server.thread);
   }
 
   @Override
@@ -83,12 +63,12 @@ final class ModelSession implements WorkerSession {
   }
 
   boolean isClosed() {
-    return isLeaseExpiring || host.thread.isStopped();
+    return isLeaseExpiring || server.thread.isStopped();
   }
 
   void expireLease() {
     isLeaseExpiring = true;
-    host.thread.schedule(shard.scheduler.drawInt(1, 1_500), () -> host.removeSession(this));
+    server.thread.schedule(cluster.scheduler.drawInt(1, 1_500), () -> server.removeSession(this));
   }
 
   private void handleNotification(TaskNotification notification) {
@@ -120,7 +100,7 @@ final class ModelSession implements WorkerSession {
   }
 
   private void sendLoad(WorkerMessage request) {
-    toServer.send(() -> host.core.handleWorkerMessage(this, request));
+    toServer.send(() -> server.shard.handleWorkerMessage(this, request));
   }
 
   private void handleHistory(TaskHistory history) {
@@ -133,11 +113,8 @@ final class ModelSession implements WorkerSession {
       return;
     }
     Execution execution = executions.computeIfAbsent(history.getExecution(), Execution::new);
-    List<HistoryEvent> events = Messages.parseEvents(history);
-    if (!execution.isLoaded) {
-      execution.discardedIndexes = DiscardedSteps.findStepIndexes(events);
-    }
-    for (HistoryEvent event : events) {
+    for (ByteString serializedEvent : history.getEventsList()) {
+      HistoryEvent event = Messages.parseWithoutCopy(HistoryEvent.parser(), serializedEvent);
       if (event.hasStepScheduled() && !execution.isLoaded) {
         execution.scheduledCount++;
       } else if (event.hasStepCompleted()) {
@@ -152,7 +129,6 @@ final class ModelSession implements WorkerSession {
     private final Map<Integer, StepResult> results = new HashMap<>();
     private final ExecutionId id;
     private final TaskProgram program;
-    private BitSet discardedIndexes = new BitSet();
     private int scheduledCount;
     private boolean isLoaded;
     private boolean hasSentUpdate;
@@ -160,7 +136,7 @@ final class ModelSession implements WorkerSession {
 
     Execution(ExecutionId id) {
       this.id = id;
-      program = new TaskProgram(id.getTaskId(), id.getInstance());
+      program = new TaskProgram(id.getTaskId());
     }
 
     void addResult(StepCompleted completion) {
@@ -172,39 +148,28 @@ final class ModelSession implements WorkerSession {
       if (!isLoaded || isFinished) {
         return;
       }
-      TaskProgram.Evaluation evaluation = program.evaluate(results, discardedIndexes);
+      TaskProgram.Evaluation evaluation = program.evaluate(results);
       List<StepDefinition> steps = evaluation.steps();
-      if (shard.scheduler.drawBoolean(shard.suspensionProbability)) {
-        // The execution continues, so that the server must refuse the updates that follow.
-        sendStateChange(
-            steps.getLast().getCompensation()
-                ? TASK_STATE_COMPENSATION_FAILED
-                : TASK_STATE_SUSPENDED);
-      }
-      int discardedCount = discardedIndexes.cardinality();
-      while (scheduledCount - discardedCount < steps.size()) {
-        int position = scheduledCount - discardedCount;
-        TaskUpdate.Builder update = TaskUpdate.newBuilder().addSteps(steps.get(position));
+      while (scheduledCount < steps.size()) {
+        TaskUpdate.Builder update = TaskUpdate.newBuilder().addSteps(steps.get(scheduledCount));
         sendUpdate(
-            position + 1 == steps.size()
+            scheduledCount + 1 == steps.size()
                 ? update.setBlockedAtCompletedCount(results.size())
                 : update);
       }
       if (evaluation.finalState() != null) {
         isFinished = true;
-        sendStateChange(evaluation.finalState());
+        sendUpdate(
+            TaskUpdate.newBuilder()
+                .setStateChange(StateChanged.newBuilder().setState(evaluation.finalState())));
       } else if (!hasSentUpdate) {
         sendUpdate(TaskUpdate.newBuilder().setBlockedAtCompletedCount(results.size()));
       }
-      boolean isEvicted = shard.scheduler.drawBoolean(0.03);
+      boolean isEvicted = cluster.scheduler.drawBoolean(0.03);
       // The protocol requires a worker to keep the notifications that it receives during a load.
       if (isEvicted && !outstandingLoads.contains(id)) {
         executions.remove(id);
       }
-    }
-
-    private void sendStateChange(TaskState state) {
-      sendUpdate(TaskUpdate.newBuilder().setStateChange(StateChanged.newBuilder().setState(state)));
     }
 
     private void sendUpdate(TaskUpdate.Builder builder) {
@@ -213,35 +178,35 @@ final class ModelSession implements WorkerSession {
       hasSentUpdate = true;
       toServer.send(
           () ->
-              host.core.handleWorkerMessage(
+              server.shard.handleWorkerMessage(
                   ModelSession.this, WorkerMessage.newBuilder().setUpdate(update).build()));
     }
   }
 
   /** One direction of the connection, which delivers a prefix of its messages in order. */
   private final class Channel {
-    private final SimulatedServer source;
-    private final SimulatedServer destination;
+    private final int source;
+    private final int destination;
     private final SimulatedThread receiver;
     private long lastDeliveryMillis;
     private boolean isBroken;
 
-    Channel(SimulatedServer source, SimulatedServer destination, SimulatedThread receiver) {
+    Channel(int source, int destination, SimulatedThread receiver) {
       this.source = source;
       this.destination = destination;
       this.receiver = receiver;
     }
 
     void send(Runnable delivery) {
-      Scheduler scheduler = shard.scheduler;
-      if (!isBroken && !shard.cluster.raft.network.isConnected(source, destination)) {
+      Scheduler scheduler = cluster.scheduler;
+      if (!isBroken && cluster.network.isCut(source, destination)) {
         isBroken = true;
         expireLease();
       }
       if (!isBroken) {
         lastDeliveryMillis =
-            Math.max(lastDeliveryMillis, scheduler.getNowMillis() + scheduler.drawInt(0, 30));
-        receiver.schedule(lastDeliveryMillis - scheduler.getNowMillis(), delivery);
+            Math.max(lastDeliveryMillis, scheduler.getMillis() + scheduler.drawInt(0, 30));
+        receiver.schedule(lastDeliveryMillis - scheduler.getMillis(), delivery);
       }
     }
   }

@@ -1,14 +1,12 @@
 package dev.baton.simulation;
 
+import dev.baton.protocol.TaskType;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** A worker process, which keeps a session with each server that it can reach. */
 final class ModelWorker {
-  static final String TASK_TYPE = "booking";
-
-  /** Every worker offers versions 1 to this, which have the same code. */
-  static final int MAX_TYPE_VERSION = 2;
+  static final TaskType TASK_TYPE = TaskType.newBuilder().setName("booking").setVersion(1).build();
 
   private static final int RECONNECT_INTERVAL_MILLIS = 400;
 
@@ -16,12 +14,12 @@ final class ModelWorker {
   final SimulatedThread thread;
 
   private final Map<Integer, ModelSession> sessionsByMachine = new TreeMap<>();
-  private final SimulatedShard shard;
+  private final Cluster cluster;
 
-  ModelWorker(SimulatedShard shard, int region) {
-    this.shard = shard;
+  ModelWorker(Cluster cluster, int region) {
+    this.cluster = cluster;
     this.region = region;
-    thread = new SimulatedThread(shard.scheduler);
+    thread = new SimulatedThread(cluster.scheduler);
     thread.repeat(RECONNECT_INTERVAL_MILLIS, this::connectSessions);
   }
 
@@ -30,14 +28,14 @@ final class ModelWorker {
   }
 
   private void connectSessions() {
-    for (SimulatedHost host : shard.listHosts()) {
-      ModelSession session = sessionsByMachine.get(host.server.id);
+    for (Machine machine : cluster.machines) {
+      ModelSession session = sessionsByMachine.get(machine.id);
       if ((session == null || session.isClosed())
-          && shard.cluster.raft.network.isConnected(
-              shard.cluster.getFirstServer(region), host.server)) {
-        ModelSession newSession = new ModelSession(shard, this, host);
-        sessionsByMachine.put(host.server.id, newSession);
-        host.thread.execute(() -> host.addSession(newSession));
+          && !cluster.network.isCut(region, machine.region)) {
+        ServerProcess server = machine.getServer();
+        ModelSession newSession = new ModelSession(cluster, this, server);
+        sessionsByMachine.put(machine.id, newSession);
+        server.thread.execute(() -> server.addSession(newSession));
       }
     }
   }

@@ -1,104 +1,192 @@
 package dev.baton.simulation;
 
+import static dev.baton.protocol.ResultCode.RESULT_CODE_COMMIT_UNKNOWN;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_NOT_LEADER;
+
+import dev.baton.core.Shard;
+import dev.baton.core.apply.CommandResults;
+import dev.baton.core.port.MinimumCommitLatency;
+import dev.baton.core.port.ShardEnvironment;
+import dev.baton.core.port.ShardMetrics;
+import dev.baton.core.port.ShardSettings;
+import dev.baton.core.port.WorkerSession;
+import dev.baton.core.state.InMemoryStateStore;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
-import dev.baton.protocol.NodeStatus;
-import dev.baton.protocol.Query;
-import dev.baton.protocol.QueryResult;
-import dev.baton.raft.ReplicaStatus;
-import dev.baton.server.cluster.NodeMonitor;
-import dev.baton.server.cluster.NodeStatusExchange;
-import dev.baton.server.routing.ClusterRouter;
-import dev.baton.server.routing.ShardLocator;
-import dev.baton.server.routing.ShardRouter;
-import dev.baton.simulation.raft.SimulatedServer;
-import java.util.Comparator;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** What the shards of one process share: the real {@link ClusterRouter} and status exchange. */
-final class ServerProcess implements ShardLocator, ShardRouter {
+/** One run of a server: the real {@link Shard} on the model log and the simulated gateway. */
+final class ServerProcess {
+  private static final int TICK_INTERVAL_MILLIS = 15;
+  private static final int FLUSH_INTERVAL_MILLIS = 2_500;
+  private static final int MAINTENANCE_INTERVAL_MILLIS = 250;
+  private static final int COMMAND_TIMEOUT_MILLIS = 2_000;
+  private static final Duration RETENTION = Duration.ofDays(1);
+
+  final int id;
+  final int region;
+  final boolean hasReplica;
+  final Disk disk;
   final SimulatedThread thread;
-  final SimulatedTransport transport;
-  final ClusterRouter router;
+  final SimulatedThread gatewayThread;
+  final Shard shard;
 
   private final Cluster cluster;
   private final Machine machine;
-  private final SimulatedServer server;
-  private final NodeStatusExchange exchange;
+  private final List<WorkerSession> sessions = new ArrayList<>();
+  private final long[] dropUntilMillis = new long[2 * Network.REGION_COUNT];
+  private InMemoryStateStore store;
+  private @Nullable ModelRaft raft;
 
-  ServerProcess(Cluster cluster, Machine machine) {
+  ServerProcess(Cluster cluster, Machine machine, Disk disk) {
     this.cluster = cluster;
     this.machine = machine;
-    server = machine.server;
+    this.disk = disk;
+    id = machine.id;
+    region = machine.region;
+    hasReplica = disk.assignment.listIds().contains(id);
     thread = new SimulatedThread(cluster.scheduler);
-    transport = new SimulatedTransport(cluster, server, thread);
-    exchange = new NodeStatusExchange(transport, server::getNanos);
-    router = new ClusterRouter(server.name, this, transport, this, server::getNanos);
-    thread.repeat(ClusterRouter.TICK_INTERVAL.toMillis(), router::tick);
-    thread.repeat(NodeMonitor.TICK_INTERVAL.toMillis(), this::publishStatus);
-    thread.repeat(
-        NodeMonitor.TICK_INTERVAL.toMillis(),
-        new SimulatedBalancer(cluster, server, exchange)::tick);
+    gatewayThread = new SimulatedThread(cluster.scheduler);
+    store = disk.flushedState.createCopy();
+    shard =
+        new Shard(
+            new ShardSettings(Cluster.NAME, 0, String.valueOf(region), RETENTION, RETENTION),
+            new ShardEnvironment(
+                machine::getNanos,
+                machine::getWallTime,
+                new SimulatedGateway(cluster, gatewayThread),
+                this::routeCommand,
+                thread,
+                thread,
+                new MinimumCommitLatency(),
+                new ShardMetrics() {}));
+    shard.loadState(store);
+    thread.repeat(TICK_INTERVAL_MILLIS, shard::tick);
+    thread.repeat(FLUSH_INTERVAL_MILLIS, this::flushState);
+    thread.repeat(MAINTENANCE_INTERVAL_MILLIS, this::flushStateAfterRemoval);
+  }
+
+  long getNanos() {
+    return machine.getNanos();
+  }
+
+  long getAppliedIndex() {
+    return raft == null ? store.getAppliedIndex() : raft.getAppliedIndex();
+  }
+
+  InMemoryStateStore saveStore() {
+    shard.saveState();
+    return store;
+  }
+
+  /** Returns null until the process has satisfied the rejoin rules. */
+  @Nullable ModelRaft getRaft() {
+    return raft;
+  }
+
+  void startRaft() {
+    raft = new ModelRaft(cluster, this, disk);
+  }
+
+  void runOnRaft(Consumer<ModelRaft> action) {
+    thread.execute(() -> Optional.ofNullable(raft).ifPresent(action));
+  }
+
+  /** Rebuilds the heap from the store, as the installation of a snapshot does. */
+  void reloadState() {
+    store = saveStore().createCopy();
+    shard.loadState(store);
+  }
+
+  void addSession(WorkerSession session) {
+    sessions.add(session);
+    shard.setWorkers(sessions);
+  }
+
+  void removeSession(WorkerSession session) {
+    sessions.remove(session);
+    shard.setWorkers(sessions);
+  }
+
+  /**
+   * Like a message on a connection, it reaches only the process that was running when it was sent.
+   */
+  void sendMessage(int destination, Consumer<ServerProcess> handler) {
+    ServerProcess receiver = cluster.machines.get(destination).getServer();
+    sendReply(receiver, () -> handler.accept(receiver));
+  }
+
+  void sendReply(ServerProcess receiver, Runnable handler) {
+    if (cluster.scheduler.getMillis() >= dropUntilMillis[receiver.id]) {
+      cluster.network.sendMessage(region, receiver.region, () -> receiver.thread.execute(handler));
+    }
+  }
+
+  /** Unlike a cut link, this affects no other machine of the two regions. */
+  void dropMessagesTo(int destination, long durationMillis) {
+    dropUntilMillis[destination] = cluster.scheduler.getMillis() + durationMillis;
   }
 
   @Override
-  public void submitCommand(int shard, Command command, Consumer<CommandResult> callback) {
-    cluster.shards.get(shard).getHost(server).submitCommand(command, callback);
+  public String toString() {
+    return "id=%d assignment=%s joined=%b term=%d position=%s committedIndex=%d voters=%s"
+        .formatted(
+            id,
+            disk.assignment,
+            raft != null,
+            disk.term,
+            disk.getLastPosition(),
+            disk.committedIndex,
+            disk.getLastIndexByVoter());
   }
 
-  @Override
-  public void submitQuery(int shard, Query query, Consumer<QueryResult> callback) {
-    cluster.shards.get(shard).getHost(server).submitQuery(query, callback);
+  /** Offers the command to every server, which covers whatever a real router might try. */
+  private void routeCommand(int shardIndex, Command command, Consumer<CommandResult> callback) {
+    AtomicBoolean isAnswered = new AtomicBoolean();
+    Consumer<CommandResult> answer =
+        result -> {
+          if (result.getCode() != RESULT_CODE_NOT_LEADER && !isAnswered.getAndSet(true)) {
+            callback.accept(result);
+          }
+        };
+    for (int destination = 0; destination < cluster.machines.size(); destination++) {
+      sendMessage(
+          destination,
+          peer ->
+              peer.shard.submitCommand(
+                  command, result -> peer.sendReply(this, () -> answer.accept(result))));
+    }
+    thread.schedule(
+        COMMAND_TIMEOUT_MILLIS,
+        () ->
+            answer.accept(
+                CommandResults.buildRejection(
+                    RESULT_CODE_COMMIT_UNKNOWN, "No leader of shard=%d answered.", shardIndex)));
   }
 
-  @Override
-  public @Nullable String findLeader(int shard) {
-    return server
-        .findStatus(shard)
-        .map(ReplicaStatus::leaderName)
-        .filter(exchange::isReachable)
-        .or(
-            () ->
-                listServerNames().stream()
-                    .filter(name -> exchange.getStatus(name).containsLeaderTerms(shard))
-                    .max(
-                        Comparator.comparingLong(
-                            name -> exchange.getStatus(name).getLeaderTermsOrThrow(shard))))
-        .orElse(null);
-  }
-
-  @Override
-  public List<String> listReachableReplicas(int shard) {
-    return server.disk.getVoterNames(shard).stream()
-        .filter(exchange::isReachable)
-        .sorted(Comparator.comparing(name -> cluster.getMachine(name).region != machine.region))
-        .toList();
-  }
-
-  private List<String> listServerNames() {
-    return cluster.raft.servers.stream().map(peer -> peer.name).toList();
-  }
-
-  private void publishStatus() {
-    NodeStatus.Builder status = NodeStatus.newBuilder().setReady(true);
-    for (SimulatedShard shard : cluster.shards) {
-      ReplicaStatus replica = server.findStatus(shard.index).orElse(null);
-      if (replica != null && server.name.equals(replica.leaderName())) {
-        status.putLeaderTerms(shard.index, replica.term());
-      }
-      if (server.disk.getVoterNames(shard.index).contains(server.name)
-          && (replica == null
-              || !replica.hasJoined()
-              || !replica.hasState()
-              || !isMajorityReachable(shard.index))) {
-        status.setReady(false);
+  private void flushStateAfterRemoval() {
+    if (raft != null) {
+      Voters appliedVoters = disk.getVotersAt(raft.getAppliedIndex());
+      if (!appliedVoters.isJoint() && !appliedVoters.equals(disk.getVotersAt(disk.snapshotIndex))) {
+        flushState();
       }
     }
-    if (machine.isReportedSlow) {
-      status.setSlowCause("A fault was injected.");
+  }
+
+  private void flushState() {
+    disk.syncLog();
+    disk.flushedState = saveStore().createCopy();
+    if (raft != null && raft.getAppliedIndex() > disk.snapshotIndex) {
+      disk.snapshotIndex = raft.getAppliedIndex();
+      disk.committedIndex = Math.max(disk.committedIndex, disk.snapshotIndex);
+      disk.successors = Map.of();
     }
-    exchange.publishStatus(listServerNames(), status.build());
   }
 }

@@ -12,10 +12,6 @@ import dev.baton.core.port.StatusQueryResult;
 import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.AttemptStatus;
 import dev.baton.protocol.ProviderRequest;
-import dev.baton.simulation.raft.Scheduler;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,21 +21,20 @@ final class SimulatedGateway implements EffectGateway {
   private static final int REQUEST_TIMEOUT_MILLIS = 2_500;
   private static final int HOLD_INTERVAL_MILLIS = 40;
 
-  private final SimulatedShard shard;
+  private final Cluster cluster;
   private final Scheduler scheduler;
   private final SimulatedThread thread;
-  private final Set<Runnable> queuedWrites = new LinkedHashSet<>();
   private int reservedCount;
 
-  SimulatedGateway(SimulatedShard shard, SimulatedThread thread) {
-    this.shard = shard;
-    this.scheduler = shard.scheduler;
+  SimulatedGateway(Cluster cluster, SimulatedThread thread) {
+    this.cluster = cluster;
+    this.scheduler = cluster.scheduler;
     this.thread = thread;
   }
 
   @Override
   public ProviderPolicy getPolicy(String provider) {
-    return shard.getProvider(provider).getPolicy();
+    return cluster.getProvider(provider).getPolicy();
   }
 
   @Override
@@ -48,7 +43,7 @@ final class SimulatedGateway implements EffectGateway {
   }
 
   @Override
-  public @Nullable Reservation tryReserve(String provider, String taskId, int requestBytes) {
+  public @Nullable Reservation tryReserve(String provider, int requestBytes) {
     if (reservedCount == CAPACITY) {
       return null;
     }
@@ -58,28 +53,17 @@ final class SimulatedGateway implements EffectGateway {
 
   @Override
   public boolean tryQueryStatus(
-      String provider, String taskId, String effectKey, Consumer<StatusQueryResult> callback) {
+      String provider, String effectKey, Consumer<StatusQueryResult> callback) {
     if (scheduler.drawBoolean(0.5)) {
       return false;
     }
-    StatusQueryResult result = shard.getProvider(provider).queryStatus(effectKey);
+    StatusQueryResult result = cluster.getProvider(provider).queryStatus(effectKey);
     thread.schedule(drawDelayMillis(), () -> callback.accept(result));
     return true;
   }
 
-  /** Ends the wait of every queued call. */
-  void flushQueue() {
-    thread.execute(() -> List.copyOf(queuedWrites).forEach(this::runWrite));
-  }
-
-  private void runWrite(Runnable write) {
-    if (queuedWrites.remove(write)) {
-      write.run();
-    }
-  }
-
   private int drawDelayMillis() {
-    return scheduler.drawInt(0, scheduler.drawElement(List.of(10, 10, 10, 400, 2_000)));
+    return scheduler.drawInt(0, scheduler.drawBoolean(0.3) ? 2_000 : 10);
   }
 
   private final class CallReservation implements Reservation {
@@ -94,9 +78,7 @@ final class SimulatedGateway implements EffectGateway {
               callback.accept(AttemptResult.newBuilder().setStatus(status).build());
             }
           };
-      Runnable write = () -> tryWrite(call, permit, finish);
-      queuedWrites.add(write);
-      thread.schedule(drawDelayMillis(), () -> runWrite(write));
+      thread.schedule(drawDelayMillis(), () -> tryWrite(call, permit, finish));
     }
 
     @Override
@@ -111,10 +93,9 @@ final class SimulatedGateway implements EffectGateway {
         case HOLD -> thread.schedule(HOLD_INTERVAL_MILLIS, () -> tryWrite(call, permit, finish));
         case DROP -> finish.accept(ATTEMPT_STATUS_NOT_SENT);
         case SEND -> {
-          shard.committedLog.checkEpoch(
+          cluster.committedLog.checkEpoch(
               TaskProgram.parseTaskId(call.request().getPath()), call.ownerEpoch());
-          shard.committedLog.getAttempts().recordSend(call.request().getPath());
-          shard
+          cluster
               .getProvider(call.request().getProvider())
               .transmitCall(call, status -> thread.execute(() -> finish.accept(status)));
           thread.schedule(REQUEST_TIMEOUT_MILLIS, () -> finish.accept(ATTEMPT_STATUS_UNKNOWN));

@@ -18,7 +18,6 @@ import dev.baton.core.port.StatusQueryResult;
 import dev.baton.protocol.AttemptStatus;
 import dev.baton.protocol.Outcome;
 import dev.baton.protocol.StepResult;
-import dev.baton.simulation.raft.Scheduler;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -92,7 +91,7 @@ final class SimulatedProvider {
   void transmitCall(ProviderCall call, Consumer<AttemptStatus> reply) {
     int maxLateMillis = kind.deduplicates ? MAX_DEDUPLICATED_DELIVERY_MILLIS : MAX_DELIVERY_MILLIS;
     pathsInTransit.add(call.request().getPath());
-    scheduler.scheduleTask(
+    scheduler.schedule(
         scheduler.drawInt(1, scheduler.drawBoolean(0.05) ? maxLateMillis : 10),
         () -> {
           pathsInTransit.remove(call.request().getPath());
@@ -108,7 +107,7 @@ final class SimulatedProvider {
     if (application == null || isLookupLagging) {
       return new StatusQueryResult.NotFound();
     }
-    return scheduler.getNowMillis() < application.completedAtMillis()
+    return scheduler.getMillis() < application.completedAtMillis()
         ? new StatusQueryResult.InProgress()
         : new StatusQueryResult.Completed(
             StepResult.newBuilder().setOutcome(application.outcome()).build());
@@ -120,7 +119,7 @@ final class SimulatedProvider {
       reply.accept(ATTEMPT_STATUS_NOT_APPLIED);
     } else if (earlier == null) {
       applyCall(call, reply);
-    } else if (scheduler.getNowMillis() < earlier.completedAtMillis()) {
+    } else if (scheduler.getMillis() < earlier.completedAtMillis()) {
       reply.accept(ATTEMPT_STATUS_UNKNOWN);
     } else if (scheduler.drawBoolean(0.2)) {
       // A validation error that precedes the key lookup, and says nothing about the stored result.
@@ -145,9 +144,8 @@ final class SimulatedProvider {
     int latencyMillis = scheduler.drawInt(1, scheduler.drawBoolean(0.1) ? 4_000 : 400);
     applicationsByKey.put(
         call.effectKey(),
-        new Application(
-            outcome, scheduler.getNowMillis(), scheduler.getNowMillis() + latencyMillis));
-    scheduler.scheduleTask(
+        new Application(outcome, scheduler.getMillis(), scheduler.getMillis() + latencyMillis));
+    scheduler.schedule(
         latencyMillis,
         () -> reply.accept(isDeclined ? ATTEMPT_STATUS_DECLINED : ATTEMPT_STATUS_SUCCEEDED));
   }
@@ -157,7 +155,7 @@ final class SimulatedProvider {
     boolean isExpired =
         expiresKeys
             && application != null
-            && scheduler.getNowMillis() > application.arrivedAtMillis() + KEY_RETENTION.toMillis();
+            && scheduler.getMillis() > application.arrivedAtMillis() + KEY_RETENTION.toMillis();
     return isExpired ? null : application;
   }
 }

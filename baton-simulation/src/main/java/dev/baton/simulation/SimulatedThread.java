@@ -1,6 +1,5 @@
 package dev.baton.simulation;
 
-import dev.baton.simulation.raft.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Executor;
@@ -22,7 +21,7 @@ final class SimulatedThread implements Executor {
   }
 
   void schedule(long delayMillis, Runnable action) {
-    scheduler.scheduleTask(
+    scheduler.schedule(
         delayMillis,
         () -> {
           backlog.add(action);
@@ -40,8 +39,8 @@ final class SimulatedThread implements Executor {
   }
 
   void pause(long durationMillis) {
-    pausedUntilMillis = Math.max(pausedUntilMillis, scheduler.getNowMillis() + durationMillis);
-    scheduler.scheduleTask(durationMillis, this::runBacklog);
+    pausedUntilMillis = Math.max(pausedUntilMillis, scheduler.getMillis() + durationMillis);
+    scheduler.schedule(durationMillis, this::runBacklog);
   }
 
   void stop() {
@@ -53,7 +52,7 @@ final class SimulatedThread implements Executor {
   }
 
   private void runBacklog() {
-    while (!isStopped && !backlog.isEmpty() && scheduler.getNowMillis() >= pausedUntilMillis) {
+    while (!isStopped && !backlog.isEmpty() && scheduler.getMillis() >= pausedUntilMillis) {
       backlog.remove().run();
     }
   }

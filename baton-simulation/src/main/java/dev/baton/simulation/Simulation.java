@@ -1,16 +1,16 @@
 package dev.baton.simulation;
 
+import static dev.baton.protocol.StepState.STEP_STATE_UNRESOLVED;
+
 import com.google.common.base.Ascii;
 import com.google.common.base.Throwables;
-import dev.baton.protocol.HistoryEvent;
-import dev.baton.protocol.TaskSnapshot;
-import dev.baton.simulation.raft.InvariantViolation;
-import dev.baton.simulation.raft.Scheduler;
+import com.google.common.collect.Iterables;
+import dev.baton.core.state.ShardState;
+import dev.baton.core.state.Task;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Predicate;
-import java.util.function.ToIntFunction;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 
 /**
@@ -19,51 +19,42 @@ import java.util.stream.LongStream;
  */
 public final class Simulation {
   private static final int FAULT_PHASE_MILLIS = 20_000;
+  private static final int STEP_MILLIS = 100;
+  private static final int RECOVERY_TIMEOUT_MILLIS = 120_000;
   private static final int MAX_PRINTED_FAILURE_COUNT = 100;
   private static final int MAX_CAUSE_LENGTH = 300;
 
+  /** Negative seeds move replicas between two machines in each region. */
+  enum Mode {
+    FIXED_REPLICAS,
+    MOVING_REPLICAS
+  }
+
   /** What a run did. Equal seeds give equal summaries. */
   public record Summary(
-      long eventCount,
-      int shardCount,
-      int electionCount,
-      int moveCount,
-      int plannedHandoverCount,
-      int rejectionCount,
-      int diskLossCount,
-      int readCount,
-      int effectCount,
-      int expiryCount,
-      int reusedIdCount,
-      int retryCount,
-      int resetCount,
-      int terminationCount,
-      int pauseCount,
-      long stateDigest) {}
+      long eventCount, int electionCount, int moveCount, int effectCount, long stateDigest) {}
 
   private final Cluster cluster;
   private final Scheduler scheduler;
-  private final List<ShardWorkload> workloads;
-
-  /** Negative seeds move replicas between two machines in each region. */
-  private final boolean movesReplicas;
+  private final Clients clients;
+  private final Operator operator;
 
   private Simulation(long seed) {
-    movesReplicas = seed < 0;
-    cluster = new Cluster(seed, movesReplicas ? 2 : 1);
+    cluster = new Cluster(seed, seed < 0 ? Mode.MOVING_REPLICAS : Mode.FIXED_REPLICAS);
     scheduler = cluster.scheduler;
-    workloads = cluster.shards.stream().map(ShardWorkload::new).toList();
+    clients = new Clients(cluster);
+    operator = new Operator(cluster);
   }
 
   /** Throws an exception that names the seed if an invariant is violated. */
   public static Summary runSeed(long seed) {
     Simulation simulation = new Simulation(seed);
-    try (simulation.cluster.raft) {
+    try {
       return simulation.runPhases();
-    } catch (RuntimeException | InvariantViolation e) {
+    } catch (RuntimeException e) {
       throw new IllegalStateException(
           "seed=%d failed at time_millis=%d. Replay it with `make simulate FIRST_SEED=%d SEED_COUNT=1`."
-              .formatted(seed, simulation.scheduler.getNowMillis(), seed),
+              .formatted(seed, simulation.scheduler.getMillis(), seed),
           e);
     }
   }
@@ -79,13 +70,11 @@ public final class Simulation {
             .flatMap(Optional::stream)
             .toList();
     System.out.printf(
-        "%d seeds passed: %d events, %d elections, %d replica moves, %d lost disks, %d reads, %d effects%n",
+        "%d seeds passed: %d events, %d elections, %d replica moves, %d effects%n",
         summaries.size(),
         summaries.stream().mapToLong(Summary::eventCount).sum(),
         summaries.stream().mapToLong(Summary::electionCount).sum(),
         summaries.stream().mapToLong(Summary::moveCount).sum(),
-        summaries.stream().mapToLong(Summary::diskLossCount).sum(),
-        summaries.stream().mapToLong(Summary::readCount).sum(),
         summaries.stream().mapToLong(Summary::effectCount).sum());
     if (failureCount.get() > 0) {
       System.err.printf("%d seeds failed%n", failureCount.get());
@@ -111,59 +100,76 @@ public final class Simulation {
 
   private Summary runPhases() {
     cluster.startProcesses();
-    var faults = new FaultInjector(cluster);
-    runFaultPhase(faults);
-    workloads.forEach(ShardWorkload::finishTasks);
-    List<TaskSnapshot> tasks =
-        workloads.stream().flatMap(workload -> workload.listTasks().stream()).toList();
+    runFaultPhase();
+    ShardState state = cluster.committedLog.getState();
+    waitUntil(
+        () ->
+            state.getTasks().getLiveTasks().values().stream()
+                    .allMatch(Simulation::hasUnresolvedEffect)
+                && clients.isIdle(),
+        () -> {});
+    waitUntil(() -> state.getTasks().getLiveTaskCount() == 0, operator::resolveListedEffects);
+    waitUntil(this::areReplicasCurrent, () -> {});
+    clients.getTaskIds().forEach(taskId -> FinalStateChecker.checkHistory(cluster, taskId));
+    FinalStateChecker.checkReplicas(cluster);
     return new Summary(
-        scheduler.getTaskCount(),
-        cluster.shards.size(),
-        cluster.raft.getElectionCount(),
-        cluster.raft.moves.finishedMoveCount,
-        cluster.plannedHandoverCount,
-        cluster.rejectionCount,
-        faults.getDiskLossCount(),
-        workloads.stream().mapToInt(workload -> workload.clients.getReadCount()).sum(),
-        cluster.shards.stream()
-            .flatMap(shard -> shard.providers.values().stream())
-            .mapToInt(SimulatedProvider::getApplicationCount)
-            .sum(),
-        sumOverLogs(log -> log.getArchive().getExpiredCount()),
-        sumOverLogs(log -> log.getArchive().getReusedIdCount()),
-        countEvents(tasks, Operator::isRetry),
-        countEvents(tasks, HistoryEvent::hasStepsDiscarded),
-        countEvents(tasks, Operator::isTermination),
-        sumOverLogs(log -> log.getAttempts().getPauseCount()),
-        cluster.shards.stream()
-            .mapToLong(shard -> FinalStateChecker.computeDigest(shard.committedLog.getStore()))
-            .sum());
+        scheduler.getEventCount(),
+        cluster.committedLog.getElectionCount(),
+        cluster.mover.getMoveCount(),
+        cluster.providers.values().stream().mapToInt(SimulatedProvider::getApplicationCount).sum(),
+        FinalStateChecker.computeDigest(cluster.committedLog.getStore()));
   }
 
-  private int sumOverLogs(ToIntFunction<CommittedLog> counter) {
-    return cluster.shards.stream().map(shard -> shard.committedLog).mapToInt(counter).sum();
-  }
-
-  private static int countEvents(List<TaskSnapshot> tasks, Predicate<HistoryEvent> filter) {
-    return (int)
-        tasks.stream().flatMap(task -> task.getEventsList().stream()).filter(filter).count();
-  }
-
-  private void runFaultPhase(FaultInjector faults) {
+  private void runFaultPhase() {
+    FaultInjector faults = new FaultInjector(cluster);
+    cluster.network.setFaultProbability(scheduler.drawElement(List.of(0.0, 0.02, 0.15)));
     double faultProbability = scheduler.drawElement(List.of(0.03, 0.08, 0.2));
-    workloads.forEach(workload -> workload.clients.startTask());
-    while (scheduler.getNowMillis() < FAULT_PHASE_MILLIS) {
-      workloads.getFirst().scheduleWithinStep(faultProbability, faults::injectFault);
-      for (ShardWorkload workload : workloads) {
-        workload.scheduleRequests();
-        if (movesReplicas) {
-          workload.scheduleWithinStep(0.1, workload.shard::changeMove);
-          workload.scheduleWithinStep(0.3, () -> faults.injectFaultDuringMove(workload.shard));
-        }
+    clients.startTask();
+    while (scheduler.getMillis() < FAULT_PHASE_MILLIS) {
+      scheduleWithinStep(faultProbability, faults::injectFault);
+      scheduleWithinStep(0.1, clients::startTask);
+      scheduleWithinStep(0.3, operator::sendWebhook);
+      scheduleWithinStep(1, clients::readStatus);
+      if (cluster.mode == Mode.MOVING_REPLICAS) {
+        scheduleWithinStep(0.1, cluster.mover::startMove);
+        scheduleWithinStep(0.1, faults::injectFaultAtRemovedLeader);
       }
-      scheduler.runFor(ShardWorkload.STEP_MILLIS);
+      scheduler.runFor(STEP_MILLIS);
     }
-    faults.stopFaults();
+    cluster.network.setFaultProbability(0);
     scheduler.runFor(FaultInjector.MAX_DURATION_MILLIS);
+  }
+
+  private void scheduleWithinStep(double probability, Runnable action) {
+    if (scheduler.drawBoolean(probability)) {
+      scheduler.schedule(scheduler.drawInt(0, STEP_MILLIS), action);
+    }
+  }
+
+  private void waitUntil(BooleanSupplier condition, Runnable actionPerStep) {
+    long deadlineMillis = scheduler.getMillis() + RECOVERY_TIMEOUT_MILLIS;
+    while (!condition.getAsBoolean() && scheduler.getMillis() < deadlineMillis) {
+      actionPerStep.run();
+      scheduler.runFor(STEP_MILLIS);
+    }
+    Invariant.RECOVERY.check(
+        condition.getAsBoolean(),
+        "the cluster is not idle; its replicas are %s, and its live tasks are %s",
+        Iterables.transform(cluster.machines, Machine::getServer),
+        Iterables.transform(
+            cluster.committedLog.getState().getTasks().getLiveTasks().values(),
+            task -> cluster.committedLog.readTask(task.getId())));
+  }
+
+  private boolean areReplicasCurrent() {
+    long committedIndex = cluster.committedLog.getStore().getAppliedIndex();
+    return !cluster.mover.getAssignment().isJoint()
+        && cluster.listAssignedMachines().stream()
+            .allMatch(machine -> machine.getServer().getAppliedIndex() >= committedIndex);
+  }
+
+  private static boolean hasUnresolvedEffect(Task task) {
+    return task.getOpenSteps().stream()
+        .anyMatch(step -> step.getRecord().getState() == STEP_STATE_UNRESOLVED);
   }
 }

@@ -10,12 +10,9 @@ import static dev.baton.protocol.TaskState.TASK_STATE_COMPLETED;
 
 import dev.baton.protocol.ProviderRequest;
 import dev.baton.protocol.StepDefinition;
-import dev.baton.protocol.StepId;
 import dev.baton.protocol.StepResult;
 import dev.baton.protocol.TaskState;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -32,15 +29,13 @@ final class TaskProgram {
   private static final int STAGE_COUNT = 5;
 
   private final String taskId;
-  private final long instance;
   private final List<List<StepDefinition>> stages = new ArrayList<>();
 
   /** The steps that the known results lead to, and the final state if they lead to the end. */
   record Evaluation(List<StepDefinition> steps, @Nullable TaskState finalState) {}
 
-  TaskProgram(String taskId, long instance) {
+  TaskProgram(String taskId) {
     this.taskId = taskId;
-    this.instance = instance;
     SplittableRandom random = new SplittableRandom(taskId.hashCode());
     int signalStageIndex = random.nextInt(2 * STAGE_COUNT);
     for (int stageIndex = 0; stageIndex < STAGE_COUNT; stageIndex++) {
@@ -59,28 +54,15 @@ final class TaskProgram {
     }
   }
 
-  /**
-   * A task that reuses an expired ID is another task, so its paths differ. A step that runs again
-   * after a reset has the same position, and so the same path.
-   */
-  static String buildPath(StepId step, String stepName) {
-    String position = stepName.substring(0, stepName.indexOf('-'));
-    return "/" + step.getTaskId() + "/" + step.getInstance() + "/" + position;
+  static String buildPath(String taskId, int stepIndex) {
+    return "/" + taskId + "/" + stepIndex;
   }
 
   static String parseTaskId(String path) {
-    return path.substring(1, path.indexOf('/', 1));
+    return path.substring(1, path.lastIndexOf('/'));
   }
 
-  /** The program sees only the steps that are not discarded, at consecutive positions. */
-  Evaluation evaluate(Map<Integer, StepResult> resultsByIndex, BitSet discardedIndexes) {
-    Map<Integer, StepResult> results = new HashMap<>();
-    resultsByIndex.forEach(
-        (index, result) -> {
-          if (!discardedIndexes.get(index)) {
-            results.put(index - discardedIndexes.get(0, index).cardinality(), result);
-          }
-        });
+  Evaluation evaluate(Map<Integer, StepResult> results) {
     List<StepDefinition> steps = new ArrayList<>();
     int resultHash = 0;
     for (List<StepDefinition> stage : stages) {
@@ -112,12 +94,10 @@ final class TaskProgram {
 
   private StepDefinition completeTemplate(
       StepDefinition.Builder step, int stepIndex, int resultHash) {
-    step.setName(stepIndex + "-" + resultHash);
     if (step.hasRequest()) {
-      StepId task = StepId.newBuilder().setTaskId(taskId).setInstance(instance).build();
-      step.getRequestBuilder().setPath(buildPath(task, step.getName()));
+      step.getRequestBuilder().setPath(buildPath(taskId, stepIndex));
     }
-    return step.build();
+    return step.setName(stepIndex + "-" + resultHash).build();
   }
 
   private static StepDefinition drawStep(SplittableRandom random) {

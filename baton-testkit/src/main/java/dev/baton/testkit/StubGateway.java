@@ -12,6 +12,7 @@ import dev.baton.core.port.StatusQueryResult;
 import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.AttemptStatus;
 import dev.baton.protocol.ProviderRequest;
+import dev.baton.protocol.StepResult;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,20 +28,13 @@ final class StubGateway implements EffectGateway {
   private static final Duration KEY_RETENTION = Duration.ofHours(24);
   private static final long HOLD_INTERVAL_MILLIS = 1;
 
-  /** Stands for the outcome endpoint of the HTTP API. */
-  interface WebhookReceiver {
-    void receiveWebhook(String taskId, String effectKey, StubReply outcome);
-  }
-
   private final SimulatedClock clock;
   private final Map<String, StubProvider> providersByName = new HashMap<>();
   private final List<StubCall> appliedEffects = new ArrayList<>();
   private final Set<String> sentEffectKeys = new HashSet<>();
-  private final WebhookReceiver webhookReceiver;
   private boolean losesFirstReplies;
 
-  StubGateway(SimulatedClock clock, WebhookReceiver webhookReceiver) {
-    this.webhookReceiver = webhookReceiver;
+  StubGateway(SimulatedClock clock) {
     this.clock = clock;
   }
 
@@ -82,11 +76,11 @@ final class StubGateway implements EffectGateway {
   }
 
   @Override
-  public Reservation tryReserve(String provider, String taskId, int requestBytes) {
+  public Reservation tryReserve(String provider, int requestBytes) {
     return new Reservation() {
       @Override
       public void sendCall(ProviderCall call, SendPermit permit, Consumer<AttemptResult> callback) {
-        clock.scheduleAction(0, () -> trySendCall(taskId, call, permit, callback));
+        clock.scheduleAction(0, () -> trySendCall(call, permit, callback));
       }
 
       @Override
@@ -96,44 +90,30 @@ final class StubGateway implements EffectGateway {
 
   @Override
   public boolean tryQueryStatus(
-      String provider, String taskId, String effectKey, Consumer<StatusQueryResult> callback) {
+      String provider, String effectKey, Consumer<StatusQueryResult> callback) {
     StubReply stored = requireNonNull(providersByName.get(provider)).findStoredReply(effectKey);
     callback.accept(
         stored == null
             ? new StatusQueryResult.NotFound()
-            : stored.isAccepted()
-                ? new StatusQueryResult.InProgress()
-                : new StatusQueryResult.Completed(stored.getResult()));
+            : new StatusQueryResult.Completed(stored.getResult()));
     return true;
   }
 
-  private void trySendCall(
-      String taskId, ProviderCall call, SendPermit permit, Consumer<AttemptResult> callback) {
+  private void trySendCall(ProviderCall call, SendPermit permit, Consumer<AttemptResult> callback) {
     switch (permit.tryConsume()) {
       case HOLD ->
-          clock.scheduleAction(
-              HOLD_INTERVAL_MILLIS, () -> trySendCall(taskId, call, permit, callback));
+          clock.scheduleAction(HOLD_INTERVAL_MILLIS, () -> trySendCall(call, permit, callback));
       case DROP ->
           callback.accept(createFailure(AttemptStatus.ATTEMPT_STATUS_NOT_SENT, "permit_revoked"));
       case SEND -> {
         StubProvider provider = requireNonNull(providersByName.get(call.request().getProvider()));
-        var stubCall = new StubCall(call.request(), call.effectKey());
-        StubReply reply = provider.handleCall(stubCall);
-        StubReply.Webhook webhook = reply.getWebhook();
-        if (webhook != null) {
-          clock.scheduleAction(
-              webhook.delay().toMillis(),
-              () -> {
-                provider.storeReply(stubCall, webhook.outcome());
-                webhookReceiver.receiveWebhook(taskId, call.effectKey(), webhook.outcome());
-              });
-        }
+        StubReply reply = provider.handleCall(new StubCall(call.request(), call.effectKey()));
         boolean isFirstAttempt =
             !call.effectKey().isEmpty() && sentEffectKeys.add(call.effectKey());
         AttemptResult result =
             reply.isLost() || (losesFirstReplies && isFirstAttempt)
                 ? createFailure(AttemptStatus.ATTEMPT_STATUS_UNKNOWN, "request_timeout")
-                : reply.buildAttemptResult(call.request());
+                : convertResult(reply.getResult());
         clock.scheduleAction(reply.getLatency().toMillis(), () -> callback.accept(result));
       }
     }
@@ -141,5 +121,15 @@ final class StubGateway implements EffectGateway {
 
   private static AttemptResult createFailure(AttemptStatus status, String reason) {
     return AttemptResult.newBuilder().setStatus(status).setReason(reason).build();
+  }
+
+  private static AttemptResult convertResult(StepResult result) {
+    AttemptStatus status =
+        switch (result.getOutcome()) {
+          case OUTCOME_SUCCEEDED -> AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
+          case OUTCOME_DECLINED -> AttemptStatus.ATTEMPT_STATUS_DECLINED_STORED;
+          default -> AttemptStatus.ATTEMPT_STATUS_NOT_APPLIED;
+        };
+    return AttemptResult.newBuilder().setStatus(status).setResponse(result.getResponse()).build();
   }
 }

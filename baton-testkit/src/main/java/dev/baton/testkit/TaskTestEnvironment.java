@@ -38,7 +38,7 @@ public final class TaskTestEnvironment implements AutoCloseable {
 
   public TaskTestEnvironment(Instant startTime) {
     clock = new SimulatedClock(startTime);
-    gateway = new StubGateway(clock, this::receiveWebhook);
+    gateway = new StubGateway(clock);
     shard = new SimulatedShard(clock, gateway);
   }
 
@@ -117,9 +117,5 @@ public final class TaskTestEnvironment implements AutoCloseable {
   @Override
   public void close() {
     shard.close();
-  }
-
-  private void receiveWebhook(String taskId, String effectKey, StubReply outcome) {
-    new TestTask(shard, taskId).receiveWebhook(effectKey, outcome);
   }
 }

@@ -6,6 +6,7 @@ import static dev.baton.protocol.TaskState.TASK_STATE_FAILED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.baton.protocol.plan.Plan;
 import dev.baton.sdk.JsonPayload;
 import dev.baton.sdk.plan.PlanTask;
 import org.junit.jupiter.api.Test;
@@ -13,6 +14,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class PlanTaskTest extends EnvironmentFixture {
+  private TestTask startPlan(String json) {
+    environment.deployTaskType(Plan.TASK_TYPE, PlanTask.VERSION, JsonPayload.class, new PlanTask());
+    return environment.startTask(
+        "task-1", Plan.TASK_TYPE, new JsonPayload(ByteString.copyFromUtf8(json)));
+  }
+
   private String getLastBody() {
     return provider.getReceivedCalls().getLast().request().getBody().toStringUtf8();
   }
@@ -61,7 +68,7 @@ class PlanTaskTest extends EnvironmentFixture {
   }
 
   @Test
-  void sendsTheOriginalBodiesAfterReplays() {
+  void sendsTheOriginalBodiesAfterReplaysOfCompactHistories() {
     environment.forceTakeoverAtEveryStep();
     provider.stubReply("POST /capture", DECLINE).stubReply("POST /refund", DECLINE);
     TestTask task =
@@ -139,25 +146,5 @@ class PlanTaskTest extends EnvironmentFixture {
     assertThat(task.awaitStop()).isEqualTo(TASK_STATE_FAILED);
     assertThat(task.getReason()).isEqualTo("Step \"confirmation\" timed out");
     assertThat(task.getUnresolvedStepNames()).containsExactly("mail");
-  }
-
-  @Test
-  void continuesPastACompensationWhoseValueIsMissing() {
-    provider.stubReply("POST /capture", DECLINE);
-    TestTask task =
-        startPlan(
-            """
-        {"steps": [
-          {"name": "seat", "effect": {"provider": "shop", "path": "/seat"},
-           "compensation": {"provider": "shop", "method": "DELETE", "path": "/seat-1"}},
-          {"name": "room", "effect": {"provider": "shop", "path": "/room"},
-           "compensation": {"provider": "shop", "method": "DELETE", "path": "/{id}",
-                            "path_values": {"id": {"step": "room", "pointer": "/absent"}}}},
-          {"name": "pay", "effect": {"provider": "shop", "path": "/capture"}}]}
-        """);
-
-    assertThat(task.awaitStop()).isEqualTo(TASK_STATE_COMPENSATION_FAILED);
-    assertThat(task.getReason()).contains("\"room\" has no value at \"/absent\"");
-    assertThat(listAppliedEffects()).containsExactly("POST /seat", "POST /room", "DELETE /seat-1");
   }
 }

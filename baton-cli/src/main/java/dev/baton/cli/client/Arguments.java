@@ -19,7 +19,10 @@ final class Arguments {
   private Arguments() {}
 
   static JsonNode readJson(String name, String argument) throws IOException {
-    ByteString json = readBytes(argument);
+    ByteString json =
+        argument.startsWith("@")
+            ? readFile(argument.substring(1))
+            : ByteString.copyFromUtf8(argument);
     try {
       return JsonCodec.PAYLOAD.readTree(json);
     } catch (InvalidJsonException e) {
@@ -27,15 +30,8 @@ final class Arguments {
     }
   }
 
-  /** Returns the content of @FILE, or else the argument itself. */
-  static ByteString readBytes(String argument) throws IOException {
-    return argument.startsWith("@")
-        ? readFile(argument.substring(1))
-        : ByteString.copyFromUtf8(argument);
-  }
-
   /** Reads standard input if {@code fileName} is a hyphen. */
-  private static ByteString readFile(String fileName) throws IOException {
+  static ByteString readFile(String fileName) throws IOException {
     try (InputStream input =
         fileName.equals("-") ? System.in : Files.newInputStream(Path.of(fileName))) {
       byte[] content = input.readNBytes(Limits.MAX_PAYLOAD_BYTES + 1);

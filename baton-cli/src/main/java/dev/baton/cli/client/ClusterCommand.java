@@ -2,7 +2,6 @@ package dev.baton.cli.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
 import dev.baton.server.config.ClusterConfig;
 import dev.baton.server.config.ConfigLoader;
@@ -23,7 +22,6 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -39,8 +37,6 @@ import picocli.CommandLine.Spec;
       NodeCommand.Add.class,
       NodeCommand.Drain.class,
       NodeCommand.Remove.class,
-      RegionCommand.Evacuate.class,
-      RegionCommand.Restore.class,
     })
 public final class ClusterCommand {
   @Spec private CommandSpec command;
@@ -79,7 +75,7 @@ public final class ClusterCommand {
               names = "--role",
               required = true,
               paramLabel = "ROLE",
-              description = "client, worker, webhook, metrics, observer, viewer or operator.")
+              description = "client, worker, webhook, viewer or operator.")
           Role role,
       @Option(names = "--provider", paramLabel = "NAME", description = "For the role webhook.")
           @Nullable String provider,
@@ -119,40 +115,6 @@ public final class ClusterCommand {
         .issueCertificate(
             config.getNode(nodeName), Objects.requireNonNullElse(extraHosts, List.of()), tls);
     printLine("Wrote " + tls.resolveForNode(nodeName).certificateFile() + " and its private key");
-  }
-
-  @Command(
-      name = "accept-data-loss",
-      description = {
-        "Continues without the writes that lost or restored disks lack.",
-        "Every remaining effect of a surviving task then counts as possibly sent."
-      })
-  void acceptDataLoss(@Mixin ClientOptions options, @Mixin ReasonOption reason)
-      throws InterruptedException {
-    submitDecision(options, reason, "accept-data-loss", "Accepted the loss for shards ");
-  }
-
-  @Command(
-      name = "confirm-disks",
-      description = "States that no disk was restored from a copy, which sends the held calls.")
-  void confirmDisks(@Mixin ClientOptions options, @Mixin ReasonOption reason)
-      throws InterruptedException {
-    submitDecision(options, reason, "confirm-disks", "Confirmed the disks of shards ");
-  }
-
-  private static void submitDecision(
-      ClientOptions options, ReasonOption reason, String decision, String confirmation)
-      throws InterruptedException {
-    try (ApiClient client = options.openClient()) {
-      JsonNode reply =
-          client.sendJson(
-              "POST", ApiPath.of("/v1/cluster/{decision}", decision), reason.createBody());
-      JsonNode shards = reply.path("shards");
-      options
-          .createOutput()
-          .printConfirmation(
-              reply, shards.isEmpty() ? "No shard waits for a decision" : confirmation + shards);
-    }
   }
 
   private void printLine(String text) {

@@ -4,8 +4,6 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.baton.sdk.BatonException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,15 +16,13 @@ import picocli.CommandLine.Option;
 @Command(
     name = "status",
     description =
-        "Shows servers, workers and what needs an operator."
-            + " Exits 1 if a server is not ready or a shard has no leader.")
+        "Shows servers and workers. Exits 1 if a server is not ready or a shard has no leader.")
 final class ClusterStatusCommand implements Callable<Integer> {
   private static final List<String> NODE_COLUMNS =
       List.of(
           "name",
           "region",
           "address",
-          "version",
           "state",
           "reachable",
           "ready",
@@ -44,18 +40,10 @@ final class ClusterStatusCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     Output output = options.createOutput();
     try (ApiClient client = options.openClient()) {
-      ObjectNode cluster = client.getJson(ApiPath.of("/v1/cluster")).deepCopy();
-      List<String> outages = findOutages(cluster);
-      List<String> problems = new ArrayList<>(outages);
-      problems.addAll(ClusterWarnings.listServerWarnings(cluster));
-      // The counts need a quorum, and a request without one would be retried until its timeout.
-      if (countLeaderlessShards(cluster) == 0) {
-        problems.addAll(fetchTaskWarnings(client));
-      }
-      problems.forEach(cluster.putArray("problems")::add);
+      JsonNode cluster = client.getJson(ApiPath.of("/v1/cluster"));
+      List<String> problems = findProblems(cluster);
       output.printDocument(cluster, () -> printCluster(output, cluster, problems));
-      // A rolling restart waits for this code, which a suspended task must not hold up.
-      return outages.isEmpty() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
+      return problems.isEmpty() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
     }
   }
 
@@ -67,8 +55,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
                 cluster.path("observer").asText(),
                 problems.isEmpty() ? "healthy" : String.join("; ", problems)));
     output.printSection(cluster.path("nodes"), NODE_COLUMNS);
-    output.printSection(
-        cluster.path("workers"), List.of("name", "region", "version", "task_types", "nodes"));
+    output.printSection(cluster.path("workers"), List.of("name", "region", "task_types", "nodes"));
     if (cluster.path("workers").isEmpty()) {
       output.printLine("No worker is connected, so no task can make progress.");
     }
@@ -77,23 +64,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
     }
   }
 
-  private static List<String> fetchTaskWarnings(ApiClient client) throws InterruptedException {
-    try {
-      return ClusterWarnings.listTaskWarnings(client.getJson(ApiPath.of("/v1/providers")));
-    } catch (BatonException e) {
-      return List.of("the task counts are unavailable (" + e.getCode() + ")");
-    }
-  }
-
-  private static long countLeaderlessShards(JsonNode cluster) {
-    return cluster
-        .path("shards")
-        .valueStream()
-        .filter(shard -> !shard.hasNonNull("leader"))
-        .count();
-  }
-
-  private static List<String> findOutages(JsonNode cluster) {
+  private static List<String> findProblems(JsonNode cluster) {
     List<String> problems = new ArrayList<>();
     Map<String, List<JsonNode>> nodesByRegion =
         cluster
@@ -101,7 +72,8 @@ final class ClusterStatusCommand implements Callable<Integer> {
             .valueStream()
             .collect(groupingBy(node -> node.path("region").asText(), TreeMap::new, toList()));
     nodesByRegion.forEach((region, nodes) -> problems.addAll(findRegionProblems(region, nodes)));
-    long leaderlessCount = countLeaderlessShards(cluster);
+    long leaderlessCount =
+        cluster.path("shards").valueStream().filter(shard -> !shard.hasNonNull("leader")).count();
     if (leaderlessCount > 0) {
       problems.add(leaderlessCount + " shards have no leader");
     }

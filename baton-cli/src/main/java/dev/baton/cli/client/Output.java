@@ -77,17 +77,6 @@ public final class Output {
     return ExitCodes.SUCCESS;
   }
 
-  /** Prints {@code message} as an error, and returns the exit code. */
-  int reportNotFound(String message) {
-    errorOutput.println("baton: " + escapeText(message));
-    return ExitCodes.NOT_FOUND;
-  }
-
-  /** Prints progress or a warning, which is not part of the command's result. */
-  void printDiagnostic(String text) {
-    errorOutput.println(escapeText(text));
-  }
-
   void printLine(String text) {
     standardOutput.println(escapeText(text));
   }

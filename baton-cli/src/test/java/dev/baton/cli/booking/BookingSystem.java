@@ -12,12 +12,11 @@ import java.util.List;
 import java.util.Map;
 
 /** Baton's servers with the example's workers, whose main class each start reads from a file. */
-record BookingSystem(
-    BatonSystem baton, ClusterLayout layout, Path mainClassFile, Path ledgerDirectory)
+record BookingSystem(BatonSystem baton, ClusterLayout layout, Path mainClassFile)
     implements SystemUnderTest {
   @Override
   public List<String> buildWorkerCommand(HostId host, List<String> javaOptions) {
-    List<String> arguments = new ArrayList<>(List.of(host.region(), ledgerDirectory.toString()));
+    List<String> arguments = new ArrayList<>(List.of(host.region()));
     layout.listHosts().forEach(server -> arguments.add(layout.getServerUrl(server).toString()));
     return JavaCommand.buildCommand(javaOptions, "@" + mainClassFile, arguments);
   }

@@ -7,7 +7,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
-import dev.baton.core.state.AttachmentTable.SignalMatch;
+import dev.baton.core.port.Keyspace;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.StateKeys;
@@ -19,6 +19,7 @@ import dev.baton.protocol.QueuedSignal;
 import dev.baton.protocol.SignalReceived;
 import dev.baton.protocol.SignalTask;
 import dev.baton.protocol.TaskProgress;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Saves signals and hands them, in order of arrival, to the steps that wait for them. */
@@ -36,9 +37,12 @@ final class SignalApplier {
     if (task == null) {
       return CommandResults.rejectUnknownTask(signal.getTaskId());
     }
-    SignalMatch match = state.getAttachments().matchSignal(task, signal);
-    if (match != SignalMatch.ABSENT) {
-      return match == SignalMatch.SAME_VALUE
+    byte[] digestKey =
+        StateKeys.encodeSignalDigestKey(task.getInstance(), signal.getName(), signal.getSignalId());
+    byte[] digest = signal.getDigest().toByteArray();
+    byte[] savedDigest = state.getTransaction().getIndexValue(digestKey);
+    if (savedDigest != null) {
+      return Arrays.equals(savedDigest, digest)
           ? CommandResults.DUPLICATE
           : CommandResults.buildRejection(
               RESULT_CODE_SIGNAL_CONFLICT,
@@ -62,7 +66,7 @@ final class SignalApplier {
           "The task has reached the limit of %d unconsumed signals.",
           Limits.MAX_QUEUED_SIGNAL_COUNT);
     }
-    state.getAttachments().addSignal(task, signal);
+    state.getTransaction().putValue(Keyspace.INDEX, digestKey, digest);
     int sequence =
         state.appendEvent(
             task,
@@ -92,7 +96,7 @@ final class SignalApplier {
         StateKeys.encodeSignalValueKey(
             task.getInstance(), progress.getQueuedSignals(index).getSequence());
     byte[] value = requireNonNull(state.getTransaction().getIndexValue(key));
-    state.getAttachments().deleteValue(task, key);
+    state.getTransaction().deleteValue(Keyspace.INDEX, key);
     progress.removeQueuedSignals(index).setHistoryBytes(progress.getHistoryBytes() - value.length);
     return ByteString.copyFrom(value);
   }
@@ -104,9 +108,9 @@ final class SignalApplier {
         .addQueuedSignals(QueuedSignal.newBuilder().setName(signal.getName()).setSequence(sequence))
         .setHistoryBytes(progress.getHistoryBytes() + signal.getValue().size());
     state
-        .getAttachments()
+        .getTransaction()
         .putValue(
-            task,
+            Keyspace.INDEX,
             StateKeys.encodeSignalValueKey(task.getInstance(), sequence),
             signal.getValue().toByteArray());
   }

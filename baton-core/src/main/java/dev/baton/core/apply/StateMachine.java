@@ -2,7 +2,7 @@ package dev.baton.core.apply;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.collect.Lists;
+import com.google.common.collect.Iterables;
 import dev.baton.core.state.ShardState;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
@@ -22,7 +22,6 @@ public final class StateMachine {
   private final StepTransitions steps;
   private final OwnershipApplier ownership;
   private final ExpiryApplier expiry;
-  private final DataLossApplier losses;
 
   public StateMachine(String clusterName, ShardState state, ApplyObserver observer) {
     this.state = state;
@@ -33,19 +32,20 @@ public final class StateMachine {
     signals = new SignalApplier(state, steps);
     outcomes = new OutcomeApplier(state, steps);
     calls = new CallApplier(state, steps, outcomes);
-    losses = new DataLossApplier(state, steps);
-    updates = new UpdateApplier(clusterName, state, observer, steps, tasks, signals, calls, losses);
+    updates = new UpdateApplier(clusterName, state, observer, steps, tasks, signals, calls);
     expiry = new ExpiryApplier(state);
   }
 
   public void applyEntry(long index, long term, LogEntry entry) {
     checkState(
-        entry.getFormatVersion() >= FormatVersions.OLDEST_LOG_ENTRY
-            && entry.getFormatVersion() <= FormatVersions.LOG_ENTRY,
+        entry.getFormatVersion() == FormatVersions.LOG_ENTRY,
         "The log entry at index=%s has format_version=%s, which this release cannot apply.",
         index,
         entry.getFormatVersion());
-    state.startEntry(entry);
+    // An expiry scans the store, which must then have the same contents on every replica.
+    if (Iterables.any(entry.getCommandsList(), Command::hasExpireTasks)) {
+      state.saveChanges();
+    }
     ShardRecord.Builder record = state.editRecord();
     long expectedSequence = term == record.getLastTerm() ? record.getLastSequence() + 1 : 1;
     if (entry.getSequence() == expectedSequence) {
@@ -54,12 +54,6 @@ public final class StateMachine {
           .setLastSequence(expectedSequence)
           .setSendLeaseExtensionMillis(entry.getSendLeaseExtensionMillis())
           .setTimeMillis(Math.max(record.getTimeMillis(), entry.getTimeMillis()));
-      if (entry.hasSamples()) {
-        record.setSamples(entry.getSamples());
-      }
-      state
-          .getTasks()
-          .prefetchTasks(Lists.transform(entry.getCommandsList(), StateMachine::getTaskId));
       for (Command command : entry.getCommandsList()) {
         CommandResult result = applyCommand(command);
         state.getTasks().finishCommand(state.getTimeMillis());
@@ -67,16 +61,6 @@ public final class StateMachine {
       }
     }
     state.finishEntry(index);
-  }
-
-  /** Returns an empty string for all but the frequent commands. */
-  private static String getTaskId(Command command) {
-    return switch (command.getKindCase()) {
-      case UPDATE_TASK -> command.getUpdateTask().getUpdate().getExecution().getTaskId();
-      case REPORT_ATTEMPT -> command.getReportAttempt().getStep().getTaskId();
-      case FIRE_TIMER -> command.getFireTimer().getStep().getTaskId();
-      default -> command.getSignalTask().getTaskId();
-    };
   }
 
   private CommandResult applyCommand(Command command) {
@@ -90,10 +74,7 @@ public final class StateMachine {
       case EXPIRE_PERMITS -> calls.applyPermitExpiry(command.getExpirePermits());
       case RELEASE_SEND_LEASE -> ownership.applyLeaseRelease();
       case EXPIRE_TASKS -> expiry.applyExpiry(command.getExpireTasks());
-      case DELETE_PAYLOADS -> expiry.applyDeletion(command.getDeletePayloads());
       case BIND_VERSION -> ownership.applyVersionBinding(command.getBindVersion());
-      case RECORD_DATA_LOSS -> losses.applyLoss(command.getRecordDataLoss());
-      case DECIDE_DATA_LOSS -> losses.applyDecision(command.getDecideDataLoss());
       case START_TASK -> tasks.applyStart(command.getStartTask());
       case SIGNAL_TASK -> signals.applySignal(command.getSignalTask());
       case CANCEL_TASK -> tasks.applyCancel(command.getCancelTask());

@@ -2,7 +2,6 @@ package dev.baton.core.apply;
 
 import static dev.baton.protocol.Interruption.INTERRUPTION_NONE;
 import static dev.baton.protocol.Interruption.INTERRUPTION_STEP_TIMEOUT;
-import static dev.baton.protocol.Interruption.INTERRUPTION_TASK_STOPPING;
 import static dev.baton.protocol.Outcome.OUTCOME_NOT_APPLIED;
 import static dev.baton.protocol.Outcome.OUTCOME_SUCCEEDED;
 import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
@@ -14,6 +13,7 @@ import static dev.baton.protocol.StepState.STEP_STATE_UNRESOLVED;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import dev.baton.core.port.Keyspace;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.StateKeys;
@@ -26,14 +26,12 @@ import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.Interruption;
 import dev.baton.protocol.OpenStepRecord;
 import dev.baton.protocol.Outcome;
-import dev.baton.protocol.ProviderResponse;
 import dev.baton.protocol.StepCompleted;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepResult;
 import dev.baton.protocol.StepState;
 import dev.baton.protocol.TaskProgress;
-import org.jspecify.annotations.Nullable;
 
 /** The changes of a step that several commands can cause: progress, interruption and completion. */
 public final class StepTransitions {
@@ -89,12 +87,6 @@ public final class StepTransitions {
 
   /** Saves {@code record} with the step state that follows from it. */
   void updateCall(OpenStep step, OpenStepRecord.Builder record) {
-    updateCall(step, record, /* acceptedResponse= */ null);
-  }
-
-  /** Also adds {@code acceptedResponse}, the reply that accepted the effect, to the history. */
-  void updateCall(
-      OpenStep step, OpenStepRecord.Builder record, @Nullable ProviderResponse acceptedResponse) {
     if (record.getHasProvisionalDecline() && record.getUncertainAttemptsCount() == 0) {
       byte[] decline =
           state.getTransaction().getIndexValue(StateKeys.encodeProvisionalDeclineKey(step));
@@ -107,13 +99,9 @@ public final class StepTransitions {
     }
     OpenStepRecord previous = step.getRecord();
     record.setState(computeCallState(step, record));
-    if (record.getState() == STEP_STATE_ACCEPTED
-        && state.getTimeMillis() >= OpenStep.getAcceptedDeadlineMillis(record)
-        && !state.isApplyingFormat3()) {
-      record.setAcceptedOverdue(true).setReason("accepted_timeout");
-    }
-    if (OpenStep.getVisibleState(record) == STEP_STATE_UNRESOLVED && !step.isUnresolved()) {
-      record.setListedAtMillis(state.getCalendarMillis());
+    if (record.getState() == STEP_STATE_UNRESOLVED
+        && previous.getState() != STEP_STATE_UNRESOLVED) {
+      record.setListedAtMillis(state.getTimeMillis());
       if (record.getReason().isEmpty()) {
         record.setReason(
             state.isProviderPaused(record.getProvider())
@@ -122,7 +110,7 @@ public final class StepTransitions {
       }
     }
     state.getSteps().updateStep(step, record.build());
-    recordProgress(step, previous, acceptedResponse);
+    recordProgress(step, previous);
     if (!step.hasOpenPermit()) {
       observer.onCallWaiting(step);
     }
@@ -139,18 +127,19 @@ public final class StepTransitions {
   StepResult completeStep(OpenStep step, StepCompleted.Builder completion, long receivedAtMillis) {
     Task task = step.getTask();
     OpenStepRecord record = step.getRecord();
-    if (!canSaveBody(step, completion.getResult().getResponse())) {
+    int bodyBytes = completion.getResult().getResponse().getBody().size();
+    if (bodyBytes > 0 && !task.hasHistoryCapacity(bodyBytes)) {
       completion.getResultBuilder().getResponseBuilder().clearBody().setBodyOmitted(true);
     }
     Outcome outcome = completion.getResult().getOutcome();
     if (record.getKind() == STEP_KIND_EFFECT
         && (outcome != OUTCOME_SUCCEEDED || completion.hasAttribution())) {
       // Apply never reads the history, so this record is what a late report is compared with.
-      // The provider's own success, the common case, has none. See EffectIdentity.
+      // Nothing can contradict the provider's own success.
       state
-          .getAttachments()
+          .getTransaction()
           .putValue(
-              task,
+              Keyspace.INDEX,
               StateKeys.encodeSavedOutcomeKey(task.getInstance(), step.getIndex()),
               step.buildSummary().toBuilder()
                   .clearReason()
@@ -171,24 +160,11 @@ public final class StepTransitions {
     return completion.getResult();
   }
 
-  boolean canSaveBody(OpenStep step, ProviderResponse response) {
-    int bodyBytes = response.getBody().size();
-    return bodyBytes == 0
-        || (state.isApplyingFormat3()
-            ? step.getTask().hasHistoryCapacity(bodyBytes)
-            : step.getTask().hasReplyCapacity(step.getRecord(), bodyBytes));
-  }
-
   void recordCompletion(Task task, StepKind kind, StepCompleted completion, long receivedAtMillis) {
     TaskProgress.Builder progress = state.getTasks().editProgress(task);
     progress
         .setBlocked(false)
         .setLastResultAtMillis(Math.max(progress.getLastResultAtMillis(), receivedAtMillis));
-    if (kind == STEP_KIND_EFFECT
-        && completion.getResult().getInterruption() == INTERRUPTION_TASK_STOPPING
-        && !state.isApplyingFormat3()) {
-      progress.setHasDroppedEffect(true);
-    }
     state.appendEvent(task, HistoryEvent.newBuilder().setStepCompleted(completion));
     observer.onStepCompleted(task, kind, completion);
   }
@@ -217,31 +193,23 @@ public final class StepTransitions {
     return hasUnknownAttempt || isOverdue ? STEP_STATE_UNRESOLVED : STEP_STATE_PENDING;
   }
 
-  private void recordProgress(
-      OpenStep step, OpenStepRecord previous, @Nullable ProviderResponse acceptedResponse) {
+  private void recordProgress(OpenStep step, OpenStepRecord previous) {
     OpenStepRecord record = step.getRecord();
-    StepState visibleState = OpenStep.getVisibleState(record);
     boolean hasNewDetail =
-        acceptedResponse != null
-            || !record.getReason().equals(previous.getReason())
+        !record.getReason().equals(previous.getReason())
             || record.getLastStatusCode() != previous.getLastStatusCode();
-    if (visibleState == OpenStep.getVisibleState(previous)
-        && !(hasNewDetail && step.getTask().hasHistoryCapacity(0))) {
-      return;
+    if (record.getState() != previous.getState()
+        || (hasNewDetail && step.getTask().hasHistoryCapacity(0))) {
+      state.appendEvent(
+          step.getTask(),
+          HistoryEvent.newBuilder()
+              .setEffectProgressed(
+                  EffectProgressed.newBuilder()
+                      .setStepIndex(step.getIndex())
+                      .setState(record.getState())
+                      .setAttempt(record.getAttemptCount())
+                      .setReason(record.getReason())
+                      .setStatusCode(record.getLastStatusCode())));
     }
-    EffectProgressed.Builder event =
-        EffectProgressed.newBuilder()
-            .setStepIndex(step.getIndex())
-            .setState(visibleState)
-            .setAttempt(record.getAttemptCount())
-            .setReason(record.getReason())
-            .setStatusCode(record.getLastStatusCode());
-    if (acceptedResponse != null) {
-      event.setAcceptedResponse(acceptedResponse);
-      if (!canSaveBody(step, acceptedResponse)) {
-        event.getAcceptedResponseBuilder().clearBody().setBodyOmitted(true);
-      }
-    }
-    state.appendEvent(step.getTask(), HistoryEvent.newBuilder().setEffectProgressed(event));
   }
 }

@@ -1,7 +1,6 @@
 package dev.baton.core.apply;
 
 import static dev.baton.protocol.Interruption.INTERRUPTION_TASK_STOPPING;
-import static dev.baton.protocol.ResultCode.RESULT_CODE_STALE_COMMAND;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_TASK_ID_CONFLICT;
 import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
 import static dev.baton.protocol.TaskState.TASK_STATE_CANCELLED;
@@ -9,13 +8,11 @@ import static dev.baton.protocol.TaskState.TASK_STATE_COMPENSATING;
 import static dev.baton.protocol.TaskState.TASK_STATE_COMPLETED;
 import static dev.baton.protocol.TaskState.TASK_STATE_FAILED;
 import static dev.baton.protocol.TaskState.TASK_STATE_RUNNING;
-import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.Task;
-import dev.baton.core.state.TaskFilters;
 import dev.baton.core.state.TaskTable;
 import dev.baton.protocol.Attribution;
 import dev.baton.protocol.CancelRequested;
@@ -25,7 +22,6 @@ import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.RetryTask;
 import dev.baton.protocol.StartTask;
 import dev.baton.protocol.StateChanged;
-import dev.baton.protocol.TaskFilter;
 import dev.baton.protocol.TaskHeader;
 import dev.baton.protocol.TaskProgress;
 import dev.baton.protocol.TaskSpecification;
@@ -34,14 +30,11 @@ import java.util.function.Function;
 
 /** Applies the commands that start a task or change its state. */
 final class TaskApplier {
-  private static final String CANNOT_CONTINUE_PREFIX = "The task was stopped and cannot continue: ";
-
   private final ShardState state;
   private final TaskTable tasks;
   private final ApplyObserver observer;
   private final StepTransitions steps;
   private final OwnershipApplier ownership;
-  private final ResetApplier resets;
 
   TaskApplier(
       ShardState state, ApplyObserver observer, StepTransitions steps, OwnershipApplier ownership) {
@@ -50,7 +43,6 @@ final class TaskApplier {
     this.observer = observer;
     this.steps = steps;
     this.ownership = ownership;
-    resets = new ResetApplier(state, steps);
   }
 
   /** Adds an unsigned duration to a time, without overflow. */
@@ -63,7 +55,7 @@ final class TaskApplier {
   CommandResult applyStart(StartTask command) {
     Task existing = tasks.findTask(command.getTaskId());
     if (existing != null) {
-      return existing.hasDigest(command.getDigest())
+      return existing.getHeader().getDigest().equals(command.getDigest())
           ? CommandResults.DUPLICATE
           : CommandResults.buildRejection(
               RESULT_CODE_TASK_ID_CONFLICT,
@@ -77,101 +69,37 @@ final class TaskApplier {
         TaskHeader.newBuilder()
             .setTaskId(command.getTaskId())
             .setInstance(instance)
-            .setType(specification.getType().intern())
+            .setType(specification.getType())
 
             // A copy, because the command shares the memory of its whole entry.
             .setDigest(ByteString.copyFrom(command.getDigest().asReadOnlyByteBuffer()))
-            .setStartedAtMillis(state.getCalendarMillis())
+            .setStartedAtMillis(state.getTimeMillis())
             .setTraceParent(specification.getTraceParent())
-            .setInputBytes(specification.getInput().size())
-            .setIgnoresReplies(specification.getIgnoresReplies() && !state.isApplyingFormat3());
+            .setInputBytes(specification.getInput().size());
     specification.getLabelsMap().forEach(header::putLabels);
     if (specification.getTimeoutMillis() != 0) {
       header.setTimeoutAtMillis(
           computeDeadlineMillis(state.getTimeMillis(), specification.getTimeoutMillis()));
     }
     Task task = tasks.createTask(header.build(), specification.getTypeVersion());
-    if (!state.isApplyingFormat3()) {
-      tasks
-          .editProgress(task)
-          .setLastResultAtMillis(state.getTimeMillis())
-          .setAttachmentKeySuffixes(ByteString.EMPTY);
-    }
     state.appendEvent(task, HistoryEvent.newBuilder().setStarted(specification));
     observer.onTaskStarted(task, specification);
     return CommandResults.OK;
   }
 
   CommandResult applyCancel(CancelTask command) {
-    return applyToTask(
-        command.getTaskId(),
-        command.getCondition(),
-        task -> cancelTask(task, command.getRequest()));
+    return applyToTask(command.getTaskId(), task -> cancelTask(task, command.getRequest()));
   }
 
   CommandResult applyRetry(RetryTask command) {
-    return applyToTask(
-        command.getTaskId(), command.getCondition(), task -> retryTask(task, command));
+    return applyToTask(command.getTaskId(), task -> retryTask(task, command));
   }
 
   CommandResult applyTerminate(TerminateTask command) {
-    return applyToTask(
-        command.getTaskId(),
-        command.getCondition(),
-        task -> terminateTask(task, command.getAttribution()));
+    return applyToTask(command.getTaskId(), task -> terminateTask(task, command.getAttribution()));
   }
 
-  /**
-   * Applies the state that the task's code has reached. A cancelled task compensates instead if it
-   * would complete without one of its effects, or be suspended although it has been retried.
-   */
-  void applyReportedState(Task task, StateChanged.Builder change) {
-    boolean isCancelling = isCancelling(task);
-    if (isCancelling && change.getState() == TASK_STATE_COMPLETED && hasInterruptedEffect(task)) {
-      startCompensating(task, "The task was stopped before all its effects were applied.");
-    } else if (isCancelling
-        && change.getState() == TASK_STATE_SUSPENDED
-        && task.getProgress().getRetried()) {
-      startCompensating(task, CANNOT_CONTINUE_PREFIX + change.getReason());
-    } else {
-      changeState(task, change);
-    }
-  }
-
-  /** Ends the execution of a task whose update is refused. A cancelled task does not need it. */
-  void stopAfterRefusal(Task task, String refusal) {
-    if (isCancelling(task)) {
-      startCompensating(task, CANNOT_CONTINUE_PREFIX + refusal);
-    } else {
-      changeState(
-          task, StateChanged.newBuilder().setState(TASK_STATE_SUSPENDED).setReason(refusal));
-      steps.invalidateExecution(task);
-    }
-  }
-
-  /** Returns whether the task is cancelled or has timed out, and does not compensate yet. */
-  private boolean isCancelling(Task task) {
-    return task.getProgress().getCancelRequested()
-        && !task.getProgress().getCompensating()
-        && !state.isApplyingFormat3();
-  }
-
-  /** An open effect counts too, because it is dropped if its attempt does not apply. */
-  private static boolean hasInterruptedEffect(Task task) {
-    return task.getProgress().getHasDroppedEffect()
-        || task.getOpenSteps().stream()
-            .map(OpenStep::getRecord)
-            .anyMatch(step -> step.getKind() == STEP_KIND_EFFECT && !step.getUninterruptible());
-  }
-
-  /** The owner replays the task's code up to its last recorded step, and then compensates. */
-  private void startCompensating(Task task, String reason) {
-    changeState(
-        task, StateChanged.newBuilder().setState(TASK_STATE_COMPENSATING).setReason(reason));
-    steps.invalidateExecution(task);
-  }
-
-  private void changeState(Task task, StateChanged.Builder change) {
+  void changeState(Task task, StateChanged.Builder change) {
     TaskProgress.Builder progress = tasks.editProgress(task);
     if (change.getState() == TASK_STATE_CANCELLED && progress.getTimedOut()) {
       change.setState(TASK_STATE_FAILED).setReason("The task's timeout has passed.");
@@ -184,23 +112,15 @@ final class TaskApplier {
       progress.setCompensating(true);
       interruptTask(task);
     } else if (task.isFinished()) {
-      progress.setFinishedAtMillis(state.getCalendarMillis()).clearQueuedSignals();
+      progress.setFinishedAtMillis(state.getTimeMillis()).clearQueuedSignals();
       interruptTask(task);
     }
     state.appendEvent(task, HistoryEvent.newBuilder().setStateChanged(change));
-    observer.onStateChanged(task);
   }
 
-  private CommandResult applyToTask(
-      String taskId, TaskFilter condition, Function<Task, CommandResult> applier) {
+  private CommandResult applyToTask(String taskId, Function<Task, CommandResult> applier) {
     Task task = tasks.findRetainedTask(taskId);
-    if (task == null) {
-      return CommandResults.rejectUnknownTask(taskId);
-    }
-    return TaskFilters.matchesTask(condition, task)
-        ? applier.apply(task)
-        : CommandResults.buildRejection(
-            RESULT_CODE_STALE_COMMAND, "The task with id=%s does not match the filter.", taskId);
+    return task == null ? CommandResults.rejectUnknownTask(taskId) : applier.apply(task);
   }
 
   private CommandResult cancelTask(Task task, CancelRequested request) {
@@ -223,13 +143,6 @@ final class TaskApplier {
   }
 
   private CommandResult retryTask(Task task, RetryTask command) {
-    if (command.hasReset()) {
-      CommandResult result =
-          resets.discardSteps(task, command.getReset(), command.getAttribution());
-      if (!CommandResults.isOk(result)) {
-        return result;
-      }
-    }
     if (task.isActive() || task.isFinished()) {
       return task.isActive() && task.getProgress().getRetried()
           ? CommandResults.DUPLICATE
@@ -279,10 +192,9 @@ final class TaskApplier {
   private static boolean mayContinue(OpenStep step) {
     Task task = step.getTask();
     if (!task.isFinished()) {
-      return step.getRecord().getCompensation() || step.getRecord().getUninterruptible();
+      return step.getRecord().getCompensation();
     }
-    return step.getRecord().getKind() == STEP_KIND_EFFECT
-        && (task.getProgress().getState() == TASK_STATE_COMPLETED
-            || (step.getRecord().getUninterruptible() && !task.getProgress().getTerminated()));
+    return task.getProgress().getState() == TASK_STATE_COMPLETED
+        && step.getRecord().getKind() == STEP_KIND_EFFECT;
   }
 }

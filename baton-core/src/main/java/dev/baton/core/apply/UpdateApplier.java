@@ -1,7 +1,6 @@
 package dev.baton.core.apply;
 
 import static dev.baton.protocol.Interruption.INTERRUPTION_TASK_STOPPING;
-import static dev.baton.protocol.Outcome.OUTCOME_NOT_APPLIED;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_LIMIT_EXCEEDED;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_OWNER_EPOCH_MISMATCH;
 import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
@@ -9,8 +8,8 @@ import static dev.baton.protocol.StepKind.STEP_KIND_LOCAL;
 import static dev.baton.protocol.StepKind.STEP_KIND_SIGNAL;
 import static dev.baton.protocol.StepKind.STEP_KIND_SLEEP;
 import static dev.baton.protocol.StepState.STEP_STATE_PENDING;
+import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 
-import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
@@ -20,14 +19,13 @@ import dev.baton.protocol.EffectKeys;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.InputBodies;
-import dev.baton.protocol.LabelRules;
 import dev.baton.protocol.Limits;
 import dev.baton.protocol.OpenStepRecord;
 import dev.baton.protocol.SendPolicy;
+import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepCompleted;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepResult;
-import dev.baton.protocol.StepRules;
 import dev.baton.protocol.StepScheduled;
 import dev.baton.protocol.StepScheduledOrBuilder;
 import dev.baton.protocol.TaskUpdate;
@@ -45,7 +43,6 @@ final class UpdateApplier {
   private final TaskApplier tasks;
   private final SignalApplier signals;
   private final CallApplier calls;
-  private final DataLossApplier losses;
 
   UpdateApplier(
       String clusterName,
@@ -54,8 +51,7 @@ final class UpdateApplier {
       StepTransitions steps,
       TaskApplier tasks,
       SignalApplier signals,
-      CallApplier calls,
-      DataLossApplier losses) {
+      CallApplier calls) {
     this.clusterName = clusterName;
     this.state = state;
     this.observer = observer;
@@ -63,7 +59,6 @@ final class UpdateApplier {
     this.tasks = tasks;
     this.signals = signals;
     this.calls = calls;
-    this.losses = losses;
   }
 
   CommandResult applyUpdate(UpdateTask command) {
@@ -80,14 +75,12 @@ final class UpdateApplier {
       steps.invalidateExecution(task);
       return CommandResults.STALE;
     }
-    String refusal =
-        command.getRefusal().isEmpty() ? findLimitError(task, update) : command.getRefusal();
-    if (refusal != null) {
-      refuseUpdate(task, update, refusal);
-      return CommandResults.buildRejection(RESULT_CODE_LIMIT_EXCEEDED, "%s", refusal);
-    }
-    if (update.getLabelsCount() > 0) {
-      state.getTasks().putLabels(task, update.getLabelsMap());
+    String limitError = findLimitError(task, update);
+    if (limitError != null) {
+      tasks.changeState(
+          task, StateChanged.newBuilder().setState(TASK_STATE_SUSPENDED).setReason(limitError));
+      steps.invalidateExecution(task);
+      return CommandResults.buildRejection(RESULT_CODE_LIMIT_EXCEEDED, "%s", limitError);
     }
     long timerStartMillis = computeTimerStartMillis(task, update);
     int permitIndex = 0;
@@ -103,7 +96,7 @@ final class UpdateApplier {
           timerStartMillis);
     }
     if (update.hasStateChange()) {
-      tasks.applyReportedState(task, update.getStateChange().toBuilder().clearAttribution());
+      tasks.changeState(task, update.getStateChange().toBuilder().clearAttribution());
     }
     state
         .getTasks()
@@ -126,59 +119,17 @@ final class UpdateApplier {
         task.getGroup().getEpoch());
   }
 
-  private @Nullable String findLimitError(Task task, TaskUpdate update) {
-    if (update.getLabelsCount() > 0
-        && Sets.union(task.getHeader().getLabelsMap().keySet(), update.getLabelsMap().keySet())
-                .size()
-            > LabelRules.MAX_LABEL_COUNT) {
-      return "The task would exceed the limit of " + LabelRules.MAX_LABEL_COUNT + " labels.";
+  private static @Nullable String findLimitError(Task task, TaskUpdate update) {
+    if (update.getFirstStepIndex() + update.getStepsCount() > Limits.MAX_STEP_COUNT) {
+      return "The task would exceed the limit of " + Limits.MAX_STEP_COUNT + " steps.";
     }
-    boolean usesReserve = usesCompensationReserve(task);
-    int maxStepCount = usesReserve ? Limits.MAX_COMPENSATING_STEP_COUNT : Limits.MAX_STEP_COUNT;
-    if (update.getFirstStepIndex() + update.getStepsCount() > maxStepCount) {
-      return "The task would exceed the limit of " + maxStepCount + " steps.";
-    }
-    int maxBytes = usesReserve ? Limits.MAX_COMPENSATING_HISTORY_BYTES : Limits.MAX_HISTORY_BYTES;
-    long freeBytes = maxBytes - task.getProgress().getHistoryBytes();
     // The size is computed only near the limit.
     if (update.getStepsCount() > 0
-        && freeBytes < Limits.MAX_WORKER_FRAME_BYTES
-        && freeBytes < InputBodies.computeRestoredBytes(update)) {
-      return "The task's history would exceed the limit of " + maxBytes + " bytes.";
+        && !task.hasHistoryCapacity(Limits.MAX_WORKER_FRAME_BYTES)
+        && !task.hasHistoryCapacity(InputBodies.computeRestoredBytes(update))) {
+      return "The task's history would exceed the limit of " + Limits.MAX_HISTORY_BYTES + " bytes.";
     }
     return null;
-  }
-
-  private boolean usesCompensationReserve(Task task) {
-    return task.getProgress().getCompensating() && !state.isApplyingFormat3();
-  }
-
-  /** A refused compensation completes as not applied, so that the remaining ones can run. */
-  private void refuseUpdate(Task task, TaskUpdate update, String refusal) {
-    if (!usesCompensationReserve(task)
-        || update.getStepsCount() != 1
-        || !update.getSteps(0).getCompensation()
-        || update.getSteps(0).getKind() == STEP_KIND_LOCAL
-        || update.getFirstStepIndex() >= Limits.MAX_COMPENSATING_STEP_COUNT) {
-      tasks.stopAfterRefusal(task, refusal);
-      return;
-    }
-    int stepIndex = update.getFirstStepIndex();
-    StepDefinition definition = update.getSteps(0).toBuilder().clearRequest().build();
-    state.getTasks().editProgress(task).setStepCount(stepIndex + 1);
-    state.appendEvent(
-        task,
-        HistoryEvent.newBuilder()
-            .setStepScheduled(
-                StepScheduled.newBuilder().setStepIndex(stepIndex).setDefinition(definition)));
-    steps.recordCompletion(
-        task,
-        definition.getKind(),
-        StepCompleted.newBuilder()
-            .setStepIndex(stepIndex)
-            .setResult(StepResult.newBuilder().setOutcome(OUTCOME_NOT_APPLIED).setRefusal(refusal))
-            .build(),
-        state.getTimeMillis());
   }
 
   /**
@@ -192,12 +143,8 @@ final class UpdateApplier {
             && update.getSteps(0).getKind() == STEP_KIND_SLEEP
             && update.hasBlockedAtCompletedCount()
             && task.getCompletedStepCount() == task.getProgress().getStepCount();
-    long lastResultAtMillis = task.getProgress().getLastResultAtMillis();
-    // In format 3 the start is a log time, and does not count as a result.
     long runnableAtMillis =
-        state.isApplyingFormat3() || lastResultAtMillis == 0
-            ? Math.max(task.getStartedAtMillis(), lastResultAtMillis)
-            : lastResultAtMillis;
+        Math.max(task.getHeader().getStartedAtMillis(), task.getProgress().getLastResultAtMillis());
     return isOnlySleeping
         ? Math.min(state.getTimeMillis(), runnableAtMillis + MAX_SLEEP_START_DELAY_MILLIS)
         : state.getTimeMillis();
@@ -216,7 +163,7 @@ final class UpdateApplier {
           EffectKeys.deriveKey(
               clusterName,
               task.buildStepId(stepIndex),
-              task.getStartedAtMillis(),
+              task.getHeader().getStartedAtMillis(),
               definition.getName()));
     }
     int sequence = state.appendEvent(task, HistoryEvent.newBuilder().setStepScheduled(scheduled));
@@ -235,9 +182,9 @@ final class UpdateApplier {
 
   private @Nullable StepResult takeImmediateResult(Task task, StepDefinition definition) {
     if (definition.getKind() == STEP_KIND_LOCAL) {
-      return StepRules.buildLocalResult(definition);
+      return StepTransitions.buildValueResult(definition.getLocalValue());
     }
-    if (isInterrupted(task, definition) && !losses.mayHaveSent(task, definition.getKind())) {
+    if (task.isStopping() && !definition.getCompensation()) {
       return StepTransitions.buildInterruptedResult(INTERRUPTION_TASK_STOPPING);
     }
     ByteString value =
@@ -245,10 +192,6 @@ final class UpdateApplier {
             ? signals.takeQueuedSignal(task, definition.getSignalName())
             : null;
     return value == null ? null : StepTransitions.buildValueResult(value);
-  }
-
-  private static boolean isInterrupted(Task task, StepDefinition definition) {
-    return task.isStopping() && !definition.getCompensation() && !definition.getUninterruptible();
   }
 
   private void openStep(
@@ -265,13 +208,11 @@ final class UpdateApplier {
             .setState(STEP_STATE_PENDING)
             .setScheduledAtMillis(state.getTimeMillis())
             .setCompensation(definition.getCompensation())
-            .setUninterruptible(definition.getUninterruptible())
             .setSignalName(definition.getSignalName());
     if (definition.hasDurationMillis() || definition.getKind() == STEP_KIND_SLEEP) {
       record.setDueAtMillis(
           TaskApplier.computeDeadlineMillis(timerStartMillis, definition.getDurationMillis()));
     }
-    boolean mayHaveApplied = losses.addLostAttempt(task, record);
     if (OpenStep.isCallKind(definition.getKind())) {
       record
           .setName(definition.getName())
@@ -279,16 +220,12 @@ final class UpdateApplier {
           .setEffectKey(scheduled.getEffectKey())
           .setScheduledSequence(sequence)
           .setRequestBytes(InputBodies.computeRestoredBytes(definition.getRequest()));
-      if (permit != null && !mayHaveApplied && !state.isProviderPaused(record.getProvider())) {
+      if (permit != null && !state.isProviderPaused(record.getProvider())) {
         calls.openAttempt(record, permit);
       }
     }
     OpenStep step = state.getSteps().createStep(task, record.build());
-    if (isInterrupted(task, definition)) {
-      steps.interruptStep(step, INTERRUPTION_TASK_STOPPING);
-    } else if (mayHaveApplied) {
-      steps.updateCall(step, record);
-    } else if (step.isCall() && !step.hasOpenPermit()) {
+    if (step.isCall() && !step.hasOpenPermit()) {
       observer.onCallWaiting(step);
     }
   }

@@ -5,18 +5,18 @@ import dev.baton.core.port.ProviderPolicy;
 import dev.baton.core.port.ReconciliationStrategy;
 import dev.baton.core.port.StatusQueryResult;
 import dev.baton.core.state.OpenStep;
-import dev.baton.protocol.Interruption;
 import org.jspecify.annotations.Nullable;
 
 /** Decides from a provider's policy whether a waiting call is sent, resent or queried. */
-record ActionSelector(TermClock clock, InheritedCalls inheritedCalls) {
+record ActionSelector(ShardClock clock, InheritedCalls inheritedCalls) {
   /** Returns null if neither an attempt nor a status query is permitted. */
   @Nullable Action selectAction(OpenStep step, ProviderPolicy policy) {
     if (!step.mayHaveApplied()) {
       return Action.SEND;
     }
     if (!allowsAttempt(step, policy)) {
-      boolean isSameEndpoint = step.hasEndpoint(CallDispatcher.buildSendPolicy(policy));
+      boolean isSameEndpoint =
+          policy.endpointFingerprint() == step.getRecord().getPolicy().getEndpointFingerprint();
       return policy.hasStatusQuery() && isSameEndpoint ? Action.QUERY : null;
     }
     if (!policy.hasStatusQuery()) {
@@ -33,16 +33,8 @@ record ActionSelector(TermClock clock, InheritedCalls inheritedCalls) {
     };
   }
 
-  /** {@code step} has no open permit, or its expiry is already proposed. */
   boolean allowsAttempt(OpenStep step, ProviderPolicy policy) {
-    // Only a data loss keeps such a step open, and a resend could be its first send.
-    boolean isInterruptedBeforeFirstAttempt =
-        step.getRecord().getAttemptCount() == 0
-            && step.getRecord().getInterruption() != Interruption.INTERRUPTION_NONE;
-    return !step.getTask().getProgress().getTerminated()
-        && !isInterruptedBeforeFirstAttempt
-        && step.allowsAttemptAfterPermit(
-            CallDispatcher.buildSendPolicy(policy), clock.getLatestMillis(step));
+    return step.allowsAttempt(CallDispatcher.buildSendPolicy(policy), clock.getLatestMillis());
   }
 
   static boolean needsResend(StatusQueryResult result, ProviderPolicy policy) {

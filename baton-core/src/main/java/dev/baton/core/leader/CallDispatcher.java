@@ -1,6 +1,5 @@
 package dev.baton.core.leader;
 
-import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_DECLINED_STORED;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_SENT;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_COMMIT_UNKNOWN;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -11,17 +10,15 @@ import dev.baton.core.apply.CommandResults;
 import dev.baton.core.port.EffectGateway;
 import dev.baton.core.port.ProviderCall;
 import dev.baton.core.port.ProviderPolicy;
+import dev.baton.core.state.HistoryReader;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.Task;
 import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
-import dev.baton.protocol.GatewayReport;
 import dev.baton.protocol.OpenStepRecord;
 import dev.baton.protocol.ProviderRequest;
-import dev.baton.protocol.ProviderResponse;
 import dev.baton.protocol.ReportAttempt;
-import dev.baton.protocol.ReportStatusQuery;
 import dev.baton.protocol.SendPolicy;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.StepResult;
@@ -60,14 +57,11 @@ final class CallDispatcher {
   private final LeaderContext context;
   private final OwnerNotifier owners;
   private final ResultOutbox outbox;
-  private final RequestLoader requests;
-  private final UnsavedReplies unsavedReplies = new UnsavedReplies();
 
   CallDispatcher(LeaderContext context, OwnerNotifier owners, ResultOutbox outbox) {
     this.context = context;
     this.owners = owners;
     this.outbox = outbox;
-    requests = new RequestLoader(context.state());
   }
 
   static SendPolicy buildSendPolicy(ProviderPolicy policy) {
@@ -87,17 +81,19 @@ final class CallDispatcher {
       ProposedPermit permit, @Nullable ProviderRequest request, CommandResult result) {
     OpenStep step = context.state().getTasks().findOpenStep(permit.stepId());
     if (CommandResults.isOk(result) && step != null && step.hasOpenPermit()) {
-      if (request == null) {
-        sendSavedRequest(step, permit);
-      } else {
-        sendCall(step, permit, request);
-      }
+      sendCall(step, permit, request == null ? readRequest(step) : request);
       return;
     }
     permit.reservation().release();
     if (result.getCode() == RESULT_CODE_COMMIT_UNKNOWN && isUngranted(permit)) {
       // A later leader may still commit the permit, which nobody will then consume.
-      outbox.addReport(buildReport(permit, buildUnsentResult("leader_changed")));
+      outbox.addReport(
+          buildReport(
+              permit,
+              AttemptResult.newBuilder()
+                  .setStatus(ATTEMPT_STATUS_NOT_SENT)
+                  .setReason("leader_changed")
+                  .build()));
     }
   }
 
@@ -115,38 +111,6 @@ final class CallDispatcher {
             command,
             result -> {
               stepsBeingResolved.remove(stepId);
-              callback.accept(result);
-            });
-  }
-
-  /**
-   * Proposes a former leader's results. Like this leader's, they share a commit with the next
-   * steps.
-   */
-  void proposeGatewayReport(GatewayReport report, Consumer<CommandResult> callback) {
-    GatewayReport.Builder shown = report.toBuilder().clearAttempts();
-    report.getAttemptsList().forEach(attempt -> shown.addAttempts(showResultToOwner(attempt)));
-    context.proposals().addCommand(Command.newBuilder().setGatewayReport(shown).build(), callback);
-  }
-
-  /** Proposes the result that a status query has found. */
-  void proposeStoredResult(
-      OpenStep step, int attempt, StepResult stored, Consumer<CommandResult> callback) {
-    StepId stepId = step.buildId();
-    ProviderResponse reply = unsavedReplies.addReply(stepId, stored.getResponse());
-    ReportStatusQuery.Builder report =
-        ReportStatusQuery.newBuilder()
-            .setStep(stepId)
-            .setAttempt(attempt)
-            .setEffect(step.buildIdentity())
-            .setResult(
-                stored.hasResponse() ? stored.toBuilder().setResponse(reply).build() : stored);
-    context
-        .proposals()
-        .addCommand(
-            Command.newBuilder().setReportStatusQuery(report).build(),
-            result -> {
-              unsavedReplies.removeReply(stepId, reply);
               callback.accept(result);
             });
   }
@@ -173,21 +137,6 @@ final class CallDispatcher {
         : step.getRecord().getAttemptCount() < permit.attempt();
   }
 
-  private void sendSavedRequest(OpenStep step, ProposedPermit permit) {
-    ProviderRequest request;
-    try {
-      request = requests.readRequest(step);
-    } catch (RuntimeException e) {
-      String subject = "a request of task_id=" + step.getTask().getId();
-      context.environment().metrics().recordReadFailure(subject, e);
-      permit.reservation().release();
-      queueResult(step, permit, buildUnsentResult("request_unreadable"));
-      outbox.openCall(context.term());
-      return;
-    }
-    sendCall(step, permit, request);
-  }
-
   private void sendCall(OpenStep step, ProposedPermit proposed, ProviderRequest request) {
     long deadlineNanos =
         context.getNanos() + MILLISECONDS.toNanos(computeLifetimeMillis(step, proposed.policy()));
@@ -204,13 +153,17 @@ final class CallDispatcher {
             step.getRecord().getEffectKey(),
             proposed.assignment().getEpoch(),
             step.getTask().getHeader().getTraceParent());
-    proposed.reservation().sendCall(call, permit, result -> queueResult(step, proposed, result));
-    // If the gateway has thrown, no result follows, so the call must not be confirmed as open.
     outbox.openCall(context.term());
-  }
-
-  private void queueResult(OpenStep step, ProposedPermit permit, AttemptResult result) {
-    context.environment().shardExecutor().execute(() -> handleResult(step, permit, result));
+    proposed
+        .reservation()
+        .sendCall(
+            call,
+            permit,
+            result ->
+                context
+                    .environment()
+                    .shardExecutor()
+                    .execute(() -> proposeReport(buildReport(proposed, result))));
   }
 
   /**
@@ -220,64 +173,31 @@ final class CallDispatcher {
     OpenStepRecord record = step.getRecord();
     long remainingMillis = PERMIT_LIFETIME_MILLIS;
     if (record.getUncertainAttemptsCount() > 1) {
-      remainingMillis =
-          step.getResendDeadlineMillis(policy) - context.clock().getLatestMillis(step);
+      remainingMillis = step.getResendDeadlineMillis(policy) - context.clock().getLatestMillis();
     } else if (record.hasDueAtMillis()) {
       remainingMillis = record.getDueAtMillis() - context.clock().getMillis();
     }
     return Math.clamp(remainingMillis, 0, PERMIT_LIFETIME_MILLIS);
   }
 
-  // Invariant: the result reaches the proposal queue or the outbox, whatever is thrown.
-  private void handleResult(OpenStep step, ProposedPermit permit, AttemptResult result) {
-    ReportAttempt report = buildReport(permit, limitReply(permit.stepId(), result));
-    if (result.getStatus() == ATTEMPT_STATUS_DECLINED_STORED) {
-      report = report.toBuilder().setEffect(step.buildIdentity()).build();
+  private void proposeReport(ReportAttempt report) {
+    if (context.lease().isReleased()) {
+      outbox.closeCall(report, /* isSaved= */ false);
+      return;
     }
-    boolean isProposed = false;
-    try {
-      if (!context.lease().isReleased()) {
-        proposeReport(report);
-        isProposed = true;
-      }
-    } finally {
-      if (!isProposed) {
-        outbox.closeCall(report, /* isSaved= */ false);
-      }
-    }
-  }
-
-  private AttemptResult limitReply(StepId step, AttemptResult result) {
-    return result.hasResponse()
-        ? result.toBuilder()
-            .setResponse(unsavedReplies.addReply(step, result.getResponse()))
-            .build()
-        : result;
-  }
-
-  /** The caller must propose the returned report at once. */
-  private ReportAttempt showResultToOwner(ReportAttempt report) {
     OpenStep step = context.state().getTasks().findOpenStep(report.getStep());
     StepResult expectedResult = step == null ? null : step.findFinalResult(report);
     boolean isSpeculative =
         step != null
             && expectedResult != null
             && owners.showSpeculativeResult(step, expectedResult);
-    return report.toBuilder().setSpeculative(isSpeculative).build();
-  }
-
-  private void proposeReport(ReportAttempt report) {
     context
         .proposals()
         .addCommand(
-            Command.newBuilder().setReportAttempt(showResultToOwner(report)).build(),
-            result -> {
-              boolean isSaved = !ProposalQueue.isAborted(result);
-              if (isSaved) {
-                unsavedReplies.removeReply(report.getStep(), report.getResult().getResponse());
-              }
-              outbox.closeCall(report, isSaved);
-            });
+            Command.newBuilder()
+                .setReportAttempt(report.toBuilder().setSpeculative(isSpeculative))
+                .build(),
+            result -> outbox.closeCall(report, /* isSaved= */ !ProposalQueue.isAborted(result)));
   }
 
   private ReportAttempt buildReport(ProposedPermit permit, AttemptResult result) {
@@ -290,7 +210,7 @@ final class CallDispatcher {
         .build();
   }
 
-  private static AttemptResult buildUnsentResult(String reason) {
-    return AttemptResult.newBuilder().setStatus(ATTEMPT_STATUS_NOT_SENT).setReason(reason).build();
+  private ProviderRequest readRequest(OpenStep step) {
+    return new HistoryReader(context.state().getStore(), step.getTask()).readRequest(step);
   }
 }

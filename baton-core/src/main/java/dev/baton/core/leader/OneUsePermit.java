@@ -22,7 +22,7 @@ final class OneUsePermit implements SendPermit {
   @Override
   public Decision tryConsume() {
     long nowNanos = context.getNanos();
-    if (isRevoked()) {
+    if (assignment.isRevoked() || context.lease().isReleased() || nowNanos - deadlineNanos >= 0) {
       revoke();
     }
     if (isAvailable.get() && !context.lease().checkValidity(nowNanos)) {
@@ -34,14 +34,6 @@ final class OneUsePermit implements SendPermit {
     }
     context.environment().metrics().recordSendDelay(nowNanos - requestedAtNanos);
     return Decision.SEND;
-  }
-
-  @Override
-  public boolean isRevoked() {
-    return !isAvailable.get()
-        || assignment.isRevoked()
-        || context.lease().isReleased()
-        || context.getNanos() - deadlineNanos >= 0;
   }
 
   void revoke() {

@@ -7,11 +7,11 @@ import dev.baton.core.apply.CommandResults;
 import dev.baton.core.port.ReplicatedLog;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
+import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.LogEntry;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 
 /** Packs a leader's commands into pipelined log entries, and returns each command's result. */
 final class ProposalQueue {
@@ -30,27 +30,17 @@ final class ProposalQueue {
   private final Deque<InFlightEntry> inFlightEntries = new ArrayDeque<>();
   private final SendLease lease;
   private final EntryPacer pacer;
-  private final TermClock clock;
   private final ReplicatedLog log;
   private final long term;
-  private final IntSupplier formatVersion;
   private long lastSequence;
   private long queuedBytes;
   private long inFlightBytes;
 
-  ProposalQueue(
-      ReplicatedLog log,
-      long term,
-      IntSupplier formatVersion,
-      SendLease lease,
-      EntryPacer pacer,
-      TermClock clock) {
-    this.clock = clock;
+  ProposalQueue(ReplicatedLog log, long term, SendLease lease, EntryPacer pacer) {
     this.lease = lease;
     this.pacer = pacer;
     this.log = log;
     this.term = term;
-    this.formatVersion = formatVersion;
   }
 
   /**
@@ -83,23 +73,23 @@ final class ProposalQueue {
     return queued.isEmpty() && inFlightEntries.isEmpty();
   }
 
-  void proposeQueuedCommands(long nowNanos) {
+  void proposeQueuedCommands(long nowNanos, long timeMillis) {
     while (!queued.isEmpty()
         && (queuedBytes >= TARGET_ENTRY_BYTES || pacer.isEntryDue(nowNanos))
         && inFlightBytes < MAX_IN_FLIGHT_BYTES
         && inFlightEntries.size() < MAX_IN_FLIGHT_ENTRY_COUNT) {
-      proposeEntry(nowNanos);
+      proposeEntry(nowNanos, timeMillis);
     }
   }
 
   /** Proposes one entry, which is empty if no command is queued. */
-  void proposeEntry(long nowNanos) {
+  void proposeEntry(long nowNanos, long timeMillis) {
     LogEntry.Builder entry =
         LogEntry.newBuilder()
-            .setFormatVersion(formatVersion.getAsInt())
+            .setFormatVersion(FormatVersions.LOG_ENTRY)
             .setSequence(++lastSequence)
-            .setSendLeaseExtensionMillis(lease.selectExtensionMillis(nowNanos));
-    clock.stampEntry(entry);
+            .setSendLeaseExtensionMillis(lease.selectExtensionMillis(nowNanos))
+            .setTimeMillis(timeMillis);
     int sizeBytes = 0;
     while (!queued.isEmpty() && sizeBytes < TARGET_ENTRY_BYTES) {
       Proposal proposal = queued.remove();

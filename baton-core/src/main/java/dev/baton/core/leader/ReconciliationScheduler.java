@@ -1,6 +1,5 @@
 package dev.baton.core.leader;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.baton.core.apply.CommandResults;
@@ -14,6 +13,7 @@ import dev.baton.core.state.OpenStep;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.GrantPermit;
 import dev.baton.protocol.OpenStepRecord;
+import dev.baton.protocol.ReportStatusQuery;
 import dev.baton.protocol.StepResult;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
@@ -26,12 +26,7 @@ import java.util.concurrent.Executor;
 final class ReconciliationScheduler {
   private static final long TRANSFER_RECHECK_MILLIS = 20;
   private static final long CONFIGURATION_RECHECK_MILLIS = 10_000;
-
-  /** Paces each queue by time, because an overloaded thread ticks only a few times a second. */
-  private static final long ACTION_INTERVAL_NANOS = MICROSECONDS.toNanos(125);
-
-  private static final int MIN_QUEUE_QUOTA = 64;
-  private static final int MAX_QUEUE_QUOTA = 2_048;
+  private static final int MAX_ACTIONS_PER_QUEUE_AND_TICK = 64;
   private static final long MAX_QUERY_ROUND_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
   private final WaitingCalls waitingCalls = new WaitingCalls();
@@ -43,7 +38,6 @@ final class ReconciliationScheduler {
   private final InheritedCalls inheritedCalls;
   private final ActionSelector selector;
   private long nextQueryRoundNanos;
-  private long lastTickNanos;
 
   ReconciliationScheduler(LeaderContext context, OwnerNotifier owners, CallDispatcher dispatcher) {
     this.context = context;
@@ -52,7 +46,6 @@ final class ReconciliationScheduler {
     jitter = new SplittableRandom(context.settings().shard());
     backoff = new RetryBackoff(jitter);
     nextQueryRoundNanos = context.getNanos();
-    lastTickNanos = nextQueryRoundNanos;
     inheritedCalls = new InheritedCalls(context.state().getTimeMillis(), nextQueryRoundNanos);
     selector = new ActionSelector(context.clock(), inheritedCalls);
     for (OpenStep step : context.state().getSteps().getCalls()) {
@@ -66,19 +59,6 @@ final class ReconciliationScheduler {
     backOff(waitingCalls.createTicket(step));
   }
 
-  /**
-   * Schedules the calls that the leader of {@code expiringTerm} may not have sent, so that their
-   * new permits share the commit of the command that expires the old ones.
-   */
-  void scheduleUnsentCalls(long expiringTerm) {
-    for (OpenStep step : context.state().getSteps().getCalls()) {
-      if (step.getRecord().getOpenPermitTerm() == expiringTerm
-          && !inheritedCalls.wasSentByFormerLeader(step)) {
-        delayTicket(waitingCalls.createTicket(step), 0);
-      }
-    }
-  }
-
   void removeCall(OpenStep step) {
     waitingCalls.removeTicket(step);
   }
@@ -89,14 +69,10 @@ final class ReconciliationScheduler {
   }
 
   void startDueActions() {
-    long nowNanos = context.getNanos();
-    int quota =
-        Math.clamp(
-            (nowNanos - lastTickNanos) / ACTION_INTERVAL_NANOS, MIN_QUEUE_QUOTA, MAX_QUEUE_QUOTA);
-    lastTickNanos = nowNanos;
     if (waitingCalls.isEmpty()) {
       return;
     }
+    long nowNanos = context.getNanos();
     for (Ticket ticket; (ticket = waitingCalls.findDueTicket(nowNanos)) != null; ) {
       enqueueAction(ticket);
     }
@@ -104,7 +80,6 @@ final class ReconciliationScheduler {
     boolean isQueryRoundDue = nowNanos - nextQueryRoundNanos >= 0;
     if (isQueryRoundDue) {
       nextQueryRoundNanos = nowNanos + jitter.nextLong(MAX_QUERY_ROUND_INTERVAL_NANOS);
-      waitingCalls.restoreSkippedTasks();
     }
     double inheritedQuota = isQueryRoundDue ? inheritedCalls.computeQuota(nowNanos) : 0;
     for (String provider : waitingCalls.getProviders()) {
@@ -112,7 +87,7 @@ final class ReconciliationScheduler {
       if (policy != null && !context.state().isProviderPaused(provider)) {
         for (Action action : Action.values()) {
           if (action != Action.QUERY || isQueryRoundDue) {
-            drainQueue(provider, policy, action, quota, inheritedQuota);
+            drainQueue(provider, policy, action, inheritedQuota);
           }
         }
       }
@@ -137,9 +112,8 @@ final class ReconciliationScheduler {
   }
 
   private void drainQueue(
-      String provider, ProviderPolicy policy, Action action, int quota, double inheritedQuota) {
-    int count = 0;
-    while (count < quota) {
+      String provider, ProviderPolicy policy, Action action, double inheritedQuota) {
+    for (int count = 0; count < MAX_ACTIONS_PER_QUEUE_AND_TICK; count++) {
       Ticket ticket = waitingCalls.findFirstTicket(provider, action);
       if (ticket == null
           || (action != Action.QUERY
@@ -154,11 +128,7 @@ final class ReconciliationScheduler {
             case QUERY_OR_RESEND ->
                 tryQueryStatus(ticket, policy) || tryProposePermit(ticket, policy);
           };
-      if (hasLeftQueue) {
-        count++;
-      } else if (context.getGateway().isTaskThrottled(provider, ticket.step.getTask().getId())) {
-        waitingCalls.skipTask(ticket);
-      } else {
+      if (!hasLeftQueue) {
         return;
       }
     }
@@ -174,9 +144,7 @@ final class ReconciliationScheduler {
       return true;
     }
     EffectGateway.Reservation reservation =
-        context
-            .getGateway()
-            .tryReserve(record.getProvider(), step.getTask().getId(), record.getRequestBytes());
+        context.getGateway().tryReserve(record.getProvider(), record.getRequestBytes());
     if (reservation == null) {
       return false;
     }
@@ -222,7 +190,6 @@ final class ReconciliationScheduler {
             .getGateway()
             .tryQueryStatus(
                 record.getProvider(),
-                ticket.step.getTask().getId(),
                 record.getEffectKey(),
                 result ->
                     executor.execute(
@@ -240,7 +207,15 @@ final class ReconciliationScheduler {
       return;
     }
     if (result instanceof StatusQueryResult.Completed(StepResult stored)) {
-      dispatcher.proposeStoredResult(ticket.step, attempt, stored, reportResult -> backOff(ticket));
+      ReportStatusQuery.Builder report =
+          ReportStatusQuery.newBuilder()
+              .setStep(ticket.step.buildId())
+              .setAttempt(attempt)
+              .setResult(stored);
+      context
+          .proposals()
+          .addCommand(
+              Command.newBuilder().setReportStatusQuery(report).build(), unused -> backOff(ticket));
     } else if (ActionSelector.needsResend(result, policy)
         && waitingCalls.isCurrent(ticket)
         && selector.allowsAttempt(ticket.step, policy)) {

@@ -1,104 +1,95 @@
 package dev.baton.core.leader;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.baton.core.port.Election;
-import dev.baton.core.port.ReplicaSample;
 import dev.baton.core.port.ShardEnvironment;
+import dev.baton.core.state.ShardState;
 import dev.baton.protocol.LogEntry;
-import dev.baton.protocol.ServerRecord;
-import dev.baton.protocol.ServerSamples;
-import dev.baton.protocol.ShardRecordOrBuilder;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
- * Carries a shard's log time from one term to the next. See journal/shard-clock.md.
- *
- * <p>Invariant: log time never advances faster than real time, so no timer or retention ends early.
- * A term's clock runs on its leader's monotonic clock, and starts at a lower bound of what the
- * previous term's clock would show.
+ * The source of a shard's log time. It follows the time in applied entries on the monotonic clock,
+ * so that a jump of a wall clock, or a change of leader to a server whose wall clock differs,
+ * neither fires timers early nor delays them. The wall clock sets it only when this process has not
+ * seen the log advance in real time; otherwise it is approached gradually.
  */
 public final class ShardClock {
-  /** Log time of format 3 followed one wall clock, and lagged it by less than this. */
-  private static final long UNRECORDED_WALL_OFFSET_MILLIS = 1_000;
+  private static final long MIN_OBSERVATION_MILLIS = 1_000;
+  private static final long MAX_OFFSET_DIFFERENCE_MILLIS = 400;
+
+  /** One millisecond of correction in each such interval is a rate of 500 parts per million. */
+  private static final long SLEW_INTERVAL_MILLIS = 2_000;
 
   private final ShardEnvironment environment;
 
-  /** Log time minus monotonic time, in {@link #offsetTerm}. */
+  /** Log time minus monotonic time. */
   private long offsetMillis;
 
-  private long offsetTerm = -1;
+  private boolean isSynchronized;
+  private long candidateOffsetMillis;
+  private long candidateObservedAtMillis;
+  private long slewedAtMillis;
 
   public ShardClock(ShardEnvironment environment) {
     this.environment = environment;
   }
 
-  /** Records an entry that a follower applies, which is always after its leader has stamped it. */
-  public void observeEntry(long term, LogEntry entry) {
-    offsetTerm = term;
-    offsetMillis = entry.getTimeMillis() - environment.monotonicClock().getMillis();
-  }
-
-  TermClock startTerm(Election election, ShardRecordOrBuilder record, List<ReplicaSample> samples) {
-    long monotonicMillis = environment.monotonicClock().getMillis();
-    // The last entry was stamped before it was received, which is a round trip before its apply.
-    long receivedAtMillis = Math.ceilDiv(election.lastForeignEntryNanos(), MILLISECONDS.toNanos(1));
-    long timeMillis =
-        Math.max(
-            record.getTimeMillis() + Math.max(0, monotonicMillis - receivedAtMillis),
-            estimateFromWallClocks(record, samples));
-    if (offsetTerm == record.getLastTerm()) {
-      timeMillis = Math.max(timeMillis, monotonicMillis + offsetMillis);
-    }
-    offsetTerm = election.term();
-    offsetMillis = timeMillis - monotonicMillis;
-    return new TermClock(environment, offsetMillis, record.getSamples());
-  }
-
   /**
-   * Returns a time since the last entry that was not exceeded, unless two wall clocks are wrong.
+   * Records another leader's entry. A replay of old entries does not synchronize the clock, because
+   * their offsets do not stay the same over time.
    */
-  static long computeMaxLogAgeMillis(ShardRecordOrBuilder record, List<ReplicaSample> samples) {
-    return Medians.computeHighMedian(
-            samples.stream()
-                .mapToLong(
-                    sample -> {
-                      ServerRecord server = findServer(record.getSamples(), sample.nodeName());
-                      return sample.latestWallMillis()
-                          - (server.hasWallOffsetMillis()
-                              ? server.getWallOffsetMillis()
-                              : record.getSamples().getCalendarOffsetMillis());
-                    }))
-        - record.getTimeMillis();
+  public void observeEntry(LogEntry entry) {
+    long entryTimeMillis = entry.getTimeMillis();
+    long monotonicMillis = getMonotonicMillis();
+    long entryOffsetMillis = entryTimeMillis - monotonicMillis;
+    if (isSynchronized) {
+      // An entry can only be late, so the highest offset of a term is the most accurate. A new
+      // leader's clock is behind by such a delay, and its timers must not fire early here.
+      long maxDecreaseMillis =
+          entry.getSequence() == 1 ? MAX_OFFSET_DIFFERENCE_MILLIS : takeSlewMillis();
+      offsetMillis = Math.max(offsetMillis - maxDecreaseMillis, entryOffsetMillis);
+    } else if (Math.abs(entryOffsetMillis - candidateOffsetMillis) > MAX_OFFSET_DIFFERENCE_MILLIS) {
+      candidateOffsetMillis = entryOffsetMillis;
+      candidateObservedAtMillis = monotonicMillis;
+    } else if (monotonicMillis - candidateObservedAtMillis >= MIN_OBSERVATION_MILLIS) {
+      setTime(entryTimeMillis);
+    }
   }
 
-  static ServerRecord findServer(ServerSamples samples, String nodeName) {
-    return samples.getServersList().stream()
-        .filter(server -> server.getNodeName().equals(nodeName))
-        .findFirst()
-        .orElse(ServerRecord.getDefaultInstance());
+  /** Called by the leader when it starts, and then regularly. */
+  void followWallClock(ShardState state) {
+    long wallMillis = environment.wallClock().millis();
+    if (!isSynchronized) {
+      setTime(wallMillis);
+    }
+    long slewMillis = takeSlewMillis();
+    offsetMillis += Math.clamp(wallMillis - getMillis(), -slewMillis, slewMillis);
+    if (getMillis() < state.getTimeMillis()) {
+      setTime(state.getTimeMillis());
+    }
   }
 
-  /**
-   * Counts the time since the last entry as far as two regions' wall clocks have both advanced.
-   * Each clock is compared with its own earlier reading, so a constant error has no effect.
-   */
-  private static long estimateFromWallClocks(
-      ShardRecordOrBuilder record, List<ReplicaSample> samples) {
-    if (!record.hasSamples()) {
-      return Medians.computeLowMedian(samples.stream().mapToLong(ReplicaSample::earliestWallMillis))
-          - UNRECORDED_WALL_OFFSET_MILLIS;
-    }
-    List<Long> estimates = new ArrayList<>();
-    for (ReplicaSample sample : samples) {
-      ServerRecord server = findServer(record.getSamples(), sample.nodeName());
-      if (server.hasWallOffsetMillis()) {
-        estimates.add(sample.earliestWallMillis() - server.getWallOffsetMillis());
-      }
-    }
-    return estimates.size() < 2
-        ? 0
-        : Medians.computeLowMedian(estimates.stream().mapToLong(Long::longValue));
+  long getMillis() {
+    return getMonotonicMillis() + offsetMillis;
+  }
+
+  /** Returns the later of log time and wall time, for deadlines that must never be missed. */
+  long getLatestMillis() {
+    return Math.max(getMillis(), environment.wallClock().millis());
+  }
+
+  private void setTime(long timeMillis) {
+    slewedAtMillis = getMonotonicMillis();
+    offsetMillis = timeMillis - slewedAtMillis;
+    isSynchronized = true;
+  }
+
+  private long takeSlewMillis() {
+    long slewMillis = (getMonotonicMillis() - slewedAtMillis) / SLEW_INTERVAL_MILLIS;
+    slewedAtMillis += slewMillis * SLEW_INTERVAL_MILLIS;
+    return slewMillis;
+  }
+
+  private long getMonotonicMillis() {
+    return NANOSECONDS.toMillis(environment.monotonicClock().getNanos());
   }
 }

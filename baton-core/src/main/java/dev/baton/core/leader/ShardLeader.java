@@ -15,7 +15,6 @@ import dev.baton.core.state.ShardState;
 import dev.baton.core.state.Task;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
-import dev.baton.protocol.DataLoss;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.LogEntry;
 import dev.baton.protocol.ReleaseSendLease;
@@ -43,9 +42,6 @@ public final class ShardLeader implements ApplyObserver {
   private final CommandAdmission admission;
   private final InheritedPermits inheritedPermits;
 
-  /** The state does not show yet which timers to hold. */
-  private boolean isDataLossUnapplied;
-
   /** The parts of a replica that outlive a term. */
   public record ReplicaParts(
       ShardSettings settings,
@@ -54,15 +50,15 @@ public final class ShardLeader implements ApplyObserver {
       ResultOutbox outbox,
       StartAdmission admission) {}
 
-  ShardLeader(
+  public ShardLeader(
       ReplicaParts replica,
       ShardState state,
       WorkerDirectory workers,
       ReplicatedLog log,
-      Election election,
-      TermClock clock) {
+      Election election) {
     long term = election.term();
     long nowNanos = replica.environment().monotonicClock().getNanos();
+    replica.clock().followWallClock(state);
     var lease = new SendLease(state.getRecord(), election, nowNanos);
     context =
         new LeaderContext(
@@ -70,16 +66,11 @@ public final class ShardLeader implements ApplyObserver {
             replica.settings(),
             replica.environment(),
             state,
-            clock,
+            replica.clock(),
             lease,
             new ProposalQueue(
-                log,
-                term,
-                replica.environment().formatVersion(),
-                lease,
-                new EntryPacer(replica.environment().minimumCommitLatency()),
-                clock));
-    owners = new OwnerNotifier(replica.settings().shard(), term);
+                log, term, lease, new EntryPacer(replica.environment().minimumCommitLatency())));
+    owners = new OwnerNotifier(replica.settings().shard());
     assigner = new GroupAssigner(context, owners, workers);
     dispatcher = new CallDispatcher(context, owners, replica.outbox());
     reconciliation = new ReconciliationScheduler(context, owners, dispatcher);
@@ -87,23 +78,8 @@ public final class ShardLeader implements ApplyObserver {
     loads.setWorkers(workers);
     admission = new CommandAdmission(context, replica.admission());
     timers = new TimerScheduler(context, owners);
-    inheritedPermits =
-        new InheritedPermits(
-            context,
-            election,
-            replica.outbox().listOpenTerms(),
-            reconciliation::scheduleUnsentCalls);
+    inheritedPermits = new InheritedPermits(context, election, replica.outbox().listOpenTerms());
     stateMachine = new StateMachine(replica.settings().clusterName(), state, this);
-  }
-
-  /** Must precede every other command of the term. */
-  void proposeDataLoss(DataLoss loss) {
-    isDataLossUnapplied = true;
-    context
-        .proposals()
-        .addCommand(
-            Command.newBuilder().setRecordDataLoss(loss).build(),
-            result -> isDataLossUnapplied = false);
   }
 
   public long getTerm() {
@@ -151,8 +127,7 @@ public final class ShardLeader implements ApplyObserver {
   public void submitCommand(Command command, Consumer<CommandResult> callback) {
     boolean changesVersion = command.getRetryTask().getTypeVersion() != 0;
     // Only the expiry of its send lease revokes the permits of a former leader.
-    boolean revokesPermits =
-        changesVersion || command.hasResolveEffect() || command.hasTerminateTask();
+    boolean revokesPermits = changesVersion || command.hasResolveEffect();
     if (context.lease().isReleased() || (revokesPermits && !mayChangeEpochs())) {
       callback.accept(NOT_LEADER);
       return;
@@ -171,8 +146,6 @@ public final class ShardLeader implements ApplyObserver {
       callback.accept(refusal);
     } else if (command.hasResolveEffect()) {
       dispatcher.proposeResolution(command, callback);
-    } else if (command.hasGatewayReport()) {
-      dispatcher.proposeGatewayReport(command.getGatewayReport(), callback);
     } else if (changesVersion) {
       assigner.proposeVersionChange(command, callback);
     } else {
@@ -182,21 +155,20 @@ public final class ShardLeader implements ApplyObserver {
 
   public void tick() {
     ProposalQueue proposals = context.proposals();
+    context.clock().followWallClock(context.state());
+    long timeMillis = context.clock().getMillis();
     if (!context.lease().isReleased()) {
       inheritedPermits.proposeExpiries();
       if (mayChangeEpochs()) {
-        assigner.proposeTransfers(
-            /* areEpochsPredictable= */ !isDataLossUnapplied && !timers.isExpiryProposed());
+        assigner.proposeTransfers();
         reconciliation.startDueActions();
       }
-      if (!isDataLossUnapplied) {
-        timers.proposeDueCommands(context.clock().getMillis());
-      }
+      timers.proposeDueCommands(timeMillis);
       if (context.lease().isRenewalRequested() && proposals.isIdle()) {
-        proposals.proposeEntry(context.getNanos());
+        proposals.proposeEntry(context.getNanos(), timeMillis);
       }
     }
-    proposals.proposeQueuedCommands(context.getNanos());
+    proposals.proposeQueuedCommands(context.getNanos(), timeMillis);
   }
 
   /** See {@link dev.baton.core.Shard#prepareHandover}. */
@@ -234,27 +206,12 @@ public final class ShardLeader implements ApplyObserver {
   public void onTaskStarted(Task task, TaskSpecification specification) {
     assigner.requestOwner(task.getGroup());
     owners.announceStart(task, specification);
-    context.environment().metrics().recordTaskStart(specification.getType());
-  }
-
-  @Override
-  public void onStateChanged(Task task) {
-    if (!task.isActive()) {
-      long ageMillis = context.state().getCalendarMillis() - task.getHeader().getStartedAtMillis();
-      context
-          .environment()
-          .metrics()
-          .recordTaskOutcome(task.getHeader().getType(), task.getProgress().getState(), ageMillis);
-    }
   }
 
   @Override
   public void onExecutionInvalidated(Task task) {
     if (!task.isActive()) {
       loads.removeTask(task);
-    }
-    if (task.getProgress().getTerminated()) {
-      task.getOpenSteps().forEach(dispatcher::revokePermit);
     }
     owners.restartExecution(task);
   }

@@ -1,7 +1,9 @@
 package dev.baton.core.leader;
 
+import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.core.apply.CommandResults;
 import dev.baton.core.leader.CallDispatcher.ProposedPermit;
 import dev.baton.core.port.EffectGateway;
 import dev.baton.core.port.ProviderPolicy;
@@ -12,6 +14,7 @@ import dev.baton.protocol.Command;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.InitialPermit;
 import dev.baton.protocol.InputBodies;
+import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.TaskUpdate;
 import dev.baton.protocol.UpdateTask;
@@ -43,7 +46,11 @@ final class UpdateProposer {
   /** Returns the task if {@code session} owns it and {@code execution} is its current one. */
   @Nullable Task findOwnedTask(WorkerSession session, ExecutionId execution) {
     Task task = context.state().getTasks().findLiveTask(execution.getTaskId());
-    return task != null && owners.isCurrentOwner(task, session, execution) ? task : null;
+    return task != null
+            && task.isCurrentExecution(execution)
+            && session.equals(owners.findOwner(task.getGroup()))
+        ? task
+        : null;
   }
 
   void proposeUpdate(WorkerSession session, TaskUpdate update) {
@@ -55,7 +62,7 @@ final class UpdateProposer {
     loads.removeTask(task);
     String error = UpdateValidator.findError(task.getHeader(), update, context.getGateway());
     if (error != null) {
-      proposeRefusal(update, error);
+      proposeSuspension(task, update, error);
       return;
     }
     UpdateTask.Builder command =
@@ -95,9 +102,7 @@ final class UpdateProposer {
       return null;
     }
     EffectGateway.Reservation reservation =
-        context
-            .getGateway()
-            .tryReserve(provider, task.getId(), step.getRequest().getSerializedSize());
+        context.getGateway().tryReserve(provider, step.getRequest().getSerializedSize());
     if (reservation == null) {
       return null;
     }
@@ -111,20 +116,23 @@ final class UpdateProposer {
         context.getNanos());
   }
 
-  private void proposeRefusal(TaskUpdate update, String reason) {
-    TaskUpdate.Builder refused =
+  private void proposeSuspension(Task task, TaskUpdate update, String reason) {
+    TaskUpdate.Builder suspension =
         TaskUpdate.newBuilder()
             .setExecution(update.getExecution())
-            .setFirstStepIndex(update.getFirstStepIndex());
-    if (UpdateValidator.isSingleCompensation(update)) {
-      refused.addSteps(update.getSteps(0).toBuilder().clearRequest());
-    }
+            .setFirstStepIndex(update.getFirstStepIndex())
+            .setStateChange(
+                StateChanged.newBuilder().setState(TASK_STATE_SUSPENDED).setReason(reason));
     context
         .proposals()
         .addCommand(
             Command.newBuilder()
-                .setUpdateTask(UpdateTask.newBuilder().setUpdate(refused).setRefusal(reason))
+                .setUpdateTask(UpdateTask.newBuilder().setUpdate(suspension))
                 .build(),
-            result -> {});
+            result -> {
+              if (CommandResults.isOk(result)) {
+                owners.restartExecution(task);
+              }
+            });
   }
 }

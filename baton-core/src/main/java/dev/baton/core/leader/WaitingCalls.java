@@ -1,7 +1,5 @@
 package dev.baton.core.leader;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.baton.core.state.OpenStep;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -33,23 +31,23 @@ final class WaitingCalls {
     final OpenStep step;
     int queryCount;
     // The due time in nanoseconds while the ticket is delayed, and otherwise its rank in a queue.
-    long sortKey;
-    private boolean delayed;
-    private @Nullable TicketQueue queue;
+    private long sortKey;
+    private @Nullable Set<Ticket> queue;
 
     private Ticket(OpenStep step) {
       this.step = step;
     }
   }
 
-  static final Comparator<Ticket> TICKET_ORDER =
+  private static final Comparator<Ticket> TICKET_ORDER =
       Comparator.<Ticket>comparingLong(ticket -> ticket.sortKey)
           .thenComparingLong(ticket -> ticket.step.getTask().getInstance())
           .thenComparingInt(ticket -> ticket.step.getIndex());
 
   private final Map<OpenStep, Ticket> tickets = new HashMap<>();
   private final NavigableSet<Ticket> delayedTickets = new TreeSet<>(TICKET_ORDER);
-  private final Map<String, Map<Action, TicketQueue>> queuesByProvider = new LinkedHashMap<>();
+  private final Map<String, Map<Action, Set<Ticket>>> queuesByProvider = new LinkedHashMap<>();
+  private long lastRank;
 
   /** Replaces the step's ticket with one that has no position yet. */
   Ticket createTicket(OpenStep step) {
@@ -77,12 +75,12 @@ final class WaitingCalls {
   void delayTicket(Ticket ticket, long dueAtNanos) {
     dequeueTicket(ticket);
     ticket.sortKey = dueAtNanos;
-    ticket.delayed = true;
+    ticket.queue = delayedTickets;
     delayedTickets.add(ticket);
   }
 
   void enqueueTicket(Ticket ticket, Action action) {
-    insertTicket(ticket, action, getQueue(ticket, action).createLastRank());
+    insertTicket(ticket, action, ++lastRank);
   }
 
   /**
@@ -95,37 +93,19 @@ final class WaitingCalls {
   private void insertTicket(Ticket ticket, Action action, long rank) {
     dequeueTicket(ticket);
     ticket.sortKey = rank;
-    ticket.queue = getQueue(ticket, action);
-    ticket.queue.addTicket(ticket);
-  }
-
-  private TicketQueue getQueue(Ticket ticket, Action action) {
-    String provider = ticket.step.getRecord().getProvider();
-    if (!queuesByProvider.containsKey(provider)) {
-      queuesByProvider.put(provider, new EnumMap<>(Action.class));
-    }
-    return queuesByProvider.get(provider).computeIfAbsent(action, TicketQueue::new);
+    ticket.queue =
+        queuesByProvider
+            .computeIfAbsent(
+                ticket.step.getRecord().getProvider(), unused -> new EnumMap<>(Action.class))
+            .computeIfAbsent(action, unused -> new TreeSet<>(TICKET_ORDER));
+    ticket.queue.add(ticket);
   }
 
   void dequeueTicket(Ticket ticket) {
     if (ticket.queue != null) {
-      ticket.queue.removeTicket(ticket);
-    } else if (ticket.delayed) {
-      delayedTickets.remove(ticket);
+      ticket.queue.remove(ticket);
+      ticket.queue = null;
     }
-    ticket.queue = null;
-    ticket.delayed = false;
-  }
-
-  /** Lets other tasks overtake the task of a queued ticket until {@link #restoreSkippedTasks}. */
-  void skipTask(Ticket ticket) {
-    requireNonNull(ticket.queue).skipTask(ticket);
-  }
-
-  void restoreSkippedTasks() {
-    queuesByProvider
-        .values()
-        .forEach(queues -> queues.values().forEach(TicketQueue::restoreSkippedTasks));
   }
 
   @Nullable Ticket findDueTicket(long nowNanos) {
@@ -139,7 +119,7 @@ final class WaitingCalls {
   }
 
   @Nullable Ticket findFirstTicket(String provider, Action action) {
-    TicketQueue queue = queuesByProvider.getOrDefault(provider, Map.of()).get(action);
-    return queue == null ? null : queue.findFirstTicket();
+    Set<Ticket> queue = queuesByProvider.getOrDefault(provider, Map.of()).get(action);
+    return queue == null || queue.isEmpty() ? null : queue.iterator().next();
   }
 }

@@ -11,12 +11,9 @@ import java.util.function.LongPredicate;
  *     open calls then stay pending while it confirms them, instead of being listed as unresolved.
  * @param hasLiveLeader returns, at the time of the call, whether the server that led an earlier
  *     term has answered ever since
- * @param acceptedLossTerm an operator has accepted the loss of the entries that followed a log that
- *     ends in this term. 0 means never.
  */
 public record Election(
     long term,
     long lastForeignEntryNanos,
     boolean areAllVotersAlive,
-    LongPredicate hasLiveLeader,
-    long acceptedLossTerm) {}
+    LongPredicate hasLiveLeader) {}

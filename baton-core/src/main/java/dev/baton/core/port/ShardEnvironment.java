@@ -1,20 +1,18 @@
 package dev.baton.core.port;
 
+import java.time.InstantSource;
 import java.util.concurrent.Executor;
-import java.util.function.IntSupplier;
 
 /**
  * Everything outside a shard that it uses, other than its store and log.
  *
- * @param formatVersion supplies the version of log entries that every server can apply
  * @param shardExecutor queues work for the shard's thread; it never runs it in the caller's frame
  * @param readExecutor runs the store reads of queries; it may throw {@link
  *     java.util.concurrent.RejectedExecutionException} when it is full
  */
 public record ShardEnvironment(
     MonotonicClock monotonicClock,
-    ReplicaSampler replicaSampler,
-    IntSupplier formatVersion,
+    InstantSource wallClock,
     EffectGateway gateway,
     CommandRouter router,
     Executor shardExecutor,

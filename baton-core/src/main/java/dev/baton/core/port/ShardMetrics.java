@@ -1,8 +1,6 @@
 package dev.baton.core.port;
 
-import dev.baton.protocol.TaskState;
-
-/** Receives a shard's measurements, on any thread. */
+/** Receives a shard leader's measurements, on any thread. */
 public interface ShardMetrics {
   /** The time from the proposal of a log entry until it was applied. */
   default void recordCommitLatency(long nanos) {}
@@ -15,15 +13,4 @@ public interface ShardMetrics {
 
   /** A call was refused at the send because its permit is revoked or expired. */
   default void recordFencedCall() {}
-
-  /** The store could not be read for {@code subject}. The shard or its caller repeats the read. */
-  default void recordReadFailure(String subject, RuntimeException cause) {}
-
-  /** A worker offers tasks of {@code type}. */
-  default void recordOfferedType(String type) {}
-
-  default void recordTaskStart(String type) {}
-
-  /** A task has finished, or waits for an operator, {@code ageMillis} after its start. */
-  default void recordTaskOutcome(String type, TaskState state, long ageMillis) {}
 }

@@ -1,13 +1,9 @@
 package dev.baton.core.query;
 
-import static dev.baton.core.query.PreparedQuery.createStoreRead;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_NO_QUORUM;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_OK;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_UNSPECIFIED;
-import static dev.baton.protocol.TaskState.TASK_STATE_COMPENSATION_FAILED;
-import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 
-import com.google.common.collect.Maps;
-import com.google.common.collect.Multiset;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.StateReader;
 import dev.baton.core.state.ShardState;
@@ -17,39 +13,50 @@ import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.ResultCode;
 import dev.baton.protocol.ShardSummary;
-import dev.baton.protocol.TaskTypeCount;
-import java.util.List;
-import java.util.Map;
+import java.util.function.Supplier;
 
 /** Splits a query into what it reads from the heap, now, and from the store, later. */
 public final class QueryPlanner {
   private QueryPlanner() {}
 
-  /** Runs on the shard's thread. Throws if the store fails. */
-  public static PreparedQuery prepareQuery(ShardState state, Query query) {
+  /** Runs on the shard's thread. The returned function may run on any thread. */
+  public static Supplier<QueryResult> prepareQuery(ShardState state, Query query) {
     // The frequent queries read unsaved changes from the heap.
     boolean listsUnresolvedEffects =
         query.hasListEffects() && !query.getListEffects().getConflicted();
     if (!query.hasGetTask() && !query.hasGetSummary() && !listsUnresolvedEffects) {
-      state.saveChanges();
+      try {
+        state.saveChanges();
+      } catch (RuntimeException e) {
+        return () -> reportStoreFailure(e);
+      }
     }
-    return prepareRead(state, query);
+    Supplier<QueryResult> read = prepareRead(state, query);
+    return () -> {
+      try {
+        return read.get();
+      } catch (RuntimeException e) {
+        return reportStoreFailure(e);
+      }
+    };
   }
 
-  private static PreparedQuery prepareRead(ShardState state, Query query) {
+  /** The store is being replaced by a snapshot or repaired, and another replica can answer. */
+  private static QueryResult reportStoreFailure(RuntimeException cause) {
+    return buildFailure(RESULT_CODE_NO_QUORUM, "The replica's store cannot be read: " + cause);
+  }
+
+  private static Supplier<QueryResult> prepareRead(ShardState state, Query query) {
     return switch (query.getKindCase()) {
       case GET_TASK -> TaskReader.prepareSnapshot(state, query.getGetTask());
-      case FIND_EFFECTS ->
-          createStoreRead(new EffectSearch(state, query.getFindEffects())::readEffects);
-      case LIST_TASKS -> createStoreRead(new TaskListing(state, query.getListTasks())::readPage);
-      case LIST_EFFECTS ->
-          createStoreRead(new EffectListing(state, query.getListEffects())::readPage);
-      case GET_SUMMARY -> wrapResult(startResult().setSummary(buildSummary(state)).build());
-      case GET_MEMBERSHIP -> createStoreRead(() -> readMembership(state.getStore()));
+      case FIND_EFFECTS -> new EffectSearch(state, query.getFindEffects())::readEffects;
+      case LIST_TASKS -> new TaskListing(state, query.getListTasks())::readPage;
+      case LIST_EFFECTS -> new EffectListing(state, query.getListEffects())::readPage;
+      case GET_SUMMARY -> prepareSummary(state);
+      case GET_MEMBERSHIP -> () -> readMembership(state.getStore());
       case KIND_NOT_SET ->
-          wrapResult(
-              buildFailure(
-                  RESULT_CODE_UNSPECIFIED, "This release does not know the query's kind."));
+          () ->
+              buildFailure(RESULT_CODE_UNSPECIFIED, "This release does not know the query's kind.");
     };
   }
 
@@ -64,30 +71,9 @@ public final class QueryPlanner {
   public static ShardSummary buildSummary(ShardState state) {
     return ShardSummary.newBuilder()
         .setLiveTaskCount(state.getTasks().getLiveTaskCount())
-        .setSuspendedTaskCount(state.getTasks().getHaltedTaskCount(TASK_STATE_SUSPENDED))
-        .setCompensationFailedTaskCount(
-            state.getTasks().getHaltedTaskCount(TASK_STATE_COMPENSATION_FAILED))
-        .addAllTasksWithoutWorker(countTasksWithoutWorker(state))
-        .putAllUnresolvedCountsByProvider(countNames(state.getSteps().getUnresolvedProviders()))
-        .putAllConflictedCountsByProvider(countNames(state.getConflicts().getProviders()))
+        .putAllUnresolvedCountsByProvider(state.getSteps().countUnresolvedEffectsByProvider())
         .putAllPausedProviders(state.getRecord().getPausedProvidersMap())
         .build();
-  }
-
-  private static List<TaskTypeCount> countTasksWithoutWorker(ShardState state) {
-    return state.getOwnership().getGroups().stream()
-        .filter(group -> !group.getRecord().hasOwner() && !group.getRunnableTasks().isEmpty())
-        .map(
-            group ->
-                TaskTypeCount.newBuilder()
-                    .setType(group.getType())
-                    .setTaskCount(group.getRunnableTasks().size())
-                    .build())
-        .toList();
-  }
-
-  private static Map<String, Long> countNames(Multiset<String> names) {
-    return Maps.asMap(names.elementSet(), name -> (long) names.count(name));
   }
 
   private static QueryResult readMembership(StateReader store) {
@@ -95,7 +81,7 @@ public final class QueryPlanner {
     return startResult().setMembership(StoredValues.parseMembership(value)).build();
   }
 
-  private static PreparedQuery wrapResult(QueryResult result) {
-    return new PreparedQuery(() -> result, /* isInline= */ true);
+  private static Supplier<QueryResult> prepareSummary(ShardState state) {
+    return startResult().setSummary(buildSummary(state))::build;
   }
 }

@@ -6,10 +6,10 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.StateReader;
 import dev.baton.protocol.EffectSummary;
+import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.ShardRecord;
 import java.nio.ByteBuffer;
 import java.util.OptionalLong;
-import java.util.PrimitiveIterator;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -22,7 +22,7 @@ import java.util.stream.LongStream;
  */
 public final class HistoryCatalog {
   /** The history of a finished task, and whether the reader holds all its events. */
-  public record FinishedHistory(String taskId, long instance, int eventCount, boolean complete) {}
+  public record FinishedHistory(long instance, int eventCount, boolean complete) {}
 
   private HistoryCatalog() {}
 
@@ -54,34 +54,23 @@ public final class HistoryCatalog {
 
   /** Passes to {@code visitor} the keys of the events whose expiry this replica has missed. */
   public static void scanExpiredEvents(StateReader reader, Consumer<byte[]> visitor) {
-    var retainedInstances = new SparseBitSet();
-    var deletedInstances = new SparseBitSet();
-    scanTag(
-        reader,
-        Keyspace.INDEX,
-        StateKeys.DELETION,
-        (key, value) -> deletedInstances.add(ByteBuffer.wrap(key).getLong(1)));
+    LongStream.Builder retainedInstances = LongStream.builder();
     scanTag(
         reader,
         Keyspace.INDEX,
         StateKeys.HISTORY_EXPIRY,
-        (key, value) -> {
-          long instance = ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
-          if (!deletedInstances.contains(instance)) {
-            retainedInstances.add(instance);
-          }
-        });
-    LongStream.of(listLiveInstances(reader)).forEach(retainedInstances::add);
+        (key, value) ->
+            retainedInstances.add(ByteBuffer.wrap(key).getLong(key.length - Long.BYTES)));
+    LongStream.of(listLiveInstances(reader)).forEach(retainedInstances);
     retainedInstances.add(readShardRecord(reader).getLastInstance() + 1);
     long gapStart = 0;
-    for (PrimitiveIterator.OfLong gapEnds = retainedInstances.createIterator();
-        gapEnds.hasNext(); ) {
-      long gapEnd = gapEnds.nextLong();
+    for (long gapEnd : retainedInstances.build().sorted().toArray()) {
       if (gapStart < gapEnd) {
-        reader.scanEventKeys(
+        reader.scan(
+            Keyspace.HISTORY,
             StateKeys.encodeEventKey(gapStart, 0),
             StateKeys.encodeEventKey(gapEnd, 0),
-            key -> {
+            (key, value) -> {
               visitor.accept(key);
               return true;
             });
@@ -102,30 +91,7 @@ public final class HistoryCatalog {
 
   /** Returns the start of the cursor's millisecond, in which more tasks may yet finish. */
   public static byte[] roundCursorDown(byte[] cursor) {
-    return getCursorAt(getCursorMillis(cursor));
-  }
-
-  public static long getCursorMillis(byte[] cursor) {
-    return ByteBuffer.wrap(cursor).getLong(1);
-  }
-
-  /** Returns the time of the first history after {@code cursor}, or {@link Long#MAX_VALUE}. */
-  public static long findFirstFinishMillis(StateReader reader, byte[] cursor) {
-    long[] timeMillis = {Long.MAX_VALUE};
-    scanQueue(
-        reader,
-        cursor,
-        (key, taskId) -> {
-          timeMillis[0] = getCursorMillis(key);
-          return false;
-        });
-    return timeMillis[0];
-  }
-
-  /** Returns whether {@code history} has neither expired nor been deleted. */
-  public static boolean isRetained(StateReader reader, FinishedHistory history) {
-    byte[] value = reader.get(Keyspace.INDEX, StateKeys.encodeArchiveKey(history.taskId()));
-    return value != null && Task.parseArchivedTask(value).getInstance() == history.instance();
+    return getCursorAt(ByteBuffer.wrap(cursor).getLong(1));
   }
 
   /**
@@ -134,44 +100,37 @@ public final class HistoryCatalog {
    */
   public static void scanFinishedHistories(
       StateReader reader, byte[] cursor, BiPredicate<byte[], FinishedHistory> visitor) {
-    scanQueue(
-        reader,
-        cursor,
-        (key, value) -> {
-          String taskId = new String(value, UTF_8);
-          byte[] archiveKey = StateKeys.encodeArchiveKey(taskId);
-          Task task =
-              Task.parseArchivedTask(requireNonNull(reader.get(Keyspace.INDEX, archiveKey)));
-          return task.isExpired()
-              || visitor.test(
-                  key,
-                  new FinishedHistory(
-                      taskId,
-                      task.getInstance(),
-                      task.getProgress().getEventCount(),
-                      hasAllEvents(reader, task)));
-        });
-  }
-
-  private static boolean hasAllEvents(StateReader reader, Task task) {
-    int[] missingCount = {task.getProgress().getEventCount()};
-    reader.scanEventKeys(
-        StateKeys.encodeEventKey(task.getInstance(), 0),
-        StateKeys.encodeEventKey(task.getInstance(), missingCount[0]),
-        key -> --missingCount[0] > 0);
-    return missingCount[0] == 0;
-  }
-
-  private static void scanQueue(
-      StateReader reader, byte[] cursor, BiPredicate<byte[], byte[]> visitor) {
     reader.scan(
         Keyspace.INDEX,
         StateKeys.computeSuccessor(cursor),
         new byte[] {StateKeys.HISTORY_EXPIRY + 1},
-        visitor);
+        (key, taskId) -> {
+          byte[] archiveKey = StateKeys.encodeArchiveKey(new String(taskId, UTF_8));
+          Task task =
+              Task.parseArchivedTask(requireNonNull(reader.get(Keyspace.INDEX, archiveKey)));
+          return visitor.test(
+              key,
+              new FinishedHistory(
+                  task.getInstance(),
+                  task.getProgress().getEventCount(),
+                  hasAllEvents(reader, task)));
+        });
   }
 
-  public static ShardRecord readShardRecord(StateReader reader) {
+  // Invariant: a replica holds a prefix of the events up to the task's finish, and only conflicts
+  // are appended later. So the last event of another kind implies all earlier ones.
+  private static boolean hasAllEvents(StateReader reader, Task task) {
+    for (int sequence = task.getProgress().getEventCount() - 1; ; sequence--) {
+      byte[] event =
+          reader.get(Keyspace.HISTORY, StateKeys.encodeEventKey(task.getInstance(), sequence));
+      if (event == null
+          || !StoredValues.parseValue(HistoryEvent.parser(), event).hasEffectConflicted()) {
+        return event != null;
+      }
+    }
+  }
+
+  private static ShardRecord readShardRecord(StateReader reader) {
     ShardRecord.Builder record = ShardRecord.newBuilder();
     scanTag(
         reader,

@@ -10,23 +10,18 @@ import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
 import static dev.baton.protocol.StepKind.STEP_KIND_QUERY;
 import static dev.baton.protocol.StepState.STEP_STATE_ACCEPTED;
 import static dev.baton.protocol.StepState.STEP_STATE_PENDING;
-import static dev.baton.protocol.StepState.STEP_STATE_UNRESOLVED;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.AttemptId;
-import dev.baton.protocol.EffectIdentity;
 import dev.baton.protocol.EffectSummary;
-import dev.baton.protocol.Limits;
 import dev.baton.protocol.OpenStepRecord;
-import dev.baton.protocol.OpenStepRecordOrBuilder;
 import dev.baton.protocol.Outcome;
 import dev.baton.protocol.ReportAttempt;
 import dev.baton.protocol.SendPolicy;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepResult;
-import dev.baton.protocol.StepState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,18 +30,9 @@ public final class OpenStep extends IntrusiveSet.Element {
   /** How long a call may wait or be retried before it is listed as unresolved. */
   private static final long LISTING_DELAY_MILLIS = 60_000;
 
-  private static final long DEFAULT_ACCEPTED_TIMEOUT_MILLIS =
-      Limits.DEFAULT_ACCEPTED_TIMEOUT.toMillis();
-
   private final Task task;
   private final int index;
   OpenStepRecord record;
-  TimerQueue.@Nullable Timer timer;
-
-  /** Whether {@code Keyspace.LIVE} has a key for this step, and whether its value is current. */
-  boolean isStored;
-
-  boolean isSaved;
 
   OpenStep(Task task, OpenStepRecord record) {
     this.task = task;
@@ -86,25 +72,8 @@ public final class OpenStep extends IntrusiveSet.Element {
     return record.getUncertainAttemptsCount() > 0;
   }
 
-  /** Returns whether the effect is listed as unresolved. */
-  public boolean isUnresolved() {
-    return getVisibleState(record) == STEP_STATE_UNRESOLVED;
-  }
-
-  /** Returns the state that listings and events show. */
-  public static StepState getVisibleState(OpenStepRecordOrBuilder record) {
-    return record.getAcceptedOverdue() ? STEP_STATE_UNRESOLVED : record.getState();
-  }
-
   public long getListingDeadlineMillis() {
     return record.getScheduledAtMillis() + LISTING_DELAY_MILLIS;
-  }
-
-  /** Returns when an accepted effect without an outcome is listed as unresolved. */
-  public static long getAcceptedDeadlineMillis(OpenStepRecordOrBuilder record) {
-    return record.getAcceptedDeadlineMillis() != 0
-        ? record.getAcceptedDeadlineMillis()
-        : record.getScheduledAtMillis() + DEFAULT_ACCEPTED_TIMEOUT_MILLIS;
   }
 
   /**
@@ -116,29 +85,17 @@ public final class OpenStep extends IntrusiveSet.Element {
       return Long.MAX_VALUE;
     }
     long windowMillis =
-        Math.min(policy.getResendWindowMillis(), getFirstPolicy(policy).getResendWindowMillis());
-    return windowMillis > 0 && hasEndpoint(policy)
-        ? record.getUncertainSinceMillis() + windowMillis
-        : 0;
-  }
-
-  /** Returns whether the uncertain attempts went to the endpoint of {@code policy}. */
-  public boolean hasEndpoint(SendPolicy policy) {
-    return policy.getEndpointFingerprint() == getFirstPolicy(policy).getEndpointFingerprint();
-  }
-
-  /** An attempt that was lost with the log is taken to have had the current policy. */
-  private SendPolicy getFirstPolicy(SendPolicy currentPolicy) {
-    return record.hasPolicy() ? record.getPolicy() : currentPolicy;
+        Math.min(policy.getResendWindowMillis(), record.getPolicy().getResendWindowMillis());
+    boolean isDeduplicated =
+        windowMillis > 0
+            && policy.getEndpointFingerprint() == record.getPolicy().getEndpointFingerprint();
+    return isDeduplicated ? record.getUncertainSinceMillis() + windowMillis : 0;
   }
 
   public boolean allowsAttempt(SendPolicy policy, long nowMillis) {
-    return !hasOpenPermit() && allowsAttemptAfterPermit(policy, nowMillis);
-  }
-
-  /** Like {@link #allowsAttempt}, once the open permit has expired. */
-  public boolean allowsAttemptAfterPermit(SendPolicy policy, long nowMillis) {
-    return record.getState() != STEP_STATE_ACCEPTED && nowMillis < getResendDeadlineMillis(policy);
+    return !hasOpenPermit()
+        && record.getState() != STEP_STATE_ACCEPTED
+        && nowMillis < getResendDeadlineMillis(policy);
   }
 
   /** Returns the result with which {@code report} completes this step, or null if it does not. */
@@ -158,15 +115,6 @@ public final class OpenStep extends IntrusiveSet.Element {
             .build();
   }
 
-  public EffectIdentity buildIdentity() {
-    return EffectIdentity.newBuilder()
-        .setStepName(record.getName())
-        .setProvider(record.getProvider())
-        .setEffectKey(record.getEffectKey())
-        .setAttemptCount(record.getAttemptCount())
-        .build();
-  }
-
   public EffectSummary buildSummary() {
     return EffectSummary.newBuilder()
         .setStep(buildId())
@@ -181,10 +129,6 @@ public final class OpenStep extends IntrusiveSet.Element {
         .build();
   }
 
-  byte[] encodeKey() {
-    return StateKeys.encodeOpenStepKey(task.getInstance(), index);
-  }
-
   byte[] encodeListingKey() {
     return StateKeys.encodeConflictKey(task.getInstance(), getIndex());
   }
@@ -192,9 +136,6 @@ public final class OpenStep extends IntrusiveSet.Element {
   /** Returns when the step next needs a timer, or {@link Long#MAX_VALUE} for never. */
   public long getTimerMillis() {
     long dueAtMillis = record.hasDueAtMillis() ? record.getDueAtMillis() : Long.MAX_VALUE;
-    if (getVisibleState(record) == STEP_STATE_ACCEPTED) {
-      return Math.min(dueAtMillis, getAcceptedDeadlineMillis(record));
-    }
     boolean awaitsListing =
         record.getKind() == STEP_KIND_EFFECT
             && !hasOpenPermit()

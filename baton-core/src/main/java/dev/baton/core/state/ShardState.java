@@ -6,12 +6,10 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.StateReader;
 import dev.baton.core.port.StateStore;
-import dev.baton.protocol.DataLoss;
 import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.GroupRecord;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.InputBodies;
-import dev.baton.protocol.LogEntry;
 import dev.baton.protocol.OpenStepRecord;
 import dev.baton.protocol.ShardRecord;
 import dev.baton.protocol.ShardRecordOrBuilder;
@@ -21,31 +19,21 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated state of one shard. Only the appliers of committed entries change it. */
 public final class ShardState {
-  /**
-   * The log makes the state durable, and one write for many entries stores each task once. Under
-   * load, a snapshot usually comes before these limits. See journal/write-behind.md.
-   */
-  private static final long SAVE_INTERVAL_MILLIS = 20_000;
+  /** One write for many entries stores each task once. See journal/write-behind.md. */
+  private static final long SAVE_INTERVAL_MILLIS = 2_000;
 
-  /** Bounds the time for which a save occupies the shard's thread. */
-  private static final int MAX_UNSAVED_RECORD_COUNT = 25_000;
-
-  /** Applies to events and to other values, separately. */
-  private static final int MAX_UNSAVED_BYTES = 4 << 20;
+  private static final long MAX_UNSAVED_EVENT_BYTES = 4 << 20;
 
   private final StateStore store;
   private final StateTransaction transaction;
   private final TimerQueue timers = new TimerQueue();
-  private final EventBuffer events = new EventBuffer();
   private final OwnershipTable ownership;
   private final TaskTable tasks;
   private final StepTable steps;
-  private final ConflictTable conflicts;
-  private final AttachmentTable attachments;
   private final ShardRecord.Builder record =
       ShardRecord.newBuilder().setFormatVersion(FormatVersions.STORED_STATE);
-  private int entryFormatVersion = FormatVersions.LOG_ENTRY;
   private long unsavedIndex;
+  private long unsavedEventBytes;
   private long savedAtMillis;
 
   /** Loads the metadata of the live tasks in {@code store}. */
@@ -54,10 +42,8 @@ public final class ShardState {
 
     transaction = new StateTransaction(store);
     ownership = new OwnershipTable(transaction);
-    tasks = new TaskTable(transaction, ownership, timers, events);
+    tasks = new TaskTable(transaction, ownership, timers);
     steps = new StepTable(transaction, timers, tasks);
-    conflicts = new ConflictTable(store, transaction);
-    attachments = new AttachmentTable(transaction, tasks);
     store.scan(
         Keyspace.LIVE,
         new byte[] {StateKeys.GROUP},
@@ -68,10 +54,6 @@ public final class ShardState {
   /** Returns the store, which lacks the changes since {@link #saveChanges}. */
   public StateReader getStore() {
     return store;
-  }
-
-  EventBuffer getEvents() {
-    return events;
   }
 
   public StateTransaction getTransaction() {
@@ -94,19 +76,6 @@ public final class ShardState {
     return steps;
   }
 
-  public ConflictTable getConflicts() {
-    return conflicts;
-  }
-
-  public AttachmentTable getAttachments() {
-    return attachments;
-  }
-
-  /** Lets the store read ahead what the next expiries need. */
-  public void prefetchExpiries() {
-    store.prefetchExpiries(record.getHistoryExpiryCursor().toByteArray());
-  }
-
   public ShardRecordOrBuilder getRecord() {
     return record;
   }
@@ -115,18 +84,7 @@ public final class ShardState {
     return record;
   }
 
-  /** Returns the time that users see for the latest applied entry. It can jump either way. */
-  public long getCalendarMillis() {
-    return getTimeMillis() + record.getSamples().getCalendarOffsetMillis();
-  }
-
-  /** Returns whether an operator has to say if the disks are current. */
-  public boolean isDataLossSuspected() {
-    return record.getDataLossesCount() > 0
-        && !record.getDataLossesList().stream().allMatch(DataLoss::getAccepted);
-  }
-
-  /** Returns the log time of the latest applied entry, in which durations are measured. */
+  /** Returns the time of the latest applied entry. */
   public long getTimeMillis() {
     return record.getTimeMillis();
   }
@@ -139,42 +97,29 @@ public final class ShardState {
   public int appendEvent(Task task, HistoryEvent.Builder event) {
     TaskProgress.Builder progress = tasks.editProgress(task);
     int sequence = progress.getEventCount();
-    HistoryEvent value =
+    byte[] value =
         event
             .setSequence(sequence)
-            .setTimeMillis(getCalendarMillis())
+            .setTimeMillis(getTimeMillis())
             .setOwnerEpoch(task.group.getEpoch())
-            .build();
+            .build()
+            .toByteArray();
     // Reads restore a body that is stored as a range, so it counts toward the history's limit.
     int eventBytes =
-        value.getSerializedSize()
+        value.length
             + InputBodies.getRemovedBytes(event.getStepScheduled().getDefinition().getRequest());
     progress.setEventCount(sequence + 1).setHistoryBytes(progress.getHistoryBytes() + eventBytes);
-    events.addEvent(task, value);
+    task.addUnsavedEvent(value);
+    unsavedEventBytes += value.length;
     return sequence;
-  }
-
-  public void startEntry(LogEntry entry) {
-    entryFormatVersion = entry.getFormatVersion();
-  }
-
-  /**
-   * Returns whether the current entry has format 3. Replicas replay a log from different snapshots,
-   * so an entry must always be applied by the rules of the release that wrote it.
-   */
-  public boolean isApplyingFormat3() {
-    return entryFormatVersion == 3;
   }
 
   /** Ends the entry at {@code appliedIndex}, and saves the changes if enough have accumulated. */
   public void finishEntry(long appliedIndex) {
     unsavedIndex = appliedIndex;
-    if (getTimeMillis() - savedAtMillis >= SAVE_INTERVAL_MILLIS
-        || tasks.getUnsavedTaskCount() + transaction.getMutationCount() >= MAX_UNSAVED_RECORD_COUNT
-        || transaction.getValueBytes() >= MAX_UNSAVED_BYTES) {
+    if (unsavedEventBytes >= MAX_UNSAVED_EVENT_BYTES
+        || getTimeMillis() - savedAtMillis >= SAVE_INTERVAL_MILLIS) {
       saveChanges();
-    } else if (events.getSizeBytes() >= MAX_UNSAVED_BYTES) {
-      events.moveEvents(store);
     }
   }
 
@@ -184,11 +129,11 @@ public final class ShardState {
    */
   public void saveChanges() {
     if (unsavedIndex != 0) {
-      events.moveEvents(store);
       transaction.putValue(Keyspace.LIVE, StateKeys.encodeShardKey(), record.build().toByteArray());
       transaction.commitMutations(unsavedIndex, tasks.listUnsavedChanges());
       tasks.markChangesSaved();
       unsavedIndex = 0;
+      unsavedEventBytes = 0;
       savedAtMillis = getTimeMillis();
     }
   }
@@ -211,17 +156,15 @@ public final class ShardState {
 
     private void loadShardRecord(ShardRecord stored) {
       checkState(
-          stored.getFormatVersion() >= FormatVersions.OLDEST_STORED_STATE
-              && stored.getFormatVersion() <= FormatVersions.STORED_STATE,
+          stored.getFormatVersion() == FormatVersions.STORED_STATE,
           "The stored state has format_version=%s, expected %s. Run the release that wrote it.",
           stored.getFormatVersion(),
           FormatVersions.STORED_STATE);
-      record.mergeFrom(stored).setFormatVersion(FormatVersions.STORED_STATE);
+      record.mergeFrom(stored);
     }
 
     private void loadProgress(TaskProgress progress) {
       task = tasks.addTask(requireNonNull(header), progress.toBuilder().clearLatestStep().build());
-      task.isStored = true;
       if (progress.hasLatestStep()) {
         steps.loadLatestStep(task, progress.getLatestStep());
       }

@@ -1,18 +1,18 @@
 package dev.baton.core.state;
 
+import static dev.baton.protocol.StepState.STEP_STATE_UNRESOLVED;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import com.google.common.collect.Multisets;
 import dev.baton.core.port.Keyspace;
 import dev.baton.protocol.OpenStepRecord;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
-import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** The open steps of a shard, with the indexes of calls and unresolved effects. */
 public final class StepTable {
@@ -35,21 +35,13 @@ public final class StepTable {
     return calls.getElements();
   }
 
-  /** Returns the matching calls. Those of one task are in the same order on every replica. */
-  public List<OpenStep> listCalls(Predicate<OpenStep> filter) {
-    return getCalls().stream()
-        .filter(filter)
-        .sorted(Comparator.comparingInt(OpenStep::getIndex))
-        .toList();
-  }
-
   public Collection<OpenStep> getUnresolvedEffects(byte[] fromKey) {
     return Collections.unmodifiableCollection(unresolvedEffects.tailMap(fromKey).values());
   }
 
-  /** Returns a view that has the provider of each unresolved effect. */
-  public Multiset<String> getUnresolvedProviders() {
-    return Multisets.unmodifiableMultiset(unresolvedProviders);
+  public Map<String, Long> countUnresolvedEffectsByProvider() {
+    return unresolvedProviders.entrySet().stream()
+        .collect(Collectors.toMap(Multiset.Entry::getElement, entry -> (long) entry.getCount()));
   }
 
   public OpenStep createStep(Task task, OpenStepRecord record) {
@@ -58,32 +50,29 @@ public final class StepTable {
     task.latestStep = step;
     if (previous != null) {
       task.addEarlierStep(previous);
+      saveStep(previous);
     }
-    markUnsaved(step);
+    saveStep(step);
     return step;
   }
 
   public void updateStep(OpenStep step, OpenStepRecord record) {
-    setListed(step, false);
+    setIndexed(step, false);
     step.record = record;
-    setListed(step, true);
-    setTimer(step, step.getTimerMillis());
-    markUnsaved(step);
+    setIndexed(step, true);
+    saveStep(step);
   }
 
   public void removeStep(OpenStep step) {
-    setListed(step, false);
-    setTimer(step, Long.MAX_VALUE);
+    setIndexed(step, false);
     calls.remove(step);
     Task task = step.getTask();
     if (step.equals(task.latestStep)) {
       task.latestStep = null;
       tasks.editProgress(task);
     } else {
-      task.removeEarlierStep(step);
-    }
-    if (step.isStored) {
-      transaction.deleteValue(Keyspace.LIVE, step.encodeKey());
+      task.earlierSteps.remove(step.getIndex());
+      transaction.deleteValue(Keyspace.LIVE, encodeKey(step));
     }
   }
 
@@ -92,10 +81,7 @@ public final class StepTable {
   }
 
   void loadEarlierStep(Task task, OpenStepRecord record) {
-    OpenStep step = indexStep(task, record);
-    step.isStored = true;
-    step.isSaved = true;
-    task.addEarlierStep(step);
+    task.addEarlierStep(indexStep(task, record));
   }
 
   private OpenStep indexStep(Task task, OpenStepRecord record) {
@@ -104,27 +90,20 @@ public final class StepTable {
     if (step.isCall()) {
       calls.add(step);
     }
-    setListed(step, true);
-    setTimer(step, step.getTimerMillis());
+    setIndexed(step, true);
     return step;
   }
 
-  /** An unchanged timer keeps its identity, by which the leader knows that it has proposed it. */
-  private void setTimer(OpenStep step, long dueAtMillis) {
-    if (step.timer != null && step.timer.getDueAtMillis() != dueAtMillis) {
-      timers.removeTimer(step.timer);
-      step.timer = null;
+  private void setIndexed(OpenStep step, boolean isIndexed) {
+    long timerMillis = step.getTimerMillis();
+    if (timerMillis != Long.MAX_VALUE) {
+      timers.setScheduled(
+          new TimerQueue.Timer(timerMillis, step.getTask(), step.getIndex()), isIndexed);
     }
-    if (step.timer == null && dueAtMillis != Long.MAX_VALUE) {
-      step.timer = timers.addTimer(dueAtMillis, step.getTask(), step.getIndex());
-    }
-  }
-
-  private void setListed(OpenStep step, boolean isListed) {
-    if (!step.isUnresolved()) {
+    if (step.record.getState() != STEP_STATE_UNRESOLVED) {
       return;
     }
-    if (isListed) {
+    if (isIndexed) {
       unresolvedEffects.put(step.encodeListingKey(), step);
       unresolvedProviders.add(step.record.getProvider());
     } else {
@@ -133,8 +112,15 @@ public final class StepTable {
     }
   }
 
-  private void markUnsaved(OpenStep step) {
-    step.isSaved = false;
-    tasks.editProgress(step.getTask());
+  private void saveStep(OpenStep step) {
+    if (step.equals(step.getTask().latestStep)) {
+      tasks.editProgress(step.getTask());
+    } else {
+      transaction.putValue(Keyspace.LIVE, encodeKey(step), step.record.toByteArray());
+    }
+  }
+
+  private static byte[] encodeKey(OpenStep step) {
+    return StateKeys.encodeOpenStepKey(step.getTask().getInstance(), step.getIndex());
   }
 }

@@ -48,8 +48,7 @@ final class StartAdmissionTest {
     int admittedCount = 0;
     for (int count = 0; count < 10 * ratePerSecond; count++) {
       nowMillis += 1_000 / ratePerSecond;
-      if (admission.tryAdmitStart(
-          new Load(Load.Signal.COMMIT_DELAY, queueingDelay.toMillis()), nowMillis)) {
+      if (admission.tryAdmitStart(queueingDelay.toNanos(), nowMillis)) {
         admittedCount++;
         observeStart();
       }

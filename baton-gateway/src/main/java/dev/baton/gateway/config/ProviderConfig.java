@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.baton.core.port.ReconciliationStrategy;
-import dev.baton.protocol.Limits;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -25,10 +24,8 @@ public record ProviderConfig(
     Duration requestTimeout,
     Duration connectTimeout,
     Duration idleTimeout,
-    Duration acceptedTimeout,
     Map<String, String> headers,
     @Nullable ProviderTlsConfig tls,
-    @Nullable ProxyConfig proxy,
     @Nullable OAuth2Config oauth2,
     IdempotencyKeyConfig idempotencyKey,
     @Nullable DeduplicationConfig deduplication,
@@ -47,7 +44,6 @@ public record ProviderConfig(
     // Shorter than the keep-alive timeout of common servers (2 s and up), because a request that
     // crosses the server's close of an idle connection has an unknown outcome.
     idleTimeout = requireNonNullElse(idleTimeout, Duration.ofSeconds(1));
-    acceptedTimeout = requireNonNullElse(acceptedTimeout, Limits.DEFAULT_ACCEPTED_TIMEOUT);
     headers = ConfigChecks.copyMap("headers", headers);
     idempotencyKey = requireNonNullElse(idempotencyKey, IdempotencyKeyConfig.DEFAULT);
     reconciliationStrategy =
@@ -70,7 +66,6 @@ public record ProviderConfig(
     ConfigChecks.checkPositive("request_timeout", requestTimeout);
     ConfigChecks.checkPositive("connect_timeout", connectTimeout);
     ConfigChecks.checkPositive("idle_timeout", idleTimeout);
-    ConfigChecks.checkPositive("accepted_timeout", acceptedTimeout);
     ConfigChecks.checkPositive("max_calls_per_second", maxCallsPerSecond);
     ConfigChecks.checkPositive("max_concurrent_calls_per_server", maxConcurrentCallsPerServer);
     ConfigChecks.checkPositive("max_connections_per_server", maxConnectionsPerServer);

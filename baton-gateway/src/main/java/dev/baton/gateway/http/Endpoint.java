@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.baton.gateway.config.ProviderConfig;
 import dev.baton.gateway.config.ProviderTlsConfig;
-import dev.baton.gateway.config.ProxyConfig;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
@@ -23,10 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record Endpoint(
     URI url,
-    HostResolver resolver,
     @Nullable String httpVersion,
     @Nullable SslContext sslContext,
-    @Nullable ProxyConfig proxy,
     Duration connectTimeout,
     Duration requestTimeout,
     Duration idleTimeout,
@@ -37,15 +34,13 @@ public record Endpoint(
    * Reads the TLS files of {@code config}, and throws IllegalArgumentException if they are invalid.
    */
   public static Endpoint createEndpoint(
-      URI url, @Nullable String httpVersion, ProviderConfig config, HostResolver resolver) {
+      URI url, @Nullable String httpVersion, ProviderConfig config) {
     SslContext sslContext =
         url.getScheme().equals("https") ? createSslContext(httpVersion, config.tls()) : null;
     return new Endpoint(
         url,
-        resolver,
         httpVersion,
         sslContext,
-        config.proxy(),
         config.connectTimeout(),
         config.requestTimeout(),
         config.idleTimeout(),
@@ -53,31 +48,8 @@ public record Endpoint(
         config.deduplication() != null);
   }
 
-  Endpoint withMaxConnectionCount(int count) {
-    return new Endpoint(
-        url,
-        resolver,
-        httpVersion,
-        sslContext,
-        proxy,
-        connectTimeout,
-        requestTimeout,
-        idleTimeout,
-        count,
-        deduplicates);
-  }
-
   boolean mayUseHttp2() {
     return httpVersion == null ? sslContext != null : httpVersion.equals("2");
-  }
-
-  /** Returns the host that is resolved and connected to. A proxy resolves the server's host. */
-  String getSocketHost() {
-    return (proxy == null ? url : proxy.url()).getHost();
-  }
-
-  int getSocketPort() {
-    return proxy == null ? getPort() : proxy.url().getPort();
   }
 
   int getPort() {

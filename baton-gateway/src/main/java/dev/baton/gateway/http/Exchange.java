@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSet;
-import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.core.port.SendPermit;
@@ -14,7 +13,6 @@ import dev.baton.gateway.spi.ProviderReply;
 import dev.baton.protocol.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import java.io.EOFException;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -28,14 +26,12 @@ import org.slf4j.LoggerFactory;
 /** One request and the assembly of its reply. */
 final class Exchange {
   private static final Logger logger = LoggerFactory.getLogger(Exchange.class);
-  private static final ImmutableSet<String> GZIP_ENCODINGS = ImmutableSet.of("gzip", "x-gzip");
-  private static final ImmutableSet<String> UNSUPPORTED_ENCODINGS =
-      ImmutableSet.of("deflate", "br", "zstd");
+  private static final ImmutableSet<String> COMPRESSED_ENCODINGS =
+      ImmutableSet.of("gzip", "x-gzip", "deflate", "br", "zstd");
 
   private final SendPermit permit;
   private final Consumer<ExchangeResult> callback;
   private final Semaphore replyBufferBytes;
-  private final boolean isHeadRequest;
   // Null after the write, so that a call in flight does not retain its headers.
   private @Nullable OutboundRequest request;
   private long phaseStartedAtNanos = System.nanoTime();
@@ -53,15 +49,10 @@ final class Exchange {
     this.permit = permit;
     this.callback = callback;
     this.replyBufferBytes = replyBufferBytes;
-    isHeadRequest = request.method().equals("HEAD");
   }
 
   SendPermit.Decision tryConsumePermit() {
     return permit.tryConsume();
-  }
-
-  boolean isPermitRevoked() {
-    return permit.isRevoked();
   }
 
   /** Returns the request, once, and starts the request timeout. */
@@ -92,85 +83,49 @@ final class Exchange {
     }
   }
 
-  /** Adds the gRPC status, which is the only trailer that affects an outcome, to the headers. */
-  void addGrpcStatus(@Nullable CharSequence status) {
-    if (status != null) {
-      headers.merge(
-          GrpcStatus.FIELD_NAME,
-          status.toString(),
-          (header, trailer) -> trailer.equals(GrpcStatus.OK) ? header : trailer);
-    }
-  }
-
   /** Returns false if the body has exceeded a limit, which finishes the exchange. */
   boolean appendBody(ByteBuf chunk) {
-    if (body.size() + chunk.readableBytes() > Limits.MAX_PAYLOAD_BYTES) {
-      finishWithoutBody();
-    } else if (!replyBufferBytes.tryAcquire(chunk.readableBytes())) {
-      finishTruncated();
-    } else {
-      body = body.concat(UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(chunk)));
+    boolean isOversized = body.size() + chunk.readableBytes() > Limits.MAX_PAYLOAD_BYTES;
+    if (isOversized || !replyBufferBytes.tryAcquire(chunk.readableBytes())) {
+      finishWithoutBody(!isOversized);
+      return false;
     }
-    return !finished;
+    body = body.concat(UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(chunk)));
+    return true;
   }
 
-  /** Finishes a reply whose end the protocol has marked. */
   void finishReply() {
-    Long declaredBytes = Longs.tryParse(headers.getOrDefault("content-length", ""));
-    if (canHaveBody() && declaredBytes != null && declaredBytes != body.size()) {
-      finishTruncated();
+    ByteString content = decodeBody();
+    if (content == null) {
+      finishWithoutBody(false);
     } else {
-      finishBody(/* isEndMarked= */ true, /* hasClosureAlert= */ false);
+      finishWith(
+          new ExchangeResult.Replied(
+              new ProviderReply(statusCode, headers, content, false), false));
     }
   }
 
-  /** Finishes a reply without a length, whose connection has closed. */
-  void finishCloseDelimitedReply(boolean hasClosureAlert) {
-    finishBody(/* isEndMarked= */ !canHaveBody(), hasClosureAlert);
-  }
-
-  private boolean canHaveBody() {
-    return !isHeadRequest && statusCode != 204 && statusCode != 304;
-  }
-
-  // An undecodable body is omitted. No rule would match it, so a decline could pass as a success.
-  private void finishBody(boolean isEndMarked, boolean hasClosureAlert) {
+  /**
+   * Returns null if the body cannot be decoded within the payload limit. No rule would match an
+   * encoded body, so a decline could pass as a success.
+   */
+  private @Nullable ByteString decodeBody() {
     String encoding = Ascii.toLowerCase(headers.getOrDefault("content-encoding", ""));
-    if (!body.isEmpty() && GZIP_ENCODINGS.contains(encoding)) {
-      finishGzipBody(isEndMarked);
-    } else if (!isEndMarked && !CloseDelimitedBodies.isComplete(body, hasClosureAlert)) {
-      finishTruncated();
-    } else if (!body.isEmpty() && UNSUPPORTED_ENCODINGS.contains(encoding)) {
-      finishWithoutBody();
-    } else {
-      finishWithBody(body);
+    if (body.isEmpty() || !COMPRESSED_ENCODINGS.contains(encoding)) {
+      return body;
     }
-  }
-
-  /** The gzip format marks its own end. */
-  private void finishGzipBody(boolean isEndMarked) {
-    byte[] content;
     try (var input = new GZIPInputStream(body.newInput())) {
-      content = input.readNBytes(Limits.MAX_PAYLOAD_BYTES + 1);
-    } catch (IOException e) {
-      if (e instanceof EOFException || !isEndMarked) {
-        finishTruncated();
-      } else {
-        finishWithoutBody();
-      }
-      return;
-    }
-    if (content.length > Limits.MAX_PAYLOAD_BYTES) {
-      finishWithoutBody();
-    } else {
-      finishWithBody(UnsafeByteOperations.unsafeWrap(content));
+      byte[] content = input.readNBytes(Limits.MAX_PAYLOAD_BYTES);
+      return input.read() < 0 ? UnsafeByteOperations.unsafeWrap(content) : null;
+    } catch (IOException _) {
+      return null;
     }
   }
 
   /** Finishes a written request of whose reply nothing more will arrive. */
   void abortReply(String reason) {
     if (hasStatus()) {
-      finishTruncated();
+      finishWithoutBody(true);
     } else {
       finishWith(new ExchangeResult.Unanswered(reason));
     }
@@ -188,16 +143,9 @@ final class Exchange {
     }
   }
 
-  private void finishWithBody(ByteString content) {
-    finishWith(new ExchangeResult.Replied(new ProviderReply(statusCode, headers, content, false)));
-  }
-
-  private void finishWithoutBody() {
+  private void finishWithoutBody(boolean truncated) {
     finishWith(
-        new ExchangeResult.Replied(new ProviderReply(statusCode, headers, ByteString.EMPTY, true)));
-  }
-
-  private void finishTruncated() {
-    finishWith(new ExchangeResult.Unanswered("response_truncated"));
+        new ExchangeResult.Replied(
+            new ProviderReply(statusCode, headers, ByteString.EMPTY, true), truncated));
   }
 }

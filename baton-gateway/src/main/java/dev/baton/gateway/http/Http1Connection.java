@@ -17,22 +17,19 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import org.jspecify.annotations.Nullable;
 
 /** An HTTP/1.1 connection, which carries one exchange at a time. */
 final class Http1Connection extends HttpConnection {
   private static final int MAX_HEADER_BYTES = 64 << 10;
-  private static final int KEEP_ALIVE_INTERVAL_SECONDS = 2;
 
   private @Nullable Exchange currentExchange;
   private ChannelFuture lastWrite;
   private boolean keepAlive = true;
-  private boolean closeDelimited;
 
   Http1Connection(Channel channel, Endpoint endpoint) {
-    super(channel, endpoint, KEEP_ALIVE_INTERVAL_SECONDS);
+    super(channel, endpoint);
     lastWrite = channel.newSucceededFuture();
     var codec =
         new HttpClientCodec(
@@ -56,7 +53,7 @@ final class Http1Connection extends HttpConnection {
   }
 
   @Override
-  void encodeRequest(Exchange exchange, long nowNanos) {
+  void writeRequest(Exchange exchange, long nowNanos) {
     currentExchange = exchange;
     keepAlive = false;
     OutboundRequest request = exchange.takeRequest(nowNanos);
@@ -109,8 +106,6 @@ final class Http1Connection extends HttpConnection {
     // An interim (1xx) response and its empty content are skipped.
     if (part instanceof HttpResponse response && response.status().code() >= 200) {
       keepAlive = HttpUtil.isKeepAlive(response);
-      closeDelimited =
-          !HttpUtil.isContentLengthSet(response) && !HttpUtil.isTransferEncodingChunked(response);
       exchange.startReply(response.status().code(), response.headers());
     }
     if (!(part instanceof HttpContent content) || !exchange.hasStatus()) {
@@ -119,7 +114,7 @@ final class Http1Connection extends HttpConnection {
     if (!exchange.appendBody(content.content())) {
       currentExchange = null;
       abortConnection(CONNECTION_LOST);
-    } else if (part instanceof LastHttpContent last) {
+    } else if (part instanceof LastHttpContent) {
       currentExchange = null;
       lastUsedAtNanos = System.nanoTime();
       // A server can answer before it has read the whole request.
@@ -127,17 +122,7 @@ final class Http1Connection extends HttpConnection {
       if (!keepAlive) {
         closeConnection();
       }
-      exchange.addGrpcStatus(last.trailingHeaders().get(GrpcStatus.FIELD_NAME));
-      if (closeDelimited) {
-        exchange.finishCloseDelimitedReply(hasClosureAlert());
-      } else {
-        exchange.finishReply();
-      }
+      exchange.finishReply();
     }
-  }
-
-  private boolean hasClosureAlert() {
-    SslHandler tls = channel.pipeline().get(SslHandler.class);
-    return tls != null && tls.sslCloseFuture().isSuccess();
   }
 }

@@ -1,7 +1,6 @@
 package dev.baton.gateway.http;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.primitives.Ints;
@@ -10,19 +9,15 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.http2.DefaultHttp2Connection;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
-import io.netty.handler.codec.http2.DefaultHttp2RemoteFlowController;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2ConnectionHandlerBuilder;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2EventAdapter;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Headers;
-import io.netty.handler.codec.http2.Http2HeadersEncoder;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
-import io.netty.handler.codec.http2.UniformStreamByteDistributor;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -33,14 +28,12 @@ final class Http2Connection extends HttpConnection {
   /** Bounds the outcomes that one lost connection makes unknown, and the cost of flow control. */
   static final int MAX_STREAM_COUNT = 128;
 
-  /** These calls can be resent. On fewer connections, more replies share a system call. */
-  private static final int MAX_DEDUPLICATED_STREAM_COUNT = 1_000;
-
   private static final int MAX_STREAM_ID = 1 << 30;
   private static final int MAX_HEADER_BYTES = 64 << 10;
   private static final int RECEIVE_WINDOW_BYTES = 4 << 20;
   private static final int MIN_SEND_WINDOW_BYTES = 16 << 10;
-  private static final int KEEP_ALIVE_INTERVAL_SECONDS = 1;
+  private static final long PING_AFTER_SILENCE_NANOS = MILLISECONDS.toNanos(400);
+  private static final long MAX_SILENCE_FOR_SEND_NANOS = SECONDS.toNanos(1);
   private static final long PING_TIMEOUT_NANOS = SECONDS.toNanos(6);
 
   // By stream ID, in the order of the writes and so of the request timeouts.
@@ -48,8 +41,7 @@ final class Http2Connection extends HttpConnection {
   private final Consumer<HttpConnection> settingsListener;
   private final Http2ConnectionHandler codec;
   private final ChannelHandlerContext codecContext;
-  private final PingSchedule pings = new PingSchedule();
-  private final int maxStreamCount;
+  private long pingSentAtNanos = lastReadAtNanos;
   private int unwrittenBodyBytes;
 
   /**
@@ -57,38 +49,27 @@ final class Http2Connection extends HttpConnection {
    * server's limits.
    */
   Http2Connection(Channel channel, Endpoint endpoint, Consumer<HttpConnection> settingsListener) {
-    super(channel, endpoint, KEEP_ALIVE_INTERVAL_SECONDS);
+    super(channel, endpoint);
     this.settingsListener = settingsListener;
-    maxStreamCount = endpoint.deduplicates() ? MAX_DEDUPLICATED_STREAM_COUNT : MAX_STREAM_COUNT;
     var listener = new FrameListener();
-    var connection = new DefaultHttp2Connection(/* server= */ false);
-    // The default distributor maintains a tree of stream priorities, which no request has.
-    connection
-        .remote()
-        .flowController(
-            new DefaultHttp2RemoteFlowController(
-                connection, new UniformStreamByteDistributor(connection)));
     codec =
         new Http2ConnectionHandlerBuilder()
-            .connection(connection)
+            .server(false)
             .initialSettings(
                 new Http2Settings()
                     .pushEnabled(false)
                     .initialWindowSize(RECEIVE_WINDOW_BYTES)
                     .maxHeaderListSize(MAX_HEADER_BYTES))
             .gracefulShutdownTimeoutMillis(0)
-            // Keys and paths never repeat, and would evict the rest of the table at every request.
-            .headerSensitivityDetector(Http2HeadersEncoder.ALWAYS_SENSITIVE)
             .frameListener(listener)
             .build();
     codec.connection().addListener(listener);
-    EmptyFlushFilter.installHandler(channel);
     codecContext = channel.pipeline().addLast(codec, this).context(codec);
   }
 
   @Override
   int getMaxExchangeCount() {
-    return Math.clamp(codec.connection().local().maxActiveStreams(), 1, maxStreamCount);
+    return Math.clamp(codec.connection().local().maxActiveStreams(), 1, MAX_STREAM_COUNT);
   }
 
   @Override
@@ -101,21 +82,20 @@ final class Http2Connection extends HttpConnection {
     var connection = codec.connection();
     int sendWindowBytes =
         codec.encoder().flowController().windowSize(connection.connectionStream());
-    return connection.numActiveStreams() < maxStreamCount
+    return exchanges.size() < MAX_STREAM_COUNT
         && connection.local().canOpenStream()
         && connection.local().lastStreamCreated() < MAX_STREAM_ID
         && !connection.goAwayReceived()
         && !connection.goAwaySent()
         && sendWindowBytes - unwrittenBodyBytes >= MIN_SEND_WINDOW_BYTES
-        && pings.allowsRequest(nowNanos, isPoolFull());
+        && nowNanos - lastReadAtNanos < MAX_SILENCE_FOR_SEND_NANOS;
   }
 
   @Override
-  void encodeRequest(Exchange exchange, long nowNanos) {
+  void writeRequest(Exchange exchange, long nowNanos) {
     OutboundRequest request = exchange.takeRequest(nowNanos);
     int streamId = codec.connection().local().incrementAndGetNextStreamId();
     exchanges.put(streamId, exchange);
-    pings.recordRequest(nowNanos);
     int bodyBytes = request.body().size();
     Http2Headers headers =
         new DefaultHttp2Headers(false)
@@ -146,49 +126,23 @@ final class Http2Connection extends HttpConnection {
   @Override
   void enforceTimeouts(long nowNanos) {
     while (hasExchanges() && isRequestTimeoutExpired(exchanges.firstEntry().getValue(), nowNanos)) {
-      abandonStream(exchanges.firstEntry().getKey());
+      int streamId = exchanges.firstEntry().getKey();
+      removeExchange(streamId, exchange -> exchange.abortReply(REQUEST_TIMEOUT));
+      cancelStream(streamId);
     }
-    if (pings.getPingWaitNanos(nowNanos) > PING_TIMEOUT_NANOS) {
+    long pingWaitNanos = getPingWaitNanos(nowNanos);
+    if (pingWaitNanos > PING_TIMEOUT_NANOS) {
       abortConnection(CONNECTION_LOST);
-    } else if (!hasExchanges() && codec.connection().numActiveStreams() > 0) {
-      retireConnection(); // Closing it cancels the abandoned streams.
-    } else if (pings.tryStartPing(nowNanos)) {
+    } else if (pingWaitNanos == 0 && nowNanos - lastReadAtNanos > PING_AFTER_SILENCE_NANOS) {
+      pingSentAtNanos = nowNanos;
       var _ = codec.encoder().writePing(codecContext, false, nowNanos, channel.newPromise());
       channel.flush();
     }
   }
 
-  /**
-   * Resets the stream only if it still transfers data. Servers treat many resets as an attack, and
-   * close the connection with its other streams.
-   */
-  private void abandonStream(int streamId) {
-    boolean isReceiving = requireNonNull(exchanges.get(streamId)).hasStatus();
-    removeExchange(streamId, exchange -> exchange.abortReply(REQUEST_TIMEOUT));
-    if (isReceiving || isSending(streamId)) {
-      cancelStream(streamId);
-    }
-  }
-
-  private boolean isSending(int streamId) {
-    Http2Stream stream = codec.connection().stream(streamId);
-    return stream != null && stream.state().localSideOpen();
-  }
-
   @Override
   long getPingWaitNanos(long nowNanos) {
-    return pings.getPingWaitNanos(nowNanos);
-  }
-
-  @Override
-  long getSilenceNanos(long nowNanos) {
-    return hasExchanges() ? pings.getSilenceNanos(nowNanos) : 0;
-  }
-
-  @Override
-  void recordRead(long nowNanos) {
-    super.recordRead(nowNanos);
-    pings.recordRead(nowNanos);
+    return pingSentAtNanos - lastReadAtNanos > 0 ? nowNanos - pingSentAtNanos : 0;
   }
 
   @Override
@@ -202,9 +156,6 @@ final class Http2Connection extends HttpConnection {
     Exchange exchange = exchanges.remove(streamId);
     if (exchange != null) {
       lastUsedAtNanos = System.nanoTime();
-      if (!hasExchanges()) {
-        pings.recordIdle();
-      }
       finisher.accept(exchange);
     }
   }
@@ -224,7 +175,8 @@ final class Http2Connection extends HttpConnection {
   private void finishStream(int streamId) {
     removeExchange(streamId, Exchange::finishReply);
     // A server can answer before it has read the whole request.
-    if (isSending(streamId)) {
+    Http2Stream stream = codec.connection().stream(streamId);
+    if (stream != null && stream.state().localSideOpen()) {
       cancelStream(streamId);
     }
   }
@@ -261,19 +213,13 @@ final class Http2Connection extends HttpConnection {
         Http2Headers headers,
         int padding,
         boolean endOfStream) {
-      int statusCode = requireNonNullElse(Ints.tryParse(String.valueOf(headers.status())), 0);
-      boolean startsReply = statusCode >= 200;
-      if (startsReply) {
-        pings.recordReply();
-      }
       Exchange exchange = exchanges.get(streamId);
       if (exchange == null) {
         return;
       }
-      // An interim (1xx) response is skipped.
-      if (exchange.hasStatus()) {
-        exchange.addGrpcStatus(headers.get(GrpcStatus.FIELD_NAME));
-      } else if (startsReply) {
+      // Interim (1xx) responses and trailers are skipped.
+      Integer statusCode = Ints.tryParse(String.valueOf(headers.status()));
+      if (!exchange.hasStatus() && statusCode != null && statusCode >= 200) {
         exchange.startReply(statusCode, headers);
       }
       if (endOfStream && exchange.hasStatus()) {
@@ -294,17 +240,12 @@ final class Http2Connection extends HttpConnection {
         return consumedBytes;
       }
       if (!exchange.appendBody(data)) {
-        removeExchange(streamId, _ -> {});
+        exchanges.remove(streamId);
         cancelStream(streamId);
       } else if (endOfStream) {
         finishStream(streamId);
       }
       return consumedBytes;
-    }
-
-    @Override
-    public void onPingAckRead(ChannelHandlerContext context, long data) {
-      pings.recordPingAcknowledgement();
     }
 
     @Override

@@ -46,39 +46,30 @@ public final class CircuitBreaker {
   }
 
   public synchronized boolean isOpen() {
-    closeIfIdle(clock.getNanos());
-    return open || isSuspended();
+    long nowNanos = clock.getNanos();
+    closeIfIdle(nowNanos);
+    return open || nowNanos - suspendedUntilNanos < 0;
   }
 
   public synchronized boolean tryAdmitRequest() {
-    boolean isAdmitted = canAdmitRequest();
-    if (isAdmitted) {
-      recordAdmission();
-    }
-    return isAdmitted;
-  }
-
-  synchronized boolean isSuspended() {
-    return clock.getNanos() - suspendedUntilNanos < 0;
-  }
-
-  /** Counts as demand, but consumes no probe. */
-  synchronized boolean canAdmitRequest() {
     long nowNanos = clock.getNanos();
     closeIfIdle(nowNanos);
     lastDemandAtNanos = nowNanos;
-    return !isSuspended() && (!open || probeCreditCount > 0 || nowNanos - nextProbeAtNanos >= 0);
-  }
-
-  synchronized void recordAdmission() {
+    if (nowNanos - suspendedUntilNanos < 0) {
+      return false;
+    }
     if (!open) {
-      return;
+      return true;
     }
     if (probeCreditCount > 0) {
       probeCreditCount--;
-    } else {
-      nextProbeAtNanos = clock.getNanos() + SECONDS.toNanos(1) / PROBES_PER_SECOND;
+      return true;
     }
+    if (nowNanos - nextProbeAtNanos < 0) {
+      return false;
+    }
+    nextProbeAtNanos = nowNanos + SECONDS.toNanos(1) / PROBES_PER_SECOND;
+    return true;
   }
 
   /** Returns the start time to pass to {@link #recordSuccess} or {@link #recordFailure}. */

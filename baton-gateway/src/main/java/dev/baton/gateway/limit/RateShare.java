@@ -3,8 +3,6 @@ package dev.baton.gateway.limit;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import dev.baton.core.port.MonotonicClock;
 import dev.baton.core.port.SendPermit;
 import dev.baton.protocol.RateShareGrant;
@@ -38,9 +36,8 @@ public final class RateShare {
   private final MonotonicClock clock;
   private final BiConsumer<RateShareRequest, Consumer<RateShareGrant>> coordinator;
   private final SendWindow window = new SendWindow();
-  // The task ID of each ticket that has not been sent.
-  private final Multiset<String> waitingTaskIds = HashMultiset.create();
   private int maxPerSecond;
+  private int waitingCount;
   private int share;
   private long sequence;
   private boolean awaitingGrant;
@@ -69,12 +66,7 @@ public final class RateShare {
 
   /** One request, which counts as demand until it is sent and then as part of the window. */
   public final class Ticket {
-    private final String taskId;
     private SendWindow.@Nullable Entry windowEntry;
-
-    private Ticket(String taskId) {
-      this.taskId = taskId;
-    }
 
     /**
      * Consults {@code permit} only if the share allows a request now, and counts the request if it
@@ -90,7 +82,7 @@ public final class RateShare {
         if (decision == SendPermit.Decision.SEND) {
           windowEntry = window.addRequest(nowNanos);
           pacingTokens--;
-          waitingTaskIds.remove(taskId);
+          waitingCount--;
         }
         return decision;
       }
@@ -106,7 +98,7 @@ public final class RateShare {
     public void finishRequest() {
       synchronized (RateShare.this) {
         if (windowEntry == null) {
-          waitingTaskIds.remove(taskId);
+          waitingCount--;
         } else {
           window.recordReply(windowEntry, clock.getNanos(), maxPerSecond);
         }
@@ -115,34 +107,23 @@ public final class RateShare {
   }
 
   /** Returns null if enough requests are waiting already. The refusal counts as a backlog. */
-  public @Nullable Ticket tryIssueTicket(String taskId, int maxPerSecond) {
+  public @Nullable Ticket tryIssueTicket(int maxPerSecond) {
     boolean needsLargerShare;
     synchronized (this) {
       this.maxPerSecond = maxPerSecond;
       long nowNanos = clock.getNanos();
-      if (getFreeQueueLength() < 1 || isTaskThrottled(taskId)) {
+      if (waitingCount >= MIN_QUEUE_LENGTH + maxPerSecond * QUEUE_SECONDS) {
         backlogDeadlineNanos = nowNanos + BACKLOG_TIMEOUT_NANOS;
         return null;
       }
-      waitingTaskIds.add(taskId);
+      waitingCount++;
       removeExpiredState(nowNanos);
-      needsLargerShare = window.getRequestCount() + waitingTaskIds.size() > share;
+      needsLargerShare = window.getRequestCount() + waitingCount > share;
     }
     if (needsLargerShare) {
       renewLease();
     }
-    return new Ticket(taskId);
-  }
-
-  /** Returns whether the task's waiting requests have reached its part of the queue. */
-  public synchronized boolean isTaskThrottled(String taskId) {
-    return !TaskShare.allowsRequest(waitingTaskIds.count(taskId), 1, getFreeQueueLength());
-  }
-
-  private long getFreeQueueLength() {
-    return MIN_QUEUE_LENGTH
-        + (long) Math.ceil(maxPerSecond * QUEUE_SECONDS)
-        - waitingTaskIds.size();
+    return new Ticket();
   }
 
   /** Reports the demand to the coordinator, unless there is none or a report was sent just now. */
@@ -163,7 +144,7 @@ public final class RateShare {
     int demand =
         nowNanos - backlogDeadlineNanos < 0
             ? maxPerSecond
-            : Math.min(maxPerSecond, window.getRequestCount() + waitingTaskIds.size());
+            : Math.min(maxPerSecond, window.getRequestCount() + waitingCount);
     if (demand == 0) {
       if (!registered) {
         return null;

@@ -10,10 +10,6 @@ import org.jspecify.annotations.Nullable;
  * @param maxTakeover the limit for the takeover time of each fault
  * @param maxMedianTakeover the limit for the median of those times
  * @param maxHealTakeover the limit for the takeover time of each heal
- * @param maxPeakCallDelay the limit for the peak call delay of each fault
- * @param maxMedianPeakCallDelay the limit for the median of those delays
- * @param maxHealPeakCallDelay the limit for the peak call delay of each heal
- * @param maxStalls how many stalls the whole measurement may have
  * @param maxCallDelayP50 the limit for each provider that had no fault of its own
  * @param maxCallDelayP99 the same for the 99th percentile
  * @param maxDelayedStaleCalls how many calls a fault may hold up until their epoch is superseded
@@ -26,10 +22,6 @@ public record Expectations(
     @Nullable Duration maxTakeover,
     @Nullable Duration maxMedianTakeover,
     @Nullable Duration maxHealTakeover,
-    @Nullable Duration maxPeakCallDelay,
-    @Nullable Duration maxMedianPeakCallDelay,
-    @Nullable Duration maxHealPeakCallDelay,
-    @Nullable Integer maxStalls,
     @Nullable Duration maxResolution,
     @Nullable Duration maxCallDelayP50,
     @Nullable Duration maxCallDelayP99,
@@ -43,10 +35,9 @@ public record Expectations(
     boolean queryCapRespected) {
   public static final Expectations NONE = Settings.createDefaults(Expectations.class);
 
-  /** Limits for each server, except for the CPU per call and the disk writes per payload byte. */
+  /** Limits for each server, except that the CPU per call covers all servers and workers. */
   public record ResourceLimits(
       @Nullable Double maxCpuMicrosPerCall,
-      @Nullable Double maxDiskBytesPerPayloadByte,
       @Nullable Double maxCores,
       @Nullable Double maxResidentMib,
       @Nullable Double maxResidentGrowthPercent,
@@ -58,10 +49,6 @@ public record Expectations(
         maxTakeover,
         maxMedianTakeover,
         maxHealTakeover,
-        maxPeakCallDelay,
-        maxMedianPeakCallDelay,
-        maxHealPeakCallDelay,
-        maxStalls,
         maxResolution,
         maxCallDelayP50,
         maxCallDelayP99,

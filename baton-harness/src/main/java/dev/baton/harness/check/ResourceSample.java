@@ -6,8 +6,6 @@ package dev.baton.harness.check;
  * @param processName stays the same across restarts, unlike {@code processId}
  * @param cpuNanos the user and system time since the process started
  * @param diskBytes the size of a server's data directory; otherwise 0
- * @param writtenBytes the bytes that the process has caused to be written to storage since it
- *     started
  */
 public record ResourceSample(
     long timeNanos,
@@ -16,8 +14,7 @@ public record ResourceSample(
     long processId,
     long cpuNanos,
     long residentBytes,
-    long diskBytes,
-    long writtenBytes) {
+    long diskBytes) {
 
   /** Servers and workers count toward the CPU per call. */
   public enum Role {

@@ -21,49 +21,29 @@ import org.jspecify.annotations.Nullable;
 public final class BatonHttpClient implements TaskClient {
   private static final String LISTING_TARGET = "/v1/effects?state=unresolved&page_size=5000";
 
-  /** Creates the body of a start request. */
-  @FunctionalInterface
-  public interface StartFormatter {
-    Buffer formatStart(int taskIndex, TaskPlan plan, IntFunction<CallRequest> calls);
-  }
-
   @FunctionalInterface
   private interface BodyParser<T> {
     T parse(byte[] body) throws IOException;
   }
 
   private final HttpTransport transport;
-  private final StartFormatter startFormatter;
-  private final ClientFailover failover;
+  private final String taskType;
 
   /**
    * A request to a region goes to a random one of its servers, with the credentials of {@code
    * endpoint}.
    */
   public BatonHttpClient(
-      List<List<URI>> serversByRegion,
-      ClusterEndpoint endpoint,
-      StartFormatter startFormatter,
-      ClientFailover failover) {
+      List<List<URI>> serversByRegion, ClusterEndpoint endpoint, String taskType) {
     this.transport =
-        new HttpTransport(
-            serversByRegion,
-            endpoint.getHeaders(),
-            endpoint.getTrustManagers(),
-            failover.getAttemptTimeout());
-    this.startFormatter = startFormatter;
-    this.failover = failover;
-  }
-
-  @Override
-  public ClientFailover getFailover() {
-    return failover;
+        new HttpTransport(serversByRegion, endpoint.getHeaders(), endpoint.getTrustManagers());
+    this.taskType = taskType;
   }
 
   @Override
   public Request<Void> startTask(int taskIndex, TaskPlan plan, IntFunction<CallRequest> calls) {
     return createWrite(
-        formatTaskPath(taskIndex), () -> startFormatter.formatStart(taskIndex, plan, calls));
+        formatTaskPath(taskIndex), () -> BatonJson.formatStart(taskType, taskIndex, plan, calls));
   }
 
   @Override

@@ -21,7 +21,6 @@ import io.vertx.core.http.RequestOptions;
 import io.vertx.core.net.TrustOptions;
 import java.io.IOException;
 import java.net.URI;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -65,20 +64,17 @@ public final class HttpTransport implements AutoCloseable {
   private final List<EventLoop> eventLoops = new CopyOnWriteArrayList<>();
   private final List<List<URI>> serversByRegion;
   private final Map<String, String> headers;
-  private final int attemptTimeoutMillis;
   private final AtomicInteger unexpectedReplyCount = new AtomicInteger();
 
   public HttpTransport(List<List<URI>> serversByRegion) {
-    this(serversByRegion, Map.of(), null, TaskClient.REQUEST_TIMEOUT);
+    this(serversByRegion, Map.of(), null);
   }
 
   /** Adds {@code headers} to every request, and uses TLS unless {@code trustManagers} is null. */
   HttpTransport(
       List<List<URI>> serversByRegion,
       Map<String, String> headers,
-      @Nullable TrustManagerFactory trustManagers,
-      Duration attemptTimeout) {
-    attemptTimeoutMillis = (int) attemptTimeout.toMillis();
+      @Nullable TrustManagerFactory trustManagers) {
     this.headers = headers;
     this.serversByRegion = serversByRegion;
     var options =
@@ -91,7 +87,7 @@ public final class HttpTransport implements AutoCloseable {
             .setConnectTimeout(TIMEOUT_MILLIS)
             // Failures are silent, so only a timeout replaces the connection to a crashed server.
             .setIdleTimeoutUnit(TimeUnit.MILLISECONDS)
-            .setReadIdleTimeout(attemptTimeoutMillis + TIMEOUT_MILLIS);
+            .setReadIdleTimeout(2 * TIMEOUT_MILLIS);
     if (trustManagers != null) {
       options.setSsl(true).setUseAlpn(true).setTrustOptions(TrustOptions.wrap(trustManagers));
     }
@@ -130,7 +126,7 @@ public final class HttpTransport implements AutoCloseable {
               .setHost(server.getHost())
               .setPort(server.getPort())
               .setURI(target)
-              .setConnectTimeout(attemptTimeoutMillis);
+              .setConnectTimeout(TIMEOUT_MILLIS);
       eventLoop
           .context()
           .runOnContext(
@@ -165,7 +161,7 @@ public final class HttpTransport implements AutoCloseable {
       HttpClient client, RequestOptions options, @Nullable Supplier<Buffer> body, long sentNanos) {
     Promise<Response> response = Promise.promise();
     long timerId =
-        vertx.setTimer(attemptTimeoutMillis, _ -> response.tryFail(ReadTimeoutException.INSTANCE));
+        vertx.setTimer(TIMEOUT_MILLIS, _ -> response.tryFail(ReadTimeoutException.INSTANCE));
     client
         .request(options)
         .compose(

@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.google.common.base.Joiner;
 import dev.baton.harness.client.BatonHttpClient;
-import dev.baton.harness.client.BatonJson;
 import dev.baton.harness.client.TaskClient;
 import dev.baton.harness.network.HostId;
 import dev.baton.harness.network.Topology;
@@ -92,15 +91,10 @@ public final class BatonSystem implements SystemUnderTest {
 
   @Override
   public TaskClient createClient() {
-    String taskType = layout.spec().typedTasks() ? TripTask.TASK_TYPE : "plan";
     return new BatonHttpClient(
         Topology.REGIONS.stream().map(layout::listServerUrls).toList(),
         endpoint,
-        (taskIndex, plan, calls) ->
-            layout.spec().derivedRequests()
-                ? BatonJson.formatStartWithOrder(taskType, plan, calls)
-                : BatonJson.formatStart(taskType, taskIndex, plan, calls),
-        layout.spec().clientFailover());
+        layout.spec().typedTasks() ? TripTask.TASK_TYPE : "plan");
   }
 
   @Override
@@ -187,11 +181,7 @@ public final class BatonSystem implements SystemUnderTest {
       config.putObject("tls").put("ca_file", layout.getCredentials().getCaFile().toString());
     }
     if (provider.deduplicates()) {
-      config
-          .putObject("deduplication")
-          .put("retention", formatDuration(provider.keyRetention()))
-          .putArray("stored_status_codes")
-          .add(402);
+      config.putObject("deduplication").put("retention", formatDuration(provider.keyRetention()));
     }
     if (provider.answersStatusQueries()) {
       config

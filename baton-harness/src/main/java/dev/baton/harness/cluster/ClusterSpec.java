@@ -5,14 +5,12 @@ import static dev.baton.harness.workload.Settings.resolveValue;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Range;
-import dev.baton.harness.client.ClientFailover;
 import dev.baton.harness.disk.Disk;
 import dev.baton.harness.network.Topology;
 import dev.baton.harness.workload.Settings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The {@code cluster} section of a scenario.
@@ -24,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  * @param shiftableClocks whether processes run with the agent that clock faults need
  * @param secure whether the servers require TLS and tokens, and the providers TLS
  * @param typedTasks whether the workload runs as typed SDK task code instead of {@code plan} tasks
- * @param derivedRequests whether the task code builds its requests, which the input otherwise holds
- * @param clientFailover how clients move on from a server that does not answer
- * @param initialDataDirectory the files with which each server's data directory starts
  * @param serverConfig further top-level keys of the servers' configuration file
  * @param providerConfig further keys for every provider in that file
  */
@@ -40,10 +35,7 @@ public record ClusterSpec(
     boolean shiftableClocks,
     boolean secure,
     boolean typedTasks,
-    boolean derivedRequests,
-    ClientFailover clientFailover,
     Duration retention,
-    @Nullable String initialDataDirectory,
     Map<String, Object> serverConfig,
     Map<String, Object> providerConfig,
     List<String> serverJavaOptions,
@@ -64,8 +56,6 @@ public record ClusterSpec(
         "pin_hosts needs cores_per_region=%s to be a multiple of servers_per_region=%s",
         coresPerRegion,
         serversPerRegion);
-    checkArgument(typedTasks || !derivedRequests, "derived_requests needs typed_tasks: true");
-    clientFailover = requireNonNullElse(clientFailover, ClientFailover.NEXT_REGION);
     spareHosts = requireNonNullElse(spareHosts, Map.of());
     disk = requireNonNullElse(disk, Disk.Kind.PLAIN);
     retention =

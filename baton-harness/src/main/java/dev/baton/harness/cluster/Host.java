@@ -32,10 +32,6 @@ public final class Host implements AutoCloseable {
     this.id = id;
     Path hostDirectory = layout.directory().getHostsDirectory().resolve(id.getName());
     disk = new Disk(layout.spec().disk(), hostDirectory);
-    String initialDataDirectory = layout.spec().initialDataDirectory();
-    if (initialDataDirectory != null) {
-      disk.copyInitialData(Path.of(initialDataDirectory));
-    }
     memoryDirectory = Files.createDirectory(memoryRoot.resolve(id.getName()));
     Path clockFile = hostDirectory.resolve("clock-offset");
     clock = new ClockOffsetFile(clockFile);
@@ -61,8 +57,7 @@ public final class Host implements AutoCloseable {
             id.getServerName(),
             Commands.joinWords(prefix, serverCommand),
             system.buildServerEnvironment(memoryDirectory),
-            logDirectory,
-            disk::startProcess));
+            logDirectory));
     for (int number = 1; number <= layout.spec().workersPerServer(); number++) {
       processes.add(
           new ManagedProcess(

@@ -1,9 +1,7 @@
 package dev.baton.harness.cluster;
 
 import com.google.common.collect.ImmutableList;
-import com.sun.management.OperatingSystemMXBean;
 import dev.baton.harness.system.JavaCommand;
-import java.lang.management.ManagementFactory;
 import java.util.List;
 
 /**
@@ -16,9 +14,6 @@ public record JavaOptions(CoreAllocation cores) {
   private static final double PROVIDER_HEAP_PERCENT = 8;
   private static final double SERVER_HEAP_PERCENT = 10;
   private static final double WORKER_HEAP_PERCENT = 6;
-
-  /** SDK code fills its heap, and this one keeps a region's workers under 4 GiB resident. */
-  private static final long MAX_WORKER_HEAP_BYTES = 3_700L << 20;
 
   /**
    * A pause of the harness would be measured as latency of the system under test. A small young
@@ -48,11 +43,7 @@ public record JavaOptions(CoreAllocation cores) {
   }
 
   List<String> listWorkerOptions() {
-    long machineBytes =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    double heapPercent =
-        Math.min(WORKER_HEAP_PERCENT, 100.0 * MAX_WORKER_HEAP_BYTES / machineBytes);
-    return createHostBuilder(heapPercent, LauncherOptions.listWorkerOptions(cores.spec()))
+    return createHostBuilder(WORKER_HEAP_PERCENT, LauncherOptions.listWorkerOptions(cores.spec()))
         .addAll(cores.spec().workerJavaOptions())
         .build();
   }

@@ -69,8 +69,7 @@ public final class ResourceSampler {
                     handle.pid(),
                     cpuTime.toNanos(),
                     residentBytes,
-                    diskBytes,
-                    ProcessStatus.readWrittenBytes(handle.pid())))
+                    diskBytes))
         .ifPresent(recorder);
   }
 }

@@ -56,8 +56,7 @@ public final class LoadGenerator implements AutoCloseable {
     this.providers = providers;
     providerEvents = new EventTailer(recordDirectory, Component.PROVIDERS);
     recorder = new EventWriter(recordDirectory, Component.CLIENTS);
-    sender =
-        new RequestSender(thread, recorder, settings.regionShares().size(), client.getFailover());
+    sender = new RequestSender(thread, recorder, settings.regionShares().size());
     statusReader =
         new StatusReader(client, sender, liveTasks, recorder, settings.startsPerSecond());
     driver = new TaskDriver(thread, client, sender, statusReader, liveTasks);

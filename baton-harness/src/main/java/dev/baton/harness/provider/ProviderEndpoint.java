@@ -103,8 +103,7 @@ final class ProviderEndpoint implements Handler<HttpServerRequest> {
             bodyChecksum,
             result.disposition(),
             result.statusCode(),
-            result.receipt(),
-            (int) request.bytesRead() + provider.getReplyBytes());
+            result.receipt());
     recorder.accept(arrival);
     var openCall = new OpenCall(request.response(), arrival);
     long delayMillis = Math.ceilDiv(result.replyNanos() - nowNanos, MILLISECONDS.toNanos(1));

@@ -45,10 +45,6 @@ final class SimulatedProvider {
     this.condition = condition;
   }
 
-  int getReplyBytes() {
-    return replyTemplate.getPayloadBytes();
-  }
-
   byte[] createReplyBody(long receipt) {
     return replyTemplate.createPayload(receipt);
   }

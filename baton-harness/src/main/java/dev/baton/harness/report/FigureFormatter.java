@@ -71,8 +71,7 @@ record FigureFormatter(Figures figures, StringBuilder text) {
             "call delay",
             "start",
             "read",
-            "CPU us/call",
-            "disk/payload");
+            "CPU us/call");
     for (Phase phase : Iterables.concat(figures.phases(), List.of(figures.total()))) {
       table.addRow(
           phase.description(),
@@ -81,8 +80,7 @@ record FigureFormatter(Figures figures, StringBuilder text) {
           formatLatency(phase.callDelay()),
           formatLatency(phase.startLatency()),
           formatLatency(phase.readLatency()),
-          formatNumber(phase.cpuMicrosPerCall(), 0),
-          formatNumber(phase.diskBytesPerPayloadByte(), 2));
+          formatNumber(phase.cpuMicrosPerCall(), 0));
     }
     table.appendTo(text);
   }
@@ -93,7 +91,6 @@ record FigureFormatter(Figures figures, StringBuilder text) {
             "Fault or heal",
             "at s",
             "takeover s",
-            "peak delay ms",
             "stalls",
             "first ends s",
             "resolution s",
@@ -105,20 +102,18 @@ record FigureFormatter(Figures figures, StringBuilder text) {
           transition.description() + (transition.quorumLost() ? " (no quorum)" : "");
       String time = formatNumber(transition.timeSeconds(), 1);
       String takeover = formatNumber(transition.takeoverSeconds(), 2);
-      String peakDelay = formatNumber(transition.peakCallDelayMillis(), 0);
       List<Double> stallEnds = transition.stallEndSeconds();
       String stallCount = formatCount(stallEnds.size());
       String firstStallEnd =
           formatNumber(stallEnds.isEmpty() ? Double.NaN : stallEnds.getFirst(), 2);
       Exposure exposure = transition.exposure();
       if (exposure == null) {
-        table.addRow(description, time, takeover, peakDelay, stallCount, firstStallEnd);
+        table.addRow(description, time, takeover, stallCount, firstStallEnd);
       } else {
         table.addRow(
             description,
             time,
             takeover,
-            peakDelay,
             stallCount,
             firstStallEnd,
             formatNumber(exposure.resolutionSeconds(), 2),
@@ -155,9 +150,6 @@ record FigureFormatter(Figures figures, StringBuilder text) {
     text.append(
         "Median takeover of the faults: %s s\n"
             .formatted(formatNumber(figures.medianTakeoverSeconds(), 2)));
-    text.append(
-        "Median peak call delay of the faults: %s ms\n"
-            .formatted(formatNumber(figures.medianPeakCallDelayMillis(), 0)));
     if (figures.signalBurst() != null) {
       text.append(
           "Signal burst: %s tasks had reached a provider or were listed after %s s\n"

@@ -88,13 +88,12 @@ final class TextReport {
       return;
     }
     appendLine(
-        "takeover %s s, call delay p99 %s ms, CPU per call %s us, %s calls/s, peak call delay %s ms"
+        "takeover %s s, call delay p99 %s ms, CPU per call %s us, %s calls/s"
             .formatted(
                 formatNumber(figures.takeoverSeconds(), 2),
                 formatNumber(figures.total().callDelay().p99Millis(), 0),
                 formatNumber(figures.total().cpuMicrosPerCall(), 0),
-                formatNumber(figures.total().callsPerSecond(), 0),
-                formatNumber(figures.peakCallDelayMillis(), 0)));
+                formatNumber(figures.total().callsPerSecond(), 0)));
   }
 
   private void appendExamples(String prefix, List<TaskExample> examples) {

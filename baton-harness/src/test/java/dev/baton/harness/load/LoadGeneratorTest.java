@@ -11,8 +11,6 @@ import dev.baton.harness.check.Findings.Counter;
 import dev.baton.harness.check.Rule;
 import dev.baton.harness.check.RunDescription;
 import dev.baton.harness.client.BatonHttpClient;
-import dev.baton.harness.client.BatonJson;
-import dev.baton.harness.client.ClientFailover;
 import dev.baton.harness.provider.ProviderControl;
 import dev.baton.harness.provider.ProviderProcess;
 import dev.baton.harness.provider.ProviderProcessConfig;
@@ -34,8 +32,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 class LoadGeneratorTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(40);
@@ -76,11 +72,10 @@ class LoadGeneratorTest {
 
   @TempDir Path directory;
 
-  @ParameterizedTest
-  @EnumSource
-  void drivesEveryTaskToCompletionAroundRefusingRegion(ClientFailover failover) throws IOException {
+  @Test
+  void drivesEveryTaskToCompletionAroundRefusingRegion() throws IOException {
     long startNanos = System.nanoTime();
-    runLoad(failover);
+    runLoad();
     var isolation =
         new FaultEvent(
             "isolation of a",
@@ -146,7 +141,7 @@ class LoadGeneratorTest {
     assertThat(arrivalNanos.get(5000)).isCloseTo(5_000_000_000L, withinPercentage(5));
   }
 
-  private void runLoad(ClientFailover failover) {
+  private void runLoad() {
     var config =
         new ProviderProcessConfig(
             InMemoryPlanServer.HOST, 0, PROVIDERS, List.of(0), 1, directory, null);
@@ -157,8 +152,7 @@ class LoadGeneratorTest {
             new BatonHttpClient(
                 Stream.of(false, true, true).map(server::startRegion).map(List::of).toList(),
                 ClusterEndpoint.of("http://" + InMemoryPlanServer.HOST),
-                (taskIndex, plan, calls) -> BatonJson.formatStart("plan", taskIndex, plan, calls),
-                failover);
+                "plan");
         var load =
             new LoadGenerator(
                 WORKLOAD, PROVIDERS, client, control, directory, new LoadShare(1, 3))) {

@@ -72,8 +72,7 @@ class EventFilesTest {
                     time,
                     Disposition.REJECTED,
                     503,
-                    9,
-                    2000))
+                    9))
         .toList();
   }
 }

@@ -12,9 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Produces numbers whose {@code toString}, which Jackson's generator writes, is their source text.
  * A plain {@link BigDecimal} would turn {@code 1e3} into {@code 1E+3} and drop the sign of a zero.
  */
-class ExactNumberParser extends JsonParserDelegate {
-  static final String EXPONENT_ERROR = "The exponent is out of range";
-
+final class ExactNumberParser extends JsonParserDelegate {
   private static final String NEGATIVE_ZERO_LITERAL = "-0";
   private static final BigInteger NEGATIVE_ZERO =
       new BigInteger("0") {
@@ -33,7 +31,7 @@ class ExactNumberParser extends JsonParserDelegate {
     try {
       return new LiteralDecimal(getText());
     } catch (NumberFormatException e) {
-      throw new JsonParseException(this, EXPONENT_ERROR, e);
+      throw new JsonParseException(this, "The exponent of " + getText() + " is out of range", e);
     }
   }
 

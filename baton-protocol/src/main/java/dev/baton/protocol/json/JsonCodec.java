@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamWriteConstraints;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
+import com.fasterxml.jackson.core.util.JsonRecyclerPools;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -19,7 +20,6 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.protocol.Limits;
 import java.io.IOException;
 import java.time.Instant;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +45,9 @@ public final class JsonCodec {
                 StreamReadConstraints.builder().maxNestingDepth(maxDepth).build())
             .streamWriteConstraints(
                 StreamWriteConstraints.builder().maxNestingDepth(maxDepth).build())
-            .recyclerPool(new BufferPool())
+            // The default pool is thread-local, which would retain buffers for every virtual
+            // thread. This one takes no lock, and grows only to the number of concurrent users.
+            .recyclerPool(JsonRecyclerPools.sharedConcurrentDequePool())
             .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
             .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
             .build();
@@ -72,19 +74,9 @@ public final class JsonCodec {
 
   /** Maps exactly one JSON value to {@code type}, ignoring properties that the type lacks. */
   public <T> T readValue(ByteString json, Class<T> type) {
-    return readValue(json, type, ExactNumberParser::new);
-  }
-
-  /** As {@link #readValue(ByteString, Class)}, but shares the strings in {@code strings}. */
-  public <T> T readValue(ByteString json, Class<T> type, StringCache strings) {
-    return readValue(json, type, strings::wrapParser);
-  }
-
-  private <T> T readValue(ByteString json, Class<T> type, UnaryOperator<JsonParser> wrapper) {
-    try (JsonParser parser = wrapper.apply(createParser(json.toByteArray()))) {
+    try (JsonParser parser = new ExactNumberParser(createParser(json.toByteArray()))) {
       return mapper.readValue(parser, type);
-    } catch (IOException | RuntimeException e) {
-      // Jackson does not wrap the exception of a root value's deserializer.
+    } catch (IOException e) {
       throw new InvalidJsonException(e);
     }
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.protocol.Hello;
 import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.Welcome;
+import dev.baton.protocol.WorkerFrame;
 import dev.baton.protocol.WorkerMessage;
 import dev.baton.sdk.runtime.RuntimeSession;
 import dev.baton.sdk.runtime.TaskRuntime;
@@ -27,6 +28,9 @@ final class SocketSession implements WebSocket.Listener, AutoCloseable {
   private static final Duration WELCOME_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration IDLE_CHECK_INTERVAL = Duration.ofMillis(300);
 
+  /** Under load, the messages of one interval share a frame and a system call. */
+  private static final Duration MIN_FRAME_INTERVAL = Duration.ofMillis(1);
+
   private final Outbox outbox = new Outbox();
   private final RuntimeSession runtimeSession;
   private final Consumer<Welcome> welcomeListener;
@@ -44,9 +48,12 @@ final class SocketSession implements WebSocket.Listener, AutoCloseable {
   /** Writes frames until the connection ends, and returns the cause. */
   String runWriter(WebSocket socket) throws ExecutionException, InterruptedException {
     while (isAlive()) {
-      byte[] frame = outbox.takeFrame(IDLE_CHECK_INTERVAL);
-      if (frame.length > 0) {
-        awaitWrite(socket.sendBinary(ByteBuffer.wrap(frame), true));
+      WorkerFrame frame = outbox.takeFrame(IDLE_CHECK_INTERVAL);
+      if (frame.getMessagesCount() > 0) {
+        awaitWrite(socket.sendBinary(ByteBuffer.wrap(frame.toByteArray()), true));
+        if (!Outbox.isFull(frame)) {
+          Thread.sleep(MIN_FRAME_INTERVAL);
+        }
       }
     }
     return requireNonNull(closeCause);

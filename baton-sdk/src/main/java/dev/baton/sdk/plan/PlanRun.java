@@ -20,6 +20,7 @@ import dev.baton.sdk.JsonPayload;
 import dev.baton.sdk.StepFuture;
 import dev.baton.sdk.TaskContext;
 import dev.baton.sdk.TaskFailedException;
+import dev.baton.sdk.runtime.ResumableCode;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -31,7 +32,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of a plan. It retains only later stages and results that requests refer to. */
-final class PlanRun {
+final class PlanRun implements ResumableCode {
 
   private final TaskContext context;
   private final boolean continueOnDecline;
@@ -43,11 +44,16 @@ final class PlanRun {
   private final Map<String, StepFuture<JsonPayload>> referencedSteps = new HashMap<>();
   private final List<String> declinedStepNames = new ArrayList<>();
 
+  /** Of the current stage. Between calls of {@link #runUntilWait}, the first is being awaited. */
+  private final Queue<StartedStep> awaitedSteps = new ArrayDeque<>(1);
+
   private long retainedBytes;
 
-  PlanRun(TaskContext context, Plan plan, long retainedInputBytes) {
+  /** A scheduled step; {@code isRetained} if a reference keeps its result. */
+  private record StartedStep(StepFuture<?> future, boolean isRetained) {}
+
+  PlanRun(TaskContext context, Plan plan) {
     this.context = context;
-    retainedBytes = retainedInputBytes;
     continueOnDecline = plan.continueOnDecline();
     referencedStepNames = plan.referencedStepNames();
     remainingStages = new ArrayDeque<>(plan.stages().size());
@@ -57,33 +63,41 @@ final class PlanRun {
     }
   }
 
-  PlanTask.Result runStages() {
-    while (!remainingStages.isEmpty()) {
-      Queue<StepFuture<?>> futures = startStage(remainingStages.remove());
-      while (!futures.isEmpty()) {
-        context.reportRetainedBytes(retainedBytes);
-        awaitResult(futures.remove());
-      }
+  @Override
+  public @Nullable StepFuture<?> runUntilWait() {
+    if (!awaitedSteps.isEmpty()) {
+      handleResult(awaitedSteps.remove());
     }
+    while (awaitedSteps.isEmpty()) {
+      if (remainingStages.isEmpty()) {
+        return null;
+      }
+      startStage(remainingStages.remove());
+    }
+    context.reportRetainedBytes(retainedBytes);
+    return awaitedSteps.element().future();
+  }
+
+  @Override
+  public PlanTask.Result getResult() {
     return new PlanTask.Result(declinedStepNames);
   }
 
-  /** Returns the steps that are not detached. */
-  private Queue<StepFuture<?>> startStage(byte[] serializedStage) {
+  private void startStage(byte[] serializedStage) {
     PlanStage stage =
         Messages.parseWithoutCopy(
             PlanStage.parser(), UnsafeByteOperations.unsafeWrap(serializedStage));
-    Queue<StepFuture<?>> futures = new ArrayDeque<>(stage.getStepsCount());
+
     for (PlanStep step : stage.getStepsList()) {
       StepFuture<?> future = startStep(step);
       if (step.getDetached()) {
         future.detach();
       } else {
-        futures.add(future);
+        awaitedSteps.add(
+            new StartedStep(future, referencedStepNames.contains(future.getStepName())));
       }
     }
     retainedBytes -= serializedStage.length;
-    return futures;
   }
 
   private StepFuture<?> startStep(PlanStep step) {
@@ -126,17 +140,16 @@ final class PlanRun {
     return future;
   }
 
-  private void awaitResult(StepFuture<?> future) {
+  private void handleResult(StartedStep step) {
     try {
-      if (future.get() instanceof JsonPayload value
-          && referencedStepNames.contains(future.getStepName())) {
+      if (step.future().get() instanceof JsonPayload value && step.isRetained()) {
         retainedBytes += value.bytes().size();
       }
     } catch (EffectDeclinedException | EffectNotAppliedException e) {
       if (!continueOnDecline) {
         throw e;
       }
-      declinedStepNames.add(future.getStepName());
+      declinedStepNames.add(step.future().getStepName());
     }
   }
 

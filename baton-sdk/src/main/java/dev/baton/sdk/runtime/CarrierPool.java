@@ -34,9 +34,8 @@ final class CarrierPool {
     try {
       MBeanServer server = ManagementFactory.getPlatformMBeanServer();
       var name = new ObjectName(SCHEDULER_NAME);
-      // The application may have lowered the parallelism since the last change.
-      int parallelism = Math.max(1, (int) server.getAttribute(name, PARALLELISM) + change);
-      server.setAttribute(name, new Attribute(PARALLELISM, parallelism));
+      server.setAttribute(
+          name, new Attribute(PARALLELISM, (int) server.getAttribute(name, PARALLELISM) + change));
       // The scheduler starts a carrier thread only when work is submitted.
       Thread.startVirtualThread(() -> {});
     } catch (JMException e) {

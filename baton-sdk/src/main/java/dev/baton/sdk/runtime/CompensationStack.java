@@ -1,9 +1,10 @@
 package dev.baton.sdk.runtime;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
-import dev.baton.sdk.StepRequest;
+import dev.baton.protocol.Outcome;
+import dev.baton.protocol.StepRules;
+import dev.baton.sdk.EffectRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -14,45 +15,28 @@ import org.jspecify.annotations.Nullable;
  * never run, so a waiting task drops them with their replies, and is replayed if it needs them.
  */
 final class CompensationStack {
-  /**
-   * @param effect an effect or a local step
-   * @param requestSupplier builds the request that reverses it, or returns null if there is none
-   * @param supersededNames the earlier steps that are not compensated if {@code effect} succeeds
-   */
-  record Compensation(
-      Step effect, Supplier<@Nullable StepRequest> requestSupplier, List<String> supersededNames) {}
+  private record Compensation(Step effect, Supplier<EffectRequest<?>> requestSupplier) {}
 
+  private final StepScheduler scheduler;
   private final List<Compensation> compensations = new ArrayList<>();
-  private final StepNameSet registeredNames = new StepNameSet();
+  private int remainingRetryCount;
   private boolean needsReplay;
 
-  void addCompensation(Compensation compensation) {
-    registeredNames.addName(compensation.effect().getName());
-    compensations.add(compensation);
+  /** {@code retryCount} is the number of failed compensations that an operator has retried. */
+  CompensationStack(StepScheduler scheduler, int retryCount) {
+    this.scheduler = scheduler;
+    remainingRetryCount = retryCount;
   }
 
-  void checkRegistered(String stepName) {
-    checkArgument(
-        registeredNames.containsName(stepName),
-        "No earlier step named \"%s\" has a compensation",
-        stepName);
-  }
-
-  /** Does nothing if the entry was dropped for a wait, since a replay then repeats this call. */
-  void replaceCompensation(String stepName, @Nullable StepRequest request) {
-    checkRegistered(stepName);
-    compensations.replaceAll(
-        entry ->
-            entry.effect().getName().equals(stepName)
-                ? new Compensation(entry.effect(), () -> request, entry.supersededNames())
-                : entry);
+  void addCompensation(Step effect, Supplier<EffectRequest<?>> requestSupplier) {
+    compensations.add(new Compensation(effect, requestSupplier));
   }
 
   void dropCompletedEffects() {
     compensations.removeIf(
         compensation -> {
           boolean isCompleted = compensation.effect().isCompleted();
-          if (isCompleted && compensation.effect().hasSucceeded()) {
+          if (isCompleted && hasSucceeded(compensation.effect())) {
             needsReplay = true;
           }
           return isCompleted;
@@ -68,9 +52,34 @@ final class CompensationStack {
     return compensations.isEmpty();
   }
 
-  /** Returns the compensations in the order of their effects. */
-  List<Compensation> listCompensations() {
+  /** Compensates the successful effects, latest first. Returns the step that failed, or null. */
+  @Nullable Step runCompensations() {
     checkState(!needsReplay, "A dropped compensation would be skipped");
-    return List.copyOf(compensations);
+    while (!compensations.isEmpty()) {
+      Compensation compensation = compensations.removeLast();
+      if (hasSucceeded(compensation.effect())) {
+        Step lastAttempt = runAttempts(compensation);
+        if (!hasSucceeded(lastAttempt)) {
+          return lastAttempt;
+        }
+      }
+    }
+    return null;
+  }
+
+  /** A retry is a new step with a new key, which is safe because the last one had no effect. */
+  private Step runAttempts(Compensation compensation) {
+    for (int attempt = 1; ; attempt++) {
+      String name = StepRules.deriveCompensationName(compensation.effect().getName(), attempt);
+      Step step = scheduler.scheduleCompensation(name, compensation.requestSupplier());
+      if (hasSucceeded(step) || remainingRetryCount == 0) {
+        return step;
+      }
+      remainingRetryCount--;
+    }
+  }
+
+  private boolean hasSucceeded(Step step) {
+    return scheduler.awaitResult(step).getOutcome() == Outcome.OUTCOME_SUCCEEDED;
   }
 }

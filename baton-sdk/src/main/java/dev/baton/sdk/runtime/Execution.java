@@ -14,8 +14,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,11 +58,6 @@ final class Execution {
     this.activity = activity;
     updates = new UpdateBuffer(id, session.getSender());
     thread = new ExecutionThread(this, activity.runningExecutions);
-    activity.metrics.cachedTaskCount.increment();
-  }
-
-  RuntimeMetrics getMetrics() {
-    return activity.metrics;
   }
 
   ExecutionId getId() {
@@ -98,9 +95,18 @@ final class Execution {
     return thread.getThread();
   }
 
-  /** Runs {@code load}, which calls {@link #mergeHistory}, on a new virtual thread. */
-  void start(ExecutionStage load) {
-    thread.start(load);
+  /**
+   * Runs {@code load}, which calls {@link #mergeHistory}, and then {@code code} on a new virtual
+   * thread. The thread does not retain {@code load}, whose history is large.
+   */
+  void start(Supplier<@Nullable RecordedHistory> load, Consumer<@Nullable RecordedHistory> code) {
+    var pendingLoad = new AtomicReference<>(load);
+    Thread firstThread;
+    synchronized (this) {
+      thread.setContinuation(() -> code.accept(pendingLoad.getAndSet(() -> null).get()));
+      firstThread = thread.markRunning();
+    }
+    ExecutionThread.resumeThread(firstThread);
   }
 
   /**
@@ -137,15 +143,11 @@ final class Execution {
         }
       }
     }
-    // Outside the monitor, which the thread enters as soon as it runs.
-    LockSupport.unpark(resumedThread);
+    ExecutionThread.resumeThread(resumedThread);
     return true;
   }
 
   synchronized void discard() {
-    if (!ended) {
-      activity.metrics.cachedTaskCount.decrement();
-    }
     addRetainedBytes(-retainedBytes);
     ended = true;
     activity.isolationQueue.releaseExecution(this);
@@ -189,20 +191,6 @@ final class Execution {
     return steps.addNewStep(definition);
   }
 
-  synchronized void putLabel(String key, String value) {
-    checkNotEnded();
-    updates.putLabel(steps.getStepCount(), key, value);
-  }
-
-  synchronized void flushSteps() {
-    checkNotEnded();
-    updates.flush();
-  }
-
-  synchronized boolean hasCompletedStep() {
-    return steps.getCompletedCount() > 0;
-  }
-
   synchronized void changeState(StateChanged change) {
     checkNotEnded();
     updates.flushWithStateChange(steps.getStepCount(), change);
@@ -217,6 +205,18 @@ final class Execution {
     if (blockUnless(condition)) {
       parkUntilResumed();
     }
+  }
+
+  /**
+   * Returns false if {@code condition} is true. Otherwise the calling thread must end, and {@code
+   * continuation} runs on a new thread when the condition has become true.
+   */
+  synchronized boolean releaseThreadUntil(BooleanSupplier condition, Runnable continuation) {
+    if (!blockUnless(condition)) {
+      return false;
+    }
+    thread.setContinuation(continuation);
+    return true;
   }
 
   /** Sends the buffered steps, and blocks until every known result is committed. */

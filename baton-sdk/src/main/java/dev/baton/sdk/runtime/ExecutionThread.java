@@ -8,8 +8,8 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts, blocks and resumes the virtual thread of an execution. Changes between blocked and
- * running require the execution's monitor.
+ * Blocks and resumes an execution's code, which waits as a parked virtual thread or as a
+ * continuation without one. Changes between blocked and running require the execution's monitor.
  */
 final class ExecutionThread {
   private static final ThreadFactory THREAD_FACTORY = Thread.ofVirtual().factory();
@@ -20,12 +20,10 @@ final class ExecutionThread {
   /** Watchdog ticks since the thread last resumed, or -1 while it waits. */
   private final AtomicInteger runningTickCount = new AtomicInteger(-1);
 
-  /** Null before the start. */
+  /** Null before the start, and while {@link #continuation} waits. */
   private volatile @Nullable Thread thread;
 
-  /** Passes the load to the new thread, which must not retain it: it holds a whole history. */
-  private @Nullable ExecutionStage firstStage;
-
+  private @Nullable Runnable continuation;
   private volatile @Nullable BooleanSupplier resumeCondition;
 
   ExecutionThread(Execution execution, Set<Execution> runningExecutions) {
@@ -33,12 +31,13 @@ final class ExecutionThread {
     this.runningExecutions = runningExecutions;
   }
 
-  void start(ExecutionStage load) {
-    firstStage = load;
-    Thread newThread = THREAD_FACTORY.newThread(this::runStages);
-    thread = newThread;
-    runningExecutions.add(execution);
-    newThread.start();
+  /** Best called outside the monitor, which the thread enters as soon as it runs. */
+  static void resumeThread(@Nullable Thread thread) {
+    if (thread != null && thread.getState() == Thread.State.NEW) {
+      thread.start();
+    } else {
+      LockSupport.unpark(thread);
+    }
   }
 
   @Nullable Thread getThread() {
@@ -54,23 +53,37 @@ final class ExecutionThread {
     return condition != null && condition.getAsBoolean();
   }
 
+  /** The code next runs as {@code continuation}, on a new thread. */
+  void setContinuation(Runnable continuation) {
+    this.continuation = continuation;
+    thread = null;
+  }
+
   void markBlocked(BooleanSupplier condition) {
     resumeCondition = condition;
     stopCountingTicks();
     runningExecutions.remove(execution);
   }
 
-  /** Returns the thread, which the caller must unpark. */
+  /** Returns the thread, which the caller must pass to {@link #resumeThread}. */
   @Nullable Thread markRunning() {
     runningExecutions.add(execution);
     resumeCondition = null;
+    Runnable code = continuation;
+    if (code != null) {
+      continuation = null;
+      thread = THREAD_FACTORY.newThread(() -> runCode(code));
+    }
     return thread;
   }
 
-  /** Resumes a parked thread so that it unwinds. */
+  /** Drops a continuation, or resumes a parked thread so that it unwinds. */
   void cancelWait() {
-    if (isBlocked()) {
-      LockSupport.unpark(markRunning());
+    if (continuation != null) {
+      continuation = null;
+      resumeCondition = null;
+    } else if (isBlocked()) {
+      resumeThread(markRunning());
     }
   }
 
@@ -91,16 +104,15 @@ final class ExecutionThread {
     return runningTickCount.updateAndGet(count -> count < 0 ? count : count + 1);
   }
 
-  private void runStages() {
+  private void runCode(Runnable code) {
     runningTickCount.set(0);
-    ExecutionStage stage = firstStage;
-    firstStage = null;
     try {
-      while (stage != null) {
-        stage = stage.run();
-      }
+      code.run();
     } finally {
-      runningExecutions.remove(execution);
+      // The successor of a released thread may already be running.
+      if (Thread.currentThread().equals(thread)) {
+        runningExecutions.remove(execution);
+      }
     }
   }
 }

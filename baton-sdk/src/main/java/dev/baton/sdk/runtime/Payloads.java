@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.Limits;
 import dev.baton.protocol.json.JsonCodec;
-import dev.baton.protocol.json.StringCache;
 import dev.baton.sdk.JsonPayload;
 import org.jspecify.annotations.Nullable;
 
@@ -32,13 +31,6 @@ public final class Payloads {
       return type.cast(new JsonPayload(json));
     }
     return type == Void.class ? type.cast(null) : JsonCodec.PAYLOAD.readValue(json, type);
-  }
-
-  /** As {@link #decodeValue}, for a value that a task usually retains until it ends. */
-  static <T> T decodeInput(ByteString json, Class<T> type, StringCache strings) {
-    return type == JsonPayload.class || type == Void.class
-        ? decodeValue(json, type)
-        : JsonCodec.PAYLOAD.readValue(json, type, strings);
   }
 
   /** Estimates the heap that the result of {@link #decodeValue} retains. */

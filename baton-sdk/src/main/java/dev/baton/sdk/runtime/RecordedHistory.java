@@ -1,8 +1,6 @@
 package dev.baton.sdk.runtime;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
-import dev.baton.protocol.DiscardedSteps;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.InputBodies;
 import dev.baton.protocol.StateChanged;
@@ -10,75 +8,49 @@ import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.TaskSpecification;
 import dev.baton.protocol.TaskState;
 import dev.baton.protocol.TaskType;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a loaded history that the task's code has not yet replayed. */
 final class RecordedHistory {
-  /**
-   * A step of the history, with the definition under which it was scheduled.
-   *
-   * @param isRequired it precedes the decision to compensate, so the replay must request it
-   */
-  record RecordedStep(StepDefinition definition, Step step, boolean isRequired) {}
+  /** A step of the history, with the definition under which it was scheduled. */
+  record RecordedStep(StepDefinition definition, Step step) {}
 
+  private final TaskType taskType;
   private final Map<String, RecordedStep> stepsByName = new LinkedHashMap<>();
-  private final long startedAtMillis;
-  private final Set<String> startLabelKeys;
-  private TaskType taskType;
   private ByteString input;
-  private @Nullable RecordedCompensations compensations;
   private @Nullable String compensationReason;
-  private boolean isCompensatingAfterCancellation;
+  private int compensationFailureCount;
 
   /** Also adds the history's steps and results to {@code steps}. */
   RecordedHistory(int typeVersion, List<HistoryEvent> events, StepTable steps) {
     TaskSpecification specification = events.getFirst().getStarted();
     taskType =
         TaskType.newBuilder().setName(specification.getType()).setVersion(typeVersion).build();
-    startedAtMillis = events.getFirst().getTimeMillis();
-    startLabelKeys = Set.copyOf(specification.getLabelsMap().keySet());
     input = specification.getInput();
-    boolean isCancelled = false;
-    BitSet discardedIndexes = DiscardedSteps.findStepIndexes(events);
     for (HistoryEvent event : events) {
       switch (event.getKindCase()) {
         case STEP_SCHEDULED -> {
           StepDefinition definition =
               InputBodies.restoreBody(
                   event.getStepScheduled().getDefinition(), specification::getInput);
-          Step step = steps.addRecordedStep(definition);
-          if (!discardedIndexes.get(event.getStepScheduled().getStepIndex())) {
-            addStep(definition, step);
-          }
+          stepsByName.put(
+              definition.getName(),
+              new RecordedStep(definition, steps.addRecordedStep(definition)));
         }
         case STEP_COMPLETED ->
             steps.completeStep(
                 event.getStepCompleted().getStepIndex(), event.getStepCompleted().getResult());
-        case CANCEL_REQUESTED -> isCancelled = true;
-        case STATE_CHANGED -> applyStateChange(event.getStateChanged(), isCancelled);
+        case STATE_CHANGED -> applyStateChange(event.getStateChanged());
         default -> {}
       }
     }
   }
 
-  /** Returns the type once, so that a waiting task does not retain it. */
-  TaskType takeTaskType() {
-    TaskType taken = taskType;
-    taskType = TaskType.getDefaultInstance();
-    return taken;
-  }
-
-  long getStartedAtMillis() {
-    return startedAtMillis;
-  }
-
-  Set<String> getStartLabelKeys() {
-    return startLabelKeys;
+  TaskType getTaskType() {
+    return taskType;
   }
 
   /** Returns the input once, so that only the task's code retains it. */
@@ -92,20 +64,13 @@ final class RecordedHistory {
     return stepsByName.containsKey(stepName);
   }
 
-  @CanIgnoreReturnValue
   @Nullable RecordedStep takeStep(String stepName) {
     return stepsByName.remove(stepName);
   }
 
-  /** Returns the first unmatched step that is required, or null when the replay is complete. */
+  /** Returns null when the replay is complete. */
   @Nullable String getNextStepName() {
-    RecordedStep next = stepsByName.isEmpty() ? null : stepsByName.values().iterator().next();
-    return next != null && next.isRequired() ? next.step().getName() : null;
-  }
-
-  /** Compensations do not count. */
-  boolean hasUnmatchedSteps() {
-    return !stepsByName.isEmpty();
+    return stepsByName.isEmpty() ? null : stepsByName.keySet().iterator().next();
   }
 
   /** Returns null unless the task has started to compensate. */
@@ -113,33 +78,16 @@ final class RecordedHistory {
     return compensationReason;
   }
 
-  /** Returns whether a cancellation or the task's timeout preceded the decision to compensate. */
-  boolean isCompensatingAfterCancellation() {
-    return isCompensatingAfterCancellation;
+  /** The task is running again, so an operator has retried each of these failures. */
+  int getCompensationFailureCount() {
+    return compensationFailureCount;
   }
 
-  RecordedCompensations getCompensations() {
-    if (compensations == null) {
-      compensations = new RecordedCompensations();
-    }
-    return compensations;
-  }
-
-  private void addStep(StepDefinition definition, Step step) {
-    if (definition.getCompensation()) {
-      getCompensations().addAttempt(definition, step, stepsByName.keySet());
-    } else if (!definition.getName().equals(LocalStepRunner.START_MARKER_NAME) || !step.isLocal()) {
-      stepsByName.put(
-          definition.getName(), new RecordedStep(definition, step, compensationReason == null));
-    }
-  }
-
-  private void applyStateChange(StateChanged change, boolean isCancelled) {
+  private void applyStateChange(StateChanged change) {
     if (change.getState() == TaskState.TASK_STATE_COMPENSATING && compensationReason == null) {
       compensationReason = change.getReason();
-      isCompensatingAfterCancellation = isCancelled;
     } else if (change.getState() == TaskState.TASK_STATE_COMPENSATION_FAILED) {
-      getCompensations().markFailuresReported();
+      compensationFailureCount++;
     }
   }
 }

@@ -2,12 +2,12 @@ package dev.baton.sdk.runtime;
 
 import dev.baton.protocol.EpochsRevoked;
 import dev.baton.protocol.HistoryEvent;
-import dev.baton.protocol.Messages;
 import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.TaskHistory;
 import dev.baton.protocol.TaskNotification;
 import dev.baton.protocol.TaskSpecification;
 import dev.baton.protocol.WorkerMessage;
+import dev.baton.protocol.plan.CompactHistories;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -23,22 +23,15 @@ public final class RuntimeSession implements AutoCloseable {
   private final AtomicLong queuedStartBytes = new AtomicLong();
   private final TaskRuntime runtime;
   private final ExecutionCache cache;
-  private final RuntimeMetrics metrics;
   private final Consumer<WorkerMessage> sender;
   private final HistoryLoader loader;
   private final RunQueueProbe runQueue =
       new RunQueueProbe(Thread::startVirtualThread, System::nanoTime);
   private boolean closed;
 
-  RuntimeSession(
-      TaskRuntime runtime,
-      ExecutionCache cache,
-      RuntimeMetrics metrics,
-      Consumer<WorkerMessage> sender) {
+  RuntimeSession(TaskRuntime runtime, ExecutionCache cache, Consumer<WorkerMessage> sender) {
     this.runtime = runtime;
     this.cache = cache;
-    this.metrics = metrics;
-    metrics.queueingDelayNanosBySession.put(this, 0L);
     this.sender = sender;
     loader = new HistoryLoader(sender);
   }
@@ -59,16 +52,13 @@ public final class RuntimeSession implements AutoCloseable {
   @Override
   public synchronized void close() {
     closed = true;
-    metrics.queueingDelayNanosBySession.remove(this);
     cache.discardExecutions(ownership -> ownership.session().equals(this));
   }
 
   /** Returns how long tasks wait for a carrier thread or for room in the window of loads. */
   public Duration measureQueueingDelay(long nowNanos) {
-    long delayNanos =
-        Math.max(runQueue.measureDelayNanos(), loader.getQueueingDelayNanos(nowNanos));
-    metrics.queueingDelayNanosBySession.replace(this, delayNanos);
-    return Duration.ofNanos(delayNanos);
+    return Duration.ofNanos(
+        Math.max(runQueue.measureDelayNanos(), loader.getQueueingDelayNanos(nowNanos)));
   }
 
   HistoryLoader getLoader() {
@@ -90,7 +80,7 @@ public final class RuntimeSession implements AutoCloseable {
     }
     boolean isNew = execution.isNew();
     if (isNew && notification.hasStarted() && queuedStartBytes.get() < MAX_QUEUED_START_BYTES) {
-      startExecution(execution, notification.getStarted(), notification.getStartedAtMillis());
+      startExecution(execution, notification.getStarted());
     } else if (!execution.applyNotification(notification)) {
       reloadExecution(execution);
     } else if (isNew) {
@@ -98,38 +88,30 @@ public final class RuntimeSession implements AutoCloseable {
     }
   }
 
-  private void startExecution(
-      Execution execution, TaskSpecification specification, long startedAtMillis) {
+  private void startExecution(Execution execution, TaskSpecification specification) {
     int inputBytes = specification.getInput().size();
     queuedStartBytes.addAndGet(inputBytes);
     execution.start(
         () -> {
           queuedStartBytes.addAndGet(-inputBytes);
-          HistoryEvent started =
-              HistoryEvent.newBuilder()
-                  .setTimeMillis(startedAtMillis)
-                  .setStarted(specification)
-                  .build();
-          return prepareCode(
-              execution,
-              execution.mergeHistory(specification.getTypeVersion(), List.of(started)),
-              /* workerLossCount= */ 0);
-        });
+          return execution.mergeHistory(
+              specification.getTypeVersion(),
+              List.of(HistoryEvent.newBuilder().setStarted(specification).build()));
+        },
+        history -> runExecution(execution, history, /* workerLossCount= */ 0));
   }
 
-  /** Runs on the execution's thread. Returns null if no task code runs. */
-  private @Nullable ExecutionStage prepareCode(
+  /** Runs on the execution's thread. */
+  private void runExecution(
       Execution execution, @Nullable RecordedHistory history, int workerLossCount) {
     if (history == null) {
       reloadExecution(execution);
-      return null;
-    }
-    if (workerLossCount >= IsolationQueue.SUSPENDING_LOSS_COUNT) {
+    } else if (workerLossCount >= IsolationQueue.SUSPENDING_LOSS_COUNT) {
       Suspensions.suspendTask(
           execution, "The task's code has repeatedly crashed its worker process", null);
-      return null;
+    } else {
+      runtime.runTask(execution, history);
     }
-    return runtime.prepareCode(execution, history);
   }
 
   private void handleHistory(TaskHistory message) {
@@ -140,7 +122,8 @@ public final class RuntimeSession implements AutoCloseable {
     int workerLossCount = message.getWorkerLossCount();
     if (message.getEventsCount() > 0) {
       execution.start(
-          () -> prepareCode(execution, parseHistory(execution, message), workerLossCount));
+          () -> parseHistory(execution, message),
+          history -> runExecution(execution, history, workerLossCount));
       return;
     }
     loader.finishLoad(execution);
@@ -156,12 +139,11 @@ public final class RuntimeSession implements AutoCloseable {
   /** Runs on the execution's thread, because all messages of the session share one thread. */
   private @Nullable RecordedHistory parseHistory(Execution execution, TaskHistory message) {
     loader.finishLoad(execution);
-    metrics.replayCount.increment();
-    metrics.loadNanos.add(System.nanoTime() - execution.getIdleSinceNanos());
     try {
-      return execution.mergeHistory(message.getTypeVersion(), Messages.parseEvents(message));
+      return execution.mergeHistory(
+          message.getTypeVersion(), CompactHistories.expandHistory(message));
     } catch (RuntimeException e) {
-      Suspensions.suspendTask(execution, "Cannot read the task's history:", e);
+      Suspensions.suspendTask(execution, "Cannot read the task's history: " + e, e);
       return null;
     }
   }
@@ -182,10 +164,7 @@ public final class RuntimeSession implements AutoCloseable {
   private void handleRevocation(EpochsRevoked revoked) {
     Set<Long> epochs = Set.copyOf(revoked.getEpochsList());
     cache.discardExecutions(
-        ownership ->
-            ownership.session().equals(this)
-                && ownership.shard() == revoked.getShard()
-                && epochs.contains(ownership.epoch()));
+        ownership -> ownership.shard() == revoked.getShard() && epochs.contains(ownership.epoch()));
     loader.cancelEndedLoads();
   }
 }

@@ -4,7 +4,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.Outcome;
 import dev.baton.protocol.ProviderResponse;
-import dev.baton.protocol.ReplyHeaders;
 import dev.baton.protocol.StepResult;
 import dev.baton.protocol.json.InvalidJsonException;
 import dev.baton.sdk.EffectDeclinedException;
@@ -39,7 +38,8 @@ record ScheduledStep<T>(StepScheduler scheduler, Step step, Class<T> valueType)
               : e.getMessage();
       throw new IllegalStateException(
           "Step \"%s\" succeeded, but its value is not a %s: %s"
-              .formatted(step.getName(), valueType.getName(), cause));
+              .formatted(step.getName(), valueType.getName(), cause),
+          e);
     }
   }
 
@@ -60,10 +60,6 @@ record ScheduledStep<T>(StepScheduler scheduler, Step step, Class<T> valueType)
   /** Returns the exception for a step that has completed without success. */
   static RuntimeException createFailure(Step step) {
     StepResult result = step.getResult();
-    if (step.isLocal()) {
-      return Payloads.decodeValue(result.getValue(), LocalFailure.class)
-          .createException(step.getName());
-    }
     if (result.getOutcome() == Outcome.OUTCOME_DECLINED) {
       return new EffectDeclinedException(step.getName(), convertReply(result));
     }
@@ -79,10 +75,6 @@ record ScheduledStep<T>(StepScheduler scheduler, Step step, Class<T> valueType)
     String contentType =
         response.getContentType().isEmpty() ? "application/json" : response.getContentType();
     return new ProviderReply(
-        response.getStatusCode(),
-        contentType,
-        response.getBody(),
-        response.getBodyOmitted(),
-        ReplyHeaders.convertToMap(response));
+        response.getStatusCode(), contentType, response.getBody(), response.getBodyOmitted());
   }
 }

@@ -3,24 +3,21 @@ package dev.baton.sdk.runtime;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.baton.protocol.Outcome;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepResult;
 import org.jspecify.annotations.Nullable;
 
-/** A scheduled step. Once its result is committed, only futures and compensations retain it. */
+/** A scheduled step. Once it has completed, only futures and compensations retain it. */
 final class Step {
   private final String name;
   private final long earliestEndNanos;
-  private final boolean isLocal;
   private volatile @Nullable StepResult result;
   private int completionOrder;
   private volatile boolean outcomeRequired;
 
   Step(StepDefinition definition) {
     name = definition.getName();
-    isLocal = definition.getKind() == StepKind.STEP_KIND_LOCAL;
     long sleepMillis =
         definition.getKind() == StepKind.STEP_KIND_SLEEP ? definition.getDurationMillis() : 0;
     earliestEndNanos = System.nanoTime() + MILLISECONDS.toNanos(sleepMillis);
@@ -37,16 +34,8 @@ final class Step {
     return earliestEndNanos;
   }
 
-  boolean isLocal() {
-    return isLocal;
-  }
-
   boolean isCompleted() {
     return result != null;
-  }
-
-  boolean hasSucceeded() {
-    return isCompleted() && getResult().getOutcome() == Outcome.OUTCOME_SUCCEEDED;
   }
 
   StepResult getResult() {

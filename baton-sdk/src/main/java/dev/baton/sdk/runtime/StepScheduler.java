@@ -1,11 +1,12 @@
 package dev.baton.sdk.runtime;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepResult;
+import dev.baton.sdk.EffectRequest;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -30,13 +31,11 @@ final class StepScheduler {
   private final StepNameSet usedStepNames = new StepNameSet();
   private @Nullable String runningLocalStepName;
   private Runnable waitListener = () -> {};
-  private boolean isLimitedToRecordedSteps;
 
   StepScheduler(Execution execution, RecordedHistory history, Duration deploymentTimeout) {
     this.execution = execution;
     this.history = history;
     this.deploymentTimeout = deploymentTimeout;
-    isLimitedToRecordedSteps = history.getCompensationReason() != null;
   }
 
   Execution getExecution() {
@@ -48,63 +47,45 @@ final class StepScheduler {
     waitListener = listener;
   }
 
-  @CanIgnoreReturnValue
   Step scheduleStep(StepDefinition definition) {
     Step recordedStep = matchRecordedStep(definition);
     return recordedStep != null ? recordedStep : execution.addStep(definition);
   }
 
-  /** Returns false if the task already has a step of this name. */
-  @CanIgnoreReturnValue
-  boolean reserveStepName(String stepName) {
-    return usedStepNames.addName(stepName);
+  /** A recorded compensation is not compared, so that a fix of a declined request can deploy. */
+  Step scheduleCompensation(String stepName, Supplier<EffectRequest<?>> requestSupplier) {
+    RecordedHistory.RecordedStep recorded = history.takeStep(stepName);
+    if (recorded != null) {
+      return recorded.step();
+    }
+    return scheduleStep(
+        StepDefinitions.createCall(stepName, StepKind.STEP_KIND_EFFECT, requestSupplier.get())
+            .setCompensation(true)
+            .build());
   }
 
-  /** Returns true while the code of a compensating task is replayed. */
-  boolean isLimitedToRecordedSteps() {
-    return isLimitedToRecordedSteps;
-  }
-
-  /** Called when the task's code has ended. Building a compensation may schedule new steps. */
-  void startCompensations() {
-    isLimitedToRecordedSteps = false;
-    waitListener = () -> {};
-  }
-
-  /** Returns the recorded value of a step that the SDK generates, or records the supplied one. */
-  <T> T recordValue(String stepName, Class<T> type, Supplier<?> supplier) {
-    StepDefinition definition =
-        StepDefinitions.createStep(stepName, StepKind.STEP_KIND_LOCAL, null).build();
-    Step step = matchRecordedStep(definition);
+  /** Returns the recorded value of a local step, or records the one that is supplied. */
+  <T> T recordValue(String stepName, Class<T> type, Callable<?> supplier) {
+    StepDefinition.Builder definition =
+        StepDefinitions.createStep(stepName, StepKind.STEP_KIND_LOCAL, null);
+    Step step = matchRecordedStep(definition.build());
+    if (step == null) {
+      runningLocalStepName = stepName;
+      try {
+        step =
+            execution.addStep(
+                definition.setLocalValue(Payloads.encodeValue(supplier.call())).build());
+      } catch (Throwable e) {
+        // The failure is not journaled, so code that caught it would diverge on replay.
+        Suspensions.suspendTask(execution, "Local step \"" + stepName + "\" threw " + e, e);
+        throw new ExecutionEndedError();
+      } finally {
+        runningLocalStepName = null;
+      }
+    }
+    execution.addRetainedBytes(step.getResult().getValue().size());
     // Decoded on the first run too, so that the code sees the same value as on replay.
-    return new ScheduledStep<>(this, step != null ? step : addLocalStep(definition, supplier), type)
-        .get();
-  }
-
-  /** Adds a new local step that has succeeded. */
-  Step addLocalStep(StepDefinition definition, Supplier<?> value) {
-    try {
-      return execution.addStep(
-          definition.toBuilder().setLocalValue(Payloads.encodeValue(value.get())).build());
-    } catch (Throwable e) {
-      throw suspendAfterLocalFailure(definition.getName(), e);
-    }
-  }
-
-  /** Calls {@code code}, which suspends the task if it uses the context. */
-  @Nullable Object callLocalCode(String stepName, Callable<?> code) throws Exception {
-    runningLocalStepName = stepName;
-    try {
-      return code.call();
-    } finally {
-      runningLocalStepName = null;
-    }
-  }
-
-  /** For a failure that is not journaled: code that caught it would diverge on replay. */
-  ExecutionEndedError suspendAfterLocalFailure(String stepName, Throwable failure) {
-    Suspensions.suspendTask(execution, "Local step \"" + stepName + "\" threw", failure);
-    return new ExecutionEndedError();
+    return Payloads.decodeValue(step.getResult().getValue(), type);
   }
 
   void awaitAll(List<Step> steps) {
@@ -118,19 +99,21 @@ final class StepScheduler {
         });
   }
 
-  @CanIgnoreReturnValue
   StepResult awaitResult(Step step) {
     awaitCondition(step::isCompleted);
     return step.getResult();
   }
 
   void awaitCondition(BooleanSupplier condition) {
-    checkCaller();
-    if (!condition.getAsBoolean()) {
-      requireReplayComplete("waited for an earlier step");
-      waitListener.run();
+    if (isWaitRequired(condition)) {
       execution.awaitSteps(condition);
     }
+  }
+
+  /** See {@link Execution#releaseThreadUntil}. */
+  boolean releaseThreadUntilCompleted(Step step, Runnable continuation) {
+    BooleanSupplier condition = step::isCompleted;
+    return isWaitRequired(condition) && execution.releaseThreadUntil(condition, continuation);
   }
 
   /** Suspends the task if a recorded step remains; {@code action} is what the code did instead. */
@@ -161,37 +144,31 @@ final class StepScheduler {
 
   void checkCaller() {
     execution.checkCaller();
-    if (runningLocalStepName != null) {
-      throw suspendAfterLocalFailure(
-          runningLocalStepName,
-          new IllegalStateException(
-              "Local step \"%s\" must not use the TaskContext".formatted(runningLocalStepName)));
+    checkState(
+        runningLocalStepName == null,
+        "Local step \"%s\" must not use the TaskContext",
+        runningLocalStepName);
+  }
+
+  private boolean isWaitRequired(BooleanSupplier condition) {
+    checkCaller();
+    if (condition.getAsBoolean()) {
+      return false;
     }
+    requireReplayComplete("waited for an earlier step");
+    waitListener.run();
+    return true;
   }
 
   /** Returns null if the step is new. */
   private @Nullable Step matchRecordedStep(StepDefinition definition) {
-    requireUnusedName(definition.getName());
-    return takeRecordedStep(definition);
-  }
-
-  /** Reserves a name that the task's code has chosen. */
-  void requireUnusedName(String stepName) {
     checkCaller();
-    checkArgument(
-        reserveStepName(stepName), "Step name \"%s\" is used twice in this task", stepName);
-  }
-
-  /** Returns null if the step, whose name is reserved, is new. */
-  @Nullable Step takeRecordedStep(StepDefinition definition) {
     String name = definition.getName();
-    RecordedHistory.RecordedStep recorded = history.takeStep(name);
-    if (recorded == null && history.getNextStepName() == null) {
-      if (isLimitedToRecordedSteps) {
-        throw new CompensationStartedError();
-      }
+    checkArgument(usedStepNames.addName(name), "Step name \"%s\" is used twice in this task", name);
+    if (history.getNextStepName() == null) {
       return null;
     }
+    RecordedHistory.RecordedStep recorded = history.takeStep(name);
     if (recorded == null) {
       throw suspendAfterMismatch(
           "the code requested step \"%s\" instead of recorded step \"%s\""

@@ -1,36 +1,26 @@
 package dev.baton.sdk.runtime;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.baton.protocol.Outcome;
 import dev.baton.protocol.StepCompleted;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepResult;
-import dev.baton.protocol.StepRules;
 import dev.baton.protocol.TaskNotification;
-import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
 
 /** Which of an execution's steps are open or uncommitted. Guarded by the execution's monitor. */
 final class StepTable {
-  private static final int CAPACITY_INCREMENT = 16;
-
-  /** By step index. A slot is null once its result is committed. */
-  private @Nullable Step[] pendingSteps = new Step[CAPACITY_INCREMENT];
-
-  /** No lower index has a pending step. */
-  private int firstPendingIndex;
-
+  private final Map<Integer, Step> openStepsByIndex = HashMap.newHashMap(1);
+  private final BitSet uncommittedIndexes = new BitSet();
   private int stepCount;
   private int completedCount;
-  private int uncommittedCount;
 
   Step addRecordedStep(StepDefinition definition) {
-    if (stepCount == pendingSteps.length) {
-      pendingSteps = Arrays.copyOf(pendingSteps, stepCount + CAPACITY_INCREMENT + stepCount / 4);
-    }
     var step = new Step(definition);
-    pendingSteps[stepCount++] = step;
+    openStepsByIndex.put(stepCount++, step);
     return step;
   }
 
@@ -38,7 +28,12 @@ final class StepTable {
     int index = stepCount;
     Step step = addRecordedStep(definition);
     if (definition.getKind() == StepKind.STEP_KIND_LOCAL) {
-      completeUncommitted(index, StepRules.buildLocalResult(definition));
+      completeUncommitted(
+          index,
+          StepResult.newBuilder()
+              .setOutcome(Outcome.OUTCOME_SUCCEEDED)
+              .setValue(definition.getLocalValue())
+              .build());
     }
     return step;
   }
@@ -49,7 +44,7 @@ final class StepTable {
       case COMPLETED -> {
         StepCompleted completed = notification.getCompleted();
         completeStep(completed.getStepIndex(), completed.getResult());
-        yield completed.getStepIndex() < stepCount;
+        yield confirmStep(completed.getStepIndex());
       }
       case SPECULATIVE -> {
         StepCompleted speculative = notification.getSpeculative();
@@ -63,8 +58,10 @@ final class StepTable {
 
   /** Ignores a repeated result, since a history overlaps the notifications around its load. */
   void completeStep(int index, StepResult result) {
-    completeUncommitted(index, result);
-    confirmStep(index);
+    Step step = openStepsByIndex.remove(index);
+    if (step != null) {
+      step.complete(result, completedCount++);
+    }
   }
 
   int getStepCount() {
@@ -77,53 +74,30 @@ final class StepTable {
 
   /** Returns the time until the first open step can end, which is 0 unless all are sleeps. */
   long estimateRemainingSleepNanos(long nowNanos) {
-    long remainingNanos = Long.MAX_VALUE;
-    for (int index = firstPendingIndex; index < stepCount && remainingNanos > 0; index++) {
-      Step step = pendingSteps[index];
-      if (step != null && !step.isCompleted()) {
-        remainingNanos = Math.min(remainingNanos, step.getEarliestEndNanos() - nowNanos);
-      }
+    long remainingNanos = openStepsByIndex.isEmpty() ? 0 : Long.MAX_VALUE;
+    for (Step step : openStepsByIndex.values()) {
+      remainingNanos = Math.min(remainingNanos, step.getEarliestEndNanos() - nowNanos);
     }
-    return remainingNanos == Long.MAX_VALUE ? 0 : Math.max(0, remainingNanos);
+    return Math.max(0, remainingNanos);
   }
 
   boolean isCommitted() {
-    return uncommittedCount == 0;
+    return uncommittedIndexes.isEmpty();
   }
 
   List<Step> listStepsWithRequiredOutcome() {
-    return Arrays.stream(pendingSteps)
-        .filter(step -> step != null && !step.isCompleted() && step.isOutcomeRequired())
-        .toList();
+    return openStepsByIndex.values().stream().filter(Step::isOutcomeRequired).toList();
   }
 
   private void completeUncommitted(int index, StepResult result) {
-    Step step = findPendingStep(index);
-    if (step != null && !step.isCompleted()) {
-      step.complete(result, completedCount++);
-      uncommittedCount++;
+    if (openStepsByIndex.containsKey(index)) {
+      uncommittedIndexes.set(index);
+      completeStep(index, result);
     }
   }
 
-  /** Returns false if this table lacks the step or its result. */
-  @CanIgnoreReturnValue
   private boolean confirmStep(int index) {
-    Step step = findPendingStep(index);
-    if (step == null) {
-      return index < stepCount;
-    }
-    if (!step.isCompleted()) {
-      return false;
-    }
-    pendingSteps[index] = null;
-    uncommittedCount--;
-    while (firstPendingIndex < stepCount && pendingSteps[firstPendingIndex] == null) {
-      firstPendingIndex++;
-    }
-    return true;
-  }
-
-  private @Nullable Step findPendingStep(int index) {
-    return index >= firstPendingIndex && index < stepCount ? pendingSteps[index] : null;
+    uncommittedIndexes.clear(index);
+    return index < stepCount && !openStepsByIndex.containsKey(index);
   }
 }

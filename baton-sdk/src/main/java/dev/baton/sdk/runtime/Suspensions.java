@@ -1,6 +1,5 @@
 package dev.baton.sdk.runtime;
 
-import dev.baton.protocol.Messages;
 import dev.baton.protocol.TaskState;
 import dev.baton.protocol.json.JsonCodec;
 import org.jspecify.annotations.Nullable;
@@ -13,26 +12,20 @@ final class Suspensions {
 
   private Suspensions() {}
 
-  /** Appends {@code cause} to {@code summary}. Does nothing if the execution has already ended. */
-  static void suspendTask(Execution execution, String summary, @Nullable Throwable cause) {
+  /** Does nothing if the execution has already ended. */
+  static void suspendTask(Execution execution, String reason, @Nullable Throwable cause) {
     if (!execution.isEnded()) {
-      String reason =
-          cause == null ? summary : summary + " " + RedactedException.describeException(cause);
       execution.finish(StateChanges.createChange(TaskState.TASK_STATE_SUSPENDED, reason));
-      if (Messages.isSample(execution.getId())) {
-        return;
-      }
-      execution.getMetrics().suspensionCount.increment();
       logger.warn(
           "Suspended task {}: {}",
           quoteText(execution.getId().getTaskId()),
           quoteText(reason),
-          cause == null ? null : RedactedException.copyException(cause));
+          cause);
     }
   }
 
   /** Escapes line breaks, with which a task ID could forge a log record. */
-  static String quoteText(String text) {
+  private static String quoteText(String text) {
     return JsonCodec.PAYLOAD.writeValue(text).toStringUtf8();
   }
 }

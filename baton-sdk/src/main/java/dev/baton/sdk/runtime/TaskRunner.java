@@ -1,15 +1,14 @@
 package dev.baton.sdk.runtime;
 
-import com.google.protobuf.ByteString;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.TaskState;
-import dev.baton.protocol.json.StringCache;
+import dev.baton.sdk.StepFuture;
 import dev.baton.sdk.TaskCancelledException;
-import dev.baton.sdk.TaskContext;
 import dev.baton.sdk.TaskFailedException;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a task's code on the execution's thread, and reports how it ended. */
@@ -17,84 +16,59 @@ final class TaskRunner {
   private final Execution execution;
   private final RecordedHistory history;
   private final StepScheduler scheduler;
-  private final LocalStepRunner localSteps;
   private final CompensationStack compensations;
 
-  TaskRunner(Execution execution, RecordedHistory history, RuntimeSettings settings) {
+  TaskRunner(Execution execution, RecordedHistory history, Duration deploymentTimeout) {
     this.execution = execution;
     this.history = history;
-    scheduler = new StepScheduler(execution, history, settings.deploymentTimeout());
-    localSteps = new LocalStepRunner(scheduler, history);
-    compensations = new CompensationStack();
+    scheduler = new StepScheduler(execution, history, deploymentTimeout);
+    compensations = new CompensationStack(scheduler, history.getCompensationFailureCount());
     scheduler.setWaitListener(compensations::dropCompletedEffects);
   }
 
-  /** Maps the input, and returns the stage that runs the task's code. */
-  ExecutionStage prepareCode(TaskRegistry registry, InstantSource clock, StringCache inputStrings) {
-    try {
-      return bindInput(
-          registry.getRegistration(history.takeTaskType()),
-          new ReplayingContext(scheduler, history, localSteps, compensations, clock),
-          inputStrings);
-    } catch (Throwable e) {
-      return () -> reportEnding(null, e);
-    }
+  void runTask(TaskRegistry registry, InstantSource clock) {
+    // No variable holds the input, so it is collected once the code has parsed it.
+    runAndReport(
+        () ->
+            registry
+                .getDefinition(history.getTaskType())
+                .run(
+                    new ReplayingContext(scheduler, history, compensations, clock),
+                    history.takeInput()));
   }
 
-  private <I> ExecutionStage bindInput(
-      TaskRegistry.Registration<I> registration, TaskContext context, StringCache inputStrings) {
-    ByteString json = history.takeInput();
-    context.reportRetainedBytes(Payloads.estimateDecodedBytes(json, registration.inputType()));
-    // The stage gives up the input, so that only the task's code retains it.
-    var input =
-        new AtomicReference<>(Payloads.decodeInput(json, registration.inputType(), inputStrings));
-    return () -> {
-      try {
-        Object result = registration.definition().run(context, input.getAndSet(null));
-        return () -> reportEnding(result, null);
-      } catch (Throwable e) {
-        return () -> reportEnding(null, e);
-      }
-    };
-  }
-
-  /** The last stage, after the code has returned {@code result} or thrown {@code failure}. */
-  private @Nullable ExecutionStage reportEnding(
-      @Nullable Object result, @Nullable Throwable failure) {
+  private void runAndReport(Supplier<?> code) {
     try {
-      StateChanged ending = decideEnding(result, failure);
+      StateChanged ending = runCode(code);
       if (ending != null) {
         scheduler.requireReplayComplete("finished");
         execution.finish(ending);
       }
     } catch (Throwable e) {
-      Suspensions.suspendTask(execution, "Task code threw", e);
+      Suspensions.suspendTask(execution, "Task code threw " + e, e);
     }
-    return null;
   }
 
-  /** Returns null if another execution continues the task. */
-  private @Nullable StateChanged decideEnding(@Nullable Object result, @Nullable Throwable failure)
-      throws Throwable {
-    if (failure instanceof TaskFailedException e) {
-      return compensateTask(TaskState.TASK_STATE_FAILED, RedactedException.redactMessage(e));
-    }
-    if (failure instanceof TaskCancelledException e) {
-      return compensateTask(TaskState.TASK_STATE_CANCELLED, RedactedException.redactMessage(e));
-    }
-    // After a defect, too, a complete replay has registered every compensation.
-    if (failure != null
-        && (history.getCompensationReason() == null || history.getNextStepName() != null)) {
-      throw failure;
+  /** Returns null if the task continues on another thread. */
+  private @Nullable StateChanged runCode(Supplier<?> code) {
+    Object result;
+    try {
+      result = code.get();
+      if (result instanceof ResumableCode resumable) {
+        if (runUntilReleased(resumable)) {
+          return null;
+        }
+        result = resumable.getResult();
+      }
+    } catch (TaskFailedException e) {
+      return compensateTask(TaskState.TASK_STATE_FAILED, String.valueOf(e.getMessage()));
+    } catch (TaskCancelledException e) {
+      return compensateTask(TaskState.TASK_STATE_CANCELLED, String.valueOf(e.getMessage()));
     }
     String recordedReason = history.getCompensationReason();
     if (recordedReason != null) {
-      // The journaled decision to compensate stands, however the code ends now.
-      return compensateTask(
-          history.isCompensatingAfterCancellation()
-              ? TaskState.TASK_STATE_CANCELLED
-              : TaskState.TASK_STATE_FAILED,
-          recordedReason);
+      // Changed code no longer fails, but the journaled decision to compensate stands.
+      return compensateTask(TaskState.TASK_STATE_FAILED, recordedReason);
     }
     return StateChanged.newBuilder()
         .setState(TaskState.TASK_STATE_COMPLETED)
@@ -102,29 +76,39 @@ final class TaskRunner {
         .build();
   }
 
+  /** Returns false if {@code code} has finished instead. */
+  private boolean runUntilReleased(ResumableCode code) {
+    Runnable continuation = () -> runAndReport(() -> code);
+    for (StepFuture<?> future; (future = code.runUntilWait()) != null; ) {
+      if (scheduler.releaseThreadUntilCompleted(((ScheduledStep<?>) future).step(), continuation)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private @Nullable StateChanged compensateTask(TaskState finalState, String reason) {
-    scheduler.requireReplayComplete("failed");
     if (compensations.needsReplay()) {
       // The history then holds every result that the code has seen, so the replay does not wait.
       execution.awaitCommit();
       execution.getSession().reloadExecution(execution);
       return null;
     }
-    scheduler.startCompensations();
+    scheduler.setWaitListener(() -> {});
     List<Step> openEffects = execution.listStepsWithRequiredOutcome();
     if (history.getCompensationReason() == null
         && !(openEffects.isEmpty() && compensations.isEmpty())) {
+      scheduler.requireReplayComplete("failed");
       execution.changeState(StateChanges.createChange(TaskState.TASK_STATE_COMPENSATING, reason));
     }
     scheduler.awaitAll(openEffects);
-    List<String> failures =
-        new CompensationRunner(scheduler, history, localSteps, compensations.listCompensations())
-            .runCompensations();
-    if (failures.isEmpty()) {
+    Step failedStep = compensations.runCompensations();
+    if (failedStep == null) {
       return StateChanges.createChange(finalState, reason);
     }
     return StateChanges.createChange(
         TaskState.TASK_STATE_COMPENSATION_FAILED,
-        "%s. Cause of the compensation: %s".formatted(String.join("; ", failures), reason));
+        "%s. Cause of the compensation: %s"
+            .formatted(ScheduledStep.createFailure(failedStep).getMessage(), reason));
   }
 }

@@ -3,12 +3,8 @@ package dev.baton.sdk.runtime;
 import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.Hello;
 import dev.baton.protocol.WorkerMessage;
-import dev.baton.protocol.json.StringCache;
-import dev.baton.sdk.WorkerMetric;
 import java.time.InstantSource;
-import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 
 /** The executions of one worker, across all its sessions. */
 public final class TaskRuntime {
@@ -16,7 +12,6 @@ public final class TaskRuntime {
   private final TaskRegistry registry;
   private final InstantSource clock;
   private final RuntimeActivity activity = new RuntimeActivity();
-  private final StringCache inputStrings = new StringCache();
   private final ExecutionCache cache;
   private final CodeWatchdog watchdog;
 
@@ -30,22 +25,17 @@ public final class TaskRuntime {
 
   public Hello createHello(String workerName, String region) {
     return Hello.newBuilder()
-        .setFormatVersion(FormatVersions.WORKER_PROTOCOL.newest())
-        .setRelease(FormatVersions.RELEASE)
+        .setFormatVersion(FormatVersions.WORKER_PROTOCOL)
         .setWorkerName(workerName)
         .setRegion(region)
-        .setReplaysSamples(true)
         .addAllTaskTypes(registry.getTaskTypes())
+        .addAllCompactPlanTypes(registry.listPlanTypes())
         .build();
   }
 
   /** {@code sender} is called from many threads, and must neither block nor call back. */
   public RuntimeSession openSession(Consumer<WorkerMessage> sender) {
-    return new RuntimeSession(this, cache, activity.metrics, sender);
-  }
-
-  public List<WorkerMetric> createMetrics(IntSupplier sessionCount) {
-    return activity.metrics.createMetrics(activity, sessionCount);
+    return new RuntimeSession(this, cache, sender);
   }
 
   /** Returns true if no task code will run before the next message arrives. */
@@ -58,9 +48,7 @@ public final class TaskRuntime {
     try {
       while (true) {
         Thread.sleep(CodeWatchdog.TICK_INTERVAL);
-        long nowNanos = System.nanoTime();
-        activity.sampleHeapUse(nowNanos);
-        runMaintenance(nowNanos);
+        runMaintenance(System.nanoTime());
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -71,14 +59,13 @@ public final class TaskRuntime {
     cache.evictExecutions(nowNanos);
     watchdog.checkExecutions();
     activity.isolationQueue.tick();
-    inputStrings.clear();
   }
 
   void isolateExecution(Execution execution, int workerLossCount) {
     activity.isolationQueue.enqueueExecution(execution, workerLossCount);
   }
 
-  ExecutionStage prepareCode(Execution execution, RecordedHistory history) {
-    return new TaskRunner(execution, history, settings).prepareCode(registry, clock, inputStrings);
+  void runTask(Execution execution, RecordedHistory history) {
+    new TaskRunner(execution, history, settings.deploymentTimeout()).runTask(registry, clock);
   }
 }

@@ -32,24 +32,16 @@ final class UpdateBuffer {
         "Step \"%s\" exceeds the limit of %s bytes",
         definition.getName(),
         Limits.MAX_UPDATE_BYTES);
-    // The retries of a local compensation are uninterruptible. The server checks their limit.
     checkState(
-        stepIndex < Limits.MAX_STEP_COUNT
-            || definition.getCompensation()
-            || definition.getUninterruptible(),
+        stepIndex < Limits.MAX_STEP_COUNT,
         "Step \"%s\" exceeds the limit of %s steps",
         definition.getName(),
         Limits.MAX_STEP_COUNT);
-    // The server can refuse a compensation without suspending the task only if it is sent alone.
-    if (definition.getCompensation() || byteCount + stepBytes > Limits.MAX_UPDATE_BYTES) {
+    if (byteCount + stepBytes > Limits.MAX_UPDATE_BYTES) {
       flush();
     }
     openUpdate(stepIndex).addSteps(definition);
     byteCount += stepBytes;
-  }
-
-  void putLabel(int stepCount, String key, String value) {
-    openUpdate(stepCount).putLabels(key, value);
   }
 
   /**

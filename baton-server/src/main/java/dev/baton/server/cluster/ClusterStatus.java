@@ -5,7 +5,6 @@ import dev.baton.protocol.MemberState;
 import dev.baton.protocol.Membership;
 import dev.baton.protocol.TaskType;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes, shards and workers of the cluster, as the server {@code observerName} sees them. */
@@ -16,25 +15,18 @@ public record ClusterStatus(
     List<WorkerInfo> workers,
     Membership membership) {
 
-  /** A member. One that is not reachable is not ready, leads no shard and has no version. */
+  /** A member. One that is not reachable is not ready and leads no shard. */
   public record NodeInfo(
       String name,
       String region,
       String address,
-      @Nullable String release,
-      int formatVersion,
       MemberState state,
       boolean reachable,
       boolean ready,
       boolean draining,
-      @Nullable String slowCause,
-      boolean leadersEvacuated,
       int replicaCount,
       int leaderCount,
       List<String> unreachableProviders,
-      List<Integer> lostShards,
-      List<Integer> unconfirmedShards,
-      Map<String, Long> certificateExpiryMillis,
       CallCounters callCounters) {}
 
   /** A shard. {@code leaderName} is null, and {@code term} 0, if no reachable server leads it. */
@@ -43,10 +35,5 @@ public record ClusterStatus(
 
   /** A worker process, with the reachable servers on which it has a session. */
   public record WorkerInfo(
-      String name,
-      String region,
-      List<TaskType> taskTypes,
-      List<String> nodeNames,
-      @Nullable String release,
-      int formatVersion) {}
+      String name, String region, List<TaskType> taskTypes, List<String> nodeNames) {}
 }

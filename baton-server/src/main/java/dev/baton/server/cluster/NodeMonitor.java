@@ -1,6 +1,5 @@
 package dev.baton.server.cluster;
 
-import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import dev.baton.protocol.Member;
 import dev.baton.protocol.NodeStatus;
@@ -15,28 +14,22 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Determines this server's own status, and publishes it. */
 public final class NodeMonitor implements ClusterMonitor {
   /** Bounds the time until servers without a replica of a shard learn of its new leader. */
   public static final Duration TICK_INTERVAL = Duration.ofMillis(100);
 
-  private static final Logger logger = LoggerFactory.getLogger(NodeMonitor.class);
-
   private final LocalShards localShards;
   private final ClusterDirectory directory;
   private final NodeStatusExchange exchange;
   private final Supplier<NodeStatus> baseStatus;
-  private final DelaySampler delays;
-  private final SlownessDetector detector = new SlownessDetector(System.nanoTime());
+  private final WarmUpDetector warmUp = new WarmUpDetector(System.nanoTime());
 
   /** A replica has caught up once it has applied a read index that it obtained after joining. */
   private final Map<Integer, CompletableFuture<Void>> catchUpReads = new HashMap<>();
 
   private volatile @Nullable String notReadyReason = "The server is starting.";
-  private volatile @Nullable String slowCause;
   private volatile boolean draining;
 
   /** {@code baseStatus} supplies the fields that describe the workers and the gateway. */
@@ -44,9 +37,7 @@ public final class NodeMonitor implements ClusterMonitor {
       LocalShards localShards,
       ClusterDirectory directory,
       NodeStatusExchange exchange,
-      DelaySampler delays,
       Supplier<NodeStatus> baseStatus) {
-    this.delays = delays;
     this.localShards = localShards;
     this.directory = directory;
     this.exchange = exchange;
@@ -56,11 +47,6 @@ public final class NodeMonitor implements ClusterMonitor {
   @Override
   public @Nullable String findNotReadyReason() {
     return draining ? "The server is draining." : notReadyReason;
-  }
-
-  @Override
-  public @Nullable String findSlowCause() {
-    return slowCause;
   }
 
   @Override
@@ -81,55 +67,21 @@ public final class NodeMonitor implements ClusterMonitor {
       if (term != 0) {
         status.putLeaderTerms(host.getIndex(), term);
       }
-      if (host.isDataLossSuspected()) {
-        status.addUnconfirmedShards(host.getIndex());
-      }
     }
-    String readinessProblem = updateReadiness(placement);
-    notReadyReason =
-        status.getLostShardsCount() == 0
-            ? readinessProblem
-            : "Two replicas of shards=%s have lost their logs, and an operator must accept the loss."
-                .formatted(status.getLostShardsList());
+    notReadyReason = updateReadiness(placement);
     List<Integer> caughtUpShards = listCaughtUpShards(placement);
-    delays.addMeasurements(status, caughtUpShards, System.nanoTime());
-    if (notReadyReason != null && !draining) {
+    warmUp.recordLag(localShards.getMaxThreadLag(), !caughtUpShards.isEmpty(), System.nanoTime());
+    if (notReadyReason != null && !draining && warmUp.isWarm()) {
       status.addAllCaughtUpShards(caughtUpShards);
     }
-    status
-        .setMembershipVersion(placement.membership().getVersion())
-        .setRunningReplicaCount(localShards.getHosts().size())
-        .setReady(findNotReadyReason() == null)
-        .setDraining(draining);
-    NodeStatus assessed =
-        detector.assessStatus(
-            status.build(), directory.listOtherRegionStatuses(), System.nanoTime());
-    reportSlowness(assessed);
-    exchange.publishStatus(Lists.transform(placement.listMembers(), Member::getName), assessed);
-  }
-
-  private void reportSlowness(NodeStatus status) {
-    String cause = Strings.emptyToNull(status.getSlowCause());
-    if (cause != null && slowCause == null) {
-      logger.warn("This server is slow. {}", cause);
-    } else if (cause == null && slowCause != null) {
-      logger.info("This server is no longer slow");
-    }
-    slowCause = cause;
-    if (logger.isTraceEnabled()) {
-      logger.trace(
-          "leader_count={} cpu_percent={} used_millicores={} idle_millicores={} delayed={} delay_sample_count={} delay_sum_us={} delays_ms={}",
-          status.getLeaderTermsCount(),
-          status.getCpuPercent(),
-          status.getUsedMillicores(),
-          status.getIdleMillicores(),
-          status.getDelayed(),
-          status.getCallCounters().getDelaySampleCount(),
-          status.getCallCounters().getDelaySumMicros(),
-          Lists.transform(
-              status.getDelaysList(),
-              delay -> delay.getStage() + ":" + delay.getProvider() + "=" + delay.getMillis()));
-    }
+    exchange.publishStatus(
+        Lists.transform(placement.listMembers(), Member::getName),
+        status
+            .setMembershipVersion(placement.membership().getVersion())
+            .setRunningReplicaCount(localShards.getHosts().size())
+            .setReady(findNotReadyReason() == null)
+            .setDraining(draining)
+            .build());
   }
 
   private List<Integer> listCaughtUpShards(Placement placement) {

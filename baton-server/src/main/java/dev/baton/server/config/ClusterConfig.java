@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Comparators;
 import dev.baton.gateway.config.ProviderConfig;
+import dev.baton.journal.JournalOptions;
 import dev.baton.protocol.Limits;
-import dev.baton.replica.ReplicaHostOptions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -35,8 +35,7 @@ public record ClusterConfig(
     retention = requireNonNullElse(retention, Duration.ofHours(24));
     idRetention = requireNonNullElse(idRetention, Comparators.max(retention, Duration.ofDays(7)));
     snapshotIntervalBytes =
-        requireNonNullElse(
-            snapshotIntervalBytes, ReplicaHostOptions.DEFAULT_SNAPSHOT_INTERVAL_BYTES);
+        requireNonNullElse(snapshotIntervalBytes, JournalOptions.DEFAULT_SNAPSHOT_INTERVAL_BYTES);
     providers = requireNonNullElse(providers, Map.of());
 
     NameChecks.checkName("cluster_name", clusterName);

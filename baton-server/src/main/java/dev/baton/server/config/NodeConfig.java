@@ -19,15 +19,10 @@ public record NodeConfig(String name, String region, HostAndPort address) {
     NameChecks.checkName("name", name);
     NameChecks.checkName("region", region);
     checkArgument(address != null, "address is required");
-    checkAddress("address", address);
-  }
-
-  public static void checkAddress(String key, HostAndPort address) {
     int port = address.getPortOrDefault(0);
     checkArgument(
         !address.getHost().isEmpty() && port >= 1 && port <= MAX_PORT,
-        "%s=%s must be HOST:PORT with a port from 1 to %s",
-        key,
+        "address=%s must be HOST:PORT with a port from 1 to %s",
         address,
         MAX_PORT);
   }

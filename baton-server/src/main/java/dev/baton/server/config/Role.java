@@ -8,10 +8,6 @@ public enum Role {
   WORKER,
   /** Reports the outcomes of one provider's effects. */
   WEBHOOK,
-  /** Reads {@code /metrics}, which holds no payload. */
-  METRICS,
-  /** Reads what a viewer does, except payloads and free text. */
-  OBSERVER,
   /** Reads everything and changes nothing. */
   VIEWER,
   /** Everything except worker sessions. */

@@ -25,7 +25,6 @@ final class StaticFiles {
           "action-dialog.js",
           "api.js",
           "chart.js",
-          "cluster-notices.js",
           "console.css",
           "dom.js",
           "effect-list.js",
@@ -36,8 +35,6 @@ final class StaticFiles {
           "page.js",
           "paged-table.js",
           "resolution.js",
-          "session.js",
-          "task-actions.js",
           "task-list.js",
           "task.js",
           "timeline.js");

@@ -1,14 +1,14 @@
 package dev.baton.server.membership;
 
-import static dev.baton.transport.PeerMessages.parseMessage;
+import static dev.baton.journal.transport.PeerMessages.parseMessage;
 
 import com.google.protobuf.ByteString;
+import dev.baton.journal.transport.Lane;
+import dev.baton.journal.transport.PeerTransport;
 import dev.baton.protocol.Member;
 import dev.baton.protocol.Membership;
 import dev.baton.protocol.NodeStatus;
 import dev.baton.server.routing.ServiceIds;
-import dev.baton.transport.PeerTransport;
-import dev.baton.transport.TrafficClass;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -81,10 +81,7 @@ public final class MembershipGossip {
         local.adoptIfNewer(answer);
       } else if (disagreeingNames.add(name)) {
         logger.warn(
-            "Cannot create the cluster: {} of node={}",
-            answer.getFormatVersion() == proposal.getFormatVersion()
-                ? "the key nodes differs in the configuration"
-                : "the newest format version differs in the release",
+            "Cannot create the cluster: the key nodes differs in the configuration of node={}",
             name);
       }
     }
@@ -95,8 +92,7 @@ public final class MembershipGossip {
 
   private Optional<Membership> fetchMembership(String nodeName) {
     return transport
-        .sendRequest(
-            nodeName, TrafficClass.CONTROL, 0, ServiceIds.MEMBERSHIP, ByteString.EMPTY, TIMEOUT)
+        .sendRequest(nodeName, Lane.CONTROL, 0, ServiceIds.MEMBERSHIP, ByteString.EMPTY, TIMEOUT)
         .thenApply(reply -> Optional.of(parseMessage(Membership.parser(), reply)))
         .exceptionally(_ -> Optional.empty())
         .join();

@@ -28,12 +28,6 @@ public final class MetricsEndpoint implements Handler<RoutingContext>, AutoClose
   private final JvmGcMetrics gcMetrics = new JvmGcMetrics();
 
   public MetricsEndpoint(Path dataDirectory) {
-    this();
-    new DiskSpaceMetrics(dataDirectory.toFile()).bindTo(registry);
-  }
-
-  /** For a process without a data directory. */
-  public MetricsEndpoint() {
     registry.config().meterFilter(MeterFilter.deny(id -> EXCLUDED_METERS.contains(id.getName())));
     Stream.of(
             gcMetrics,
@@ -41,7 +35,8 @@ public final class MetricsEndpoint implements Handler<RoutingContext>, AutoClose
             new JvmThreadMetrics(),
             new ProcessorMetrics(),
             new FileDescriptorMetrics(),
-            new UptimeMetrics())
+            new UptimeMetrics(),
+            new DiskSpaceMetrics(dataDirectory.toFile()))
         .forEach(binder -> binder.bindTo(registry));
   }
 

@@ -3,14 +3,12 @@ package dev.baton.server.metrics;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Ascii;
-import com.google.common.collect.Lists;
 import dev.baton.gateway.HttpEffectGateway;
 import dev.baton.gateway.ProviderStatus;
 import dev.baton.protocol.AttemptStatus;
 import dev.baton.protocol.ShardSummary;
 import dev.baton.server.cluster.ClusterMonitor;
 import dev.baton.server.cluster.ClusterStatus;
-import dev.baton.server.security.ServerSecurity;
 import dev.baton.server.shard.LocalShards;
 import dev.baton.server.shard.ShardHost;
 import io.prometheus.metrics.model.registry.MultiCollector;
@@ -28,17 +26,11 @@ public final class StateCollector implements MultiCollector {
   private final ClusterMonitor monitor;
   private final HttpEffectGateway gateway;
   private final LocalShards shards;
-  private final ServerSecurity security;
 
-  public StateCollector(
-      ClusterMonitor monitor,
-      HttpEffectGateway gateway,
-      LocalShards shards,
-      ServerSecurity security) {
+  public StateCollector(ClusterMonitor monitor, HttpEffectGateway gateway, LocalShards shards) {
     this.monitor = monitor;
     this.gateway = gateway;
     this.shards = shards;
-    this.security = security;
   }
 
   @Override
@@ -68,11 +60,6 @@ public final class StateCollector implements MultiCollector {
         Labels.EMPTY,
         monitor.findNotReadyReason() == null ? 1 : 0);
     samples.addGauge(
-        "baton_slow",
-        "1 while this server is slower than those of the other regions. /readyz has the cause.",
-        Labels.EMPTY,
-        monitor.findSlowCause() == null ? 0 : 1);
-    samples.addGauge(
         "baton_overloaded",
         "1 while a lagging thread, the heap or the disk makes this server refuse new tasks.",
         Labels.EMPTY,
@@ -87,15 +74,6 @@ public final class StateCollector implements MultiCollector {
         "Shards that this server leads.",
         Labels.EMPTY,
         shards.getHosts().stream().filter(ShardHost::isActiveLeader).count());
-    security
-        .getCertificateExpiries()
-        .forEach(
-            (name, expiryMillis) ->
-                samples.addGauge(
-                    "baton_certificate_expiry_timestamp_seconds",
-                    "When a certificate that this server uses expires.",
-                    Labels.of("certificate", name),
-                    expiryMillis / 1000));
   }
 
   private static void collectCluster(Samples samples, ClusterStatus status) {
@@ -109,13 +87,6 @@ public final class StateCollector implements MultiCollector {
         "Workers with a session on a reachable server.",
         Labels.EMPTY,
         status.workers().size());
-    samples.addGauge(
-        "baton_data_loss_decisions_pending",
-        "Replicas on reachable servers that wait for an operator's decision about lost writes.",
-        Labels.EMPTY,
-        status.nodes().stream()
-            .mapToLong(node -> node.lostShards().size() + (long) node.unconfirmedShards().size())
-            .sum());
     for (ClusterStatus.NodeInfo node : status.nodes()) {
       samples.addGauge(
           "baton_peer_reachable",
@@ -160,36 +131,19 @@ public final class StateCollector implements MultiCollector {
         "Unfinished tasks in the shards that this server leads.",
         Labels.EMPTY,
         summaries.stream().mapToLong(ShardSummary::getLiveTaskCount).sum());
-    samples.addGauge(
-        "baton_suspended_tasks",
-        "Suspended tasks in the shards that this server leads.",
-        Labels.EMPTY,
-        summaries.stream().mapToLong(ShardSummary::getSuspendedTaskCount).sum());
-    samples.addGauge(
-        "baton_compensation_failed_tasks",
-        "Tasks whose compensation has failed, in the shards that this server leads.",
-        Labels.EMPTY,
-        summaries.stream().mapToLong(ShardSummary::getCompensationFailedTaskCount).sum());
-    collectProviderCounts(
-        samples,
-        "baton_unresolved_effects",
-        "Unresolved effects in the shards that this server leads.",
-        Lists.transform(summaries, ShardSummary::getUnresolvedCountsByProviderMap));
-    collectProviderCounts(
-        samples,
-        "baton_conflicted_effects",
-        "Conflicted effects in the shards that this server leads.",
-        Lists.transform(summaries, ShardSummary::getConflictedCountsByProviderMap));
-  }
-
-  private void collectProviderCounts(
-      Samples samples, String name, String help, List<Map<String, Long>> shardCounts) {
-    Map<String, Long> totals = new HashMap<>();
-    gateway.getProviderStatuses().forEach(provider -> totals.put(provider.name(), 0L));
-    for (Map<String, Long> counts : shardCounts) {
-      counts.forEach((provider, count) -> totals.merge(provider, count, Long::sum));
+    Map<String, Long> unresolvedCounts = new HashMap<>();
+    gateway.getProviderStatuses().forEach(provider -> unresolvedCounts.put(provider.name(), 0L));
+    for (ShardSummary summary : summaries) {
+      summary
+          .getUnresolvedCountsByProviderMap()
+          .forEach((provider, count) -> unresolvedCounts.merge(provider, count, Long::sum));
     }
-    totals.forEach(
-        (provider, total) -> samples.addGauge(name, help, Labels.of("provider", provider), total));
+    unresolvedCounts.forEach(
+        (provider, count) ->
+            samples.addGauge(
+                "baton_unresolved_effects",
+                "Unresolved effects in the shards that this server leads.",
+                Labels.of("provider", provider),
+                count));
   }
 }

@@ -1,16 +1,16 @@
 package dev.baton.server.routing;
 
-import static dev.baton.transport.PeerMessages.parseMessage;
+import static dev.baton.journal.transport.PeerMessages.parseMessage;
 
 import com.google.protobuf.ByteString;
+import dev.baton.journal.transport.Lane;
+import dev.baton.journal.transport.PeerTransport;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.ForwardedCommand;
 import dev.baton.protocol.ForwardedQuery;
 import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
-import dev.baton.transport.PeerTransport;
-import dev.baton.transport.TrafficClass;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -36,7 +36,7 @@ final class ReplicaClient {
     ByteString request =
         ForwardedCommand.newBuilder().setShard(shard).setCommand(command).build().toByteString();
     return transport
-        .sendRequest(nodeName, TrafficClass.FORWARDING, shard, ServiceIds.COMMAND, request, timeout)
+        .sendRequest(nodeName, Lane.FORWARDING, shard, ServiceIds.COMMAND, request, timeout)
         .thenApply(reply -> parseMessage(CommandResult.parser(), reply));
   }
 
@@ -48,7 +48,7 @@ final class ReplicaClient {
     ByteString request =
         ForwardedQuery.newBuilder().setShard(shard).setQuery(query).build().toByteString();
     return transport
-        .sendRequest(nodeName, TrafficClass.FORWARDING, shard, ServiceIds.QUERY, request, timeout)
+        .sendRequest(nodeName, Lane.FORWARDING, shard, ServiceIds.QUERY, request, timeout)
         .thenApply(reply -> parseMessage(QueryResult.parser(), reply));
   }
 

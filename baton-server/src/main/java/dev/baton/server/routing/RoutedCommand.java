@@ -8,7 +8,6 @@ import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.ResultCode;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -25,9 +24,8 @@ final class RoutedCommand extends RoutedRequest<CommandResult> {
   }
 
   @Override
-  @Nullable String selectTarget(
-      @Nullable String leaderName, List<String> unansweredNodeNames, long nowNanos) {
-    return leaderName;
+  @Nullable String selectTarget(int failureCount, Duration elapsed) {
+    return locator.findLeader(shard);
   }
 
   @Override
@@ -35,14 +33,8 @@ final class RoutedCommand extends RoutedRequest<CommandResult> {
     return client.sendCommand(nodeName, shard, command, QUORUM_TIMEOUT);
   }
 
-  /** OVERLOADED tells the client that nothing was saved. */
   @Override
-  boolean acceptOverloadRefusal(String nodeName, boolean mayHaveApplied) {
-    return !mayHaveApplied;
-  }
-
-  @Override
-  Duration getTimeout(@Nullable String leaderName) {
+  Duration getTimeout() {
     return QUORUM_TIMEOUT;
   }
 

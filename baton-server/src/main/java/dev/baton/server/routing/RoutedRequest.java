@@ -6,8 +6,8 @@ import static dev.baton.protocol.ResultCode.RESULT_CODE_NO_QUORUM;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_OVERLOADED;
 
 import com.google.common.base.Throwables;
+import dev.baton.journal.transport.PeerUnreachableException;
 import dev.baton.protocol.ResultCode;
-import dev.baton.transport.PeerUnreachableException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +32,7 @@ abstract class RoutedRequest<R> {
   private final long submittedAtNanos;
   private final CompletableFuture<R> result = new CompletableFuture<>();
   private final List<String> unansweredNodeNames = new ArrayList<>(1);
+  private int failureCount;
   private boolean hasUnknownAttempt;
 
   RoutedRequest(int shard, ShardLocator locator, long submittedAtNanos) {
@@ -40,19 +41,11 @@ abstract class RoutedRequest<R> {
     this.submittedAtNanos = submittedAtNanos;
   }
 
-  /** Returns the server for the next attempt, which is sent unless one is unanswered there. */
-  abstract @Nullable String selectTarget(
-      @Nullable String leaderName, List<String> unansweredNodeNames, long nowNanos);
-
-  /** Reports that {@code nodeName} has answered before the servers of these earlier attempts. */
-  void recordAnswer(String nodeName, List<String> slowerNodeNames) {}
+  abstract @Nullable String selectTarget(int failureCount, Duration elapsed);
 
   abstract CompletableFuture<R> sendAttempt(String nodeName);
 
-  /** Returns whether an OVERLOADED reply of {@code nodeName} is the result. */
-  abstract boolean acceptOverloadRefusal(String nodeName, boolean mayHaveApplied);
-
-  abstract Duration getTimeout(@Nullable String leaderName);
+  abstract Duration getTimeout();
 
   abstract ResultCode getCode(R attemptResult);
 
@@ -63,16 +56,16 @@ abstract class RoutedRequest<R> {
   }
 
   /** Ends the request if it has timed out, and otherwise sends an attempt if one is due. */
-  final synchronized void advance(@Nullable String leaderName, long nowNanos) {
+  final synchronized void advance(long nowNanos) {
     if (result.isDone()) {
       return;
     }
     Duration elapsed = Duration.ofNanos(nowNanos - submittedAtNanos);
-    if (hasTimedOut(leaderName, elapsed)) {
+    if (hasTimedOut(elapsed)) {
       result.complete(buildTimeoutResult(mayHaveApplied()));
       return;
     }
-    String nodeName = selectTarget(leaderName, unansweredNodeNames, nowNanos);
+    String nodeName = selectTarget(failureCount, elapsed);
     if (nodeName != null && !unansweredNodeNames.contains(nodeName)) {
       unansweredNodeNames.add(nodeName);
       var _ =
@@ -81,28 +74,27 @@ abstract class RoutedRequest<R> {
     }
   }
 
-  private boolean hasTimedOut(@Nullable String leaderName, Duration elapsed) {
+  private boolean hasTimedOut(Duration elapsed) {
     return elapsed.compareTo(MINORITY_TIMEOUT) >= 0
-        && (elapsed.compareTo(getTimeout(leaderName)) >= 0
+        && (elapsed.compareTo(getTimeout()) >= 0
             || (unansweredNodeNames.isEmpty() && !locator.isMajorityReachable(shard)));
   }
 
   private synchronized void completeAttempt(String nodeName, R reply, @Nullable Throwable error) {
-    int attemptIndex = unansweredNodeNames.indexOf(nodeName);
-    unansweredNodeNames.remove(attemptIndex);
+    unansweredNodeNames.remove(nodeName);
     ResultCode code = error == null ? getCode(reply) : classifyError(error);
     hasUnknownAttempt |= code == RESULT_CODE_COMMIT_UNKNOWN;
     boolean isFinal =
         switch (code) {
           case RESULT_CODE_NOT_LEADER, RESULT_CODE_NO_QUORUM, RESULT_CODE_COMMIT_UNKNOWN -> false;
-          case RESULT_CODE_OVERLOADED -> acceptOverloadRefusal(nodeName, mayHaveApplied());
+          // OVERLOADED tells the client that nothing was saved.
+          case RESULT_CODE_OVERLOADED -> !mayHaveApplied();
           default -> true;
         };
-    if (isFinal && !result.isDone()) {
-      if (code != RESULT_CODE_OVERLOADED) {
-        recordAnswer(nodeName, unansweredNodeNames.subList(0, attemptIndex));
-      }
+    if (isFinal) {
       result.complete(reply);
+    } else {
+      failureCount++;
     }
   }
 

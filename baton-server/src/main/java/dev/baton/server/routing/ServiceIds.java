@@ -7,8 +7,6 @@ public final class ServiceIds {
   public static final int NODE_STATUS = 66;
   public static final int RATE_BUDGET = 67;
   public static final int MEMBERSHIP = 68;
-  public static final int SAMPLE = 69;
-  public static final int ACCEPT_LOSS = 70;
 
   private ServiceIds() {}
 }

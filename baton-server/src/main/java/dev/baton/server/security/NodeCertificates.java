@@ -12,25 +12,16 @@ import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.cert.CertPathValidator;
 import java.security.cert.CertificateFactory;
-import java.security.cert.PKIXCertPathValidatorResult;
 import java.security.cert.PKIXParameters;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Collectors;
 import javax.net.ssl.KeyManagerFactory;
 
-/**
- * The TLS contexts of one server, from files that were checked to work together.
- *
- * @param expiryMillisByName for the server's own chain, "node", and its issuer, "authority"
- */
+/** The TLS contexts of one server, from files that were checked to work together. */
 record NodeCertificates(
-    KeyCertOptions httpKeyCertificate,
-    SslContext peerServerContext,
-    SslContext peerClientContext,
-    Map<String, Long> expiryMillisByName) {
+    KeyCertOptions httpKeyCertificate, SslContext peerServerContext, SslContext peerClientContext) {
   private static final String PEER_PROTOCOL = "TLSv1.3";
   private static final char[] IN_MEMORY_PASSWORD = {};
 
@@ -44,7 +35,7 @@ record NodeCertificates(
         throw new ConfigException(
             files.privateKeyFile(), "the key does not match " + files.certificateFile());
       }
-      X509Certificate authority = validateChain(chain, authorities);
+      validateChain(chain, authorities);
       KeyManagerFactory keyManagers = createKeyManagers(key, chain);
       return new NodeCertificates(
           KeyCertOptions.wrap(keyManagers),
@@ -58,10 +49,7 @@ record NodeCertificates(
               .trustManager(authorities)
               .endpointIdentificationAlgorithm("HTTPS")
               .protocols(PEER_PROTOCOL)
-              .build(),
-          Map.of(
-              "node", CertificateExpiries.getExpiryMillis(chain),
-              "authority", CertificateExpiries.getExpiryMillis(List.of(authority))));
+              .build());
     } catch (GeneralSecurityException | IOException e) {
       throw new ConfigException(
           files.certificateFile(),
@@ -70,9 +58,7 @@ record NodeCertificates(
     }
   }
 
-  /** Returns the authority that has issued {@code chain}. */
-  private static X509Certificate validateChain(
-      List<X509Certificate> chain, List<X509Certificate> authorities)
+  private static void validateChain(List<X509Certificate> chain, List<X509Certificate> authorities)
       throws GeneralSecurityException {
     var parameters =
         new PKIXParameters(
@@ -80,12 +66,8 @@ record NodeCertificates(
                 .map(authority -> new TrustAnchor(authority, null))
                 .collect(Collectors.toSet()));
     parameters.setRevocationEnabled(false);
-    var result =
-        (PKIXCertPathValidatorResult)
-            CertPathValidator.getInstance("PKIX")
-                .validate(
-                    CertificateFactory.getInstance("X.509").generateCertPath(chain), parameters);
-    return result.getTrustAnchor().getTrustedCert();
+    CertPathValidator.getInstance("PKIX")
+        .validate(CertificateFactory.getInstance("X.509").generateCertPath(chain), parameters);
   }
 
   private static KeyManagerFactory createKeyManagers(PrivateKey key, List<X509Certificate> chain)

@@ -3,16 +3,14 @@ package dev.baton.server.security;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toUnmodifiableMap;
 
-import dev.baton.gateway.config.ProviderConfig;
+import dev.baton.journal.transport.TransportConfig;
 import dev.baton.server.config.ClusterConfig;
 import dev.baton.server.config.SecurityConfig;
 import dev.baton.server.config.TlsConfig;
 import dev.baton.server.config.TokenConfig;
-import dev.baton.transport.TransportConfig;
 import io.vertx.core.net.KeyCertOptions;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The current certificates and tokens of one server. Methods are thread-safe. */
@@ -21,7 +19,6 @@ public final class ServerSecurity {
   private final boolean isSecure;
   private volatile Map<String, Principal> principalsByDigest = Map.of();
   private volatile @Nullable NodeCertificates certificates;
-  private volatile Map<String, Long> providerExpiries = Map.of();
 
   public ServerSecurity(ClusterConfig config, String nodeName) {
     this.nodeName = nodeName;
@@ -41,20 +38,6 @@ public final class ServerSecurity {
                 toUnmodifiableMap(
                     TokenConfig::sha256,
                     token -> new Principal(token.name(), Set.of(token.role()), token.provider())));
-  }
-
-  /** Reads the expiry of the client certificates that the gateway has just loaded. */
-  public void recordProviderCertificates(Map<String, ProviderConfig> providers) {
-    providerExpiries = CertificateExpiries.readProviderExpiries(providers);
-  }
-
-  /** Returns Unix milliseconds for "node", "authority" and each "provider:NAME" that is in use. */
-  public Map<String, Long> getCertificateExpiries() {
-    Map<String, Long> expiries = new TreeMap<>(providerExpiries);
-    if (isSecure) {
-      expiries.putAll(getCertificates().expiryMillisByName());
-    }
-    return expiries;
   }
 
   public boolean isSecure() {

@@ -2,29 +2,36 @@ package dev.baton.server.shard;
 
 import static dev.baton.protocol.ResultCode.RESULT_CODE_NO_QUORUM;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_OVERLOADED;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import dev.baton.core.Shard;
 import dev.baton.core.apply.CommandResults;
 import dev.baton.core.leader.ShardLeader;
 import dev.baton.core.port.WorkerSession;
 import dev.baton.core.query.QueryPlanner;
+import dev.baton.core.rejoin.VoterAssignment;
+import dev.baton.journal.Journal;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
-import dev.baton.replica.ReplicaHost;
-import dev.baton.replica.VoterAssignment;
 import dev.baton.server.routing.ShardRouter;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -41,7 +48,7 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
   /** What all replicas of the server {@code nodeName} share. */
   public record ReplicaDependencies(
       String nodeName,
-      ReplicaHost replicaHost,
+      Journal journal,
       ShardFactory factory,
       ShardHost.LeadershipListener leadershipListener) {}
 
@@ -51,10 +58,8 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
   private final Map<Integer, ShardHost> hosts = new ConcurrentHashMap<>();
   private final OverloadDetector overloadDetector;
   private final List<ShardThread> threads;
-  private final ThreadAssigner threadAssigner;
-  private final ReadExecutor readExecutor;
-  private volatile List<WorkerSession> workerSessions = List.of();
-  private volatile Set<WorkerSession> slowWorkerSessions = Set.of();
+  private final ExecutorService readExecutor;
+  private List<? extends WorkerSession> workerSessions = List.of();
 
   public LocalShards(OverloadDetector overloadDetector) {
     this.overloadDetector = overloadDetector;
@@ -62,25 +67,31 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
         Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREAD_COUNT);
     var threadFactory = new DefaultThreadFactory("shard", true);
     threads = Stream.generate(() -> new ShardThread(threadFactory)).limit(threadCount).toList();
-    threadAssigner = new ThreadAssigner(threadCount);
-    readExecutor = new ReadExecutor(threadCount + 1, MAX_QUEUED_READ_COUNT);
-    threads.forEach(thread -> thread.addTickListener(readExecutor::startReaderIfNeeded));
+    readExecutor =
+        new ThreadPoolExecutor(
+            threadCount + 1,
+            threadCount + 1,
+            0,
+            SECONDS,
+            new LinkedBlockingQueue<>(MAX_QUEUED_READ_COUNT),
+            new DefaultThreadFactory("shard-read", true));
   }
 
-  /** See {@link ReplicaHost#startReplica}. */
+  /** Starts a replica on the thread that has the fewest. See {@link Journal#startReplica}. */
   public synchronized void startReplica(
       int index, VoterAssignment assignment, ReplicaDependencies dependencies) {
-    ShardThread thread = threads.get(threadAssigner.assignShard(index, assignment.voterNames()));
+    Multiset<ShardThread> shardCounts =
+        HashMultiset.create(hosts.values().stream().map(ShardHost::getThread).toList());
+    ShardThread thread = Collections.min(threads, Comparator.comparingInt(shardCounts::count));
     var host =
         new ShardHost(
             index,
-            shardExecutor -> dependencies.factory().createShard(index, shardExecutor, readExecutor),
+            dependencies.factory().createShard(index, thread, readExecutor),
             thread,
             dependencies.nodeName(),
             dependencies.leadershipListener(),
-            listener ->
-                dependencies.replicaHost().startReplica(index, assignment, thread, listener));
-    host.setWorkers(workerSessions, slowWorkerSessions);
+            listener -> dependencies.journal().startReplica(index, assignment, thread, listener));
+    host.setWorkers(workerSessions);
     hosts.put(index, host);
   }
 
@@ -89,7 +100,6 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
     ShardHost host = hosts.remove(index);
     if (host != null) {
       host.stopTicks();
-      threadAssigner.removeShard(index);
     }
   }
 
@@ -101,12 +111,8 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
     return hosts.get(shard);
   }
 
-  public List<Duration> listThreadLags() {
-    return threads.stream().map(ShardThread::getLag).toList();
-  }
-
   public Duration getMaxThreadLag() {
-    return Collections.max(listThreadLags());
+    return Collections.max(Lists.transform(threads, ShardThread::getLag));
   }
 
   public boolean isOverloaded() {
@@ -114,28 +120,8 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
   }
 
   public synchronized void setWorkers(List<? extends WorkerSession> sessions) {
-    workerSessions = List.copyOf(sessions);
-    publishWorkers();
-  }
-
-  public boolean isWarmingUpWorkers() {
-    return hosts.values().stream().anyMatch(ShardHost::isWarmingUpWorkers);
-  }
-
-  public List<WorkerSession> listWorkers() {
-    return workerSessions;
-  }
-
-  /** See {@link Shard#setWorkers(List, Set)}. Must always be called by the same thread. */
-  public void setSlowWorkers(Set<WorkerSession> sessions) {
-    if (!sessions.equals(slowWorkerSessions)) {
-      slowWorkerSessions = sessions;
-      publishWorkers();
-    }
-  }
-
-  private synchronized void publishWorkers() {
-    hosts.values().forEach(host -> host.setWorkers(workerSessions, slowWorkerSessions));
+    workerSessions = sessions;
+    hosts.values().forEach(host -> host.setWorkers(sessions));
   }
 
   /** Applies {@code reader} to each shard on its thread, after the work that is already queued. */
@@ -154,16 +140,14 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
       return;
     }
     String overloadCause =
-        command.hasStartTask()
-            ? overloadDetector.findOverloadCause(host.getThreadLag())
-            : overloadDetector.findFullQueueCause(host.getThreadLag());
+        command.hasStartTask() ? overloadDetector.findOverloadCause(host.getThreadLag()) : null;
     if (overloadCause == null) {
       host.submitCommand(command, callback);
     } else {
       callback.accept(
           CommandResults.buildRejection(
               RESULT_CODE_OVERLOADED,
-              "The leader of shard=%d is overloaded: %s.",
+              "The leader of shard=%d accepts no new task: %s.",
               shard,
               overloadCause));
     }
@@ -176,16 +160,8 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
       callback.accept(
           QueryPlanner.buildFailure(
               RESULT_CODE_NO_QUORUM, "This server has no replica of shard=" + shard + "."));
-      return;
-    }
-    String overloadCause = overloadDetector.findFullQueueCause(host.getThreadLag());
-    if (overloadCause == null) {
-      host.submitQuery(query, callback);
     } else {
-      callback.accept(
-          QueryPlanner.buildFailure(
-              RESULT_CODE_OVERLOADED,
-              "The replica of shard=%d is overloaded: %s.".formatted(shard, overloadCause)));
+      host.submitQuery(query, callback);
     }
   }
 
@@ -193,9 +169,5 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
   public void close() {
     threads.forEach(ShardThread::close);
     readExecutor.close();
-  }
-
-  public long sumLiveHistoryBytes() {
-    return hosts.values().stream().mapToLong(ShardHost::getLiveHistoryBytes).sum();
   }
 }

@@ -4,12 +4,14 @@ import static com.google.common.base.Preconditions.checkState;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_NO_QUORUM;
 
 import dev.baton.core.Shard;
-import dev.baton.core.port.DelayMeter;
 import dev.baton.core.port.Election;
 import dev.baton.core.port.ReplicatedLog;
 import dev.baton.core.port.StateStore;
 import dev.baton.core.port.WorkerSession;
 import dev.baton.core.query.QueryPlanner;
+import dev.baton.core.rejoin.LogPosition;
+import dev.baton.journal.Replica;
+import dev.baton.journal.ReplicaListener;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.LogEntry;
@@ -17,14 +19,9 @@ import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.ReplicaMove;
 import dev.baton.protocol.WorkerMessage;
-import dev.baton.raft.LogPosition;
-import dev.baton.replica.Replica;
-import dev.baton.replica.ReplicaListener;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -50,12 +47,8 @@ public final class ShardHost {
   private final Runnable tickListener;
   private final LeadershipListener leadershipListener;
   private final Replica replica;
-  private volatile DelayMeter commits = new DelayMeter();
   private volatile long leaderTerm;
   private volatile boolean handingOver;
-  private volatile boolean dataLossSuspected;
-  private volatile long liveHistoryBytes;
-  private volatile boolean warmingUpWorkers;
 
   /** Confined to the shard's thread. It must not overlap a handover. */
   private CompletableFuture<LogPosition> voterChange =
@@ -63,19 +56,18 @@ public final class ShardHost {
 
   ShardHost(
       int index,
-      Function<Executor, Shard> createShard,
+      Shard shard,
       ShardThread thread,
       String nodeName,
       LeadershipListener leadershipListener,
       Function<ReplicaListener, Replica> startReplica) {
     this.index = index;
+    this.shard = shard;
     this.thread = thread;
     this.nodeName = nodeName;
     this.leadershipListener = leadershipListener;
-    // The shard's own tasks are the results of its calls, which must not wait behind a backlog.
-    shard = createShard.apply(this::executeUrgently);
     replica = startReplica.apply(new Listener());
-    tickListener = () -> runGuarded(this::tickShard);
+    tickListener = () -> runGuarded(shard::tick);
     thread.addTickListener(tickListener);
   }
 
@@ -97,42 +89,9 @@ public final class ShardHost {
     return leaderTerm != 0 && !handingOver;
   }
 
-  /** Returns how long this replica's entries take from their proposal to their apply at present. */
-  public long getCommitDelayMillis(long nowNanos) {
-    return commits.getDelayMillis(nowNanos);
-  }
-
-  /** See {@link Shard#isDataLossSuspected}. */
-  public boolean isDataLossSuspected() {
-    return dataLossSuspected;
-  }
-
-  long getLiveHistoryBytes() {
-    return liveHistoryBytes;
-  }
-
-  /** See {@link Shard#isWarmingUpWorkers}. */
-  boolean isWarmingUpWorkers() {
-    return warmingUpWorkers;
-  }
-
-  private void tickShard() {
-    shard.tick();
-    warmingUpWorkers = shard.isWarmingUpWorkers();
-    liveHistoryBytes = shard.getLiveHistoryBytes();
-    if (dataLossSuspected != shard.isDataLossSuspected()) {
-      dataLossSuspected = shard.isDataLossSuspected();
-      if (dataLossSuspected) {
-        logger.error(
-            "shard={} holds the calls that are unsafe to repeat, because its disks may be restored copies. Run `baton cluster confirm-disks` or `baton cluster accept-data-loss`.",
-            index);
-      }
-    }
-  }
-
   /** Does nothing if the shard cannot be handed over yet. */
   public void startHandover(String successorName) {
-    executeUrgently(
+    execute(
         () -> {
           if (voterChange.isDone()
               && shard.prepareHandover(() -> replica.transferLeadership(successorName))) {
@@ -163,6 +122,10 @@ public final class ShardHost {
     return inspectShard(Shard::isDrained);
   }
 
+  ShardThread getThread() {
+    return thread;
+  }
+
   void stopTicks() {
     thread.removeTickListener(tickListener);
   }
@@ -172,8 +135,8 @@ public final class ShardHost {
     execute(() -> shard.handleWorkerMessage(session, message));
   }
 
-  void setWorkers(List<? extends WorkerSession> sessions, Set<WorkerSession> slowSessions) {
-    execute(() -> shard.setWorkers(sessions, slowSessions));
+  void setWorkers(List<? extends WorkerSession> sessions) {
+    execute(() -> shard.setWorkers(sessions));
   }
 
   void submitCommand(Command command, Consumer<CommandResult> callback) {
@@ -184,7 +147,7 @@ public final class ShardHost {
     if (!replica.hasState()) {
       callback.accept(buildUnavailableResult("has not caught up"));
     } else if (query.getAllowStale()) {
-      execute(() -> shard.submitQuery(query, callback));
+      thread.execute(() -> shard.submitQuery(query, callback));
     } else if (replica.hasBacklog()) {
       callback.accept(buildUnavailableResult("is far behind its leader"));
     } else {
@@ -192,7 +155,7 @@ public final class ShardHost {
       var _ =
           replica
               .awaitReadIndex()
-              .thenRunAsync(() -> runGuarded(() -> shard.submitQuery(query, callback)), thread)
+              .thenRunAsync(() -> shard.submitQuery(query, callback), thread)
               .exceptionally(
                   _ -> {
                     callback.accept(buildUnavailableResult("cannot confirm that it is current"));
@@ -216,10 +179,6 @@ public final class ShardHost {
 
   private void execute(Runnable action) {
     thread.execute(() -> runGuarded(action));
-  }
-
-  private void executeUrgently(Runnable action) {
-    thread.executeUrgently(() -> runGuarded(action));
   }
 
   // Only apply changes replicated state, so a failure elsewhere can have damaged only the leader's
@@ -250,9 +209,6 @@ public final class ShardHost {
 
     @Override
     public void onEntryCommitted(long entryIndex, long term, LogEntry entry) {
-      if (term == leaderTerm) {
-        commits.recordReply(entry.getSequence(), System.nanoTime());
-      }
       shard.applyEntry(entryIndex, term, entry);
     }
 
@@ -264,12 +220,7 @@ public final class ShardHost {
     @Override
     public void onLeadershipStarted(Election election) {
       // The constructor may not have assigned `replica` yet, but it has before the first tick.
-      ReplicatedLog log =
-          (entryTerm, entry) -> {
-            commits.recordRequest(entry.getSequence(), System.nanoTime());
-            replica.propose(entryTerm, entry);
-          };
-      commits = new DelayMeter();
+      ReplicatedLog log = (entryTerm, entry) -> replica.propose(entryTerm, entry);
       shard.startLeading(log, election);
       handingOver = false;
       leaderTerm = election.term();

@@ -14,14 +14,11 @@ paths:
       operationId: listTasks
       tags: [tasks]
       summary: Lists the tasks that match every filter.
-      x-roles: [client, observer, viewer, operator]
+      x-roles: [client, viewer, operator]
       parameters:
         - {name: state, in: query, schema: {$ref: "#/components/schemas/TaskState"}}
         - {name: type, in: query, schema: {type: string}}
-        - {name: type_version, in: query, description: Requires type., schema: {type: integer}}
         - $ref: "#/components/parameters/Label"
-        - {name: started_from, in: query, schema: {type: string, format: date-time}}
-        - {name: started_before, in: query, schema: {type: string, format: date-time}}
         - $ref: "#/components/parameters/PageSize"
         - $ref: "#/components/parameters/PageToken"
       responses:
@@ -53,7 +50,7 @@ paths:
       operationId: getTask
       tags: [tasks]
       summary: Returns the status of a task.
-      x-roles: [client, observer, viewer, operator]
+      x-roles: [client, viewer, operator]
       parameters:
         - $ref: "#/components/parameters/TaskId"
         - $ref: "#/components/parameters/IncludePayloads"
@@ -67,7 +64,7 @@ paths:
       operationId: streamEvents
       tags: [tasks]
       summary: Streams a task's history as server-sent events whose data is an Event.
-      x-roles: [client, observer, viewer, operator]
+      x-roles: [client, viewer, operator]
       parameters:
         - $ref: "#/components/parameters/TaskId"
         - $ref: "#/components/parameters/IncludePayloads"
@@ -183,86 +180,12 @@ paths:
           description: The request is saved.
           content: {application/json: {schema: {$ref: "#/components/schemas/TaskReference"}}}
         default: {$ref: "#/components/responses/Problem"}
-  /v1/tasks/{id}/reset:
-    post:
-      operationId: resetTask
-      tags: [tasks]
-      summary: Resumes a suspended task at an earlier step, unless that would repeat an effect.
-      x-roles: [operator]
-      parameters:
-        - $ref: "#/components/parameters/TaskId"
-      requestBody:
-        required: true
-        content: {application/json: {schema: {$ref: "#/components/schemas/ResetRequest"}}}
-      responses:
-        "202":
-          description: The request is saved.
-          content: {application/json: {schema: {$ref: "#/components/schemas/TaskReference"}}}
-        default: {$ref: "#/components/responses/Problem"}
-  /v1/tasks/{id}/delete-payloads:
-    post:
-      operationId: deletePayloads
-      tags: [tasks]
-      summary: Deletes a finished task's history. Its ID stays remembered.
-      x-roles: [operator]
-      parameters:
-        - $ref: "#/components/parameters/TaskId"
-      requestBody:
-        required: true
-        content: {application/json: {schema: {$ref: "#/components/schemas/OperatorRequest"}}}
-      responses:
-        "200":
-          description: The task has no history.
-          content: {application/json: {schema: {$ref: "#/components/schemas/TaskReference"}}}
-        default: {$ref: "#/components/responses/Problem"}
-  /v1/bulk/retry:
-    post:
-      operationId: retryTasks
-      tags: [tasks]
-      summary: Retries one page of the tasks that match a filter.
-      x-roles: [operator]
-      requestBody:
-        required: true
-        content: {application/json: {schema: {$ref: "#/components/schemas/BulkTaskRequest"}}}
-      responses:
-        "200":
-          description: tasks for a dry run, and otherwise results.
-          content: {application/json: {schema: {$ref: "#/components/schemas/BulkTaskPage"}}}
-        default: {$ref: "#/components/responses/Problem"}
-  /v1/bulk/cancel:
-    post:
-      operationId: cancelTasks
-      tags: [tasks]
-      summary: Cancels one page of the tasks that match a filter.
-      x-roles: [operator]
-      requestBody:
-        required: true
-        content: {application/json: {schema: {$ref: "#/components/schemas/BulkTaskRequest"}}}
-      responses:
-        "200":
-          description: tasks for a dry run, and otherwise results.
-          content: {application/json: {schema: {$ref: "#/components/schemas/BulkTaskPage"}}}
-        default: {$ref: "#/components/responses/Problem"}
-  /v1/bulk/terminate:
-    post:
-      operationId: terminateTasks
-      tags: [tasks]
-      summary: Terminates one page of the tasks that match a filter.
-      x-roles: [operator]
-      requestBody:
-        required: true
-        content: {application/json: {schema: {$ref: "#/components/schemas/BulkTaskRequest"}}}
-      responses:
-        "200":
-          description: tasks for a dry run, and otherwise results.
-          content: {application/json: {schema: {$ref: "#/components/schemas/BulkTaskPage"}}}
-        default: {$ref: "#/components/responses/Problem"}
   /v1/effects:
     get:
       operationId: listEffects
       tags: [effects]
       summary: Lists unresolved or conflicted effects.
-      x-roles: [observer, viewer, operator]
+      x-roles: [viewer, operator]
       parameters:
         - {name: state, in: query, schema: {type: string, enum: [unresolved, conflicted]}}
         - {name: provider, in: query, schema: {type: string}}
@@ -292,7 +215,7 @@ paths:
       operationId: getEffect
       tags: [effects]
       summary: Returns an effect's state, request and attempts.
-      x-roles: [observer, viewer, operator]
+      x-roles: [viewer, operator]
       parameters:
         - $ref: "#/components/parameters/EffectKey"
       responses:
@@ -313,9 +236,7 @@ paths:
         content: {application/json: {schema: {$ref: "#/components/schemas/OutcomeRequest"}}}
       responses:
         "200":
-          description: >-
-            The effect has this outcome. saved is false if the provider's own reply had completed
-            it, and differs from the supplied one.
+          description: The effect has this outcome.
           content: {application/json: {schema: {$ref: "#/components/schemas/OutcomeResult"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/effects/{effect_key}/acknowledge:
@@ -338,8 +259,8 @@ paths:
     get:
       operationId: listProviders
       tags: [providers]
-      summary: Lists the providers with their backlog, and counts the live tasks.
-      x-roles: [observer, viewer, operator]
+      summary: Lists the providers with their backlog.
+      x-roles: [viewer, operator]
       responses:
         "200":
           description: The providers.
@@ -377,23 +298,12 @@ paths:
           description: Every shard has saved the change.
           content: {application/json: {schema: {$ref: "#/components/schemas/PauseResult"}}}
         default: {$ref: "#/components/responses/Problem"}
-  /v1/token:
-    get:
-      operationId: getToken
-      tags: [cluster]
-      summary: Describes the request's own token. It needs no quorum.
-      x-roles: [client, worker, webhook, metrics, observer, viewer, operator]
-      responses:
-        "200":
-          description: In an insecure cluster, every request has every role.
-          content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
-        default: {$ref: "#/components/responses/Problem"}
   /v1/cluster:
     get:
       operationId: getCluster
       tags: [cluster]
       summary: Returns this server's view of the cluster. It needs no quorum.
-      x-roles: [observer, viewer, operator]
+      x-roles: [viewer, operator]
       responses:
         "200":
           description: Nodes, shards and workers.
@@ -448,66 +358,6 @@ paths:
           description: The change is saved. Replicas move in the background.
           content: {application/json: {schema: {$ref: "#/components/schemas/MembershipChange"}}}
         default: {$ref: "#/components/responses/Problem"}
-  /v1/cluster/regions/{name}/evacuate:
-    post:
-      operationId: evacuateLeaders
-      tags: [cluster]
-      summary: Moves all leaders out of a region, which keeps its replicas.
-      x-roles: [operator]
-      parameters:
-        - $ref: "#/components/parameters/Name"
-      requestBody:
-        required: true
-        content: {application/json: {schema: {$ref: "#/components/schemas/OperatorRequest"}}}
-      responses:
-        "202":
-          description: The change is saved. Leaders move in the background.
-          content: {application/json: {schema: {$ref: "#/components/schemas/MembershipChange"}}}
-        default: {$ref: "#/components/responses/Problem"}
-  /v1/cluster/regions/{name}/restore:
-    post:
-      operationId: restoreLeaders
-      tags: [cluster]
-      summary: Lets an evacuated region lead again.
-      x-roles: [operator]
-      parameters:
-        - $ref: "#/components/parameters/Name"
-      requestBody:
-        required: true
-        content: {application/json: {schema: {$ref: "#/components/schemas/OperatorRequest"}}}
-      responses:
-        "202":
-          description: The change is saved. Leaders move in the background.
-          content: {application/json: {schema: {$ref: "#/components/schemas/MembershipChange"}}}
-        default: {$ref: "#/components/responses/Problem"}
-  /v1/cluster/accept-data-loss:
-    post:
-      operationId: acceptDataLoss
-      tags: [cluster]
-      summary: Continues without the writes that lost or restored disks lack.
-      x-roles: [operator]
-      requestBody:
-        required: true
-        content: {application/json: {schema: {$ref: "#/components/schemas/OperatorRequest"}}}
-      responses:
-        "200":
-          description: The shards that waited for a decision.
-          content: {application/json: {schema: {$ref: "#/components/schemas/DecidedShards"}}}
-        default: {$ref: "#/components/responses/Problem"}
-  /v1/cluster/confirm-disks:
-    post:
-      operationId: confirmDisks
-      tags: [cluster]
-      summary: States that no disk was restored, which sends the held calls.
-      x-roles: [operator]
-      requestBody:
-        required: true
-        content: {application/json: {schema: {$ref: "#/components/schemas/OperatorRequest"}}}
-      responses:
-        "200":
-          description: The shards that waited for a decision.
-          content: {application/json: {schema: {$ref: "#/components/schemas/DecidedShards"}}}
-        default: {$ref: "#/components/responses/Problem"}
   /healthz:
     get:
       operationId: getHealth
@@ -535,7 +385,7 @@ paths:
       operationId: getMetrics
       tags: [cluster]
       summary: Returns this server's metrics.
-      x-roles: [metrics, observer, viewer, operator]
+      x-roles: [viewer, operator]
       responses:
         "200":
           description: The Prometheus text format.
@@ -607,61 +457,13 @@ components:
       properties:
         reason: {type: string}
         type_version: {type: integer}
-    ResetRequest:
-      type: object
-      required: [step, reason]
-      properties:
-        step: {type: string, description: The name of the first step to discard.}
-        reason: {type: string}
-        discard_signals: {type: boolean, default: false}
-        type_version: {type: integer}
-    TaskFilter:
-      type: object
-      description: Needs at least one of state, type and labels. No value may be null or empty.
-      properties:
-        state: {$ref: "#/components/schemas/TaskState"}
-        type: {type: string}
-        type_version: {type: integer, description: Requires type.}
-        labels: {type: object, additionalProperties: {type: string}}
-        started_from: {type: string, format: date-time}
-        started_before: {type: string, format: date-time}
-    BulkTaskRequest:
-      type: object
-      required: [filter, dry_run]
-      properties:
-        filter: {$ref: "#/components/schemas/TaskFilter"}
-        dry_run: {type: boolean}
-        reason: {type: string, description: Required unless dry_run is true.}
-        to_type_version: {type: integer, description: Only for a retry.}
-        task_ids: {type: array, items: {type: string}, minItems: 1, maxItems: 500}
-        page_size: {type: integer, minimum: 1, description: "At most 500, or 5000 in a dry run."}
-        page_token: {type: string, nullable: true}
-    BulkTaskResult:
-      type: object
-      required: [id, result]
-      properties:
-        id: {type: string}
-        result: {type: string, enum: [changed, skipped, unconfirmed]}
-        code: {type: string}
-        detail: {type: string}
-    BulkTaskPage:
-      type: object
-      required: [incomplete, unreachable_shards]
-      properties:
-        tasks: {type: array, items: {$ref: "#/components/schemas/TaskSummary"}}
-        results: {type: array, items: {$ref: "#/components/schemas/BulkTaskResult"}}
-        next_page_token: {type: string, nullable: true}
-        incomplete: {type: boolean}
-        unreachable_shards: {type: array, items: {type: integer}}
     OutcomeRequest:
       type: object
       required: [outcome]
       properties:
         outcome: {$ref: "#/components/schemas/Outcome"}
         status_code: {type: integer, minimum: 100, maximum: 599}
-        content_type: {type: string}
-        body: {description: "Any JSON value, or a string for a reply that is not JSON.", nullable: true}
-        body_encoding: {$ref: "#/components/schemas/BodyEncoding"}
+        body: {description: Any JSON value., nullable: true}
         reason: {type: string}
     BulkOutcomeRequest:
       type: object
@@ -670,9 +472,7 @@ components:
         effect_keys: {type: array, items: {type: string}, minItems: 1, maxItems: 500}
         outcome: {$ref: "#/components/schemas/Outcome"}
         status_code: {type: integer, minimum: 100, maximum: 599}
-        content_type: {type: string}
-        body: {description: "Any JSON value, or a string for a reply that is not JSON.", nullable: true}
-        body_encoding: {$ref: "#/components/schemas/BodyEncoding"}
+        body: {description: Any JSON value., nullable: true}
         reason: {type: string}
     TaskReference:
       type: object
@@ -730,31 +530,19 @@ components:
         reason: {type: string}
         attempt_count: {type: integer}
         conflicted: {type: boolean}
-        discarded: {type: boolean}
         resolved_by: {$ref: "#/components/schemas/Attribution"}
-        accepted_reply: {$ref: "#/components/schemas/AcceptedReply"}
         result: {$ref: "#/components/schemas/StepResult"}
-    AcceptedReply:
-      type: object
-      properties:
-        status_code: {type: integer}
-        content_type: {type: string}
-        body: {description: Any JSON value., nullable: true}
-        body_encoding: {$ref: "#/components/schemas/BodyEncoding"}
-        body_omitted: {type: boolean}
-        headers: {type: object, additionalProperties: {type: string}, description: The reply headers that the request named.}
     StepResult:
       type: object
       required: [outcome]
       properties:
         outcome: {$ref: "#/components/schemas/Outcome"}
-        interruption: {type: string, enum: [step_timeout, task_stopping, task_reset]}
+        interruption: {type: string, enum: [step_timeout, task_stopping]}
         status_code: {type: integer}
         content_type: {type: string}
         body: {description: Any JSON value., nullable: true}
         body_encoding: {$ref: "#/components/schemas/BodyEncoding"}
         body_omitted: {type: boolean}
-        headers: {type: object, additionalProperties: {type: string}, description: The reply headers that the request named.}
         value: {description: Any JSON value., nullable: true}
     Event:
       type: object
@@ -824,34 +612,14 @@ components:
         state: {type: string, enum: [active, paused, partially_paused]}
         paused_by: {$ref: "#/components/schemas/Attribution"}
         unresolved_count: {type: integer, format: int64}
-        conflicted_count: {type: integer, format: int64}
     ProviderList:
       type: object
       required: [providers, live_task_count, incomplete, unreachable_shards]
       properties:
         providers: {type: array, items: {$ref: "#/components/schemas/Provider"}}
         live_task_count: {type: integer, format: int64}
-        suspended_task_count: {type: integer, format: int64}
-        compensation_failed_task_count: {type: integer, format: int64}
-        tasks_without_worker:
-          type: array
-          description: The tasks that are ready to run while no worker offers their type and version.
-          items: {$ref: "#/components/schemas/TaskTypeCount"}
         incomplete: {type: boolean}
         unreachable_shards: {type: array, items: {type: integer}}
-    TaskTypeCount:
-      type: object
-      required: [type, task_count]
-      properties:
-        type: {type: string}
-        type_version: {type: integer, description: Absent if no worker has offered the type since these tasks started.}
-        task_count: {type: integer, format: int64}
-    Token:
-      type: object
-      required: [name, roles]
-      properties:
-        name: {type: string}
-        roles: {type: array, items: {type: string}}
     PauseResult:
       type: object
       required: [name, paused]
@@ -868,7 +636,6 @@ components:
         shards: {type: array, items: {$ref: "#/components/schemas/Shard"}}
         workers: {type: array, items: {$ref: "#/components/schemas/Worker"}}
         membership_version: {type: integer, format: int64}
-        format_version: {type: integer, description: The format version that the servers write.}
         rebalancing: {type: boolean}
         moves: {type: array, items: {$ref: "#/components/schemas/ReplicaMove"}}
     ReplicaMove:
@@ -898,33 +665,14 @@ components:
         name: {type: string}
         region: {type: string}
         address: {type: string}
-        version: {type: string, nullable: true, description: The server's release. Null if it is not reachable.}
-        format_version: {type: integer, description: The newest format version that it supports. 0 if it is not reachable.}
         state: {type: string, enum: [active, draining, removing]}
         reachable: {type: boolean}
         ready: {type: boolean}
         draining: {type: boolean}
-        slow_cause: {type: string, nullable: true, description: Why the server is slower than those of the other regions.}
-        leaders_evacuated: {type: boolean, description: An operator has moved the leaders out of its region.}
         replica_count: {type: integer}
         leader_count: {type: integer}
         unreachable_providers: {type: array, items: {type: string}}
-        lost_shards: {type: array, items: {type: integer}}
-        unconfirmed_shards: {type: array, items: {type: integer}}
-        certificates: {type: array, items: {$ref: "#/components/schemas/Certificate"}}
         calls: {$ref: "#/components/schemas/CallCounters"}
-    DecidedShards:
-      type: object
-      required: [shards]
-      properties:
-        shards: {type: array, items: {type: integer}}
-    Certificate:
-      type: object
-      required: [name, expires_at, expiring]
-      properties:
-        name: {type: string, description: "node, authority or provider:NAME"}
-        expires_at: {type: string, format: date-time}
-        expiring: {type: boolean, description: Fewer than 30 days remain.}
     CallCounters:
       type: object
       properties:
@@ -947,8 +695,6 @@ components:
       properties:
         name: {type: string}
         region: {type: string}
-        version: {type: string, nullable: true, description: The release of its SDK. Null if that does not state it.}
-        format_version: {type: integer, description: The newest version of the worker protocol that it speaks.}
         task_types: {type: array, items: {$ref: "#/components/schemas/TaskType"}}
         nodes: {type: array, items: {type: string}}
     TaskType:
@@ -961,8 +707,7 @@ components:
       type: object
       required: [status]
       properties:
-        status: {type: string, enum: [ok, slow]}
-        slow_cause: {type: string}
+        status: {type: string}
     Problem:
       type: object
       required: [status, code, detail]

@@ -4,9 +4,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.baton.journal.transport.Lane;
+import dev.baton.journal.transport.PeerTransport;
 import dev.baton.protocol.NodeStatus;
-import dev.baton.transport.PeerTransport;
-import dev.baton.transport.TrafficClass;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +41,7 @@ class NodeStatusExchangeTest {
     @Override
     public CompletableFuture<ByteString> sendRequest(
         String nodeName,
-        TrafficClass trafficClass,
+        Lane lane,
         int orderingKey,
         int serviceId,
         ByteString request,

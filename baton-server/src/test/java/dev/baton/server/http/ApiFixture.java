@@ -11,7 +11,6 @@ import dev.baton.server.config.SecurityConfig;
 import dev.baton.server.config.SecurityConfig.Mode;
 import dev.baton.server.http.exchange.HttpLimits;
 import dev.baton.server.membership.InitialMembership;
-import dev.baton.server.routing.ShardRouter;
 import dev.baton.server.security.ClusterInitializer;
 import dev.baton.server.security.ServerSecurity;
 import dev.baton.server.security.TestCredentials;
@@ -27,7 +26,6 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.UnaryOperator;
 
 /** The HTTP API on an ephemeral port, in front of a {@link FakeCluster}. */
 final class ApiFixture implements AutoCloseable {
@@ -42,11 +40,6 @@ final class ApiFixture implements AutoCloseable {
   private final Vertx vertx = Vertx.vertx();
 
   ApiFixture(Path directory, Mode mode, HttpLimits limits) throws Exception {
-    this(directory, mode, limits, UnaryOperator.identity());
-  }
-
-  ApiFixture(Path directory, Mode mode, HttpLimits limits, UnaryOperator<ShardRouter> wrapRouter)
-      throws Exception {
     this.directory = directory;
     TestCredentials.initializeCluster(directory);
     Path file = directory.resolve("cluster.yaml");
@@ -58,13 +51,12 @@ final class ApiFixture implements AutoCloseable {
     security = new ServerSecurity(config, "a1");
     var backend =
         new ApiBackend(
-            wrapRouter.apply(cluster),
+            cluster,
             cluster,
             change ->
                 CompletableFuture.completedFuture(
                         InitialMembership.createProposal(config.nodes(), 1))
                     .thenApply(change),
-            _ -> CompletableFuture.completedFuture(null),
             cluster,
             context -> context.request().toWebSocket(),
             context -> context.end("metrics"),

@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /** Records what the API submits, and answers from data that the test sets. */
 final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
@@ -42,13 +41,6 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
   volatile List<EffectSummary> effects = List.of();
   volatile Set<Integer> unreachableShards = Set.of();
   volatile String notReadyReason;
-  volatile String slowCause;
-  volatile Supplier<ClusterStatus> statusSource = Samples::createStatusWithoutRegionC;
-
-  /** Is merged into the summary of every shard. */
-  volatile ShardSummary summaryOverrides = ShardSummary.getDefaultInstance();
-
-  volatile boolean dropsQueries;
 
   @Override
   public void submitCommand(int shard, Command command, Consumer<CommandResult> callback) {
@@ -62,9 +54,7 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
   @Override
   public void submitQuery(int shard, Query query, Consumer<QueryResult> callback) {
     queries.add(query);
-    if (!dropsQueries) {
-      callback.accept(answerQuery(shard, query).build());
-    }
+    callback.accept(answerQuery(shard, query).build());
   }
 
   private QueryResult.Builder answerQuery(int shard, Query query) {
@@ -103,7 +93,7 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
               : result;
       case LIST_EFFECTS -> result.setEffects(listEffects(shard, query.getListEffects()));
       default -> {
-        var summary = ShardSummary.newBuilder().setLiveTaskCount(1000).mergeFrom(summaryOverrides);
+        var summary = ShardSummary.newBuilder().setLiveTaskCount(1000);
         yield result.setSummary(
             summary.putUnresolvedCountsByProvider("card", shard == 0 ? effects.size() : 0));
       }
@@ -131,13 +121,8 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
   }
 
   @Override
-  public String findSlowCause() {
-    return slowCause;
-  }
-
-  @Override
   public ClusterStatus getStatus() {
-    return statusSource.get();
+    return Samples.createStatusWithoutRegionC();
   }
 
   @Override
@@ -151,13 +136,13 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
   }
 
   @Override
-  public Reservation tryReserve(String provider, String taskId, int requestBytes) {
+  public Reservation tryReserve(String provider, int requestBytes) {
     throw new UnsupportedOperationException();
   }
 
   @Override
   public boolean tryQueryStatus(
-      String provider, String taskId, String effectKey, Consumer<StatusQueryResult> callback) {
+      String provider, String effectKey, Consumer<StatusQueryResult> callback) {
     throw new UnsupportedOperationException();
   }
 }

@@ -15,7 +15,6 @@ import dev.baton.server.cluster.ClusterStatus.NodeInfo;
 import dev.baton.server.cluster.ClusterStatus.ShardInfo;
 import dev.baton.server.cluster.ClusterStatus.WorkerInfo;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Data for {@link FakeCluster}. */
@@ -74,8 +73,7 @@ final class Samples {
         "a1",
         List.of(createNode("a", true), createNode("b", true), createNode("c", false)),
         List.of(new ShardInfo(0, "a1", 2, List.of("a1", "b1", "c1"))),
-        List.of(
-            new WorkerInfo("<i>worker</i>", "b", List.of(type), List.of("a1", "b1"), "0.1.0", 4)),
+        List.of(new WorkerInfo("<i>worker</i>", "b", List.of(type), List.of("a1", "b1"))),
         Membership.getDefaultInstance());
   }
 
@@ -103,20 +101,13 @@ final class Samples {
         region + "1",
         region,
         "127.0.0.1:7100",
-        isReachable ? "0.1.0" : null,
-        isReachable ? 4 : 0,
         MemberState.MEMBER_STATE_ACTIVE,
         isReachable,
         isReachable,
         false,
-        null,
-        false,
         1,
         0,
         List.of(),
-        List.of(),
-        List.of(),
-        isReachable ? Map.of("node", region.equals("b") ? 1_000 : Long.MAX_VALUE / 2) : Map.of(),
         counters.build());
   }
 }

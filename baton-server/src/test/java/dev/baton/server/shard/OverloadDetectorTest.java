@@ -17,44 +17,25 @@ class OverloadDetectorTest {
   }
 
   @Test
-  void refusesOtherRequestsOnlyWhenTheyWouldTimeOutInTheQueue() {
-    detector.recordUsage(new ResourceUsage(0.9, 1_000, DISK_BYTES), 0);
-
-    assertThat(detector.findFullQueueCause(Duration.ofSeconds(1))).isNull();
-    assertThat(detector.findFullQueueCause(Duration.ofSeconds(3))).contains("lags by 3000 ms");
-  }
-
-  @Test
   void refusesStartsUntilDiskSpaceIsFreed() {
-    detector.recordUsage(new ResourceUsage(0.1, 1_000, DISK_BYTES), 0);
+    detector.recordUsage(new ResourceUsage(0.1, 1_000, DISK_BYTES));
     assertThat(detector.findOverloadCause(Duration.ZERO)).contains("free_bytes=1000");
 
-    detector.recordUsage(new ResourceUsage(0.1, 3L << 30, DISK_BYTES), 0);
+    detector.recordUsage(new ResourceUsage(0.1, 3L << 30, DISK_BYTES));
     assertThat(detector.findOverloadCause(Duration.ZERO)).isNull();
   }
 
   @Test
   void acceptsStartsOnSmallDisk() {
-    detector.recordUsage(new ResourceUsage(0.1, 100 << 20, 200 << 20), 0);
+    detector.recordUsage(new ResourceUsage(0.1, 100 << 20, 200 << 20));
 
     assertThat(detector.findOverloadCause(Duration.ZERO)).isNull();
   }
 
   @Test
   void refusesStartsWhileHeapIsNearlyFull() {
-    detector.recordUsage(new ResourceUsage(0.9, DISK_BYTES, DISK_BYTES), 0);
+    detector.recordUsage(new ResourceUsage(0.9, DISK_BYTES, DISK_BYTES));
 
     assertThat(detector.findOverloadCause(Duration.ZERO)).contains("heap is 90% full");
-  }
-
-  @Test
-  void reservesDiskSpaceForTheRestOfTheLiveTasks() {
-    var usage = new ResourceUsage(0.1, 9L << 30, DISK_BYTES);
-
-    detector.recordUsage(usage, 8L << 30);
-    assertThat(detector.findOverloadCause(Duration.ZERO)).contains("minimum " + (10L << 30));
-
-    detector.recordUsage(usage, 6L << 30);
-    assertThat(detector.findOverloadCause(Duration.ZERO)).isNull();
   }
 }

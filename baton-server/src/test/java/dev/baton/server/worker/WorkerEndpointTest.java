@@ -1,6 +1,6 @@
 package dev.baton.server.worker;
 
-import static dev.baton.transport.PeerMessages.parseMessage;
+import static dev.baton.journal.transport.PeerMessages.parseMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -32,14 +32,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class WorkerEndpointTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final Hello HELLO =
       Hello.newBuilder()
-          .setFormatVersion(FormatVersions.WORKER_PROTOCOL.newest())
+          .setFormatVersion(FormatVersions.WORKER_PROTOCOL)
           .setWorkerName("worker-1")
           .setRegion("a")
           .build();
@@ -97,20 +95,6 @@ class WorkerEndpointTest {
     sendMessage(socket, WorkerMessage.newBuilder().setDrain(true));
 
     assertSessionEnds("drained");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"0,3,3", "0,4,4", "3,99,4"})
-  void selectsNewestVersionThatBothEndsSpeak(
-      int oldestVersion, int newestVersion, int expectedVersion) {
-    Hello.Builder hello =
-        HELLO.toBuilder().setOldestFormatVersion(oldestVersion).setFormatVersion(newestVersion);
-
-    sendMessage(connectWorker(), WorkerMessage.newBuilder().setHello(hello));
-
-    await().atMost(TIMEOUT).until(() -> !receivedMessages.isEmpty());
-    assertThat(receivedMessages.element().getWelcome().getFormatVersion())
-        .isEqualTo(expectedVersion);
   }
 
   @Test

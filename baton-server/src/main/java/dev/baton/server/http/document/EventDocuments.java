@@ -30,7 +30,7 @@ public final class EventDocuments {
       case STEP_SCHEDULED -> writeSchedule(json, event.getStepScheduled(), includePayloads);
       case STEP_COMPLETED ->
           StepFields.writeCompletion(json, event.getStepCompleted(), includePayloads);
-      case EFFECT_PROGRESSED -> writeProgress(json, event.getEffectProgressed(), includePayloads);
+      case EFFECT_PROGRESSED -> writeProgress(json, event.getEffectProgressed());
       case SIGNAL_RECEIVED -> {
         json.writeStringField("signal", event.getSignalReceived().getName());
         json.writeOptionalText("signal_id", event.getSignalReceived().getSignalId());
@@ -41,17 +41,12 @@ public final class EventDocuments {
       }
       case STATE_CHANGED -> writeStateChange(json, event.getStateChanged(), includePayloads);
       case EFFECT_CONFLICTED -> writeConflict(json, event.getEffectConflicted(), includePayloads);
-      case STEPS_DISCARDED -> {
-        json.writeNumberField("first_step_index", event.getStepsDiscarded().getFirstStepIndex());
-        json.writeNumberField("end_step_index", event.getStepsDiscarded().getEndStepIndex());
-        json.writeAttribution("requested_by", event.getStepsDiscarded().getAttribution());
-      }
       case KIND_NOT_SET -> {}
     }
   }
 
   /** Returns a negative value for an event that concerns no step. */
-  public static int getStepIndex(HistoryEvent event) {
+  static int getStepIndex(HistoryEvent event) {
     return switch (event.getKindCase()) {
       case STEP_SCHEDULED -> event.getStepScheduled().getStepIndex();
       case STEP_COMPLETED -> event.getStepCompleted().getStepIndex();
@@ -82,15 +77,11 @@ public final class EventDocuments {
     }
   }
 
-  private static void writeProgress(
-      JsonOutput json, EffectProgressed progress, boolean includePayloads) throws IOException {
+  private static void writeProgress(JsonOutput json, EffectProgressed progress) throws IOException {
     json.writeStringField("state", EnumNames.STEP_STATES.getName(progress.getState()));
     json.writeNumberField("attempt", progress.getAttempt());
     json.writeOptionalText("reason", progress.getReason());
     json.writeOptionalNumber("status_code", progress.getStatusCode());
-    if (progress.hasAcceptedResponse()) {
-      StepFields.writeAcceptedReply(json, progress.getAcceptedResponse(), includePayloads);
-    }
   }
 
   private static void writeStateChange(

@@ -22,7 +22,6 @@ public final class StatusView {
   private final StateChanged lastChange;
   private final boolean isCancelRequested;
   private final StepList steps;
-  private final int sizeBytes;
 
   private StatusView(boolean includePayloads) {
     instance = ANY_INSTANCE;
@@ -32,7 +31,6 @@ public final class StatusView {
     lastChange = StateChanged.getDefaultInstance();
     isCancelRequested = false;
     steps = StepList.createEmpty(includePayloads);
-    sizeBytes = 0;
   }
 
   private StatusView(StatusView previous, TaskSnapshot task) {
@@ -40,16 +38,14 @@ public final class StatusView {
     instance = task.getSummary().getInstance();
     nextSequence = previous.nextSequence + events.size();
     input = previous.nextSequence == 0 ? events.getFirst().getStarted().getInput() : previous.input;
-    StateChanged change = previous.lastChange;
-    boolean hasCancelRequest = previous.isCancelRequested;
-    for (HistoryEvent event : events) {
-      change = event.hasStateChanged() ? event.getStateChanged() : change;
-      hasCancelRequest |= event.hasCancelRequested();
-    }
-    lastChange = change;
-    isCancelRequested = hasCancelRequest;
+    lastChange =
+        events.stream()
+            .filter(HistoryEvent::hasStateChanged)
+            .map(HistoryEvent::getStateChanged)
+            .reduce(previous.lastChange, (_, later) -> later);
+    isCancelRequested =
+        previous.isCancelRequested || events.stream().anyMatch(HistoryEvent::hasCancelRequested);
     steps = previous.steps.applyEvents(events);
-    sizeBytes = input.size() + lastChange.getSerializedSize() + steps.estimateBytes();
   }
 
   public static StatusView getEmpty(boolean includePayloads) {
@@ -60,22 +56,23 @@ public final class StatusView {
     return nextSequence;
   }
 
-  /** Returns false if the ID now names another task. */
+  /** Returns false if the ID now names another task, or a rendered step has changed. */
   public boolean canApply(TaskSnapshot task) {
-    return instance == ANY_INSTANCE || instance == task.getSummary().getInstance();
+    return (instance == ANY_INSTANCE || instance == task.getSummary().getInstance())
+        && task.getEventsList().stream().noneMatch(steps::changesRenderedStep);
   }
 
-  /** {@code task} must hold consecutive events from {@link #getNextSequence} on. */
+  /** {@code task} must hold the events from {@link #getNextSequence} on. */
   public StatusView applyEvents(TaskSnapshot task) {
     return task.getEventsCount() == 0 ? this : new StatusView(this, task);
   }
 
   /** Estimates the memory that this view retains, which is at least its part of the document. */
   public int estimateBytes() {
-    return sizeBytes;
+    return input.size() + lastChange.getSerializedSize() + steps.estimateBytes();
   }
 
-  /** {@code task} must describe the task after the events that have been applied. */
+  /** {@code task} must be the snapshot that was applied last. */
   public void writeStatus(JsonOutput json, TaskSnapshot task) throws IOException {
     TaskDocuments.writeSummary(json, task.getSummary());
     json.writeOptionalText("reason", TaskDocuments.describeReason(task.getSummary(), lastChange));

@@ -21,13 +21,10 @@ import java.util.Map;
 /** Looks up the effect keys of one request, with one query for each shard. */
 final class EffectFinder {
   private final ShardClient shards;
-  private final FindEffects options;
   private final Map<Integer, Future<Map<String, EffectSummary>>> repliesByShard = new HashMap<>();
 
-  /** {@code options} is the query without its keys. */
-  EffectFinder(ShardClient shards, List<String> effectKeys, FindEffects options) {
+  EffectFinder(ShardClient shards, List<String> effectKeys) {
     this.shards = shards;
-    this.options = options;
     ListMultimap<Integer, String> keysByShard = ArrayListMultimap.create();
     effectKeys.stream()
         .filter(EffectKeys::isWellFormed)
@@ -58,7 +55,7 @@ final class EffectFinder {
   }
 
   private Future<Map<String, EffectSummary>> queryShard(int shard, Collection<String> keys) {
-    var query = Query.newBuilder().setFindEffects(options.toBuilder().addAllEffectKeys(keys));
+    var query = Query.newBuilder().setFindEffects(FindEffects.newBuilder().addAllEffectKeys(keys));
     return shards
         .submitQuery(shard, query)
         .map(

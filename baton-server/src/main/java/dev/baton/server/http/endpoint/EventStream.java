@@ -1,17 +1,16 @@
 package dev.baton.server.http.endpoint;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.baton.protocol.GetTask;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.TaskSnapshot;
 import dev.baton.server.http.document.EventDocuments;
 import dev.baton.server.http.document.JsonOutput;
-import dev.baton.server.http.exchange.ApiException;
 import dev.baton.server.http.exchange.ApiRequest;
 import dev.baton.server.http.exchange.ApiResponse;
 import dev.baton.server.http.exchange.ApiResponse.ChunkSink;
-import dev.baton.server.http.exchange.ErrorCode;
 import dev.baton.server.http.exchange.Offloading;
-import dev.baton.server.http.exchange.RequestMemory;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
@@ -19,7 +18,7 @@ import io.vertx.core.buffer.Buffer;
 
 /**
  * One task's history as server-sent events. An event's ID is its sequence number, which is the same
- * on every replica. The next read starts only after the previous events are written.
+ * on every replica. The next poll starts only after the previous events are written.
  */
 final class EventStream {
   private static final String CONTENT_TYPE = "text/event-stream";
@@ -30,7 +29,6 @@ final class EventStream {
   private static final int POLLS_PER_HEARTBEAT = 25;
 
   private final ShardClient shards;
-  private final RequestMemory memory;
   private final String taskId;
   private final boolean includePayloads;
   private final boolean followsTask;
@@ -42,9 +40,8 @@ final class EventStream {
 
   EventStream(ShardClient shards, ApiRequest request) {
     this.shards = shards;
-    memory = request.getMemory();
     taskId = request.getPathParameter("id");
-    includePayloads = request.includesPayloads();
+    includePayloads = request.isEnabled("include_payloads");
     followsTask = request.isEnabled("follow");
     String limit = request.getQueryValue("limit", Integer.toString(Integer.MAX_VALUE));
     remainingEventCount = ApiRequest.parseInteger("limit", limit, 1, Integer.MAX_VALUE);
@@ -56,59 +53,59 @@ final class EventStream {
     }
   }
 
-  ApiResponse openStream() {
+  Future<ApiResponse> openStream() {
+    return readEvents().map(this::createResponse);
+  }
+
+  private ApiResponse createResponse(TaskSnapshot task) {
+    if (isFinished(task) && task.getEventsCount() == 0) {
+      // This status code tells an EventSource not to reconnect.
+      return new ApiResponse.Complete(204, CONTENT_TYPE, Buffer.buffer());
+    }
+    instance = task.getSummary().getInstance();
     return new ApiResponse.Streamed(
         CONTENT_TYPE,
-        followsTask,
         sink -> {
-          pollEvents(sink);
+          continueStream(sink, task);
           return completion.future();
         });
   }
 
-  private void pollEvents(ChunkSink sink) {
-    var read =
+  private void continueStream(ChunkSink sink, TaskSnapshot task) {
+    if (task.getSummary().getInstance() != instance) {
+      completion.complete();
+    } else if (isFinished(task) || !followsTask || task.getEventsCount() == remainingEventCount) {
+      writeEvents(sink, task).onComplete(completion);
+    } else {
+      writeEvents(sink, task)
+          .compose(_ -> Vertx.currentContext().owner().timer(POLL_INTERVAL_MILLIS, MILLISECONDS))
+          .compose(
+              _ -> {
+                pollCount++;
+                return readEvents();
+              })
+          .onSuccess(update -> continueStream(sink, update))
+          .onFailure(completion::fail);
+    }
+  }
+
+  private Future<TaskSnapshot> readEvents() {
+    return shards.readTask(
         GetTask.newBuilder()
             .setTaskId(taskId)
             .setFirstSequence(nextSequence)
-            .setMaxEventCount(remainingEventCount)
-            .setOmitInputBodies(!includePayloads)
-            .setOmitUnresolvedEffects(true);
-    new HistoryPager(shards, memory, read, /* allowStale= */ !isHeartbeatDue())
-        .streamPages(page -> writeEvents(sink, page))
-        .onFailure(completion::fail)
-        .onSuccess(
-            task -> {
-              if (isFinished(task) || !followsTask || remainingEventCount == 0) {
-                completion.complete();
-              } else {
-                pollCount++;
-                Vertx.currentContext()
-                    .owner()
-                    .setTimer(POLL_INTERVAL_MILLIS, _ -> pollEvents(sink));
-              }
-            });
+            .setMaxEventCount(remainingEventCount),
+        /* allowStale= */ !isHeartbeatDue());
   }
 
-  private Future<Void> writeEvents(ChunkSink sink, TaskSnapshot page) {
-    if (pollCount == 0) {
-      instance = page.getSummary().getInstance();
-    } else if (page.getSummary().getInstance() != instance) {
-      throw new ApiException(
-          ErrorCode.TASK_NOT_FOUND, "The task with id=%s has expired".formatted(taskId));
-    }
-    int eventCount = page.getEventsCount();
-    if (eventCount == 0 && (isFinished(page) || !isHeartbeatDue())) {
+  private Future<Void> writeEvents(ChunkSink sink, TaskSnapshot task) {
+    if (task.getEventsCount() == 0 && !isHeartbeatDue()) {
       return Future.succeededFuture();
     }
-    return Offloading.renderHistory(page.getSerializedSize(), () -> renderEvents(page))
-        .compose(sink::writeChunk)
-        .map(
-            _ -> {
-              nextSequence += eventCount;
-              remainingEventCount -= eventCount;
-              return null;
-            });
+    nextSequence += task.getEventsCount();
+    remainingEventCount -= task.getEventsCount();
+    return Offloading.processBytes(task.getSerializedSize(), () -> renderEvents(task))
+        .compose(sink::writeChunk);
   }
 
   private Buffer renderEvents(TaskSnapshot task) {
@@ -119,9 +116,7 @@ final class EventStream {
         Buffer.buffer(task.getSerializedSize() + task.getEventsCount() * EVENT_OVERHEAD_BYTES);
     for (HistoryEvent event : task.getEventsList()) {
       byte[] data =
-          JsonOutput.renderObject(
-                  event.getSerializedSize() + EVENT_OVERHEAD_BYTES,
-                  json -> EventDocuments.writeEvent(json, event, includePayloads))
+          JsonOutput.renderObject(json -> EventDocuments.writeEvent(json, event, includePayloads))
               .getBytes();
       // A line break would end the data field. In valid JSON it can only be whitespace.
       for (int offset = 0; offset < data.length; offset++) {

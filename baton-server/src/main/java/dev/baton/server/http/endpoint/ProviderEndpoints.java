@@ -3,6 +3,8 @@ package dev.baton.server.http.endpoint;
 import com.google.protobuf.TextFormat;
 import dev.baton.protocol.Attribution;
 import dev.baton.protocol.Command;
+import dev.baton.protocol.Query;
+import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.SetProviderPaused;
 import dev.baton.protocol.ShardSummary;
 import dev.baton.server.http.document.JsonOutput;
@@ -12,8 +14,11 @@ import dev.baton.server.http.exchange.ApiResponse;
 import dev.baton.server.http.exchange.ErrorCode;
 import io.vertx.core.Future;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -32,7 +37,11 @@ public final class ProviderEndpoints {
   }
 
   public Future<ApiResponse> listProviders() {
-    return ShardSummaries.queryShards(shards)
+    Map<Integer, Query.Builder> queries = new HashMap<>();
+    for (int shard = 0; shard < shards.getShardCount(); shard++) {
+      queries.put(shard, Query.newBuilder().setGetSummary(true));
+    }
+    return ShardResults.queryShards(shards, queries)
         .map(results -> ApiResponse.createJson(200, json -> writeProviders(json, results)));
   }
 
@@ -44,15 +53,12 @@ public final class ProviderEndpoints {
     return submitToAllShards(parseChange(request).setPaused(false).build());
   }
 
-  static ApiException rejectProvider(String name, Set<String> knownNames) {
-    return new ApiException(
-        ErrorCode.PROVIDER_NOT_FOUND, "provider=%s is not one of %s".formatted(name, knownNames));
-  }
-
   private SetProviderPaused.Builder parseChange(ApiRequest request) {
     String name = request.getPathParameter("name");
     if (!configuredNames.get().contains(name)) {
-      throw rejectProvider(name, configuredNames.get());
+      throw new ApiException(
+          ErrorCode.PROVIDER_NOT_FOUND,
+          "provider=%s is not one of %s".formatted(name, configuredNames.get()));
     }
     String reason = request.parseFields(List.of("reason")).getText("reason");
     return SetProviderPaused.newBuilder()
@@ -97,31 +103,20 @@ public final class ProviderEndpoints {
             .formatted(replies.stream().filter(Future::succeeded).count(), replies.size()));
   }
 
-  private void writeProviders(JsonOutput json, ShardSummaries results) throws IOException {
-    json.writeObjects(
-        "providers",
-        results.listProviders(configuredNames.get()),
-        (output, name) -> writeProvider(output, name, results));
-    json.writeNumberField("live_task_count", results.sumCounts(ShardSummary::getLiveTaskCount));
+  private void writeProviders(JsonOutput json, ShardResults results) throws IOException {
+    List<ShardSummary> summaries =
+        results.resultsByShard().values().stream().map(QueryResult::getSummary).toList();
+    // A provider that was removed from the configuration may still have unresolved effects.
+    Set<String> names = new TreeSet<>(configuredNames.get());
+    summaries.forEach(shard -> names.addAll(shard.getUnresolvedCountsByProviderMap().keySet()));
+    json.writeObjects("providers", names, (output, name) -> writeProvider(output, name, summaries));
     json.writeNumberField(
-        "suspended_task_count", results.sumCounts(ShardSummary::getSuspendedTaskCount));
-    json.writeNumberField(
-        "compensation_failed_task_count",
-        results.sumCounts(ShardSummary::getCompensationFailedTaskCount));
-    json.writeObjects(
-        "tasks_without_worker",
-        results.countTasksWithoutWorker().entrySet(),
-        (output, count) -> {
-          output.writeStringField("type", count.getKey().getName());
-          output.writeOptionalNumber("type_version", count.getKey().getVersion());
-          output.writeNumberField("task_count", count.getValue());
-        });
+        "live_task_count", summaries.stream().mapToLong(ShardSummary::getLiveTaskCount).sum());
     ShardResults.writeCompleteness(json, results.unreachableShards());
   }
 
-  private static void writeProvider(JsonOutput json, String name, ShardSummaries results)
+  private static void writeProvider(JsonOutput json, String name, List<ShardSummary> summaries)
       throws IOException {
-    List<ShardSummary> summaries = results.summaries();
     List<Attribution> pauses =
         summaries.stream()
             .filter(shard -> shard.containsPausedProviders(name))
@@ -137,9 +132,8 @@ public final class ProviderEndpoints {
     }
     json.writeNumberField(
         "unresolved_count",
-        results.sumCounts(shard -> shard.getUnresolvedCountsByProviderOrDefault(name, 0)));
-    json.writeNumberField(
-        "conflicted_count",
-        results.sumCounts(shard -> shard.getConflictedCountsByProviderOrDefault(name, 0)));
+        summaries.stream()
+            .mapToLong(shard -> shard.getUnresolvedCountsByProviderOrDefault(name, 0))
+            .sum());
   }
 }

@@ -7,11 +7,9 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.baton.core.port.EffectGateway;
 import dev.baton.protocol.Durations;
-import dev.baton.protocol.LabelRules;
 import dev.baton.protocol.StartTask;
 import dev.baton.protocol.StepRules;
 import dev.baton.protocol.TaskSpecification;
-import dev.baton.protocol.TraceParents;
 import dev.baton.protocol.plan.Plan;
 import dev.baton.protocol.plan.PlanParser;
 import dev.baton.server.http.exchange.ApiException;
@@ -22,11 +20,15 @@ import dev.baton.server.http.exchange.JsonPayload;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /** Validates a start request, so that a task that can never run is not saved. */
 final class StartRequestParser {
   private static final List<String> FIELD_NAMES =
       List.of("type", "input", "labels", "timeout", "type_version");
+  private static final int MAX_LABEL_COUNT = 32;
+  private static final Pattern TRACE_PARENT =
+      Pattern.compile("00-(?!0{32})[0-9a-f]{32}-(?!0{16})[0-9a-f]{16}-[0-9a-f]{2}");
 
   private final EffectGateway gateway;
 
@@ -48,8 +50,8 @@ final class StartRequestParser {
       specification.setTimeoutMillis(parseTimeout(body.getText("timeout")).toMillis());
     }
     // W3C Trace Context requires a malformed header to be ignored.
-    String traceParent = request.getHeader(TraceParents.HEADER_NAME);
-    if (TraceParents.isValid(traceParent)) {
+    String traceParent = request.getHeader("traceparent");
+    if (TRACE_PARENT.matcher(traceParent).matches()) {
       specification.setTraceParent(traceParent);
     }
     Plan.annotateSpecification(specification, this::parsePlan);
@@ -81,14 +83,12 @@ final class StartRequestParser {
   }
 
   private static Map<String, String> parseLabels(JsonBody body) {
-    Map<String, String> labels = body.getOptionalNameMap("labels", LabelRules.MAX_LABEL_COUNT);
-    labels.forEach(
-        (key, value) -> {
-          String error = LabelRules.findError(key, value);
-          if (error != null) {
-            throw rejectRequest(error);
-          }
-        });
+    Map<String, String> labels = body.getOptionalNameMap("labels", MAX_LABEL_COUNT);
+    for (String key : labels.keySet()) {
+      if (key.isEmpty() || key.contains("=")) {
+        throw rejectRequest("Label key '%s' must not be empty or contain '='".formatted(key));
+      }
+    }
     return labels;
   }
 

@@ -7,7 +7,6 @@ import dev.baton.protocol.Attribution;
 import dev.baton.server.http.document.EnumNames;
 import dev.baton.server.security.Principal;
 import io.vertx.ext.web.RoutingContext;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 
@@ -16,17 +15,11 @@ public final class ApiRequest {
   private final RoutingContext context;
   private final Principal principal;
   private final byte[] body;
-  private final RequestMemory memory;
 
-  ApiRequest(RoutingContext context, Principal principal, byte[] body, RequestMemory memory) {
+  ApiRequest(RoutingContext context, Principal principal, byte[] body) {
     this.context = context;
     this.principal = principal;
     this.body = body;
-    this.memory = memory;
-  }
-
-  public RequestMemory getMemory() {
-    return memory;
   }
 
   public Principal getPrincipal() {
@@ -59,9 +52,7 @@ public final class ApiRequest {
 
   /** Returns the non-empty values of a query parameter. */
   public List<String> getQueryValues(String name) {
-    List<String> values = new ArrayList<>(context.queryParam(name));
-    values.removeIf(String::isEmpty);
-    return values;
+    return context.queryParam(name).stream().filter(value -> !value.isEmpty()).toList();
   }
 
   public String getQueryValue(String name, String defaultValue) {
@@ -86,10 +77,6 @@ public final class ApiRequest {
   /** Returns a boolean query parameter that is true by default. */
   public boolean isEnabled(String name) {
     return Boolean.parseBoolean(getQueryChoice(name, List.of("true", "false")));
-  }
-
-  public boolean includesPayloads() {
-    return isEnabled("include_payloads") && principal.mayReadPayloads();
   }
 
   /** Parses a body that is any JSON value. */

@@ -17,12 +17,12 @@ final class BodyReader {
   private static final int MAX_ENVELOPE_BYTES = 128 << 10;
   private static final int MAX_BODY_BYTES = Limits.MAX_PAYLOAD_BYTES + MAX_ENVELOPE_BYTES;
 
-  private final RequestMemory memory;
+  private final MemoryBudget budget;
   private final Buffer body = Buffer.buffer();
   private final Promise<byte[]> result = Promise.promise();
 
-  BodyReader(RequestMemory memory) {
-    this.memory = memory;
+  BodyReader(MemoryBudget budget) {
+    this.budget = budget;
   }
 
   Future<byte[]> readBody(RoutingContext context, Duration timeout) {
@@ -44,6 +44,11 @@ final class BodyReader {
     return result.future().andThen(_ -> context.vertx().cancelTimer(timerId));
   }
 
+  /** Must be called once, after the result of {@link #readBody} is complete. */
+  void releaseMemory() {
+    budget.releaseBytes(body.length());
+  }
+
   private void appendChunk(Buffer chunk) {
     if (result.future().isComplete()) {
       return;
@@ -54,7 +59,7 @@ final class BodyReader {
       return;
     }
     try {
-      memory.resize(newLength);
+      budget.reserveBytes(chunk.length(), newLength);
       body.appendBuffer(chunk);
     } catch (ApiException e) {
       result.fail(e);

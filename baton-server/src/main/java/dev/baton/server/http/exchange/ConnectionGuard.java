@@ -104,9 +104,9 @@ public final class ConnectionGuard {
     }
   }
 
-  long getBodyBacklogMillis(HttpConnection connection) {
+  boolean hasBodyBacklog(HttpConnection connection) {
     ConnectionState state = states.get(connection);
-    return state == null ? 0 : state.backlogDetector.getBacklogMillis();
+    return state != null && state.backlogDetector.hasBacklog();
   }
 
   void recordWriteStarted(HttpConnection connection) {

@@ -7,18 +7,11 @@ import {
   updateChildren,
 } from "./dom.js";
 
-/** Like `openDialog`, and also asks for the reason of the action. */
-export function openActionDialog({ fields, ...options }) {
-  const reasonInput = createElement("input", { name: "reason", required: true });
-  const reasonField = createField("Reason, journaled with your token's name", reasonInput);
-  openDialog({ ...options, fields: [fields, reasonField] });
-}
-
 /**
- * Shows `fields`, and calls `submit(values, reportProgress)` on confirmation. The view is reloaded
- * after any attempt.
+ * Asks for the reason of an operator action and for `fields`, and calls
+ * `submit(values, reportProgress)`. The view is reloaded after any attempt.
  */
-export function openDialog({ title, description, fields, submit }) {
+export function openActionDialog({ title, description, fields = [], submit }) {
   const statusArea = createElement("div");
   const showStatus = (tone, text) => updateChildren(statusArea, createNotice(tone, text));
   const confirmButton = createElement("button", { className: "primary" }, "Confirm");
@@ -37,12 +30,14 @@ export function openDialog({ title, description, fields, submit }) {
     }
     confirmButton.disabled = closeButton.disabled = false;
   };
+  const reasonInput = createElement("input", { name: "reason", required: true });
   const form = createElement(
     "form",
     { onsubmit },
     createElement("h2", {}, title),
     createElement("p", {}, description),
     fields,
+    createField("Reason, journaled with your token's name", reasonInput),
     statusArea,
     createToolbar(confirmButton, closeButton),
   );
@@ -57,5 +52,4 @@ export function openDialog({ title, description, fields, submit }) {
   };
   document.body.append(dialog);
   dialog.showModal();
-  form.querySelector("input, select, textarea").focus();
 }

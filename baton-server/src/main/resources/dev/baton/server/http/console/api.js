@@ -9,30 +9,23 @@ export const clearToken = () => sessionStorage.removeItem(TOKEN_KEY);
 
 /** A template tag that percent-encodes each inserted value. */
 export function encodePath(strings, ...values) {
-  const dotSegment = values.find((value) => value === "." || value === "..");
-  if (dotSegment) {
-    throw new Error(`A browser removes "${dotSegment}" from a path. Use the baton command.`);
-  }
   return String.raw(strings, ...values.map(encodeURIComponent));
 }
 
 export async function getJson(path, query = {}) {
-  return parseJson((await sendRequest("GET", `${path}?${new URLSearchParams(query)}`)).text);
+  return parseJson(await sendRequest("GET", `${path}?${new URLSearchParams(query)}`));
 }
 
 export async function postJson(path, body) {
-  return parseJson((await sendRequest("POST", path, JSON.stringify(body))).text);
+  return parseJson(await sendRequest("POST", path, JSON.stringify(body)));
 }
-
-/** Sends `text` unchanged, and returns the response's `status` and `text`. */
-export const putJsonText = (path, text) => sendRequest("PUT", path, text);
 
 /** Returns the events that are saved so far, from `firstSequence` on. */
 export async function getEvents(taskId, firstSequence, query) {
   const position = { follow: false, after_sequence: firstSequence > 0 ? firstSequence - 1 : "" };
   const path = encodePath`v1/tasks/${taskId}/events?` + new URLSearchParams({ ...position, ...query });
   const prefix = "data: ";
-  return (await sendRequest("GET", path)).text
+  return (await sendRequest("GET", path))
     .split("\n")
     .filter((line) => line.startsWith(prefix))
     .map((line) => parseJson(line.slice(prefix.length)));
@@ -47,22 +40,19 @@ export function parseJson(text) {
   );
 }
 
-/** The error has `isUnavailable` set if another region may be able to serve the request. */
 async function sendRequest(method, path, body) {
   const headers = getToken() ? { Authorization: `Bearer ${getToken()}` } : {};
   const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS);
-  const throwUnavailable = (cause) => {
-    throw Object.assign(new Error("This server does not answer.", { cause }), { isUnavailable: true });
-  };
-  const response = await fetch(path, { method, headers, body, signal }).catch(throwUnavailable);
+  const response = await fetch(path, { method, headers, body, signal }).catch((cause) => {
+    throw new Error("This server does not answer. Open the console of another region.", { cause });
+  });
   if (response.ok) {
-    return { status: response.status, text: await response.text().catch(throwUnavailable) };
+    return response.text();
   }
   if (response.status === 401) {
     dispatchEvent(new Event("unauthenticated"));
   }
   const isProblem = response.headers.get("Content-Type") === "application/problem+json";
   const problem = isProblem ? await response.json() : { code: "HTTP", detail: response.status };
-  const isUnavailable = response.status >= 500;
-  throw Object.assign(new Error(`${problem.code}: ${problem.detail}`), { isUnavailable });
+  throw new Error(`${problem.code}: ${problem.detail}`);
 }

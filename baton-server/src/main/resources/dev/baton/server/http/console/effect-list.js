@@ -5,6 +5,7 @@ import { getJson } from "./api.js";
 import {
   createBadge,
   createButton,
+  createEffectLink,
   createElement,
   createField,
   createIncompleteNotice,
@@ -15,14 +16,8 @@ import {
   formatCount,
   updateChildren,
 } from "./dom.js";
-import { createEffectLink } from "./effect.js";
 import { PagedTable } from "./paged-table.js";
-import {
-  createAcknowledgeButton,
-  createResolveButton,
-  mayAcknowledgeConflicts,
-  mayResolveEffects,
-} from "./resolution.js";
+import { createAcknowledgeButton, createResolveButton } from "./resolution.js";
 
 const EFFECTS_PER_REQUEST = 5_000;
 const MAX_LOADED_COUNT = 100_000;
@@ -53,7 +48,6 @@ class EffectList {
   #state;
   #effects = [];
   #unreachableShards = [];
-  #listedAtMillis = Date.now();
   #hasMore = true;
   #filters = {};
   #selectedKeys = new Set();
@@ -72,7 +66,7 @@ class EffectList {
       const oninput = (event) => this.#setFilter(name, event.target.value);
       return createField(
         label,
-        createElement("input", { name, type: "search", placeholder: "exact value", oninput }),
+        createElement("input", { name, type: "search", placeholder: "contains", oninput }),
       );
     });
     const reloadButton = createButton("Reload", () => location.reload());
@@ -96,7 +90,6 @@ class EffectList {
       this.#noticeArea,
       createIncompleteNotice(this.#unreachableShards),
       this.#hasMore && createNotice("neutral", loadedText),
-      createElement("p", { className: "muted" }, "Listed at ", createTime(this.#listedAtMillis)),
     );
     this.#renderRows();
   }
@@ -111,7 +104,7 @@ class EffectList {
   #findMatches() {
     const filters = Object.entries(this.#filters);
     return this.#effects.filter((effect) =>
-      filters.every(([name, text]) => text === "" || effect[name] === text),
+      filters.every(([name, text]) => effect[name].includes(text)),
     );
   }
 
@@ -123,7 +116,7 @@ class EffectList {
   }
 
   #renderActions() {
-    if (this.#state !== "unresolved" || !mayResolveEffects()) {
+    if (this.#state !== "unresolved") {
       return;
     }
     const matches = this.#findMatches();
@@ -131,13 +124,13 @@ class EffectList {
       this.#selectedKeys = new Set(effects.map((effect) => effect.effect_key));
       this.#renderRows();
     };
-    const selection = matches.filter((effect) => this.#selectedKeys.has(effect.effect_key));
-    const disabled = selection.length === 0;
+    const keys = [...this.#selectedKeys];
+    const disabled = keys.length === 0;
     this.#actionArea.replaceChildren(
       createToolbar(
         createButton(`Select all ${formatCount(matches.length)}`, () => selectEffects(matches)),
         createButton("Select none", () => selectEffects([]), { disabled }),
-        createResolveButton(`Resolve ${formatCount(selection.length)} selected`, selection, {
+        createResolveButton(`Resolve ${formatCount(keys.length)} selected`, keys, {
           className: "primary",
           disabled,
         }),
@@ -162,16 +155,13 @@ class EffectList {
       return {
         ...sharedColumns,
         "Saved outcome": (effect) => createBadge(effect.saved_outcome),
-        ...(mayAcknowledgeConflicts() && { Actions: createAcknowledgeButton }),
+        Actions: (effect) => createAcknowledgeButton(effect.effect_key),
       };
-    }
-    if (!mayResolveEffects()) {
-      return sharedColumns;
     }
     return {
       "": (effect) => this.#createCheckbox(effect.effect_key),
       ...sharedColumns,
-      Actions: (effect) => createResolveButton("Resolve", [effect]),
+      Actions: (effect) => createResolveButton("Resolve", [effect.effect_key]),
     };
   }
 

@@ -3,27 +3,20 @@
 import { encodePath, getJson } from "./api.js";
 import {
   createElement,
-  createLink,
   createProperties,
   createTaskLink,
   createToolbar,
   formatAttribution,
   updateChildren,
 } from "./dom.js";
-import { convertStepToEffect, createAcknowledgeButton, createResolveButton } from "./resolution.js";
-import { isPermitted } from "./session.js";
+import { createAcknowledgeButton, createResolveButton } from "./resolution.js";
 import { Timeline, formatRequest, renderResult, renderStepState } from "./timeline.js";
-
-export function createEffectLink(key) {
-  const label = createElement("code", {}, key);
-  return isPermitted("getEffect") ? createLink(label, "effect", { key }) : label;
-}
 
 export function showEffect(page, { key }) {
   const summary = createElement("div");
   const timeline = new Timeline({ expandsPayloads: true, loadPayloads: async (event) => event });
   page.append(createElement("h1", {}, `Effect ${key}`), summary, timeline.element);
-  page.pollTask([summary, timeline.element], async () => {
+  page.pollTask(async () => {
     const effect = await getJson(encodePath`v1/effects/${key}`);
     updateChildren(summary, renderSummary(effect.task_id, effect.step));
     timeline.setEvents(effect.events);
@@ -31,7 +24,6 @@ export function showEffect(page, { key }) {
 }
 
 function renderSummary(taskId, step) {
-  const effect = convertStepToEffect(taskId, step);
   return [
     createProperties({
       State: renderStepState(step),
@@ -44,8 +36,8 @@ function renderSummary(taskId, step) {
     }),
     createToolbar(
       step.state !== "completed" &&
-        createResolveButton("Resolve", [effect], { className: "primary" }),
-      step.conflicted && createAcknowledgeButton(effect),
+        createResolveButton("Resolve", [step.effect_key], { className: "primary" }),
+      step.conflicted && createAcknowledgeButton(step.effect_key),
     ),
   ];
 }

@@ -1,19 +1,12 @@
-import { createElement, createNotice, createTime, updateChildren } from "./dom.js";
-import { renderRegionLinks } from "./session.js";
+import { createElement, createNotice, updateChildren } from "./dom.js";
 
 const POLL_INTERVAL_MILLIS = 2_000;
 
-/** A request to a server that has lost power fails only at its much longer timeout. */
-const STALE_AFTER_PENDING_MILLIS = 3_000;
-
 /** The content and background work of one view, until the user leaves it. */
 export class Page {
-  #noticeArea = createElement("div", { className: "page-notices" });
+  #errorArea = createElement("div");
   #errorsByTask = new Map();
-
-  /** The time of the last success of each polled task whose elements are stale. */
-  #staleTimesByTask = new Map();
-  #root = createElement("div", {}, this.#noticeArea);
+  #root = createElement("div", {}, this.#errorArea);
 
   constructor(container) {
     container.replaceChildren(this.#root);
@@ -27,56 +20,25 @@ export class Page {
     this.#root.append(...elements);
   }
 
-  /** Shows the error of `task` until the same task has succeeded. Returns whether it has. */
+  /** Shows the error of `task` until the same task has succeeded. */
   async runTask(task) {
     try {
       await task();
       this.#errorsByTask.delete(task);
     } catch (error) {
-      this.#errorsByTask.set(task, error);
+      this.#errorsByTask.set(task, error.message);
     }
-    this.#renderNotices();
-    return !this.#errorsByTask.has(task);
+    const messages = [...new Set(this.#errorsByTask.values())];
+    updateChildren(
+      this.#errorArea,
+      messages.map((message) => createNotice("failure", message)),
+    );
   }
 
-  /** Repeats `task`, which updates `elements`. They are marked stale while it fails or is late. */
-  async pollTask(elements, task) {
-    let updatedAtMillis;
-    const setStale = (isStale) => {
-      elements.forEach((element) => element.classList.toggle("stale", isStale));
-      if (isStale && updatedAtMillis) {
-        this.#staleTimesByTask.set(task, updatedAtMillis);
-      } else {
-        this.#staleTimesByTask.delete(task);
-      }
-      this.#renderNotices();
-    };
+  async pollTask(task) {
     while (this.isOpen) {
-      const timer = updatedAtMillis && setTimeout(setStale, STALE_AFTER_PENDING_MILLIS, true);
-      const hasSucceeded = await this.runTask(task);
-      clearTimeout(timer);
-      if (hasSucceeded) {
-        updatedAtMillis = Date.now();
-      }
-      setStale(!hasSucceeded);
+      await this.runTask(task);
       await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MILLIS));
     }
-  }
-
-  #renderNotices() {
-    const errors = [...this.#errorsByTask.values()];
-    const messages = [...new Set(errors.map((error) => error.message))];
-    const staleTimes = [...this.#staleTimesByTask.values()];
-    const staleText = staleTimes.length > 0 && [
-      "The gray values are stale: last updated at ",
-      createTime(Math.min(...staleTimes)),
-      ".",
-    ];
-    const links = (staleText || errors.some((error) => error.isUnavailable)) && renderRegionLinks();
-    updateChildren(
-      this.#noticeArea,
-      messages.map((message) => createNotice("failure", message)),
-      (staleText || links) && createNotice("warning", staleText, links),
-    );
   }
 }

@@ -2,78 +2,35 @@
 
 import { openActionDialog } from "./action-dialog.js";
 import { encodePath, parseJson, postJson } from "./api.js";
-import {
-  createButton,
-  createElement,
-  createField,
-  createProperties,
-  createSelect,
-  formatCount,
-} from "./dom.js";
-import { createPreviewTable } from "./paged-table.js";
-import { isPermitted } from "./session.js";
+import { createButton, createElement, createField, createSelect, formatCount } from "./dom.js";
 
 const MAX_KEYS_PER_REQUEST = 500;
 const MAX_BODY_BYTES_PER_REQUEST = 2 ** 21;
-const MAX_SUMMARY_VALUE_COUNT = 5;
-const OUTCOME_LABELS = new Map([
-  ["", "Select…"],
-  ["succeeded", "succeeded: the provider applied it"],
-  ["declined", "declined: the provider refused it"],
-  ["not_applied", "not_applied: it did not and will not take effect"],
-]);
-const PREVIEW_COLUMNS = {
-  Task: (effect) => effect.task_id,
-  Step: (effect) => effect.step_name,
-  Provider: (effect) => effect.provider,
-  "Effect key": (effect) => createElement("code", {}, effect.effect_key),
+const OUTCOME_LABELS = {
+  "": "Select…",
+  succeeded: "succeeded: the provider applied it",
+  declined: "declined: the provider refused it",
+  not_applied: "not_applied: it did not and will not take effect",
 };
 
-export const mayResolveEffects = () => isPermitted("resolveEffects");
-export const mayAcknowledgeConflicts = () => isPermitted("acknowledgeConflict");
-
-/** Returns the effect of `step` with the fields that /v1/effects gives it. */
-export function convertStepToEffect(taskId, { name, provider, effect_key }) {
-  return { task_id: taskId, step_name: name, provider, effect_key };
+export function createResolveButton(label, effectKeys, properties) {
+  return createButton(label, () => openResolveDialog(effectKeys), properties);
 }
 
-export function createResolveButton(label, effects, properties) {
-  return mayResolveEffects() && createButton(label, () => openResolveDialog(effects), properties);
-}
-
-export function createAcknowledgeButton(effect) {
-  const effectKey = effect.effect_key;
-  const onclick = () =>
+export function createAcknowledgeButton(effectKey) {
+  return createButton("Acknowledge", () =>
     openActionDialog({
       title: `Acknowledge the conflict of ${effectKey}`,
       description:
         "The provider's result contradicts the saved outcome: it applied this effect " +
-        "(late_success), accepted it (late_accepted) or declined it (late_decline). " +
-        "Correct that at the provider first. " +
+        "(late_success) or declined it (late_decline). Correct that at the provider first. " +
         "Acknowledging only removes the effect from the list.",
-      fields: createPreviewTable("Effects to acknowledge", [effect], PREVIEW_COLUMNS),
       submit: (values) => postJson(encodePath`v1/effects/${effectKey}/acknowledge`, values),
-    });
-  return mayAcknowledgeConflicts() && createButton("Acknowledge", onclick);
+    }),
+  );
 }
 
-/** Shows whether a selection is wider than intended, which one page of it cannot. */
-function renderSelectionSummary(effects) {
-  const formatDistinct = (fieldName) => {
-    const values = [...new Set(effects.map((effect) => effect[fieldName]))];
-    const omittedCount = values.length - MAX_SUMMARY_VALUE_COUNT;
-    const suffix = omittedCount > 0 ? ` and ${formatCount(omittedCount)} more` : "";
-    return values.slice(0, MAX_SUMMARY_VALUE_COUNT).join(", ") + suffix;
-  };
-  return createProperties({
-    Tasks: formatDistinct("task_id"),
-    Steps: formatDistinct("step_name"),
-    Providers: formatDistinct("provider"),
-  });
-}
-
-function openResolveDialog(effects) {
-  const effectKeys = effects.map((effect) => effect.effect_key);
+function openResolveDialog(effectKeys) {
   const subject =
     effectKeys.length === 1 ? effectKeys[0] : `${formatCount(effectKeys.length)} effects`;
   const statusCodeInput = createElement("input", {
@@ -88,17 +45,11 @@ function openResolveDialog(effects) {
       "Look up each effect key in the provider's records first. The task continues with this " +
       "outcome at once, and it cannot be changed.",
     fields: [
-      effects.length > 1 && renderSelectionSummary(effects),
-      createPreviewTable("Effects to resolve", effects, PREVIEW_COLUMNS),
       createField("Outcome", createSelect({ name: "outcome", required: true }, OUTCOME_LABELS)),
       createField("Status code (optional)", statusCodeInput),
       createField(
-        "Content type, if the reply is not JSON",
-        createElement("input", { name: "content_type", placeholder: "text/xml" }),
-      ),
-      createField(
-        "Reply body, if the task uses it",
-        createElement("textarea", { name: "body", rows: 2 }),
+        "Reply body as JSON, if the task uses it",
+        createElement("textarea", { name: "body", rows: 4 }),
       ),
     ],
     submit: (values, reportProgress) => resolveEffects(effectKeys, values, reportProgress),
@@ -106,13 +57,10 @@ function openResolveDialog(effects) {
 }
 
 async function resolveEffects(effectKeys, values, reportProgress) {
-  const contentType = values.content_type.trim();
-  const isJson = contentType === "" || /^[^;]*[/+]json\s*(;|$)/i.test(contentType);
   const request = {
     ...values,
     status_code: values.status_code ? Number(values.status_code) : null,
-    content_type: contentType,
-    body: isJson ? parseJson(values.body.trim() || "null") : values.body || null,
+    body: parseJson(values.body.trim() || "null"),
   };
   // The server's limit applies to the copies of the body for all keys together.
   const bodyBytes = new Blob([JSON.stringify(request.body)]).size;

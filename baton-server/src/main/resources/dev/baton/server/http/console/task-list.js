@@ -1,4 +1,4 @@
-// Task search by ID, state, type, version and label.
+// Task search by ID, state, type and label.
 
 import { getJson } from "./api.js";
 import {
@@ -13,7 +13,6 @@ import {
   createTime,
   createToolbar,
   formatCount,
-  formatLabels,
   updateChildren,
 } from "./dom.js";
 
@@ -36,9 +35,14 @@ const COLUMNS = {
   Started: (task) => createTime(task.started_at),
 };
 
-export function showTaskList(page, { state = "", type = "", type_version = "", label = "" }) {
-  const query = { state, type, type_version, label, page_size: TASKS_PER_PAGE, page_token: "" };
-  const listedAtMillis = Date.now();
+export function formatLabels(labels) {
+  return Object.entries(labels)
+    .map((entry) => entry.join("="))
+    .join(", ");
+}
+
+export function showTaskList(page, { state = "", type = "", label = "" }) {
+  const query = { state, type, label, page_size: TASKS_PER_PAGE, page_token: "" };
   const tasks = [];
   const unreachableShards = [];
   const results = createElement("div", {}, "Loading…");
@@ -62,12 +66,7 @@ export function showTaskList(page, { state = "", type = "", type_version = "", l
       results,
       createIncompleteNotice(unreachableShards),
       createTable(tasks, COLUMNS, "No task matches."),
-      createElement(
-        "p",
-        { className: "muted" },
-        `Tasks shown: ${formatCount(tasks.length)} · Listed at `,
-        createTime(listedAtMillis),
-      ),
+      createElement("p", { className: "muted" }, `Tasks shown: ${formatCount(tasks.length)}`),
     );
   }
 
@@ -75,8 +74,8 @@ export function showTaskList(page, { state = "", type = "", type_version = "", l
   page.runTask(loadTasks);
 }
 
-function createSearchForm({ state, type, type_version, label }) {
-  const stateLabels = new Map([["", "any"], ...STATES.map((name) => [name, name])]);
+function createSearchForm({ state, type, label }) {
+  const stateLabels = { "": "any", ...Object.fromEntries(STATES.map((name) => [name, name])) };
   const onsubmit = (event) => {
     event.preventDefault();
     const { id, ...filters } = Object.fromEntries(new FormData(event.target));
@@ -96,10 +95,6 @@ function createSearchForm({ state, type, type_version, label }) {
       createField("Exact ID", createElement("input", { name: "id" })),
       createField("State", createSelect({ name: "state" }, stateLabels, state)),
       createField("Type", createElement("input", { name: "type", value: type })),
-      createField(
-        "Type version",
-        createElement("input", { name: "type_version", inputMode: "numeric", value: type_version }),
-      ),
       createField(
         "Label",
         createElement("input", { name: "label", value: label, placeholder: "key=value" }),

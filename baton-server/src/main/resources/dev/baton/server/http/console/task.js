@@ -1,41 +1,56 @@
 // One task: its status, steps, actions and timeline.
 
-import { encodePath, getEvents, getJson } from "./api.js";
+import { openActionDialog } from "./action-dialog.js";
+import { encodePath, getEvents, getJson, postJson } from "./api.js";
 import {
   createBadge,
+  createButton,
+  createEffectLink,
   createElement,
   createProperties,
   createTime,
   createToolbar,
-  formatLabels,
   updateChildren,
 } from "./dom.js";
-import { createEffectLink } from "./effect.js";
 import { PagedTable } from "./paged-table.js";
-import { convertStepToEffect, createResolveButton } from "./resolution.js";
-import { createActionButtons } from "./task-actions.js";
+import { createResolveButton } from "./resolution.js";
+import { formatLabels } from "./task-list.js";
 import { Timeline, formatRequest, renderResult, renderStepState } from "./timeline.js";
 
 const STEPS_PER_PAGE = 100;
-
-function createStepColumns(taskId) {
-  return {
-    Step: (step) => step.name,
-    Action: formatRequest,
-    State: renderStepState,
-    Outcome: (step) =>
-      step.state === "unresolved"
-        ? createResolveButton("Resolve", [convertStepToEffect(taskId, step)])
-        : renderResult(step.result),
-    Attempts: (step) => step.attempt_count,
-    "Effect key": (step) => step.effect_key && createEffectLink(step.effect_key),
-  };
-}
+const ACTIONS = [
+  {
+    label: "Cancel",
+    states: ["running", "suspended"],
+    description: "The task stops, waits for its open effects, and runs its compensations.",
+  },
+  {
+    label: "Retry",
+    states: ["suspended", "compensation_failed"],
+    description: "The task's code runs again. Completed steps are not repeated.",
+  },
+  {
+    label: "Terminate",
+    states: ["running", "suspended", "compensating", "compensation_failed"],
+    description: "The task fails at once. Its compensations do not run.",
+  },
+];
+const STEP_COLUMNS = {
+  Step: (step) => step.name,
+  Action: formatRequest,
+  State: renderStepState,
+  Outcome: (step) =>
+    step.state === "unresolved"
+      ? createResolveButton("Resolve", [step.effect_key])
+      : renderResult(step.result),
+  Attempts: (step) => step.attempt_count,
+  "Effect key": (step) => step.effect_key && createEffectLink(step.effect_key),
+};
 
 export function showTask(page, { id }) {
   const summary = createElement("div");
   const steps = new PagedTable({
-    columns: createStepColumns(id),
+    columns: STEP_COLUMNS,
     rowsPerPage: STEPS_PER_PAGE,
     emptyText: "The task has no step yet.",
   });
@@ -45,17 +60,17 @@ export function showTask(page, { id }) {
   });
   page.append(createElement("h1", {}, `Task ${id}`), summary, steps.element, timeline.element);
   let events = [];
-  let task;
-  page.pollTask([summary, steps.element, timeline.element], async () => {
-    task = await getJson(encodePath`v1/tasks/${id}`, { include_payloads: false });
-    updateChildren(summary, renderSummary(task, createActionButtons(() => task)));
+  page.pollTask(async () => {
+    const task = await getJson(encodePath`v1/tasks/${id}`, { include_payloads: false });
+    updateChildren(summary, renderSummary(task));
     steps.setRows(task.steps);
     events = events.concat(await getEvents(id, events.length, { include_payloads: false }));
     timeline.setEvents(events);
   });
 }
 
-function renderSummary(task, actionButtons) {
+function renderSummary(task) {
+  const actions = ACTIONS.filter((action) => action.states.includes(task.state));
   return [
     createProperties({
       State: [createBadge(task.state), task.cancel_requested && " cancellation requested"],
@@ -67,7 +82,15 @@ function renderSummary(task, actionButtons) {
       Started: createTime(task.started_at),
       Finished: task.finished_at && createTime(task.finished_at),
     }),
-    createToolbar(actionButtons),
+    createToolbar(actions.map((action) => createActionButton(task.id, action))),
     createElement("h2", {}, "Steps"),
   ];
+}
+
+function createActionButton(taskId, { label, description }) {
+  const submit = (values) =>
+    postJson(encodePath`v1/tasks/${taskId}/${label.toLowerCase()}`, values);
+  return createButton(`${label} task`, () =>
+    openActionDialog({ title: `${label} task ${taskId}`, description, submit }),
+  );
 }

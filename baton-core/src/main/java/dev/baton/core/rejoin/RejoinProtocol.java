@@ -1,0 +1,211 @@
+package dev.baton.core.rejoin;
+
+import com.google.common.collect.Maps;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a starting replica may take part in its Raft group.
+ *
+ * <p>Every vote and acknowledgement that the replica may have forgotten is reflected in the term or
+ * log of the peer that received it. The highest term and log position of all other voters, the
+ * floor, therefore cover them. The peer with the highest position defines who the voters are,
+ * unless its log ends before the local committed index.
+ *
+ * <p>A voter whose removal is known to be committed is not asked. It cannot count a forgotten
+ * acknowledgement, because it proposes nothing after the entry that removes it.
+ *
+ * <p>A log that ends before a completed move names outdated voters, and is never the floor.
+ */
+public final class RejoinProtocol {
+  // One round is not enough. After follower F has answered, the leader can commit an entry with the
+  // acknowledgement of F and a forgotten one of this replica, crash before it syncs the entry
+  // itself, and answer without it. F reports that entry in the second round.
+  private static final int QUERY_ROUND_COUNT = 2;
+
+  private final String nodeName;
+  private final boolean diskCurrent;
+  private final LongSupplier nonceGenerator;
+  private final Set<String> knownNames = new LinkedHashSet<>();
+  private final Map<String, PeerAnswer> answersByName = new LinkedHashMap<>();
+  private Map<String, Long> lastLocalIndexByVoter = Map.of();
+  private Map<String, Long> lastDeletedIndexByVoter = Map.of();
+  private int completedRoundCount;
+  private long nonce;
+  private long floorTerm;
+  private long localCommittedIndex;
+  private LogPosition lastMovePosition = LogPosition.EMPTY;
+
+  /**
+   * Starts the first query round.
+   *
+   * @param voterNames the voters according to the configuration, which may be out of date
+   * @param diskCurrent whether the marker or an operator states that the disk has lost nothing. If
+   *     false, the caller has deleted the marker.
+   * @param nonceGenerator returns values that no earlier process of this node has used
+   */
+  public RejoinProtocol(
+      String nodeName, List<String> voterNames, boolean diskCurrent, LongSupplier nonceGenerator) {
+    this.nodeName = nodeName;
+    this.diskCurrent = diskCurrent;
+    this.nonceGenerator = nonceGenerator;
+    knownNames.addAll(voterNames);
+    startRound();
+  }
+
+  /**
+   * Records the voters that the local disk names.
+   *
+   * @param lastIndexByVoter as in {@link PeerAnswer}. An index above {@code lastLogIndex} refers to
+   *     an entry that this replica deleted when it was removed.
+   */
+  public void recordLocalVoters(Map<String, Long> lastIndexByVoter, long lastLogIndex) {
+    knownNames.addAll(lastIndexByVoter.keySet());
+    lastLocalIndexByVoter = Map.copyOf(lastIndexByVoter);
+    lastDeletedIndexByVoter =
+        Map.copyOf(Maps.filterValues(lastIndexByVoter, index -> index > lastLogIndex));
+  }
+
+  /** Adds the voters of {@code assignment} to the queried peers, and raises the minimum floor. */
+  public void recordAssignment(VoterAssignment assignment) {
+    knownNames.addAll(assignment.voterNames());
+    recordMove(assignment.lastMovePosition());
+  }
+
+  /**
+   * Sets the highest index that the local disk records as committed, which holds for an old disk
+   * too.
+   */
+  public void recordLocalCommittedIndex(long committedIndex) {
+    localCommittedIndex = committedIndex;
+  }
+
+  /** Returns the next step, given the replica's durable term, vote and last log position. */
+  public RejoinAction getNextAction(long term, boolean hasVoted, LogPosition syncedPosition) {
+    if (diskCurrent) {
+      return new RejoinAction.Join();
+    }
+    if (isAwaitingAnswers(nonce)) {
+      return new RejoinAction.QueryPeers(nonce, excludeSelf(knownNames));
+    }
+    if (term < floorTerm || (term == floorTerm && !hasVoted)) {
+      return new RejoinAction.AdoptTerm(floorTerm);
+    }
+    Map.Entry<String, PeerAnswer> holder = findFloorHolder();
+    if (holder != null && syncedPosition.isBefore(holder.getValue().position())) {
+      return new RejoinAction.CopyLog(holder.getKey(), holder.getValue().position());
+    }
+    // Invariant: a majority of the voters records a completed removal as committed. This disk may
+    // have been one of them before it was rolled back.
+    if (localCommittedIndex < getCommittedIndex()) {
+      return new RejoinAction.SaveCommittedIndex(getCommittedIndex());
+    }
+    return new RejoinAction.Join();
+  }
+
+  /** Returns whether the round with {@code roundNonce} is still open. */
+  public boolean isAwaitingAnswers(long roundNonce) {
+    return roundNonce == nonce && completedRoundCount < QUERY_ROUND_COUNT;
+  }
+
+  /** Records a peer's answer, unless its round has ended. */
+  public void recordAnswer(String peerName, long answerNonce, PeerAnswer answer) {
+    if (!isAwaitingAnswers(answerNonce)) {
+      return;
+    }
+    answersByName.put(peerName, answer);
+    knownNames.addAll(answer.lastIndexByVoter().keySet());
+    floorTerm = Math.max(floorTerm, answer.term());
+    recordMove(answer.lastMovePosition());
+    if (hasRequiredAnswers() && ++completedRoundCount < QUERY_ROUND_COUNT) {
+      startRound();
+    }
+  }
+
+  /**
+   * Discards the floor, because its holder is unreachable or has truncated that part of its log.
+   */
+  public void recordCopyFailure() {
+    completedRoundCount = 0;
+    startRound();
+  }
+
+  private void recordMove(LogPosition position) {
+    if (lastMovePosition.isBefore(position)) {
+      lastMovePosition = position;
+    }
+  }
+
+  private boolean hasRequiredAnswers() {
+    Map.Entry<String, PeerAnswer> holder = findFloorHolder();
+    LogPosition floor = holder == null ? LogPosition.EMPTY : holder.getValue().position();
+    if (floor.isBefore(lastMovePosition)) {
+      return false;
+    }
+    // A voter that was removed before a committed index may never answer again, although a peer
+    // with an older snapshot still names it.
+    long committedIndex = getCommittedIndex();
+    Collection<String> voterNames;
+    if (holder == null) {
+      voterNames = knownNames;
+    } else if (floor.index() < localCommittedIndex) {
+      // The peers may be unable to catch up first, because a witness cannot supply a state.
+      voterNames =
+          Maps.filterValues(lastLocalIndexByVoter, index -> index >= committedIndex).keySet();
+    } else {
+      voterNames = holder.getValue().listVotersFrom(committedIndex);
+    }
+    List<PeerAnswer> voterAnswers =
+        voterNames.stream().map(answersByName::get).filter(Objects::nonNull).toList();
+    if (voterNames.contains(nodeName)) {
+      var requiredNames = new HashSet<>(voterNames);
+      // A removed voter has deleted its log, and may be the only one that knows its successor.
+      voterAnswers.stream()
+          .filter(answer -> !answer.joined())
+          .forEach(answer -> requiredNames.addAll(answer.listVotersFrom(committedIndex)));
+      // This replica can be that removed voter, if the floor holder has missed the removal.
+      requiredNames.addAll(
+          Maps.filterValues(lastDeletedIndexByVoter, index -> index >= committedIndex).keySet());
+      return answersByName.keySet().containsAll(excludeSelf(requiredNames));
+    }
+    // A committed change that added this node would be known to one member of any majority that has
+    // forgotten nothing. A node that is no voter has nothing to forget.
+    return 2 * voterAnswers.stream().filter(PeerAnswer::joined).count() > voterNames.size();
+  }
+
+  private long getCommittedIndex() {
+    return answersByName.values().stream()
+        .mapToLong(PeerAnswer::committedIndex)
+        .reduce(localCommittedIndex, Math::max);
+  }
+
+  /** Returns the answer with the highest position, or null if every log is empty. */
+  private Map.@Nullable Entry<String, PeerAnswer> findFloorHolder() {
+    Map.Entry<String, PeerAnswer> holder = null;
+    LogPosition floor = LogPosition.EMPTY;
+    for (Map.Entry<String, PeerAnswer> entry : answersByName.entrySet()) {
+      if (floor.isBefore(entry.getValue().position())) {
+        floor = entry.getValue().position();
+        holder = entry;
+      }
+    }
+    return holder;
+  }
+
+  private List<String> excludeSelf(Collection<String> names) {
+    return names.stream().filter(name -> !name.equals(nodeName)).toList();
+  }
+
+  private void startRound() {
+    nonce = nonceGenerator.getAsLong();
+    answersByName.clear();
+  }
+}

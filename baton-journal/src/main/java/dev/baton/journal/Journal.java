@@ -1,0 +1,247 @@
+package dev.baton.journal;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.annotations.VisibleForTesting;
+import com.google.common.io.Closer;
+import dev.baton.core.rejoin.VoterAssignment;
+import dev.baton.journal.file.FileOperations;
+import dev.baton.journal.log.FileSegmentStore;
+import dev.baton.journal.log.Marker;
+import dev.baton.journal.log.SegmentStore;
+import dev.baton.journal.log.SharedLog;
+import dev.baton.journal.log.SnapshotPolicy;
+import dev.baton.journal.raft.BacklogScheduler;
+import dev.baton.journal.raft.ReplicaContext;
+import dev.baton.journal.rpc.RpcDispatcher;
+import dev.baton.journal.store.StoreResources;
+import dev.baton.journal.transport.PeerTransport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URLEncoder;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
+
+/** One server's shard replicas, with the log, memory budget and threads that they share. */
+public final class Journal implements AutoCloseable {
+
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(20);
+  // A longer gap between ticks is a stall of this process, during which it could not hear a leader.
+  private static final long MAX_TICK_GAP_MILLIS = 60;
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(250);
+  private static final long MIN_SEGMENT_BYTES = 64L << 10;
+  private static final long MAX_SEGMENT_BYTES = 32L << 20;
+  // Few at a time, because the log retains every entry since the start of the oldest download.
+  private static final int MAX_DOWNLOAD_COUNT = 4;
+  private static final int PROCESSORS_PER_UPLOAD = 8;
+  // About 200 MB/s in all, which bounds the processor time that the senders need.
+  private static final int MAX_LOG_COPY_COUNT = 2;
+  private static final int MAX_APPLIED_BACKLOG_COUNT = 3;
+
+  private final JournalOptions options;
+  private final Closer resources;
+  private final DataDirectory dataDirectory;
+  private final SharedLog sharedLog;
+  private final StoreResources storeResources;
+  private final RpcDispatcher dispatcher;
+
+  private final ExecutorService blockingExecutor;
+  private final Semaphore downloadPermits = new Semaphore(MAX_DOWNLOAD_COUNT, true);
+  // A server that supplies a returning one already carries that server's load.
+  private final Semaphore uploadPermits =
+      new Semaphore(
+          Math.ceilDiv(Runtime.getRuntime().availableProcessors(), PROCESSORS_PER_UPLOAD), true);
+
+  @VisibleForTesting
+  final BacklogScheduler copyScheduler = new BacklogScheduler(MAX_LOG_COPY_COUNT, System::nanoTime);
+
+  @VisibleForTesting
+  final BacklogScheduler applyScheduler =
+      new BacklogScheduler(MAX_APPLIED_BACKLOG_COUNT, System::nanoTime);
+
+  private final Map<Integer, SupervisedReplica> replicas = new ConcurrentHashMap<>();
+  private long lastTickMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  private long deletablePosition;
+
+  private Journal(
+      JournalOptions options,
+      PeerTransport transport,
+      UnaryOperator<SegmentStore> segmentStoreDecorator,
+      Closer resources)
+      throws IOException {
+    this.options = options;
+    this.resources = resources;
+    dataDirectory = resources.register(DataDirectory.open(options));
+    Marker marker = resources.register(openMarker(options));
+    SegmentStore segmentStore =
+        resources.register(
+            segmentStoreDecorator.apply(new FileSegmentStore(dataDirectory.getLogDirectory())));
+    long segmentBytes =
+        Math.clamp(options.snapshotIntervalBytes() / 4, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
+    sharedLog =
+        resources.register(
+            new SharedLog(
+                segmentStore,
+                marker,
+                options.shardCount(),
+                segmentBytes,
+                options.diskConfirmedCurrent()));
+    storeResources = resources.register(new StoreResources());
+
+    blockingExecutor =
+        Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("journal-io-", 0).daemon().factory());
+    resources.register(blockingExecutor::close);
+    dispatcher = new RpcDispatcher(transport);
+    resources
+        .register(new PeriodicTasks("journal-tick"))
+        .scheduleTask(TICK_INTERVAL, this::handleTick);
+    resources
+        .register(new PeriodicTasks("journal-maintenance"))
+        .scheduleTask(MAINTENANCE_INTERVAL, this::runMaintenance);
+  }
+
+  /**
+   * Locks the data directory, recovers the log and registers the journal's handlers.
+   *
+   * @throws IOException with a message for the operator, for example if the directory belongs to
+   *     another node or is in use
+   */
+  public static Journal open(JournalOptions options, PeerTransport transport) throws IOException {
+    return open(options, transport, store -> store);
+  }
+
+  /** Opens a journal whose log files are accessed through {@code segmentStoreDecorator}. */
+  static Journal open(
+      JournalOptions options,
+      PeerTransport transport,
+      UnaryOperator<SegmentStore> segmentStoreDecorator)
+      throws IOException {
+    Closer resources = Closer.create();
+    try {
+      return new Journal(options, transport, segmentStoreDecorator, resources);
+    } catch (IOException | RuntimeException e) {
+      resources.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Starts this node's replica of {@code shard} in the background. After a failure the replica
+   * repairs its storage and starts again, with another {@link ReplicaListener#onStateLoaded}.
+   *
+   * @param assignment names the shard's voters; the first campaigns first. They bootstrap the shard
+   *     if all their logs are empty, and are otherwise asked for the actual voters. A node that is
+   *     about to be added passes the current ones, without itself.
+   * @param shardExecutor runs tasks one at a time and in order until {@link #close} has returned
+   */
+  public Replica startReplica(
+      int shard, VoterAssignment assignment, Executor shardExecutor, ReplicaListener listener) {
+    var context =
+        new ReplicaContext(
+            options.nodeName(),
+            List.copyOf(assignment.voterNames()),
+            sharedLog.getShardLog(shard),
+            dispatcher.openChannel(shard),
+            listener,
+            shardExecutor,
+            blockingExecutor,
+            copyScheduler,
+            applyScheduler);
+    var replica =
+        new SupervisedReplica(
+            context,
+            assignment,
+            dataDirectory.getShardDirectory(shard),
+            storeResources,
+            downloadPermits);
+    replicas.put(shard, replica);
+    replica.start(uploadPermits);
+    return replica;
+  }
+
+  /**
+   * Tells a running replica of {@code shard} where to find its group, in case all the voters with
+   * which it was started have been replaced.
+   */
+  public void updateAssignment(int shard, VoterAssignment assignment) {
+    requireNonNull(replicas.get(shard)).setAssignment(assignment);
+  }
+
+  /**
+   * Stops this node's replica of {@code shard}, if it runs, and deletes its data, if there is any.
+   * The leader's {@link Replica#getVoterNames} must exclude this node. Must not run on a shard's
+   * executor.
+   */
+  public void removeReplica(int shard) throws IOException {
+    SupervisedReplica replica = replicas.remove(shard);
+    if (replica != null) {
+      replica.requestClose();
+      replica.awaitClose();
+      dispatcher.closeChannel(shard);
+    }
+    sharedLog.getShardLog(shard).writeTombstone();
+    FileOperations.deleteDirectory(dataDirectory.getShardDirectory(shard));
+  }
+
+  /** Returns whether the last write and sync of the log took over 500 ms. */
+  public boolean isDiskSlow() {
+    return sharedLog.isLastWriteSlow();
+  }
+
+  /** Stops every replica and releases the data directory. Must not run on a shard's executor. */
+  @Override
+  public void close() {
+    replicas.values().forEach(SupervisedReplica::requestClose);
+    replicas.values().forEach(SupervisedReplica::awaitClose);
+    try {
+      resources.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void handleTick() {
+    long nowMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    long elapsedMillis = Math.min(nowMillis - lastTickMillis, MAX_TICK_GAP_MILLIS);
+    lastTickMillis = nowMillis;
+    replicas.values().forEach(replica -> replica.handleTick(elapsedMillis));
+  }
+
+  private void runMaintenance() {
+    try {
+      // Deletion lags by one interval, so that a read of a just released entry still succeeds.
+      sharedLog.deleteSegmentsBefore(deletablePosition);
+      deletablePosition = sharedLog.getRetainedPosition();
+      var policy =
+          new SnapshotPolicy(
+              options.snapshotIntervalBytes(), options.shardCount(), sharedLog.getSyncedPosition());
+      for (SupervisedReplica replica : replicas.values()) {
+        replica.runMaintenance(policy);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  // The name does not depend on the data directory, so that the node's use of another directory
+  // invalidates the marker for this one.
+  private static Marker openMarker(JournalOptions options) throws IOException {
+    String fileName =
+        "%s@%s.marker"
+            .formatted(
+                URLEncoder.encode(options.nodeName(), UTF_8),
+                URLEncoder.encode(options.clusterName(), UTF_8));
+    return new Marker(Files.createDirectories(options.markerDirectory()).resolve(fileName));
+  }
+}

@@ -1,0 +1,40 @@
+package dev.baton.journal;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.io.Closeable;
+import java.time.Duration;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs periodic tasks on one thread. A task that throws is logged and runs again. */
+public final class PeriodicTasks implements Closeable {
+  private static final Logger logger = LoggerFactory.getLogger(PeriodicTasks.class);
+
+  private final ScheduledExecutorService scheduler;
+
+  public PeriodicTasks(String threadName) {
+    scheduler =
+        Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name(threadName).daemon().factory());
+  }
+
+  public void scheduleTask(Duration interval, Runnable task) {
+    Runnable guardedTask =
+        () -> {
+          try {
+            task.run();
+          } catch (RuntimeException e) {
+            logger.error("A periodic task failed, and runs again in {} ms", interval.toMillis(), e);
+          }
+        };
+    var _ = scheduler.scheduleWithFixedDelay(guardedTask, 0, interval.toMillis(), MILLISECONDS);
+  }
+
+  @Override
+  public void close() {
+    scheduler.close();
+  }
+}

@@ -1,0 +1,223 @@
+package dev.baton.journal.catchup;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.baton.core.port.Keyspace;
+import dev.baton.core.rejoin.LogPosition;
+import dev.baton.core.state.StateKeys;
+import dev.baton.journal.format.CopiedEntry;
+import dev.baton.journal.format.CopiedHistory;
+import dev.baton.journal.format.HistoryReference;
+import dev.baton.journal.format.PositionRequest;
+import dev.baton.journal.format.PositionResponse;
+import dev.baton.journal.format.ReadHistoryRequest;
+import dev.baton.journal.format.ReadHistoryResponse;
+import dev.baton.journal.format.ReadLogRequest;
+import dev.baton.journal.format.ReadLogResponse;
+import dev.baton.journal.format.SnapshotDescriptor;
+import dev.baton.journal.log.EntryLocation;
+import dev.baton.journal.log.RecordType;
+import dev.baton.journal.log.ShardLog;
+import dev.baton.journal.raft.ReplicaContext;
+import dev.baton.journal.rpc.RpcMethod;
+import dev.baton.journal.store.StoreDirectory;
+import dev.baton.journal.store.StoreView;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+
+/** Serves peers that are catching up. It answers whether or not this replica has joined. */
+public final class CatchUpService {
+  private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(1);
+  private static final int MAX_RESPONSE_BYTES = 2 << 20;
+
+  @FunctionalInterface
+  private interface BlockingHandler<Q, R> {
+    R handleRequest(Q request) throws IOException;
+  }
+
+  private final ReplicaContext context;
+  private final ShardLog log;
+  private final StoreDirectory storeDirectory;
+  private final ReplicaStatus replica;
+
+  /** Creates a service that answers once its handlers are registered. */
+  public CatchUpService(
+      ReplicaContext context, StoreDirectory storeDirectory, ReplicaStatus replica) {
+    this.context = context;
+    this.log = context.log();
+    this.storeDirectory = storeDirectory;
+    this.replica = replica;
+  }
+
+  /** {@code readPermits} limits the concurrent reads of chunks and histories of all shards. */
+  public void registerHandlers(CheckpointExporter exporter, Semaphore readPermits) {
+    Executor executor = context.blockingExecutor();
+    setHandler(RpcMethod.GET_POSITION, executor, this::getPosition);
+    setHandler(RpcMethod.READ_LOG, executor, this::readLog);
+    setHandler(
+        RpcMethod.READ_HISTORY, executor, limitConcurrency(readPermits, this::readHistories));
+    setHandler(RpcMethod.OPEN_CHECKPOINT, executor, exporter::openCheckpoint);
+    setHandler(
+        RpcMethod.READ_CHUNK,
+        MoreExecutors.newSequentialExecutor(executor),
+        limitConcurrency(readPermits, exporter::readChunk));
+    setHandler(RpcMethod.CLOSE_CHECKPOINT, executor, exporter::closeCheckpoint);
+  }
+
+  private PositionResponse getPosition(PositionRequest request) throws IOException {
+    // A leader counts a forgotten acknowledgement even for an entry that it has not synced itself.
+    log.awaitEntry(replica.getLastAppendedIndex(), SYNC_TIMEOUT);
+    boolean joined = log.hasJoined();
+    var response =
+        PositionResponse.newBuilder()
+            .setLeading(context.nodeName().equals(replica.getLeaderName()));
+    replica
+        .findStateIndex()
+        .ifPresent(
+            index ->
+                response
+                    .setStateIndex(index)
+                    .setHistoryComplete(storeDirectory.hasCompleteHistory()));
+    LogPosition movePosition = replica.getLastMovePosition();
+    synchronized (log) {
+      LogPosition position = log.getLastPosition();
+      return response
+          .setNonce(request.getNonce())
+          .setTerm(log.getTerm())
+          .setLastLogTerm(position.term())
+          .setLastLogIndex(position.index())
+          .setCommittedIndex(log.getCommittedIndex())
+          .putAllLastIndexByVoter(log.getVoterHistory().getLastIndexByVoter(position.index()))
+          .setLastMoveTerm(movePosition.term())
+          .setLastMoveIndex(movePosition.index())
+          .setJoined(joined)
+          .build();
+    }
+  }
+
+  private ReadLogResponse readLog(ReadLogRequest request) throws IOException {
+    var response = ReadLogResponse.newBuilder();
+    Map<Long, EntryLocation> locations;
+    var target = new LogPosition(request.getTargetTerm(), request.getTargetIndex());
+
+    synchronized (log) {
+      checkState(log.coversPosition(target), "The log no longer holds %s", target);
+      LogPosition earliest = log.getEarliestPosition();
+      if (earliest.index() > request.getMaxPreviousIndex()) {
+        long appliedIndex = storeDirectory.getStore().getAppliedIndex();
+        // The receiver of a descriptor gives up its own state, which may be the last one.
+        checkState(
+            appliedIndex >= log.getSnapshot().getStoreAppliedIndex(),
+            "The replica has neither a state nor the requested entries");
+        return response
+            .setSnapshot(describeLatestSnapshot(appliedIndex))
+            .setTerm(log.getTerm())
+            .build();
+      }
+      long previousIndex = Math.max(request.getPreviousIndex(), earliest.index());
+      response
+          .setPreviousIndex(previousIndex)
+          .setPreviousTerm(
+              previousIndex == earliest.index()
+                  ? earliest.term()
+                  : log.getEntryTerm(previousIndex));
+      long lastIndex = request.hasLastIndex() ? request.getLastIndex() : target.index();
+      locations = log.listEntries(previousIndex + 1, MAX_RESPONSE_BYTES).headMap(lastIndex, true);
+    }
+    for (Map.Entry<Long, EntryLocation> entry : locations.entrySet()) {
+      EntryLocation location = entry.getValue();
+      response.addEntries(
+          CopiedEntry.newBuilder()
+              .setTerm(location.term())
+              .setConfiguration(location.type() == RecordType.CONFIGURATION)
+              .setPayload(
+                  UnsafeByteOperations.unsafeWrap(log.readPayload(entry.getKey(), location))));
+    }
+    return response.build();
+  }
+
+  /**
+   * Extends the saved snapshot to the applied {@code index}, so that the receiver copies few
+   * entries.
+   */
+  private SnapshotDescriptor describeLatestSnapshot(long index) {
+    // An entry of an earlier term may be one that the applied entry has yet to replace on disk.
+    if (index <= log.getSnapshot().getIndex() || log.getEntryTerm(index) != log.getTerm()) {
+      return log.getSnapshot();
+    }
+    return SnapshotDescriptor.newBuilder()
+        .setIndex(index)
+        .setTerm(log.getEntryTerm(index))
+        .setStoreAppliedIndex(index)
+        .setConfiguration(log.getVoterHistory().getConfigurationAt(index))
+        .build();
+  }
+
+  private ReadHistoryResponse readHistories(ReadHistoryRequest request) {
+    var response = ReadHistoryResponse.newBuilder();
+    long sizeBytes = 0;
+    // A view does not fill the block cache.
+    try (StoreView view = storeDirectory.getStore().openView()) {
+      for (int index = 0;
+          index < request.getHistoriesCount() && sizeBytes < MAX_RESPONSE_BYTES;
+          index++) {
+        CopiedHistory history = readHistory(view, request.getHistories(index));
+        response.addHistories(history);
+        sizeBytes += history.getSerializedSize();
+      }
+    }
+    return response.build();
+  }
+
+  private static CopiedHistory readHistory(StoreView view, HistoryReference reference) {
+    var events = new ArrayList<ByteString>();
+    view.scan(
+        Keyspace.HISTORY,
+        StateKeys.encodeEventKey(reference.getInstance(), 0),
+        StateKeys.encodeEventKey(reference.getInstance(), reference.getEventCount()),
+        (_, event) -> events.add(UnsafeByteOperations.unsafeWrap(event)));
+    return events.size() == reference.getEventCount()
+        ? CopiedHistory.newBuilder().addAllEvents(events).build()
+        : CopiedHistory.getDefaultInstance();
+  }
+
+  private <Q extends Message, R extends Message> void setHandler(
+      RpcMethod<Q, R> method, Executor executor, BlockingHandler<Q, R> handler) {
+    context
+        .channel()
+        .setHandler(
+            method,
+            (_, request) ->
+                CompletableFuture.supplyAsync(() -> callHandler(handler, request), executor));
+  }
+
+  private static <Q, R> BlockingHandler<Q, R> limitConcurrency(
+      Semaphore permits, BlockingHandler<Q, R> handler) {
+    return request -> {
+      permits.acquireUninterruptibly();
+      try {
+        return handler.handleRequest(request);
+      } finally {
+        permits.release();
+      }
+    };
+  }
+
+  private static <Q, R> R callHandler(BlockingHandler<Q, R> handler, Q request) {
+    try {
+      return handler.handleRequest(request);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

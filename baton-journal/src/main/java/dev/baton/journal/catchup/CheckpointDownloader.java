@@ -1,0 +1,185 @@
+package dev.baton.journal.catchup;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.base.Stopwatch;
+import dev.baton.core.port.Keyspace;
+import dev.baton.core.port.Mutation;
+import dev.baton.core.state.HistoryCatalog;
+import dev.baton.journal.format.CheckpointManifest;
+import dev.baton.journal.format.CloseCheckpointRequest;
+import dev.baton.journal.format.OpenCheckpointRequest;
+import dev.baton.journal.format.ReadChunkRequest;
+import dev.baton.journal.format.ReadChunkResponse;
+import dev.baton.journal.log.ShardLog;
+import dev.baton.journal.raft.ReplicaContext;
+import dev.baton.journal.rpc.RpcMethod;
+import dev.baton.journal.store.RocksStateStore;
+import dev.baton.journal.store.StoreDirectory;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Replaces a witness's state with a peer's checkpoint. {@link HistoryBackfill} copies the rest. */
+public final class CheckpointDownloader {
+  private static final Logger logger = LoggerFactory.getLogger(CheckpointDownloader.class);
+  private static final int PENDING_CHUNK_COUNT = 16;
+
+  private final ReplicaContext context;
+  private final ShardLog log;
+  private final StoreDirectory storeDirectory;
+  private final LogRetention retention;
+  private final Semaphore downloadPermits;
+  private final CatchUpClient client;
+
+  public CheckpointDownloader(
+      ReplicaContext context,
+      StoreDirectory storeDirectory,
+      LogRetention retention,
+      Semaphore downloadPermits,
+      BooleanSupplier stopped) {
+    this.context = context;
+    this.log = context.log();
+    this.storeDirectory = storeDirectory;
+    this.retention = retention;
+    this.downloadPermits = downloadPermits;
+    this.client = new CatchUpClient(context.channel(), stopped);
+  }
+
+  /**
+   * Blocks until the log holds every entry that the store lacks. Throws {@link
+   * CancellationException} once it is stopped.
+   */
+  public void downloadMissingState() throws IOException {
+    retention.setSuspended(true);
+    while (!canReplayLog() && !tryPeers()) {
+      client.delayRetry();
+    }
+  }
+
+  private boolean canReplayLog() {
+    return storeDirectory.getStore().getAppliedIndex() >= log.getFirstIndex() - 1;
+  }
+
+  private boolean tryPeers() throws IOException {
+    // The source of a move is no longer a voter, but keeps its store until the move has ended.
+    var peerNames =
+        Stream.concat(context.getPeerNames().stream(), context.voterNames().stream())
+            .distinct()
+            .filter(name -> !name.equals(context.nodeName()))
+            .collect(Collectors.toCollection(ArrayList::new));
+    checkState(
+        !peerNames.isEmpty(), "shard=%s has no peer to repair its store from", log.getShard());
+    Collections.shuffle(peerNames);
+    retention.setSuspended(false);
+    for (String peerName : peerNames) {
+      client.acquirePermit(downloadPermits);
+      try {
+        retention.setSuspended(true);
+        replaceState(peerName, openCheckpoint(peerName));
+        return true;
+      } catch (CatchUpException e) {
+        retention.setSuspended(false);
+        logger.warn(
+            "Cannot download a checkpoint of shard={} from node={}. {}",
+            log.getShard(),
+            peerName,
+            e.getMessage());
+      } finally {
+        downloadPermits.release();
+      }
+    }
+    return false;
+  }
+
+  private CheckpointManifest openCheckpoint(String peerName) throws CatchUpException {
+    OpenCheckpointRequest request =
+        OpenCheckpointRequest.newBuilder().setMinIndex(log.getFirstIndex() - 1).build();
+    return client.awaitResponse(
+        client.sendBulkRequest(peerName, RpcMethod.OPEN_CHECKPOINT, request));
+  }
+
+  private void replaceState(String peerName, CheckpointManifest manifest) throws IOException {
+    logger.info("Downloading a checkpoint of shard={} from node={}", log.getShard(), peerName);
+    var stopwatch = Stopwatch.createStarted();
+    try {
+      RocksStateStore store = reopenStore();
+      store.startImport(
+          computeBackfillCursor(store),
+          HistoryCatalog.getCursorAt(manifest.getFirstEntryTimeMillis()));
+      long sizeBytes = importChunks(peerName, manifest.getCheckpointId(), store);
+      store.write(manifest.getIndex(), List.of());
+      store.flush();
+      logger.info(
+          "Installed a checkpoint of shard={}: {} bytes in {}",
+          log.getShard(),
+          sizeBytes,
+          stopwatch);
+    } finally {
+      // If this request is lost, the peer closes the checkpoint after its idle timeout.
+      var _ =
+          client.sendBulkRequest(
+              peerName,
+              RpcMethod.CLOSE_CHECKPOINT,
+              CloseCheckpointRequest.newBuilder()
+                  .setCheckpointId(manifest.getCheckpointId())
+                  .build());
+    }
+  }
+
+  // A read that is still running on the old object then fails, and cannot see a partial import.
+  private RocksStateStore reopenStore() throws IOException {
+    storeDirectory.getStore().flush();
+    storeDirectory.closeStore();
+    storeDirectory.openStore();
+    return storeDirectory.getStore();
+  }
+
+  private static byte[] computeBackfillCursor(RocksStateStore store) {
+    byte[] unfinishedCursor = store.getBackfillCursor();
+    return unfinishedCursor != null ? unfinishedCursor : HistoryCatalog.getEndCursor(store);
+  }
+
+  private long importChunks(String peerName, long checkpointId, RocksStateStore store)
+      throws CatchUpException {
+    var pendingChunks = new ArrayDeque<CompletableFuture<ReadChunkResponse>>();
+    long nextChunkIndex = 0;
+    long sizeBytes = 0;
+    while (true) {
+      while (pendingChunks.size() < PENDING_CHUNK_COUNT) {
+        ReadChunkRequest request =
+            ReadChunkRequest.newBuilder()
+                .setCheckpointId(checkpointId)
+                .setChunkIndex(nextChunkIndex++)
+                .build();
+        pendingChunks.add(client.sendBulkRequest(peerName, RpcMethod.READ_CHUNK, request));
+      }
+      ReadChunkResponse chunk = client.awaitResponse(pendingChunks.removeFirst());
+      if (chunk.getKeyspace().isEmpty()) {
+        return sizeBytes;
+      }
+      Keyspace keyspace = Keyspace.valueOf(chunk.getKeyspace());
+      store.importValues(
+          IntStream.range(0, chunk.getKeysCount())
+              .mapToObj(
+                  index ->
+                      new Mutation(
+                          keyspace,
+                          chunk.getKeys(index).toByteArray(),
+                          chunk.getValues(index).toByteArray()))
+              .toList());
+      sizeBytes += chunk.getSerializedSize();
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package dev.baton.journal.log;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.ObjLongConsumer;
+
+/**
+ * The longest valid prefix of the shared log. A torn tail and a corrupt record both end it: either
+ * way the prefix is a state that the disk once had, and the rejoin rules make an old disk safe.
+ *
+ * @param segmentNonces the nonce of each segment of the prefix, by start position
+ * @param corrupt whether synced records are known to follow the prefix
+ */
+record LogScan(NavigableMap<Long, Long> segmentNonces, long endPosition, boolean corrupt) {
+  /** Passes each record of the prefix and its position to {@code visitor}. */
+  static LogScan scanSegments(SegmentStore store, ObjLongConsumer<LogRecord> visitor)
+      throws IOException {
+    var segmentNonces = new TreeMap<Long, Long>();
+    List<Long> segments = store.listSegments();
+    long position = segments.isEmpty() ? 0 : segments.getFirst();
+    ByteBuffer buffer = ByteBuffer.allocate(0);
+    for (long segment : segments) {
+      // Invariant: a segment is created only after its predecessor is complete and synced.
+      if (segment != position) {
+        return new LogScan(segmentNonces, position, true);
+      }
+      int sizeBytes = Math.toIntExact(store.getSizeBytes(segment));
+      if (buffer.capacity() < sizeBytes) {
+        buffer = ByteBuffer.allocate(sizeBytes);
+      }
+      store.read(segment, 0, buffer.clear().limit(sizeBytes));
+      buffer.flip();
+      for (LogRecord record; (record = LogRecord.decode(buffer, position)) != null; ) {
+        if (record.type() == RecordType.SEGMENT_HEADER) {
+          segmentNonces.put(segment, record.term());
+        } else {
+          visitor.accept(record, position);
+        }
+        position += record.getSizeBytes();
+      }
+    }
+    return new LogScan(segmentNonces, position, false);
+  }
+
+  boolean containsSyncPoint(Marker.SyncPoint point) {
+    return point.position() <= endPosition && segmentNonces.containsValue(point.segmentNonce());
+  }
+}

@@ -1,0 +1,30 @@
+package dev.baton.journal.store;
+
+import java.nio.file.Path;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+
+/** A RocksDB operation failed. */
+public final class StoreException extends RuntimeException {
+  private static final long serialVersionUID = 1L;
+
+  private final boolean corruption;
+
+  StoreException(Path directory, RocksDBException cause) {
+    super("The state store in %s failed: %s".formatted(directory, cause.getMessage()), cause);
+    Status status = cause.getStatus();
+    corruption =
+        status != null
+            && switch (status.getCode()) {
+              case Corruption -> true;
+              case IOError -> String.valueOf(cause.getMessage()).contains("No such file");
+              // InvalidArgument and NotSupported can occur on every replica, with intact files.
+              default -> false;
+            };
+  }
+
+  /** Returns whether the files are damaged, as opposed to a condition such as a full disk. */
+  public boolean isCorruption() {
+    return corruption;
+  }
+}

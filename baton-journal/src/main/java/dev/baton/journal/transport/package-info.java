@@ -1,0 +1,5 @@
+/** Connections between servers. */
+@NullMarked
+package dev.baton.journal.transport;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Runs the Raft core on the shared log, the state store and the peer transport. */
-@NullMarked
-package dev.baton.replica.raft;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Bounds the bytes that a server holds for its clients and workers. */
-@NullMarked
-package dev.baton.server.memory;
-
-import org.jspecify.annotations.NullMarked;

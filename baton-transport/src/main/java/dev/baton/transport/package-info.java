@@ -1,5 +1,0 @@
-/** Connections between servers. */
-@NullMarked
-package dev.baton.transport;
-
-import org.jspecify.annotations.NullMarked;
