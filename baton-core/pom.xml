@@ -22,5 +22,10 @@
       <groupId>dev.baton</groupId>
       <artifactId>baton-protocol</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.baton</groupId>
+      <artifactId>baton-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

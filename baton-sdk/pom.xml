@@ -31,5 +31,10 @@
       <artifactId>vertx-core</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.baton</groupId>
+      <artifactId>baton-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

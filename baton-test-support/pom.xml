@@ -11,7 +11,7 @@
   </parent>
 
   <artifactId>baton-test-support</artifactId>
-  <description>Input generators for the tests of the other modules.</description>
+  <description>Input generators and annotations for the tests of the other modules.</description>
 
   <properties>
     <maven.compiler.release>21</maven.compiler.release>
@@ -22,6 +22,15 @@
       <groupId>net.jqwik</groupId>
       <artifactId>jqwik-api</artifactId>
       <version>${jqwik.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.junit.jupiter</groupId>
+      <artifactId>junit-jupiter-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.awaitility</groupId>
+      <artifactId>awaitility</artifactId>
+      <version>${awaitility.version}</version>
     </dependency>
   </dependencies>
 </project>

@@ -26,5 +26,10 @@
       <groupId>dev.baton</groupId>
       <artifactId>baton-core</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.baton</groupId>
+      <artifactId>baton-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>
