@@ -71,10 +71,11 @@ class ResumableCodeTest extends RuntimeFixture {
   @Test
   void doesNotResumeAfterItsEviction() {
     startTask(ID);
+    takeMessages(); // The task that blocks first is evicted.
     startTask(createId("task-2"));
     takeMessages();
 
-    runtime.runMaintenance(System.nanoTime() + Duration.ofMinutes(1).toNanos());
+    runtime.runMaintenance(System.nanoTime() + Duration.ofHours(1).toNanos());
     completeStep(ID, 0);
 
     assertThat(takeMessages()).extracting(WorkerMessage::getLoad).containsExactly(ID);
