@@ -13,26 +13,29 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.protobuf.ByteString;
+import dev.baton.protocol.json.JsonParserFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and edits JSON by byte offsets, so that every other byte stays as it was written. */
 final class JsonBodies {
-  private static final JsonFactory FACTORY =
-      JsonFactory.builder()
-          .disable(JsonFactory.Feature.CHARSET_DETECTION)
-          // A provider's parser could prefer the duplicate to the member that holds the key.
-          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-          .build();
+  private static final JsonParserFactory FACTORY =
+      new JsonParserFactory(
+          JsonFactory.builder()
+              .disable(JsonFactory.Feature.CHARSET_DETECTION)
+              // A provider's parser could prefer the duplicate to the member that holds the key.
+              .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION));
+  private static final JsonParserFactory TREE_FACTORY =
+      new JsonParserFactory(JsonFactory.builder());
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
   private JsonBodies() {}
 
   /** Returns a missing node if {@code json} is malformed. */
   static JsonNode parseTree(ByteString json) {
-    try {
-      return MAPPER.readTree(json.newInput());
+    try (JsonParser parser = TREE_FACTORY.createParser(json.toByteArray())) {
+      return MAPPER.readValue(parser, JsonNode.class);
     } catch (IOException _) {
       return MissingNode.getInstance();
     }

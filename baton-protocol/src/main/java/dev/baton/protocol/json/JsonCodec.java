@@ -36,10 +36,11 @@ public final class JsonCodec {
   public static final JsonCodec ENVELOPE =
       new JsonCodec(Limits.MAX_JSON_DEPTH + MAX_ENVELOPE_DEPTH);
 
+  private final JsonParserFactory parsers;
   private final ObjectMapper mapper;
 
   private JsonCodec(int maxDepth) {
-    JsonFactory factory =
+    var settings =
         JsonFactory.builder()
             .streamReadConstraints(
                 StreamReadConstraints.builder().maxNestingDepth(maxDepth).build())
@@ -48,11 +49,10 @@ public final class JsonCodec {
             // The default pool is thread-local, which would retain buffers for every virtual
             // thread. This one takes no lock, and grows only to the number of concurrent users.
             .recyclerPool(JsonRecyclerPools.sharedConcurrentDequePool())
-            .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
-            .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
-            .build();
+            .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8);
+    parsers = new JsonParserFactory(settings);
     mapper =
-        JsonMapper.builder(factory)
+        JsonMapper.builder(settings.build())
             .addModule(new JavaTimeModule())
             .addModule(
                 new SimpleModule().addDeserializer(Instant.class, new UtcInstantDeserializer()))
@@ -91,6 +91,8 @@ public final class JsonCodec {
 
   /** Returns a streaming parser that enforces the depth limit. */
   public JsonParser createParser(byte[] json) throws IOException {
-    return mapper.createParser(json);
+    JsonParser parser = parsers.createParser(json);
+    parser.setCodec(mapper);
+    return parser;
   }
 }

@@ -5,16 +5,14 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.Limits;
+import dev.baton.protocol.json.JsonParserFactory;
 import java.io.IOException;
 
 /** Decides which bytes can be copied into a JSON document unchanged. */
 public final class EmbeddableJson {
   // With charset detection, UTF-16 would pass as JSON and then corrupt the enclosing document.
-  private static final JsonFactory FACTORY =
-      JsonFactory.builder()
-          .disable(JsonFactory.Feature.CHARSET_DETECTION)
-          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
-          .build();
+  private static final JsonParserFactory FACTORY =
+      new JsonParserFactory(JsonFactory.builder().disable(JsonFactory.Feature.CHARSET_DETECTION));
 
   private EmbeddableJson() {}
 
