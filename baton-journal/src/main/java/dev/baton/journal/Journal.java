@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.io.Closer;
 import dev.baton.core.rejoin.VoterAssignment;
+import dev.baton.journal.catchup.CopyVerification;
 import dev.baton.journal.file.FileOperations;
 import dev.baton.journal.log.FileSegmentStore;
 import dev.baton.journal.log.Marker;
@@ -192,6 +193,29 @@ public final class Journal implements AutoCloseable {
     }
     sharedLog.getShardLog(shard).writeTombstone();
     FileOperations.deleteDirectory(dataDirectory.getShardDirectory(shard));
+  }
+
+  /**
+   * Returns whether {@link #removeReplica} would lower no redundancy: this node has no store of
+   * {@code shard}, or each voter in {@code assignment} confirms a complete copy. Blocks.
+   */
+  public boolean canRemoveReplica(int shard, VoterAssignment assignment) {
+    return Files.notExists(dataDirectory.getShardDirectory(shard))
+        || CopyVerification.verifyCopies(dispatcher.createClientChannel(shard), assignment);
+  }
+
+  /** Returns whether a replica of {@code shard} runs, with its state and every finished history. */
+  public boolean hasCompleteCopy(int shard) {
+    SupervisedReplica replica = replicas.get(shard);
+    return replica != null && replica.hasCompleteCopy();
+  }
+
+  /**
+   * Sends no heartbeat, entry or vote request of {@code shard} for {@code duration}, so that its
+   * other replicas elect a leader. It needs neither the disk nor the shard's executor.
+   */
+  public void suspendLeadership(int shard, Duration duration) {
+    dispatcher.suspendLeaderRequests(shard, duration);
   }
 
   /** Returns whether the last write and sync of the log took over 500 ms. */

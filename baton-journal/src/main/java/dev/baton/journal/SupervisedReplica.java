@@ -52,6 +52,7 @@ final class SupervisedReplica implements Replica, ReplicaStatus {
   private volatile CompletableFuture<Throwable> stopReason = new CompletableFuture<>();
   private volatile @Nullable RaftNode runningNode;
   private volatile boolean hasRecentHistories;
+  private volatile boolean hasCompleteCopy;
 
   SupervisedReplica(
       ReplicaContext context,
@@ -81,6 +82,10 @@ final class SupervisedReplica implements Replica, ReplicaStatus {
 
   void setAssignment(VoterAssignment assignment) {
     recovery.setAssignment(assignment);
+  }
+
+  boolean hasCompleteCopy() {
+    return hasCompleteCopy;
   }
 
   void requestClose() {
@@ -251,9 +256,11 @@ final class SupervisedReplica implements Replica, ReplicaStatus {
       backfill.copyRecentHistories();
       hasRecentHistories = true;
       backfill.copyMissingHistories();
+      hasCompleteCopy = true;
       return nodeStopReason.join();
     } finally {
       hasRecentHistories = false;
+      hasCompleteCopy = false;
       try {
         node.stop();
       } finally {

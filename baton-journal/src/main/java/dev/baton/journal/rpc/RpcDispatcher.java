@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.baton.journal.transport.PeerTransport;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,10 +28,23 @@ public final class RpcDispatcher {
 
   /** Opens the only channel of {@code shard}. */
   public ShardChannel openChannel(int shard) {
-    var channel = new ShardChannel(shard, ByteString.copyFrom(Ints.toByteArray(shard)), transport);
+    ShardChannel channel = createClientChannel(shard);
     checkState(
         channels.putIfAbsent(shard, channel) == null, "shard=%s already has a replica", shard);
     return channel;
+  }
+
+  /** Returns a channel that sends requests of {@code shard}, and receives none. */
+  public ShardChannel createClientChannel(int shard) {
+    return new ShardChannel(shard, ByteString.copyFrom(Ints.toByteArray(shard)), transport);
+  }
+
+  /** Fails the AppendEntries and vote requests that {@code shard} sends within {@code duration}. */
+  public void suspendLeaderRequests(int shard, Duration duration) {
+    ShardChannel channel = channels.get(shard);
+    if (channel != null) {
+      channel.suspendLeaderRequests(duration);
+    }
   }
 
   public void closeChannel(int shard) {

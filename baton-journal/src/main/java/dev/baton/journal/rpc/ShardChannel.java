@@ -5,6 +5,7 @@ import com.google.protobuf.Message;
 import dev.baton.journal.transport.Lane;
 import dev.baton.journal.transport.PeerTransport;
 import dev.baton.protocol.Messages;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +23,7 @@ public final class ShardChannel {
   private final ByteString requestPrefix;
   private final PeerTransport transport;
   private final Map<Integer, PeerTransport.Handler> handlers = new ConcurrentHashMap<>();
+  private volatile long suspendedUntilNanos = System.nanoTime();
 
   ShardChannel(int shard, ByteString requestPrefix, PeerTransport transport) {
     this.shard = shard;
@@ -31,6 +33,11 @@ public final class ShardChannel {
 
   public <Q extends Message, R extends Message> CompletableFuture<R> sendRequest(
       String nodeName, Lane lane, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    if ((method.equals(RpcMethod.APPEND_ENTRIES) || method.equals(RpcMethod.REQUEST_VOTE))
+        && System.nanoTime() - suspendedUntilNanos < 0) {
+      return CompletableFuture.failedFuture(
+          new IOException("The leadership of shard=%d is suspended".formatted(shard)));
+    }
     return transport
         .sendRequest(
             nodeName,
@@ -56,6 +63,10 @@ public final class ShardChannel {
 
   public Duration getSilenceDuration(String nodeName) {
     return transport.getSilenceDuration(nodeName);
+  }
+
+  void suspendLeaderRequests(Duration duration) {
+    suspendedUntilNanos = System.nanoTime() + duration.toNanos();
   }
 
   CompletableFuture<ByteString> handleRequest(
