@@ -1,5 +1,6 @@
 package dev.baton.sdk;
 
+import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.protocol.PathTemplate;
@@ -44,7 +45,9 @@ public final class BatonClient implements AutoCloseable {
       throws InterruptedException {
     Map<String, Object> body = new LinkedHashMap<>();
     body.put("type", type);
-    body.put("input", JsonCodec.PAYLOAD.readTree(Payloads.encodeValue(input)));
+    ByteString inputJson = Payloads.encodeValue(input);
+    JsonCodec.PAYLOAD.readTree(inputJson); // Throws unless a JsonPayload is exactly one value.
+    body.put("input", new RawValue(inputJson.toStringUtf8()));
     body.put("labels", options.labels());
     if (options.timeout() != null) {
       body.put("timeout", options.timeout().toMillis() + "ms");
@@ -94,8 +97,9 @@ public final class BatonClient implements AutoCloseable {
     while (true) {
       TaskStatus status = getStatusWithoutPayloads(taskId);
       if (status.state().equals("completed")) {
-        return Payloads.decodeValue(
-            JsonCodec.PAYLOAD.writeValue(getStatus(taskId).result()), resultType);
+        byte[] document =
+            httpClient.sendRequest("GET", createTaskPath(taskId), ByteString.EMPTY).body();
+        return Payloads.decodeValue(TaskResults.extractResult(document), resultType);
       }
       if (UNSUCCESSFUL_STATES.contains(status.state())) {
         throw new TaskNotCompletedException(status);

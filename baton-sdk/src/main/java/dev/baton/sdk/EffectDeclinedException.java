@@ -8,7 +8,11 @@ public final class EffectDeclinedException extends TaskFailedException {
   private final transient ProviderReply reply;
 
   public EffectDeclinedException(String stepName, ProviderReply reply) {
-    super("Step \"" + stepName + "\" was declined with status code " + reply.statusCode());
+    super(
+        "Step \""
+            + stepName
+            + "\" was declined"
+            + (reply.statusCode() == 0 ? "" : " with status code " + reply.statusCode()));
     this.stepName = stepName;
     this.reply = reply;
   }

@@ -8,6 +8,7 @@ import dev.baton.sdk.runtime.Payloads;
 /**
  * A provider's reply as received. Use it as the reply type to read a body that is not JSON.
  *
+ * @param statusCode 0 if an operator or a webhook supplied the outcome without one
  * @param bodyOmitted the body exceeded the payload or history limit, or was truncated, and was not
  *     saved
  */

@@ -5,71 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import dev.baton.protocol.ServerFrame;
 import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.TaskNotification;
 import dev.baton.protocol.TaskSpecification;
 import dev.baton.protocol.Welcome;
-import dev.baton.protocol.WorkerFrame;
 import dev.baton.protocol.WorkerMessage;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.ServerWebSocket;
-import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 
-class BatonWorkerTest extends ServerFixture {
-  private record Session(ServerWebSocket socket, BlockingQueue<WorkerMessage> messages) {
-    void sendMessage(ServerMessage.Builder message) {
-      socket.writeBinaryMessage(
-          Buffer.buffer(ServerFrame.newBuilder().addMessages(message).build().toByteArray()));
-    }
-
-    void sendWelcome(String nodeName, Map<String, String> serverUrls, int idleTimeoutMillis)
-        throws InterruptedException {
-      assertThat(messages.take().getHello().getRegion()).isEqualTo("a");
-      sendMessage(
-          ServerMessage.newBuilder()
-              .setWelcome(
-                  Welcome.newBuilder()
-                      .setNodeName(nodeName)
-                      .putAllServerUrls(serverUrls)
-                      .setIdleTimeoutMillis(idleTimeoutMillis)));
-    }
-
-    void handleFrame(Buffer frame) {
-      try {
-        List<WorkerMessage> received = WorkerFrame.parseFrom(frame.getBytes()).getMessagesList();
-        messages.addAll(received);
-        if (received.stream().anyMatch(WorkerMessage::hasDrain)) {
-          socket.close();
-        }
-      } catch (InvalidProtocolBufferException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
-  }
-
-  private final BlockingQueue<Session> sessions = new LinkedBlockingQueue<>();
-
-  private String startWorkerEndpoint() {
-    return startServer(
-        request ->
-            request
-                .toWebSocket()
-                .onSuccess(
-                    socket -> {
-                      var session = new Session(socket, new LinkedBlockingQueue<>());
-                      socket.binaryMessageHandler(session::handleFrame);
-                      sessions.add(session);
-                    }));
-  }
-
+class BatonWorkerTest extends WorkerFixture {
   private static BatonWorker startWorker(String url) {
     return BatonWorker.builder(ClusterEndpoint.of(url).withToken("secret"), "a")
         .registerTaskType("echo", 1, String.class, (context, input) -> input)
@@ -131,6 +76,43 @@ class BatonWorkerTest extends ServerFixture {
       sessions.take().sendWelcome("a1", Map.of(), 60_000);
 
       await().until(() -> silent.socket().isClosed() && worker.getSessionCount() == 1);
+    }
+  }
+
+  @Test
+  void ignoresAMalformedServerUrl() throws Exception {
+    try (BatonWorker worker = startWorker(startWorkerEndpoint())) {
+      Session session = sessions.take();
+      session.sendWelcome("a1", Map.of("a2", "http://127.0.0.256:7400"), 60_000);
+
+      session.assertNextMessageIsPong();
+      assertThat(worker.getSessionCount()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void keepsASessionWhoseServerIsAdvertisedAtAnotherUrl() throws Exception {
+    String outdatedUrl = startServer(request -> request.response().setStatusCode(404).end());
+    try (BatonWorker worker = startWorker(startWorkerEndpoint())) {
+      Session configured = sessions.take();
+      configured.sendWelcome("a1", Map.of("b1", startWorkerEndpoint()), 60_000);
+      Session discovered = sessions.take();
+      discovered.sendWelcome("b1", Map.of(), 60_000);
+      discovered.assertNextMessageIsPong();
+
+      configured.sendMessage(
+          ServerMessage.newBuilder()
+              .setWelcome(
+                  Welcome.newBuilder()
+                      .setNodeName("a1")
+                      .putServerUrls("b1", outdatedUrl)
+                      .setIdleTimeoutMillis(60_000)));
+
+      configured.assertNextMessageIsPong();
+      // A pong can overtake a drain request in the same frame.
+      discovered.assertNextMessageIsPong();
+      discovered.assertNextMessageIsPong();
+      assertThat(worker.getSessionCount()).isEqualTo(2);
     }
   }
 }

@@ -2,14 +2,19 @@ package dev.baton.testkit;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.protobuf.ByteString;
 import dev.baton.protocol.Outcome;
 import dev.baton.protocol.ProviderResponse;
 import dev.baton.protocol.StepResult;
+import dev.baton.sdk.ProviderReply;
 import dev.baton.sdk.runtime.Payloads;
 import java.time.Duration;
 import java.util.Map;
 
-/** How a stubbed provider answers one call. */
+/**
+ * How a stubbed provider answers one call. A body is mapped to JSON, unless it is a {@code byte[]},
+ * a {@link ByteString} or a whole {@link ProviderReply}. Those reach the task unchanged.
+ */
 public final class StubReply {
   private static final Duration DEFAULT_LATENCY = Duration.ofMillis(100);
 
@@ -24,7 +29,17 @@ public final class StubReply {
   }
 
   public static StubReply succeedWith(Object body) {
-    return createReply(Outcome.OUTCOME_SUCCEEDED, 200, body);
+    return createReply(
+        Outcome.OUTCOME_SUCCEEDED,
+        body instanceof ProviderReply reply ? reply.statusCode() : 200,
+        body);
+  }
+
+  /** Replies with {@code text}, such as XML, in UTF-8. */
+  public static StubReply succeedWith(String contentType, String text) {
+    return succeedWith(
+        new ProviderReply(
+            200, contentType, ByteString.copyFromUtf8(text), /* bodyOmitted= */ false));
   }
 
   public static StubReply declineWith(int statusCode, Object body) {
@@ -64,11 +79,24 @@ public final class StubReply {
   }
 
   private static StubReply createReply(Outcome outcome, int statusCode, Object body) {
-    var response =
-        ProviderResponse.newBuilder().setStatusCode(statusCode).setBody(Payloads.encodeValue(body));
+    var response = createResponse(body).setStatusCode(statusCode);
     return new StubReply(
         StepResult.newBuilder().setOutcome(outcome).setResponse(response).build(),
         DEFAULT_LATENCY,
         false);
+  }
+
+  private static ProviderResponse.Builder createResponse(Object body) {
+    var response = ProviderResponse.newBuilder();
+    return switch (body) {
+      case byte[] bytes -> createResponse(ByteString.copyFrom(bytes));
+      case ByteString bytes -> response.setContentType("application/octet-stream").setBody(bytes);
+      case ProviderReply reply ->
+          response
+              .setContentType(reply.contentType())
+              .setBody(reply.body())
+              .setBodyOmitted(reply.bodyOmitted());
+      case null, default -> response.setBody(Payloads.encodeValue(body));
+    };
   }
 }

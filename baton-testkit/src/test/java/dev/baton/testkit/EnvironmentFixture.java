@@ -1,7 +1,11 @@
 package dev.baton.testkit;
 
+import com.google.protobuf.ByteString;
+import dev.baton.protocol.plan.Plan;
 import dev.baton.sdk.EffectRequest;
+import dev.baton.sdk.JsonPayload;
 import dev.baton.sdk.TaskDefinition;
+import dev.baton.sdk.plan.PlanTask;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -73,5 +77,11 @@ abstract class EnvironmentFixture {
 
   List<String> listAppliedEffects() {
     return environment.getAppliedEffects().stream().map(StubCall::getRequestLine).toList();
+  }
+
+  TestTask startPlan(String json) {
+    environment.deployTaskType(Plan.TASK_TYPE, PlanTask.VERSION, JsonPayload.class, new PlanTask());
+    return environment.startTask(
+        "task-1", Plan.TASK_TYPE, new JsonPayload(ByteString.copyFromUtf8(json)));
   }
 }

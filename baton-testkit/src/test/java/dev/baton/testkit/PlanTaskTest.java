@@ -6,7 +6,6 @@ import static dev.baton.protocol.TaskState.TASK_STATE_FAILED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.baton.protocol.plan.Plan;
 import dev.baton.sdk.JsonPayload;
 import dev.baton.sdk.plan.PlanTask;
 import org.junit.jupiter.api.Test;
@@ -14,11 +13,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class PlanTaskTest extends EnvironmentFixture {
-  private TestTask startPlan(String json) {
-    environment.deployTaskType(Plan.TASK_TYPE, PlanTask.VERSION, JsonPayload.class, new PlanTask());
-    return environment.startTask(
-        "task-1", Plan.TASK_TYPE, new JsonPayload(ByteString.copyFromUtf8(json)));
-  }
 
   private String getLastBody() {
     return provider.getReceivedCalls().getLast().request().getBody().toStringUtf8();

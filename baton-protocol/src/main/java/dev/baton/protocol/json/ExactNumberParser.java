@@ -2,6 +2,7 @@ package dev.baton.protocol.json;
 
 import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * A plain {@link BigDecimal} would turn {@code 1e3} into {@code 1E+3} and drop the sign of a zero.
  */
 final class ExactNumberParser extends JsonParserDelegate {
+  static final String EXPONENT_ERROR = "The exponent of a number is out of range";
+
   private static final String NEGATIVE_ZERO_LITERAL = "-0";
   private static final BigInteger NEGATIVE_ZERO =
       new BigInteger("0") {
@@ -31,8 +34,17 @@ final class ExactNumberParser extends JsonParserDelegate {
     try {
       return new LiteralDecimal(getText());
     } catch (NumberFormatException e) {
-      throw new JsonParseException(this, "The exponent of " + getText() + " is out of range", e);
+      throw new JsonParseException(this, EXPONENT_ERROR, e);
     }
+  }
+
+  /** Jackson calls this to buffer a token, as before the type property of a polymorphic value. */
+  @Override
+  public Object getNumberValueDeferred() throws IOException {
+    if (hasToken(JsonToken.VALUE_NUMBER_FLOAT)) {
+      return getDecimalValue();
+    }
+    return isNegativeZero() ? NEGATIVE_ZERO : super.getNumberValueDeferred();
   }
 
   @Override
@@ -61,6 +73,11 @@ final class ExactNumberParser extends JsonParserDelegate {
       boolean hasExponent = literal.indexOf('e') >= 0 || literal.indexOf('E') >= 0;
       boolean isNegativeZero = signum() == 0 && literal.startsWith("-");
       this.literal = hasExponent || isNegativeZero ? literal : null;
+    }
+
+    @Override
+    public double doubleValue() {
+      return Double.parseDouble(toString()); // Keeps the sign of a zero.
     }
 
     @Override

@@ -1,24 +1,14 @@
 package dev.baton.protocol.json;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import java.io.IOException;
-
-/** A document is malformed, exceeds a limit, or does not map to or from the requested type. */
+/**
+ * A document is malformed, exceeds a limit, or does not map to or from the requested type. The
+ * message has the location and the expected type, and never a value of the document.
+ */
 public final class InvalidJsonException extends IllegalArgumentException {
   private static final long serialVersionUID = 1;
 
-  public InvalidJsonException(IOException cause) {
-    super(describeCause(cause), cause);
-  }
-
-  private static String describeCause(IOException cause) {
-    if (!(cause instanceof JsonProcessingException failure)) {
-      return cause.toString();
-    }
-    var location = failure.getLocation();
-    return location == null
-        ? failure.getOriginalMessage()
-        : "%s (line %d, column %d)"
-            .formatted(failure.getOriginalMessage(), location.getLineNr(), location.getColumnNr());
+  /** {@code failure} does not become the cause, because its message quotes the document. */
+  public InvalidJsonException(Exception failure) {
+    super(JsonFailures.describeFailure(failure));
   }
 }

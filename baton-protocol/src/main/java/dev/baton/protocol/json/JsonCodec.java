@@ -76,7 +76,8 @@ public final class JsonCodec {
   public <T> T readValue(ByteString json, Class<T> type) {
     try (JsonParser parser = new ExactNumberParser(createParser(json.toByteArray()))) {
       return mapper.readValue(parser, type);
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException e) {
+      // Jackson does not wrap the exception of a root value's deserializer.
       throw new InvalidJsonException(e);
     }
   }

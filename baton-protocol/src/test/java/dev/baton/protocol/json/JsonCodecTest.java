@@ -1,19 +1,48 @@
 package dev.baton.protocol.json;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import java.math.BigDecimal;
 import java.time.LocalDate;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class JsonCodecTest {
   record Price(BigDecimal amount, long id, LocalDate date) {}
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "kind")
+  @JsonSubTypes(@JsonSubTypes.Type(value = Transfer.class, name = "transfer"))
+  interface Payment {}
+
+  record Transfer(List<BigDecimal> amounts, JsonNode details, double rate) implements Payment {}
+
+  record Card(
+      Integer number,
+      LocalDate expiry,
+      Map<String, List<Integer>> limits,
+      Holder holder,
+      Runnable callback,
+      Price price) {}
+
+  record Holder(String name) {
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    Holder {
+      checkArgument(name.contains(" "), "%s is not a full name", name);
+    }
+  }
 
   private static String rewriteJson(String json, Class<?> type) {
     Object value = JsonCodec.PAYLOAD.readValue(ByteString.copyFromUtf8(json), type);
@@ -73,5 +102,40 @@ class JsonCodecTest {
   void refusesMalformedDocuments(String json) {
     assertThatThrownBy(() -> rewriteJson(json, JsonNode.class))
         .isInstanceOf(InvalidJsonException.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      {"number":4111111111111111}              | out of range for int at /number
+      {"number":"4111111111111111"}            | java.lang.Integer at /number
+      {"number":4111111111111111.5}            | java.lang.Integer at /number
+      {"expiry":"4111111111111111"}            | java.time.LocalDate at /expiry
+      {"limits":{"4111111111111111":[1,true]}} | java.lang.Integer at /limits/*/1
+      {"holder":"4111111111111111"}            | constructor of
+      {"callback":"4111111111111111"}          | java.lang.Runnable
+      {"price":"4111111111111111"}             | Price at /price
+      {"price":{"amount":4111111111111111e99999999999}} | at /price/amount
+      {"unknown":x4111111111111111}            | Unrecognized token
+      x4111111111111111                        | line 1
+      """)
+  void describesAFailureWithoutTheValue(String json, String expectedMessage) {
+    Throwable failure = catchThrowable(() -> rewriteJson(json, Card.class));
+
+    assertThat(failure)
+        .isInstanceOf(InvalidJsonException.class)
+        .hasMessageContaining(expectedMessage);
+    assertThat(Throwables.getStackTraceAsString(failure)).doesNotContain("4111");
+  }
+
+  @Test
+  void preservesNumbersThatPrecedeATypeProperty() {
+    String numbers = "[19.90,0.00000010,0.00000000,1e3,-0.0]";
+    String fields = "\"amounts\":%1$s,\"details\":[-0,%1$s],\"rate\":-0.0".formatted(numbers);
+
+    assertThat(rewriteJson("{" + fields + ",\"kind\":\"transfer\"}", Payment.class))
+        .isEqualTo("{\"kind\":\"transfer\"," + fields + "}");
   }
 }

@@ -2,6 +2,8 @@ package dev.baton.sdk.connection;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import dev.baton.protocol.Hello;
 import dev.baton.protocol.Welcome;
 import dev.baton.sdk.ClusterEndpoint;
@@ -10,18 +12,22 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Keeps one connection with each configured server and each server that a Welcome names. */
 public final class ConnectionPool implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(ConnectionPool.class);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
 
   private final ClusterEndpoint endpoint;
   private final Hello hello;
   private final TaskRuntime runtime;
-  private final Map<URI, ServerConnection> connectionsByUrl = new HashMap<>();
+  private final Map<URI, ServerConnection> connectionsByUrl = new LinkedHashMap<>();
   private boolean closed;
 
   public ConnectionPool(ClusterEndpoint endpoint, Hello hello, TaskRuntime runtime) {
@@ -76,23 +82,43 @@ public final class ConnectionPool implements AutoCloseable {
     }
   }
 
-  /** A node that is reached through a configured URL is not also reached through its own. */
+  /**
+   * Servers may disagree on a node's URL. A node keeps one established session, preferably at a
+   * configured URL. Without one, every URL that is advertised for it or has reached it is tried.
+   */
   private Set<URI> listServerUrls() {
-    Map<String, String> urlsByNodeName = new HashMap<>();
-    Set<String> configuredNodeNames = new HashSet<>();
+    SetMultimap<String, String> urlsByNodeName = HashMultimap.create();
+    Map<String, URI> establishedUrlsByNodeName = new HashMap<>();
     connectionsByUrl.forEach(
         (url, connection) -> {
           Welcome welcome = connection.getWelcome();
           if (welcome != null) {
-            urlsByNodeName.putAll(welcome.getServerUrlsMap());
-            if (endpoint.getServerUrls().contains(url)) {
-              configuredNodeNames.add(welcome.getNodeName());
+            welcome.getServerUrlsMap().forEach(urlsByNodeName::put);
+            if (endpoint.getServerUrls().contains(url)
+                || !establishedUrlsByNodeName.containsKey(welcome.getNodeName())) {
+              establishedUrlsByNodeName.put(welcome.getNodeName(), url);
             }
           }
         });
-    urlsByNodeName.keySet().removeAll(configuredNodeNames);
     Set<URI> serverUrls = new HashSet<>(endpoint.getServerUrls());
-    urlsByNodeName.values().forEach(url -> serverUrls.add(ClusterEndpoint.parseServerUrl(url)));
+    connectionsByUrl.forEach(
+        (url, connection) -> {
+          if (establishedUrlsByNodeName.isEmpty()) {
+            serverUrls.add(url); // No server says which nodes still exist.
+          } else if (urlsByNodeName.containsKey(connection.getLastNodeName())) {
+            urlsByNodeName.put(connection.getLastNodeName(), url.toString());
+          }
+        });
+    urlsByNodeName.forEach(
+        (nodeName, url) -> {
+          URI establishedUrl = establishedUrlsByNodeName.get(nodeName);
+          try {
+            serverUrls.add(
+                establishedUrl != null ? establishedUrl : ClusterEndpoint.parseServerUrl(url));
+          } catch (IllegalArgumentException e) {
+            logger.warn("Cannot connect to node {}: {}", nodeName, e.getMessage());
+          }
+        });
     return serverUrls;
   }
 }

@@ -29,21 +29,22 @@ final class ServerConnection {
   private final URI serverUrl;
   private final ClusterEndpoint endpoint;
   private final Function<Consumer<Welcome>, SocketSession> sessionFactory;
-  private final Runnable welcomeListener;
+  private final Runnable sessionListener;
   private final Thread thread;
   private @Nullable SocketSession session;
   private volatile @Nullable Welcome welcome;
+  private volatile String lastNodeName = "";
   private volatile boolean draining;
 
   ServerConnection(
       URI serverUrl,
       ClusterEndpoint endpoint,
       Function<Consumer<Welcome>, SocketSession> sessionFactory,
-      Runnable welcomeListener) {
+      Runnable sessionListener) {
     this.serverUrl = serverUrl;
     this.endpoint = endpoint;
     this.sessionFactory = sessionFactory;
-    this.welcomeListener = welcomeListener;
+    this.sessionListener = sessionListener;
     thread =
         Thread.ofPlatform()
             .daemon()
@@ -58,6 +59,11 @@ final class ServerConnection {
   /** Returns null unless a session is established. */
   @Nullable Welcome getWelcome() {
     return welcome;
+  }
+
+  /** Returns the node that this URL last reached, or an empty string. */
+  String getLastNodeName() {
+    return lastNodeName;
   }
 
   /** Asks the server to move the session's tasks and close it. No new session follows. */
@@ -93,6 +99,9 @@ final class ServerConnection {
         }
         if (wasEstablished || !cause.equals(previousCause)) {
           logger.warn("No session with {}, retrying: {}", serverUrl, cause);
+        }
+        if (wasEstablished) {
+          sessionListener.run();
         }
         previousCause = cause;
         backoffMillis =
@@ -136,8 +145,9 @@ final class ServerConnection {
     if (welcome == null) {
       logger.info("Connected to node {} at {}", message.getNodeName(), serverUrl);
     }
+    lastNodeName = message.getNodeName();
     welcome = message;
-    welcomeListener.run();
+    sessionListener.run();
   }
 
   private static String describeRefusal(WebSocketHandshakeException refusal) {

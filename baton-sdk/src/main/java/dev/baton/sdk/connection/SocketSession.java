@@ -32,6 +32,7 @@ final class SocketSession implements WebSocket.Listener, AutoCloseable {
   private static final Duration MIN_FRAME_INTERVAL = Duration.ofMillis(1);
 
   private final Outbox outbox = new Outbox();
+  private final SessionProbe probe = new SessionProbe(outbox::wakeWriter);
   private final RuntimeSession runtimeSession;
   private final Consumer<Welcome> welcomeListener;
   private final FrameAssembler frames = new FrameAssembler();
@@ -41,7 +42,7 @@ final class SocketSession implements WebSocket.Listener, AutoCloseable {
 
   SocketSession(Hello hello, TaskRuntime runtime, Consumer<Welcome> welcomeListener) {
     this.welcomeListener = welcomeListener;
-    runtimeSession = runtime.openSession(outbox::addMessage);
+    runtimeSession = runtime.openSession(outbox::addMessage, probe::awaitConfirmation);
     outbox.addMessage(WorkerMessage.newBuilder().setHello(hello).build());
   }
 
@@ -49,6 +50,10 @@ final class SocketSession implements WebSocket.Listener, AutoCloseable {
   String runWriter(WebSocket socket) throws ExecutionException, InterruptedException {
     while (isAlive()) {
       WorkerFrame frame = outbox.takeFrame(IDLE_CHECK_INTERVAL);
+      ByteBuffer ping = probe.takePing();
+      if (ping != null) {
+        awaitWrite(socket.sendPing(ping));
+      }
       if (frame.getMessagesCount() > 0) {
         awaitWrite(socket.sendBinary(ByteBuffer.wrap(frame.toByteArray()), true));
         if (!Outbox.isFull(frame)) {
@@ -60,12 +65,14 @@ final class SocketSession implements WebSocket.Listener, AutoCloseable {
   }
 
   void requestDrain() {
+    runtimeSession.answerLoads();
     outbox.addMessage(WorkerMessage.newBuilder().setDrain(true).build());
   }
 
   @Override
   public void close() {
     runtimeSession.close();
+    probe.close();
   }
 
   @Override
@@ -76,6 +83,13 @@ final class SocketSession implements WebSocket.Listener, AutoCloseable {
       frames.takeFrame().getMessagesList().forEach(this::handleMessage);
     }
     receivedAtNanos = System.nanoTime();
+    socket.request(1);
+    return null;
+  }
+
+  @Override
+  public @Nullable CompletionStage<?> onPong(WebSocket socket, ByteBuffer payload) {
+    probe.handlePong(payload);
     socket.request(1);
     return null;
   }

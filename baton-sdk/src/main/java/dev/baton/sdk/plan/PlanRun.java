@@ -1,22 +1,19 @@
 package dev.baton.sdk.plan;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.protocol.Messages;
 import dev.baton.protocol.PlanStage;
 import dev.baton.protocol.PlanStep;
 import dev.baton.protocol.StepDefinition;
-import dev.baton.protocol.ValueReference;
-import dev.baton.protocol.json.JsonCodec;
 import dev.baton.protocol.plan.Plan;
 import dev.baton.protocol.plan.RequestTemplate;
 import dev.baton.sdk.EffectDeclinedException;
 import dev.baton.sdk.EffectNotAppliedException;
 import dev.baton.sdk.EffectRequest;
 import dev.baton.sdk.JsonPayload;
+import dev.baton.sdk.ProviderReply;
 import dev.baton.sdk.StepFuture;
 import dev.baton.sdk.TaskContext;
 import dev.baton.sdk.TaskFailedException;
@@ -41,7 +38,7 @@ final class PlanRun implements ResumableCode {
   /** Serialized, so that each is one object for the collector and none retains the input. */
   private final Queue<byte[]> remainingStages;
 
-  private final Map<String, StepFuture<JsonPayload>> referencedSteps = new HashMap<>();
+  private final Map<String, StepFuture<?>> referencedSteps = new HashMap<>();
   private final List<String> declinedStepNames = new ArrayList<>();
 
   /** Of the current stage. Between calls of {@link #runUntilWait}, the first is being awaited. */
@@ -120,9 +117,9 @@ final class PlanRun implements ResumableCode {
     };
   }
 
-  private EffectRequest<JsonPayload> createCall(PlanStep step, @Nullable Duration timeout) {
+  private EffectRequest<ProviderReply> createCall(PlanStep step, @Nullable Duration timeout) {
     String name = step.getDefinition().getName();
-    EffectRequest<JsonPayload> request = createRequest(name, RequestTemplate.ofCall(step));
+    EffectRequest<ProviderReply> request = createRequest(name, RequestTemplate.ofCall(step));
     if (timeout != null) {
       request = request.withTimeout(timeout);
     }
@@ -133,7 +130,7 @@ final class PlanRun implements ResumableCode {
     return request;
   }
 
-  private StepFuture<JsonPayload> retainIfReferenced(StepFuture<JsonPayload> future) {
+  private StepFuture<?> retainIfReferenced(StepFuture<?> future) {
     if (referencedStepNames.contains(future.getStepName())) {
       referencedSteps.put(future.getStepName(), future);
     }
@@ -142,7 +139,10 @@ final class PlanRun implements ResumableCode {
 
   private void handleResult(StartedStep step) {
     try {
-      if (step.future().get() instanceof JsonPayload value && step.isRetained()) {
+      Object result = step.future().get();
+      if (step.isRetained() && result instanceof ProviderReply reply) {
+        retainedBytes += reply.body().size();
+      } else if (step.isRetained() && result instanceof JsonPayload value) {
         retainedBytes += value.bytes().size();
       }
     } catch (EffectDeclinedException | EffectNotAppliedException e) {
@@ -153,23 +153,13 @@ final class PlanRun implements ResumableCode {
     }
   }
 
-  private EffectRequest<JsonPayload> createRequest(String stepName, RequestTemplate template) {
+  private EffectRequest<ProviderReply> createRequest(String stepName, RequestTemplate template) {
     try {
-      return EffectRequest.of(template.resolveRequest(this::resolveValue), JsonPayload.class);
+      var resolver = new ReferenceResolver(template.values(), referencedSteps);
+      return EffectRequest.of(template.resolveRequest(resolver::resolveValue), ProviderReply.class);
     } catch (IllegalArgumentException | TaskFailedException e) {
       throw new TaskFailedException(
           "Cannot build a request of step \"%s\": %s".formatted(stepName, e.getMessage()), e);
     }
-  }
-
-  private JsonNode resolveValue(ValueReference reference) {
-    JsonPayload result = requireNonNull(referencedSteps.get(reference.getStepName())).get();
-    JsonNode value = JsonCodec.PAYLOAD.readTree(result.bytes()).at(reference.getPointer());
-    checkArgument(
-        !value.isMissingNode(),
-        "the result of step \"%s\" has no value at \"%s\"",
-        reference.getStepName(),
-        reference.getPointer());
-    return value;
   }
 }

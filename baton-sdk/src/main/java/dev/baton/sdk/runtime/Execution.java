@@ -12,6 +12,8 @@ import dev.baton.protocol.TaskNotification;
 import dev.baton.protocol.TaskState;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
@@ -49,6 +51,7 @@ final class Execution {
   private long latestHistoryBytes;
   private long retainedBytes;
   private int unwindCount;
+  private boolean isEvicted;
 
   Execution(TaskNotification notification, RuntimeSession session, RuntimeActivity activity) {
     id = notification.getExecution();
@@ -78,6 +81,10 @@ final class Execution {
 
   boolean isEnded() {
     return ended;
+  }
+
+  synchronized boolean isEvicted() {
+    return isEvicted;
   }
 
   /** Returns true until the execution has received a notification or has been started. */
@@ -166,6 +173,7 @@ final class Execution {
   synchronized boolean discardIfBlockedBefore(long timeNanos) {
     boolean isIdle = isBlockedBefore(timeNanos) && steps.isCommitted();
     if (isIdle) {
+      isEvicted = true;
       discard();
     }
     return isIdle;
@@ -188,6 +196,7 @@ final class Execution {
   synchronized Step addStep(StepDefinition definition) {
     checkNotEnded();
     updates.addStep(steps.getStepCount(), definition);
+    restartCodeTimeout();
     return steps.addNewStep(definition);
   }
 
@@ -231,10 +240,36 @@ final class Execution {
     parkUntilResumed();
   }
 
+  /**
+   * Requires that one of {@code candidates} has completed. It waits for the commit, because a
+   * speculative result can arrive before one that precedes it in the history.
+   */
+  Step findFirstCommitted(List<Step> candidates) {
+    awaitCommit();
+    synchronized (this) {
+      return Collections.min(candidates, Comparator.comparingInt(Step::getCommitOrder));
+    }
+  }
+
+  /** Throws if the server has ended the session or revoked the task, as after a pause. */
+  void confirmSession() {
+    session.awaitConfirmation();
+    checkNotEnded();
+  }
+
+  /** Tells the leader that the code has not crashed the worker, unless an update already has. */
+  synchronized void answerLoad() {
+    if (!ended && notificationsDuringLoad == null) {
+      updates.answerLoad(steps.getStepCount());
+    }
+  }
+
   /** Leaves the task runnable for its next owner, and waits without becoming evictable. */
   void awaitEnd(Duration timeout) {
     synchronized (this) {
-      checkNotEnded();
+      if (ended) {
+        return;
+      }
       updates.flushAsRunnable(steps.getStepCount());
       thread.stopCountingTicks();
       activity.isolationQueue.releaseExecution(this);
@@ -268,7 +303,11 @@ final class Execution {
     }
   }
 
-  /** Returns the number of watchdog ticks for which the thread has run without blocking. */
+  void restartCodeTimeout() {
+    thread.restartCountingTicks();
+  }
+
+  /** Returns the number of watchdog ticks for which the thread has run without reaching a step. */
   int countRunningTick() {
     return thread.countRunningTick();
   }

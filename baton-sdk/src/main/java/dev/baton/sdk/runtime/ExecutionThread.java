@@ -17,7 +17,7 @@ final class ExecutionThread {
   private final Execution execution;
   private final Set<Execution> runningExecutions;
 
-  /** Watchdog ticks since the thread last resumed, or -1 while it waits. */
+  /** Watchdog ticks since the thread last resumed or reached a step, or -1 while it waits. */
   private final AtomicInteger runningTickCount = new AtomicInteger(-1);
 
   /** Null before the start, and while {@link #continuation} waits. */
@@ -93,6 +93,10 @@ final class ExecutionThread {
       Thread.interrupted(); // An interrupt is not journaled, so it must not end the wait.
       LockSupport.park(execution);
     }
+    runningTickCount.set(0);
+  }
+
+  void restartCountingTicks() {
     runningTickCount.set(0);
   }
 

@@ -21,6 +21,7 @@ final class RecordedHistory {
   private final TaskType taskType;
   private final Map<String, RecordedStep> stepsByName = new LinkedHashMap<>();
   private ByteString input;
+  private long lastStepAtMillis;
   private @Nullable String compensationReason;
   private int compensationFailureCount;
 
@@ -33,6 +34,7 @@ final class RecordedHistory {
     for (HistoryEvent event : events) {
       switch (event.getKindCase()) {
         case STEP_SCHEDULED -> {
+          lastStepAtMillis = event.getTimeMillis();
           StepDefinition definition =
               InputBodies.restoreBody(
                   event.getStepScheduled().getDefinition(), specification::getInput);
@@ -58,6 +60,15 @@ final class RecordedHistory {
     ByteString taken = input;
     input = ByteString.EMPTY;
     return taken;
+  }
+
+  long getLastStepAtMillis() {
+    return lastStepAtMillis;
+  }
+
+  boolean hasUnmatchedVersionStep() {
+    return stepsByName.keySet().stream()
+        .anyMatch(name -> name.startsWith(StepScheduler.VERSION_STEP_PREFIX));
   }
 
   boolean hasStep(String stepName) {

@@ -12,7 +12,6 @@ import dev.baton.sdk.TaskContext;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -82,6 +81,7 @@ final class ReplayingContext implements TaskContext {
         resultType,
         () -> {
           scheduler.getExecution().awaitCommit();
+          scheduler.getExecution().confirmSession();
           return code.call();
         });
   }
@@ -121,7 +121,10 @@ final class ReplayingContext implements TaskContext {
     String stepName = generateStepName(GENERATED_NAME_PREFIX, "await-any");
     scheduler.awaitCondition(() -> steps.stream().anyMatch(Step::isCompleted));
     String winnerName =
-        scheduler.recordValue(stepName, String.class, () -> findFirstCompleted(steps).getName());
+        scheduler.recordValue(
+            stepName,
+            String.class,
+            () -> scheduler.getExecution().findFirstCommitted(steps).getName());
     return futures.stream()
         .filter(future -> future.getStepName().equals(winnerName))
         .findFirst()
@@ -158,8 +161,7 @@ final class ReplayingContext implements TaskContext {
                     ? INITIAL_VERSION
                     : scheduler.recordValue(stepName, Integer.class, () -> latestVersion));
     if (version > latestVersion) {
-      scheduler.awaitNewerWorker();
-      throw scheduler.suspendAfterMismatch(
+      throw scheduler.awaitNewerWorker(
           "step \"%s\" recorded version %d, but latestVersion=%d"
               .formatted(stepName, version, latestVersion));
     }
@@ -192,12 +194,5 @@ final class ReplayingContext implements TaskContext {
     }
     throw new IllegalArgumentException(
         "Step \"" + future.getStepName() + "\" was not started by this TaskContext");
-  }
-
-  private static Step findFirstCompleted(List<Step> steps) {
-    return steps.stream()
-        .filter(Step::isCompleted)
-        .min(Comparator.comparingInt(Step::getCompletionOrder))
-        .orElseThrow();
   }
 }

@@ -9,6 +9,7 @@ import dev.baton.protocol.TaskSpecification;
 import dev.baton.protocol.WorkerMessage;
 import dev.baton.protocol.plan.CompactHistories;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
@@ -24,15 +25,21 @@ public final class RuntimeSession implements AutoCloseable {
   private final TaskRuntime runtime;
   private final ExecutionCache cache;
   private final Consumer<WorkerMessage> sender;
+  private final Runnable confirmationWait;
   private final HistoryLoader loader;
   private final RunQueueProbe runQueue =
       new RunQueueProbe(Thread::startVirtualThread, System::nanoTime);
   private boolean closed;
 
-  RuntimeSession(TaskRuntime runtime, ExecutionCache cache, Consumer<WorkerMessage> sender) {
+  RuntimeSession(
+      TaskRuntime runtime,
+      ExecutionCache cache,
+      Consumer<WorkerMessage> sender,
+      Runnable confirmationWait) {
     this.runtime = runtime;
     this.cache = cache;
     this.sender = sender;
+    this.confirmationWait = confirmationWait;
     loader = new HistoryLoader(sender);
   }
 
@@ -61,6 +68,29 @@ public final class RuntimeSession implements AutoCloseable {
         Math.max(runQueue.measureDelayNanos(), loader.getQueueingDelayNanos(nowNanos)));
   }
 
+  /** Called before a drain, so that the leader does not count running code as a crash. */
+  public void answerLoads() {
+    for (Execution execution : runtime.listRunningExecutions()) {
+      if (execution.getSession().equals(this) && !isExitingProcess(execution.getThread())) {
+        execution.answerLoad();
+      }
+    }
+  }
+
+  /** Code that calls {@link System#exit} causes a drain too, through the shutdown hook. */
+  private static boolean isExitingProcess(@Nullable Thread thread) {
+    return thread != null
+        && Arrays.stream(thread.getStackTrace())
+            .anyMatch(
+                frame ->
+                    frame.getClassName().equals(Runtime.class.getName())
+                        && frame.getMethodName().equals("exit"));
+  }
+
+  void awaitConfirmation() {
+    confirmationWait.run();
+  }
+
   HistoryLoader getLoader() {
     return loader;
   }
@@ -85,6 +115,8 @@ public final class RuntimeSession implements AutoCloseable {
       reloadExecution(execution);
     } else if (isNew) {
       loader.enqueueLoad(execution);
+    } else if (execution.isEvicted()) {
+      handleNotification(notification); // The eviction followed the lookup, so load the task.
     }
   }
 

@@ -13,7 +13,7 @@ final class Step {
   private final String name;
   private final long earliestEndNanos;
   private volatile @Nullable StepResult result;
-  private int completionOrder;
+  private volatile int commitOrder = Integer.MAX_VALUE;
   private volatile boolean outcomeRequired;
 
   Step(StepDefinition definition) {
@@ -42,13 +42,16 @@ final class Step {
     return requireNonNull(result);
   }
 
-  /** Valid once {@link #isCompleted} has returned true. */
-  int getCompletionOrder() {
-    return completionOrder;
+  /** Returns the result's rank in the history, or the highest value until it is committed. */
+  int getCommitOrder() {
+    return commitOrder;
   }
 
-  void complete(StepResult result, int completionOrder) {
-    this.completionOrder = completionOrder;
+  void setCommitOrder(int commitOrder) {
+    this.commitOrder = commitOrder;
+  }
+
+  void complete(StepResult result) {
     this.result = result;
   }
 

@@ -7,7 +7,6 @@ import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepResult;
 import dev.baton.sdk.EffectRequest;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -24,18 +23,19 @@ import org.jspecify.annotations.Nullable;
 final class StepScheduler {
 
   static final String VERSION_STEP_PREFIX = "baton:version:";
+  private static final String MISMATCH_PREFIX = "Replay mismatch: ";
 
   private final Execution execution;
   private final RecordedHistory history;
-  private final Duration deploymentTimeout;
+  private final ReplayFailures failures;
   private final StepNameSet usedStepNames = new StepNameSet();
   private @Nullable String runningLocalStepName;
   private Runnable waitListener = () -> {};
 
-  StepScheduler(Execution execution, RecordedHistory history, Duration deploymentTimeout) {
+  StepScheduler(Execution execution, RecordedHistory history, ReplayFailures failures) {
     this.execution = execution;
     this.history = history;
-    this.deploymentTimeout = deploymentTimeout;
+    this.failures = failures;
   }
 
   Execution getExecution() {
@@ -77,7 +77,7 @@ final class StepScheduler {
                 definition.setLocalValue(Payloads.encodeValue(supplier.call())).build());
       } catch (Throwable e) {
         // The failure is not journaled, so code that caught it would diverge on replay.
-        Suspensions.suspendTask(execution, "Local step \"" + stepName + "\" threw " + e, e);
+        Suspensions.suspendTask(execution, "Local step \"" + stepName + "\" threw", e);
         throw new ExecutionEndedError();
       } finally {
         runningLocalStepName = null;
@@ -116,29 +116,20 @@ final class StepScheduler {
     return isWaitRequired(condition) && execution.releaseThreadUntil(condition, continuation);
   }
 
-  /** Suspends the task if a recorded step remains; {@code action} is what the code did instead. */
+  /** Called when the code has ended by {@code action}. Newer code may have appended steps. */
   void requireReplayComplete(String action) {
-    String skippedName = history.getNextStepName();
-    if (skippedName != null) {
-      throw suspendAfterMismatch(
-          "the code %s instead of requesting recorded step \"%s\"".formatted(action, skippedName));
+    if (history.getNextStepName() != null) {
+      throw awaitNewerWorker(describeSkippedStep(action));
     }
   }
 
-  /**
-   * Called when newer code has run the task. In a rolling deployment this worker is about to be
-   * replaced, which resumes the task without an operator.
-   */
-  void awaitNewerWorker() {
-    execution.awaitEnd(deploymentTimeout);
+  ExecutionEndedError awaitNewerWorker(String difference) {
+    failures.suspendAfterDeploymentTimeout(MISMATCH_PREFIX + difference, null);
+    return new ExecutionEndedError();
   }
 
   ExecutionEndedError suspendAfterMismatch(String difference) {
-    String skippedName = history.getNextStepName();
-    if (skippedName != null && skippedName.startsWith(VERSION_STEP_PREFIX)) {
-      awaitNewerWorker();
-    }
-    Suspensions.suspendTask(execution, "Replay mismatch: " + difference, null);
+    failures.suspendTask(MISMATCH_PREFIX + difference, null);
     return new ExecutionEndedError();
   }
 
@@ -155,9 +146,16 @@ final class StepScheduler {
     if (condition.getAsBoolean()) {
       return false;
     }
-    requireReplayComplete("waited for an earlier step");
+    if (history.getNextStepName() != null) {
+      throw suspendAfterMismatch(describeSkippedStep("waited for an earlier step"));
+    }
     waitListener.run();
     return true;
+  }
+
+  private String describeSkippedStep(String action) {
+    return "the code %s instead of requesting recorded step \"%s\""
+        .formatted(action, history.getNextStepName());
   }
 
   /** Returns null if the step is new. */
@@ -179,6 +177,7 @@ final class StepScheduler {
       throw suspendAfterMismatch(
           "step \"%s\" was recorded with a different %s".formatted(name, difference));
     }
+    execution.restartCodeTimeout();
     return recorded.step();
   }
 }

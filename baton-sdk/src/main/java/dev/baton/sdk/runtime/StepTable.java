@@ -6,7 +6,6 @@ import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepResult;
 import dev.baton.protocol.TaskNotification;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,9 +13,10 @@ import java.util.Map;
 /** Which of an execution's steps are open or uncommitted. Guarded by the execution's monitor. */
 final class StepTable {
   private final Map<Integer, Step> openStepsByIndex = HashMap.newHashMap(1);
-  private final BitSet uncommittedIndexes = new BitSet();
+  private final Map<Integer, Step> uncommittedStepsByIndex = HashMap.newHashMap(1);
   private int stepCount;
   private int completedCount;
+  private int committedCount;
 
   Step addRecordedStep(StepDefinition definition) {
     var step = new Step(definition);
@@ -44,7 +44,7 @@ final class StepTable {
       case COMPLETED -> {
         StepCompleted completed = notification.getCompleted();
         completeStep(completed.getStepIndex(), completed.getResult());
-        yield confirmStep(completed.getStepIndex());
+        yield completed.getStepIndex() < stepCount;
       }
       case SPECULATIVE -> {
         StepCompleted speculative = notification.getSpeculative();
@@ -58,10 +58,8 @@ final class StepTable {
 
   /** Ignores a repeated result, since a history overlaps the notifications around its load. */
   void completeStep(int index, StepResult result) {
-    Step step = openStepsByIndex.remove(index);
-    if (step != null) {
-      step.complete(result, completedCount++);
-    }
+    completeUncommitted(index, result);
+    confirmStep(index);
   }
 
   int getStepCount() {
@@ -82,7 +80,7 @@ final class StepTable {
   }
 
   boolean isCommitted() {
-    return uncommittedIndexes.isEmpty();
+    return uncommittedStepsByIndex.isEmpty();
   }
 
   List<Step> listStepsWithRequiredOutcome() {
@@ -90,14 +88,19 @@ final class StepTable {
   }
 
   private void completeUncommitted(int index, StepResult result) {
-    if (openStepsByIndex.containsKey(index)) {
-      uncommittedIndexes.set(index);
-      completeStep(index, result);
+    Step step = openStepsByIndex.remove(index);
+    if (step != null) {
+      uncommittedStepsByIndex.put(index, step);
+      completedCount++;
+      step.complete(result);
     }
   }
 
   private boolean confirmStep(int index) {
-    uncommittedIndexes.clear(index);
+    Step step = uncommittedStepsByIndex.remove(index);
+    if (step != null) {
+      step.setCommitOrder(committedCount++);
+    }
     return index < stepCount && !openStepsByIndex.containsKey(index);
   }
 }

@@ -12,20 +12,22 @@ final class Suspensions {
 
   private Suspensions() {}
 
-  /** Does nothing if the execution has already ended. */
-  static void suspendTask(Execution execution, String reason, @Nullable Throwable cause) {
+  /** Appends {@code cause} to {@code summary}. Does nothing if the execution has already ended. */
+  static void suspendTask(Execution execution, String summary, @Nullable Throwable cause) {
     if (!execution.isEnded()) {
+      String reason =
+          cause == null ? summary : summary + " " + RedactedException.describeException(cause);
       execution.finish(StateChanges.createChange(TaskState.TASK_STATE_SUSPENDED, reason));
       logger.warn(
           "Suspended task {}: {}",
           quoteText(execution.getId().getTaskId()),
           quoteText(reason),
-          cause);
+          cause == null ? null : RedactedException.copyException(cause));
     }
   }
 
   /** Escapes line breaks, with which a task ID could forge a log record. */
-  private static String quoteText(String text) {
+  static String quoteText(String text) {
     return JsonCodec.PAYLOAD.writeValue(text).toStringUtf8();
   }
 }

@@ -5,7 +5,6 @@ import dev.baton.protocol.TaskState;
 import dev.baton.sdk.StepFuture;
 import dev.baton.sdk.TaskCancelledException;
 import dev.baton.sdk.TaskFailedException;
-import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.function.Supplier;
@@ -15,13 +14,15 @@ import org.jspecify.annotations.Nullable;
 final class TaskRunner {
   private final Execution execution;
   private final RecordedHistory history;
+  private final ReplayFailures replayFailures;
   private final StepScheduler scheduler;
   private final CompensationStack compensations;
 
-  TaskRunner(Execution execution, RecordedHistory history, Duration deploymentTimeout) {
+  TaskRunner(Execution execution, RecordedHistory history, ReplayFailures replayFailures) {
+    this.replayFailures = replayFailures;
     this.execution = execution;
     this.history = history;
-    scheduler = new StepScheduler(execution, history, deploymentTimeout);
+    scheduler = new StepScheduler(execution, history, replayFailures);
     compensations = new CompensationStack(scheduler, history.getCompensationFailureCount());
     scheduler.setWaitListener(compensations::dropCompletedEffects);
   }
@@ -45,7 +46,11 @@ final class TaskRunner {
         execution.finish(ending);
       }
     } catch (Throwable e) {
-      Suspensions.suspendTask(execution, "Task code threw " + e, e);
+      if (history.getNextStepName() == null) {
+        Suspensions.suspendTask(execution, "Task code threw", e);
+      } else {
+        replayFailures.suspendTask("Task code threw", e);
+      }
     }
   }
 
@@ -61,9 +66,9 @@ final class TaskRunner {
         result = resumable.getResult();
       }
     } catch (TaskFailedException e) {
-      return compensateTask(TaskState.TASK_STATE_FAILED, String.valueOf(e.getMessage()));
+      return compensateTask(TaskState.TASK_STATE_FAILED, RedactedException.redactMessage(e));
     } catch (TaskCancelledException e) {
-      return compensateTask(TaskState.TASK_STATE_CANCELLED, String.valueOf(e.getMessage()));
+      return compensateTask(TaskState.TASK_STATE_CANCELLED, RedactedException.redactMessage(e));
     }
     String recordedReason = history.getCompensationReason();
     if (recordedReason != null) {

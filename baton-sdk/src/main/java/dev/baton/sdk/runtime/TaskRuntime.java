@@ -4,6 +4,7 @@ import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.Hello;
 import dev.baton.protocol.WorkerMessage;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** The executions of one worker, across all its sessions. */
@@ -11,6 +12,7 @@ public final class TaskRuntime {
   private final RuntimeSettings settings;
   private final TaskRegistry registry;
   private final InstantSource clock;
+  private final long startedAtMillis;
   private final RuntimeActivity activity = new RuntimeActivity();
   private final ExecutionCache cache;
   private final CodeWatchdog watchdog;
@@ -19,6 +21,7 @@ public final class TaskRuntime {
     this.settings = settings;
     this.registry = registry;
     this.clock = clock;
+    startedAtMillis = clock.millis();
     cache = new ExecutionCache(activity, settings.cacheLimitBytes());
     watchdog = new CodeWatchdog(activity, settings.codeTimeout());
   }
@@ -35,7 +38,15 @@ public final class TaskRuntime {
 
   /** {@code sender} is called from many threads, and must neither block nor call back. */
   public RuntimeSession openSession(Consumer<WorkerMessage> sender) {
-    return new RuntimeSession(this, cache, sender);
+    return openSession(sender, () -> {});
+  }
+
+  /**
+   * {@code confirmationWait} blocks until a remote server has confirmed the session, or it is
+   * closed.
+   */
+  public RuntimeSession openSession(Consumer<WorkerMessage> sender, Runnable confirmationWait) {
+    return new RuntimeSession(this, cache, sender, confirmationWait);
   }
 
   /** Returns true if no task code will run before the next message arrives. */
@@ -61,11 +72,17 @@ public final class TaskRuntime {
     activity.isolationQueue.tick();
   }
 
+  List<Execution> listRunningExecutions() {
+    return List.copyOf(activity.runningExecutions);
+  }
+
   void isolateExecution(Execution execution, int workerLossCount) {
     activity.isolationQueue.enqueueExecution(execution, workerLossCount);
   }
 
   void runTask(Execution execution, RecordedHistory history) {
-    new TaskRunner(execution, history, settings.deploymentTimeout()).runTask(registry, clock);
+    var failures =
+        new ReplayFailures(execution, history, settings.deploymentTimeout(), startedAtMillis);
+    new TaskRunner(execution, history, failures).runTask(registry, clock);
   }
 }

@@ -55,6 +55,13 @@ final class UpdateBuffer {
     }
   }
 
+  /** Does nothing while steps are buffered, since the code may still suspend the task. */
+  void answerLoad(int stepCount) {
+    if (update == null && !hasSentUpdate) {
+      flushAsRunnable(stepCount);
+    }
+  }
+
   void flushAsRunnable(int stepCount) {
     openUpdate(stepCount);
     flush();

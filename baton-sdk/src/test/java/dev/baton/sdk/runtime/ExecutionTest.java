@@ -210,4 +210,70 @@ class ExecutionTest extends RuntimeFixture {
     }
     runtime.runMaintenance(System.nanoTime()); // Restores the scheduler's parallelism.
   }
+
+  @Test
+  void awaitAnySelectsTheStepThatCommitsFirst() {
+    openSession(
+        (context, input) ->
+            context
+                .awaitAny(
+                    context.startSleep("deadline", Duration.ofMinutes(1)),
+                    context.startSignalWait("approval", "approval", Void.class, null))
+                .getStepName());
+    startTask(ID);
+    takeMessages();
+
+    sendNotification(ID, notification -> notification.setSpeculative(createCompletion(0)));
+    assertThat(takeMessages()).isEmpty();
+    completeStep(ID, 1);
+    sendNotification(ID, notification -> notification.setConfirmedStepIndex(0));
+
+    assertThat(takeOnlyUpdate().getStateChange().getResult().toStringUtf8())
+        .isEqualTo("\"approval\"");
+  }
+
+  @Test
+  void codeTimeoutRestartsAtEachReplayedStep() {
+    openSession(
+        (context, input) -> {
+          for (String name : List.of("first", "second", "third")) {
+            for (int tick = 0; tick < 8; tick++) {
+              runtime.runMaintenance(System.nanoTime());
+            }
+            context.sleep(name, Duration.ofMinutes(1));
+          }
+          return input;
+        });
+    IntStream.range(0, 3).forEach(index -> completeStep(ID, index));
+    takeMessages();
+
+    sendHistory(createHistory(ID, "first", "second", "third"));
+
+    assertThat(takeOnlyUpdate().getStateChange().getState())
+        .isEqualTo(TaskState.TASK_STATE_COMPLETED);
+  }
+
+  @Test
+  void loadsATaskThatIsEvictedDuringItsNotification() throws InterruptedException {
+    var execution = new AtomicReference<Execution>();
+    openSession(
+        (context, input) -> {
+          context.reportRetainedBytes(1 << 20);
+          var sleep = (ScheduledStep<?>) context.startSleep("delay", Duration.ofMinutes(1));
+          execution.set(sleep.scheduler().getExecution());
+          return sleep.get();
+        });
+    startTask(ID);
+    takeMessages();
+    Thread notifier = Thread.ofPlatform().unstarted(() -> completeStep(ID, 0));
+
+    synchronized (execution.get()) {
+      notifier.start();
+      await().until(() -> notifier.getState() == Thread.State.BLOCKED);
+      runtime.runMaintenance(System.nanoTime() + Duration.ofHours(1).toNanos());
+    }
+    notifier.join();
+
+    assertThat(takeMessages()).extracting(WorkerMessage::getLoad).containsExactly(ID);
+  }
 }

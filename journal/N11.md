@@ -1,0 +1,9 @@
+# N11: `awaitAny` selected a step that did not come first
+
+- **Found by** the SDK tester and the client tester.
+- **Symptom.** A sleep won although the history completed the signal wait first, in 12 and 17 of 60 races.
+- **Cause.** The worker ranked results by their arrival. A sleep or an effect is shown to it when it is proposed, but a signal
+  only once it is committed.
+- **Fix.** `awaitAny` waits until the known results are committed, and ranks them by their commits.
+- **Test.** `ExecutionTest.awaitAnySelectsTheStepThatCommitsFirst`.
+- **Cost.** One commit latency for each `awaitAny` that a sleep or a call wins.
