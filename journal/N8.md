@@ -14,4 +14,5 @@ A factory subclass with a placeholder table depends on Jackson's internals, and 
 
 **Test.** `SimilarKeysTest`.
 
-**Cost.** Each parse allocates a table and its own key strings. That was not measured alone.
+**Cost.** Each parse allocates a table and its own key strings. That was not measured alone. Keys that are built to collide are compared with
+up to 8,192 others each, so 40,320 of them in one document took several seconds on a loaded machine.

@@ -70,9 +70,16 @@ public final class BatonCommand {
         .registerConverter(Duration.class, BatonCommand::convertDuration)
         .setOut(new PrintWriter(System.out, true, UTF_8))
         .setErr(new PrintWriter(System.err, true, UTF_8))
+        .setExecutionStrategy(BatonCommand::executeCommand)
         .setParameterExceptionHandler((error, _) -> ErrorHandler.reportUsageError(error))
         .setExecutionExceptionHandler(
             (failure, command, _) -> ErrorHandler.reportFailure(failure, command));
+  }
+
+  private static int executeCommand(CommandLine.ParseResult arguments) {
+    int exitCode = new CommandLine.RunLast().execute(arguments);
+    CommandLine command = arguments.commandSpec().commandLine();
+    return command.getOut().checkError() ? ErrorHandler.reportOutputError(command) : exitCode;
   }
 
   /** Adds the command methods that {@code commandClass} does not let picocli add. */

@@ -28,6 +28,11 @@ final class ErrorHandler {
     return ExitCode.USAGE;
   }
 
+  static int reportOutputError(CommandLine command) {
+    printMessage(command, "cannot write to standard output");
+    return ExitCode.SOFTWARE;
+  }
+
   static int reportFailure(Exception failure, CommandLine command) throws Exception {
     String message = findUserMessage(failure);
     if (message == null) {

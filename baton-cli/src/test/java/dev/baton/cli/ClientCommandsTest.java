@@ -115,6 +115,53 @@ class ClientCommandsTest {
   }
 
   @Test
+  void statusShowsATimeoutWithoutACancellationRequest() {
+    addReply(200, "{'state':'compensating','cancel_requested':true,'timed_out':true}");
+
+    assertThat(runClient("task status trip").output())
+        .containsIgnoringCase("timed")
+        .doesNotContainIgnoringCase("cancel");
+  }
+
+  @Test
+  void addressesATaskWhoseIdIsADotSegment() {
+    addReply(200, "{'state':'running'}");
+
+    assertThat(runClient("task status ..").exitCode()).isZero();
+    assertThat(requests).singleElement().asString().startsWith("GET /v1/tasks/%2E%2E?");
+  }
+
+  @Test
+  void refusesJsonWithARepeatedKey() {
+    addReply(201, "{}");
+
+    Result result = runClient("task start trip --input {\"a\":{\"amount\":1,\"amount\":2}}");
+
+    assertThat(requests).isEmpty();
+    assertThat(result.errors()).contains("--input", "amount");
+  }
+
+  @Test
+  void failsIfItsOutputCannotBeWritten() {
+    addReply(200, "{'state':'running'}");
+    String[] arguments = {
+      "task", "status", "trip", "--server", "http://127.0.0.1:" + server.getAddress().getPort()
+    };
+    var closedOutput = new PrintWriter(new StringWriter());
+    closedOutput.close();
+    var errors = new StringWriter();
+
+    int exitCode =
+        BatonCommand.createCommandLine(arguments)
+            .setOut(closedOutput)
+            .setErr(new PrintWriter(errors))
+            .execute(arguments);
+
+    assertThat(exitCode).isEqualTo(1);
+    assertThat(errors.toString()).contains("standard output");
+  }
+
+  @Test
   void waitFailsUnlessTheTaskCompletes() {
     List.of("running", "failed", "failed")
         .forEach(state -> addReply(200, "{'state':'" + state + "'}"));

@@ -59,4 +59,23 @@ public final class PathTemplate {
               return ESCAPER.escape(value);
             });
   }
+
+  /** Expands a path of Baton's own API, which takes "%2E" and "%2E%2E" as IDs. */
+  public static String expandApiPath(String template, List<String> values) {
+    Iterator<String> iterator = values.iterator();
+    return PLACEHOLDER
+        .matcher(template)
+        .replaceAll(
+            match -> {
+              String value = iterator.next();
+              checkArgument(
+                  !value.isEmpty(),
+                  "The value for %s in path %s is empty",
+                  match.group(),
+                  template);
+              return REFUSED_VALUES.contains(value)
+                  ? value.replace(".", "%2E")
+                  : ESCAPER.escape(value);
+            });
+  }
 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 record ApiPath(String encoded) {
   /** Replaces the placeholders in {@code template} with {@code values}. */
   static ApiPath of(String template, String... values) {
-    return new ApiPath(PathTemplate.expandPath(template, List.of(values)));
+    return new ApiPath(PathTemplate.expandApiPath(template, List.of(values)));
   }
 
   /** Adds a query parameter, unless {@code value} is null. */

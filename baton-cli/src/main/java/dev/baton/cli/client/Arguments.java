@@ -2,6 +2,8 @@ package dev.baton.cli.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.core.JsonParseException;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.Limits;
@@ -24,9 +26,21 @@ final class Arguments {
             ? readFile(argument.substring(1))
             : ByteString.copyFromUtf8(argument);
     try {
-      return JsonCodec.PAYLOAD.readTree(json);
+      JsonNode value = JsonCodec.PAYLOAD.readTree(json);
+      checkKeysAreDistinct(name, json);
+      return value;
     } catch (InvalidJsonException e) {
       throw new IllegalArgumentException(name + " is not valid JSON: " + e.getMessage(), e);
+    }
+  }
+
+  /** A tree keeps only the last value of a repeated key. */
+  private static void checkKeysAreDistinct(String name, ByteString json) throws IOException {
+    try (JsonParser parser = JsonCodec.PAYLOAD.createParser(json.toByteArray())) {
+      parser.enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION).nextToken();
+      parser.skipChildren();
+    } catch (JsonParseException e) {
+      throw new IllegalArgumentException(name + " is ambiguous: " + e.getOriginalMessage(), e);
     }
   }
 

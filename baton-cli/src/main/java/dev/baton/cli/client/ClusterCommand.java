@@ -75,7 +75,7 @@ public final class ClusterCommand {
               names = "--role",
               required = true,
               paramLabel = "ROLE",
-              description = "client, worker, webhook, viewer or operator.")
+              description = "client, worker, webhook, metrics, viewer or operator.")
           Role role,
       @Option(names = "--provider", paramLabel = "NAME", description = "For the role webhook.")
           @Nullable String provider,

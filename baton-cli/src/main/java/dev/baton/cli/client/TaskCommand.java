@@ -31,6 +31,7 @@ public final class TaskCommand {
           "state",
           "reason",
           "cancel_requested",
+          "timed_out",
           "labels",
           "owner_region",
           "owner_epoch",
@@ -236,7 +237,11 @@ public final class TaskCommand {
     output.printDocument(
         status,
         () -> {
-          output.printFields(status, STATUS_FIELDS);
+          output.printFields(
+              status,
+              STATUS_FIELDS.stream()
+                  .filter(name -> !(name.equals("cancel_requested") && status.has("timed_out")))
+                  .toList());
           output.printSection(status.path("steps"), STEP_COLUMNS);
         });
     return state;

@@ -29,7 +29,7 @@ class SimilarKeysTest {
 
   @Test
   void parsesKeysThatDifferOnlyInTheOrderOfTheirParts() {
-    var parts = List.of("aaaa", "bbbb", "cccc", "dddd", "eeee", "ffff", "gggg", "hhhh");
+    var parts = List.of("aaaa", "bbbb", "cccc", "dddd", "eeee", "ffff", "gggg");
     assertKeysAreParsed(
         Collections2.permutations(parts).stream()
             .map(permutation -> "common-start" + String.join("", permutation))

@@ -8,6 +8,8 @@ public enum Role {
   WORKER,
   /** Reports the outcomes of one provider's effects. */
   WEBHOOK,
+  /** Reads /metrics, and no payload. */
+  METRICS,
   /** Reads everything and changes nothing. */
   VIEWER,
   /** Everything except worker sessions. */

@@ -66,8 +66,9 @@ public final class HttpApi {
     routes = new RouteTable(pipeline);
     routes.addTaskRoutes(
         new TaskCommandEndpoints(shards, backend.gateway()), new TaskQueryEndpoints(shards));
-    routes.addEffectRoutes(new EffectEndpoints(shards));
-    routes.addProviderRoutes(new ProviderEndpoints(shards, () -> providerNames));
+    var providers = new ProviderEndpoints(shards, () -> providerNames);
+    routes.addEffectRoutes(new EffectEndpoints(shards, providers));
+    routes.addProviderRoutes(providers);
     routes.addMembershipRoutes(new MembershipEndpoints(backend.membership()));
     routes.addServerRoutes(new ClusterEndpoints(config.clusterName(), backend.monitor()), backend);
     StaticFiles.loadFiles().forEach(routes::addStaticFile);

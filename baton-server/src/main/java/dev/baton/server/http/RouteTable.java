@@ -2,6 +2,7 @@ package dev.baton.server.http;
 
 import static com.google.common.collect.Sets.immutableEnumSet;
 import static dev.baton.server.config.Role.CLIENT;
+import static dev.baton.server.config.Role.METRICS;
 import static dev.baton.server.config.Role.OPERATOR;
 import static dev.baton.server.config.Role.VIEWER;
 import static dev.baton.server.config.Role.WEBHOOK;
@@ -38,6 +39,7 @@ final class RouteTable {
   private static final Set<Role> TASK_WRITERS = immutableEnumSet(CLIENT, OPERATOR);
   private static final Set<Role> TASK_READERS = immutableEnumSet(CLIENT, VIEWER, OPERATOR);
   private static final Set<Role> CLUSTER_READERS = immutableEnumSet(VIEWER, OPERATOR);
+  private static final Set<Role> METRICS_READERS = immutableEnumSet(METRICS, VIEWER, OPERATOR);
   private static final Set<Role> OUTCOME_WRITERS = immutableEnumSet(WEBHOOK, OPERATOR);
   private static final Set<Role> OPERATORS = immutableEnumSet(OPERATOR);
   private static final Set<Role> WORKERS = immutableEnumSet(WORKER);
@@ -92,7 +94,7 @@ final class RouteTable {
   void addServerRoutes(ClusterEndpoints cluster, ApiBackend backend) {
     addEndpoint(GET, "/v1/cluster", CLUSTER_READERS, _ -> cluster.getCluster());
     addHandler(GET, "/v1/worker", pipeline.protectSession(WORKERS, backend.workerHandler()));
-    addHandler(GET, "/metrics", pipeline.protectHandler(CLUSTER_READERS, backend.metricsHandler()));
+    addHandler(GET, "/metrics", pipeline.protectHandler(METRICS_READERS, backend.metricsHandler()));
     addHandler(GET, "/healthz", pipeline.createPublicHandler(cluster::getHealth));
     addHandler(GET, "/readyz", pipeline.createPublicHandler(cluster::getReadiness));
   }
@@ -133,6 +135,10 @@ final class RouteTable {
 
   private static void dispatchMethod(
       RoutingContext context, Map<HttpMethod, Handler<RoutingContext>> handlers) {
+    // The router ignores a trailing slash, so an empty ID would select the parent's route.
+    if (context.request().path().startsWith("/v1/") && context.request().path().endsWith("/")) {
+      rejectPath(context);
+    }
     HttpMethod method = context.request().method();
     Handler<RoutingContext> handler = handlers.get(method);
     if (handler == null) {

@@ -88,7 +88,7 @@ public final class ClusterInitializer {
 
   private void appendSecurity(Map<String, URI> providerUrls) {
     configText.append(SECURITY_SECTION);
-    for (Role role : List.of(Role.OPERATOR, Role.VIEWER, Role.CLIENT, Role.WORKER)) {
+    for (Role role : List.of(Role.OPERATOR, Role.VIEWER, Role.METRICS, Role.CLIENT, Role.WORKER)) {
       appendToken(Ascii.toLowerCase(role.name()), role, null);
     }
     providerUrls.keySet().forEach(name -> appendToken("webhook-" + name, Role.WEBHOOK, name));

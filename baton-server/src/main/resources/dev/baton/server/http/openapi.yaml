@@ -385,7 +385,7 @@ paths:
       operationId: getMetrics
       tags: [cluster]
       summary: Returns this server's metrics.
-      x-roles: [viewer, operator]
+      x-roles: [metrics, viewer, operator]
       responses:
         "200":
           description: The Prometheus text format.
@@ -507,6 +507,7 @@ components:
           properties:
             reason: {type: string}
             cancel_requested: {type: boolean}
+            timed_out: {type: boolean, description: The task's timeout caused the cancellation.}
             input: {description: Any JSON value., nullable: true}
             result: {description: Any JSON value., nullable: true}
             steps: {type: array, items: {$ref: "#/components/schemas/Step"}}

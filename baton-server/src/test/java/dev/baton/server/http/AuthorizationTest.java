@@ -28,7 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(60)
 class AuthorizationTest {
   private static final List<String> ROLES =
-      List.of("client", "worker", "webhook", "viewer", "operator");
+      List.of("client", "worker", "webhook", "metrics", "viewer", "operator");
   private static final String OUTCOME_PATH = "/v1/effects/" + Samples.CAPTURE_KEY + "/outcome";
 
   /** The method, path and allowed roles of every operation that needs a token. */
@@ -56,7 +56,7 @@ class AuthorizationTest {
       PUT /v1/cluster/nodes/{name} operator
       POST /v1/cluster/nodes/{name}/drain operator
       POST /v1/cluster/nodes/{name}/remove operator
-      GET /metrics viewer operator
+      GET /metrics metrics viewer operator
       GET /v1/worker worker
       """;
 

@@ -12,6 +12,7 @@ import dev.baton.protocol.StepId;
 import dev.baton.server.config.SecurityConfig.Mode;
 import dev.baton.server.http.exchange.HttpLimits;
 import dev.baton.server.security.TestCredentials;
+import dev.baton.testsupport.ExpectedFailure;
 import io.vertx.core.json.JsonObject;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -69,6 +70,20 @@ class ClientLimitsTest {
     assertThat(readStatusLine(chunked)).contains("413");
     assertThat(readStatusLine(openSocket(SIGNAL_HEAD + "Content-Length: x\r\n\r\n")))
         .contains("400");
+  }
+
+  @Test
+  @ExpectedFailure("N46")
+  void requestsTheBodyBeforeItSwitchesProtocols() throws Exception {
+    api = new ApiFixture(directory, Mode.INSECURE, HttpLimits.DEFAULT);
+
+    Socket socket =
+        openSocket(
+            SIGNAL_HEAD
+                + "Connection: Upgrade, HTTP2-Settings\r\nUpgrade: h2c\r\nHTTP2-Settings: AAMAAABk\r\n"
+                + "Expect: 100-continue\r\nContent-Length: 2\r\n\r\n");
+
+    assertThat(readStatusLine(socket)).contains("100");
   }
 
   @Test

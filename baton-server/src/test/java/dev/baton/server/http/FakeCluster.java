@@ -38,6 +38,10 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
   volatile int lastCommandShard;
   volatile ResultCode commandCode = ResultCode.RESULT_CODE_OK;
   volatile TaskSnapshot task = Samples.createTask("trip", ByteString.copyFromUtf8("{}"));
+
+  /** What a lagging replica has, if it differs from {@link #task}. */
+  volatile TaskSnapshot staleTask;
+
   volatile List<EffectSummary> effects = List.of();
   volatile Set<Integer> unreachableShards = Set.of();
   volatile String notReadyReason;
@@ -62,7 +66,7 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
     if (unreachableShards.contains(shard)) {
       return result.setCode(ResultCode.RESULT_CODE_NO_QUORUM);
     }
-    TaskSnapshot snapshot = task;
+    TaskSnapshot snapshot = query.getAllowStale() && staleTask != null ? staleTask : task;
     String taskId = snapshot.getSummary().getTaskId();
     return switch (query.getKindCase()) {
       case GET_TASK -> {

@@ -178,6 +178,15 @@ class TaskApiTest {
   }
 
   @Test
+  void distinguishesATimeoutFromACancellation() throws Exception {
+    TaskSnapshot.Builder task = api.cluster.task.toBuilder();
+    task.addEventsBuilder().setSequence(5).getCancelRequestedBuilder().setTimedOut(true);
+    api.cluster.task = task.build();
+
+    assertThat(api.getJson("/v1/tasks/trip").path("timed_out").asBoolean()).isTrue();
+  }
+
+  @Test
   void foldsTheHistoryIntoTheStatus() throws Exception {
     api.cluster.task = Samples.createTask("trip", ByteString.copyFromUtf8("{\"total\": 1e3}"));
 

@@ -21,6 +21,7 @@ public final class StatusView {
   private final ByteString input;
   private final StateChanged lastChange;
   private final boolean isCancelRequested;
+  private final boolean hasTimedOut;
   private final StepList steps;
 
   private StatusView(boolean includePayloads) {
@@ -30,6 +31,7 @@ public final class StatusView {
     input = ByteString.EMPTY;
     lastChange = StateChanged.getDefaultInstance();
     isCancelRequested = false;
+    hasTimedOut = false;
     steps = StepList.createEmpty(includePayloads);
   }
 
@@ -45,6 +47,9 @@ public final class StatusView {
             .reduce(previous.lastChange, (_, later) -> later);
     isCancelRequested =
         previous.isCancelRequested || events.stream().anyMatch(HistoryEvent::hasCancelRequested);
+    hasTimedOut =
+        previous.hasTimedOut
+            || events.stream().anyMatch(event -> event.getCancelRequested().getTimedOut());
     steps = previous.steps.applyEvents(events);
   }
 
@@ -78,6 +83,9 @@ public final class StatusView {
     json.writeOptionalText("reason", TaskDocuments.describeReason(task.getSummary(), lastChange));
     if (isCancelRequested) {
       json.writeBooleanField("cancel_requested", true);
+    }
+    if (hasTimedOut) {
+      json.writeBooleanField("timed_out", true);
     }
     if (steps.includePayloads()) {
       json.writeValidatedJson("input", input);

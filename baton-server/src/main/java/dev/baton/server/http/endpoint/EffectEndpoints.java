@@ -43,8 +43,10 @@ public final class EffectEndpoints {
           EffectDocuments::writeSummary);
 
   private final ShardClient shards;
+  private final ProviderEndpoints providers;
 
-  public EffectEndpoints(ShardClient shards) {
+  public EffectEndpoints(ShardClient shards, ProviderEndpoints providers) {
+    this.providers = providers;
     this.shards = shards;
   }
 
@@ -61,7 +63,13 @@ public final class EffectEndpoints {
         request,
         EFFECTS,
         (cursor, limit) ->
-            Query.newBuilder().setListEffects(filter.toBuilder().setAfter(cursor).setLimit(limit)));
+            Query.newBuilder().setListEffects(filter.toBuilder().setAfter(cursor).setLimit(limit)),
+        // A provider that was removed from the configuration may still have effects.
+        () -> {
+          if (!filter.getProvider().isEmpty()) {
+            providers.checkProviderName(filter.getProvider());
+          }
+        });
   }
 
   public Future<ApiResponse> getEffect(ApiRequest request) {

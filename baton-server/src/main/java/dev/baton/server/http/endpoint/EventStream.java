@@ -89,13 +89,28 @@ final class EventStream {
     }
   }
 
+  /** Only a linearizable read ends a stream, because the local replica may lag behind the task. */
   private Future<TaskSnapshot> readEvents() {
+    if (isHeartbeatDue()) {
+      return readEvents(/* allowStale= */ false);
+    }
+    return readEvents(/* allowStale= */ true)
+        .transform(
+            read ->
+                read.succeeded()
+                        && read.result().getSummary().getInstance() == instance
+                        && !isFinished(read.result())
+                    ? Future.succeededFuture(read.result())
+                    : readEvents(/* allowStale= */ false));
+  }
+
+  private Future<TaskSnapshot> readEvents(boolean allowStale) {
     return shards.readTask(
         GetTask.newBuilder()
             .setTaskId(taskId)
             .setFirstSequence(nextSequence)
             .setMaxEventCount(remainingEventCount),
-        /* allowStale= */ !isHeartbeatDue());
+        allowStale);
   }
 
   private Future<Void> writeEvents(ChunkSink sink, TaskSnapshot task) {

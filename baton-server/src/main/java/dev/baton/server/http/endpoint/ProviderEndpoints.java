@@ -53,13 +53,17 @@ public final class ProviderEndpoints {
     return submitToAllShards(parseChange(request).setPaused(false).build());
   }
 
-  private SetProviderPaused.Builder parseChange(ApiRequest request) {
-    String name = request.getPathParameter("name");
+  void checkProviderName(String name) {
     if (!configuredNames.get().contains(name)) {
       throw new ApiException(
           ErrorCode.PROVIDER_NOT_FOUND,
           "provider=%s is not one of %s".formatted(name, configuredNames.get()));
     }
+  }
+
+  private SetProviderPaused.Builder parseChange(ApiRequest request) {
+    String name = request.getPathParameter("name");
+    checkProviderName(name);
     String reason = request.parseFields(List.of("reason")).getText("reason");
     return SetProviderPaused.newBuilder()
         .setProvider(name)

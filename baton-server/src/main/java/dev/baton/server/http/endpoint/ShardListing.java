@@ -61,8 +61,30 @@ final class ShardListing<T> {
 
   static <T> Future<ApiResponse> listPage(
       ShardClient shards, ApiRequest request, ItemType<T> type, QueryFactory queries) {
+    return listPage(shards, request, type, queries, () -> {});
+  }
+
+  /** Runs {@code emptyListingCheck}, which may throw, if the whole listing has no item. */
+  static <T> Future<ApiResponse> listPage(
+      ShardClient shards,
+      ApiRequest request,
+      ItemType<T> type,
+      QueryFactory queries,
+      Runnable emptyListingCheck) {
     var listing = new ShardListing<>(shards, request, type, queries);
-    return listing.runRounds(MAX_ROUND_COUNT).map(_ -> listing.renderPage());
+    boolean isFirstPage = request.getQueryValue("page_token", "").isEmpty();
+    return listing
+        .runRounds(MAX_ROUND_COUNT)
+        .map(
+            _ -> {
+              if (isFirstPage
+                  && listing.position.isAtEnd()
+                  && listing.items.isEmpty()
+                  && listing.unreachableShards.isEmpty()) {
+                emptyListingCheck.run();
+              }
+              return listing.renderPage();
+            });
   }
 
   private Future<Void> runRounds(int roundCount) {

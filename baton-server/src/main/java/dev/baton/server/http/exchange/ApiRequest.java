@@ -50,13 +50,13 @@ public final class ApiRequest {
     }
   }
 
-  /** Returns the non-empty values of a query parameter. */
   public List<String> getQueryValues(String name) {
-    return context.queryParam(name).stream().filter(value -> !value.isEmpty()).toList();
+    return context.queryParam(name);
   }
 
+  /** An empty value counts as absent. */
   public String getQueryValue(String name, String defaultValue) {
-    List<String> values = getQueryValues(name);
+    List<String> values = getQueryValues(name).stream().filter(value -> !value.isEmpty()).toList();
     if (values.size() > 1) {
       throw ApiException.rejectRequest("Query parameter '%s' is repeated".formatted(name));
     }

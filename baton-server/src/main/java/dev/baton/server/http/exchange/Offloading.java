@@ -1,7 +1,11 @@
 package dev.baton.server.http.exchange;
 
 import io.vertx.core.Future;
+import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
+import io.vertx.core.internal.ContextInternal;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 
 /** Keeps large documents off the event loops, which also carry the workers' heartbeats. */
@@ -9,6 +13,17 @@ public final class Offloading {
   private static final int MAX_INLINE_BYTES = 256 << 10;
   private static final MemoryBudget QUEUE_BUDGET =
       new MemoryBudget(HttpLimits.DEFAULT.maxBufferedBytes());
+
+  /** A parsed or rendered document can be 100 times its source, which is all the budget counts. */
+  private static final long HEAP_BYTES_PER_THREAD = 1 << 30;
+
+  private static final Executor EXECUTOR =
+      Executors.newFixedThreadPool(
+          Math.clamp(
+              Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_THREAD,
+              1,
+              Runtime.getRuntime().availableProcessors()),
+          Thread.ofPlatform().daemon().name("large-document-", 0).factory());
 
   private Offloading() {}
 
@@ -24,8 +39,13 @@ public final class Offloading {
 
   private static <T> Future<T> enqueueWork(int byteCount, Supplier<T> work) {
     QUEUE_BUDGET.reserveBytes(byteCount, byteCount);
-    return Vertx.currentContext()
-        .executeBlocking(work::get, false)
-        .andThen(_ -> QUEUE_BUDGET.releaseBytes(byteCount));
+    // The work may call shards, whose futures complete on the current context.
+    var context = (ContextInternal) Vertx.currentContext();
+    Promise<T> result = context.promise();
+    EXECUTOR.execute(
+        () ->
+            context.dispatch(
+                () -> Future.succeededFuture().map(_ -> work.get()).onComplete(result)));
+    return result.future().andThen(_ -> QUEUE_BUDGET.releaseBytes(byteCount));
   }
 }

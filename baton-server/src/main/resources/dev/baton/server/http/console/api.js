@@ -13,7 +13,8 @@ export function encodePath(strings, ...values) {
 }
 
 export async function getJson(path, query = {}) {
-  return parseJson(await sendRequest("GET", `${path}?${new URLSearchParams(query)}`));
+  const parameters = new URLSearchParams(Object.entries(query).filter(([, value]) => value !== ""));
+  return parseJson(await sendRequest("GET", `${path}?${parameters}`));
 }
 
 export async function postJson(path, body) {

@@ -73,7 +73,10 @@ function renderSummary(task) {
   const actions = ACTIONS.filter((action) => action.states.includes(task.state));
   return [
     createProperties({
-      State: [createBadge(task.state), task.cancel_requested && " cancellation requested"],
+      State: [
+        createBadge(task.state),
+        task.timed_out ? " timed out" : task.cancel_requested && " cancellation requested",
+      ],
       Reason: task.reason,
       Type: [task.type, task.type_version && ` v${task.type_version}`],
       Owner: task.owner_region && `${task.owner_worker} in region ${task.owner_region}`,
