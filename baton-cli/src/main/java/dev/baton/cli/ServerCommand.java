@@ -57,7 +57,8 @@ final class ServerCommand implements Callable<Integer> {
       description =
           "States that the data directory holds every write that this server acknowledged, so that"
               + " it votes without asking its peers. Needed only after a reboot during another"
-              + " region's outage. With a restored or empty disk it can lose saved data.")
+              + " region's outage. With a restored disk it can lose saved data. It is ignored if"
+              + " the log is empty or damaged, or if the previous start had it too.")
   private boolean diskConfirmedCurrent;
 
   @Override

@@ -4,20 +4,26 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
 import dev.baton.journal.file.FileOperations;
+import dev.baton.journal.log.FileSegmentStore;
+import dev.baton.journal.log.LogBounds;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Map;
 import java.util.Properties;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The layout of a data directory, with the exclusive right to use it. */
 final class DataDirectory implements Closeable {
-  private static final int FORMAT_VERSION = 4;
+  private static final Logger logger = LoggerFactory.getLogger(DataDirectory.class);
+  private static final int FORMAT_VERSION = 5;
+  private static final String FORMAT_VERSION_KEY = "format_version";
+  private static final String FORMAT_VERSION_WITHOUT_BOUNDS = "4";
   private static final String IDENTITY_FILE_NAME = "identity.properties";
   private static final String LOG_DIRECTORY_NAME = "log";
 
@@ -34,7 +40,7 @@ final class DataDirectory implements Closeable {
     Path root = options.dataDirectory();
     ImmutableMap<String, String> identity =
         ImmutableMap.of(
-            "format_version",
+            FORMAT_VERSION_KEY,
             Integer.toString(FORMAT_VERSION),
             "cluster_name",
             options.clusterName(),
@@ -58,7 +64,7 @@ final class DataDirectory implements Closeable {
                 root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
     try {
       directory.acquireLock();
-      createOrVerifyProperties(identityFile, identity);
+      directory.createOrVerifyProperties(identityFile, identity);
       return directory;
     } catch (IOException e) {
       directory.close();
@@ -74,27 +80,48 @@ final class DataDirectory implements Closeable {
     return root.resolve("shards").resolve(Integer.toString(shard));
   }
 
+  /**
+   * Records whether this start has the operator's confirmation of the disk, and returns whether it
+   * counts. It does not if the previous start had it too, as with an option left in a service file.
+   */
+  boolean recordConfirmation(boolean diskConfirmedCurrent) throws IOException {
+    Path file = root.resolve("disk-confirmed");
+    if (diskConfirmedCurrent == Files.exists(file)) {
+      if (diskConfirmedCurrent) {
+        logger.warn(
+            "Ignoring --confirm-disk-current, because the previous start had it too. It counts again after a start without it.");
+      }
+      return false;
+    }
+    if (diskConfirmedCurrent) {
+      Files.createFile(file);
+    } else {
+      Files.delete(file);
+    }
+    FileOperations.syncDirectory(root);
+    return diskConfirmedCurrent;
+  }
+
   @Override
   public void close() throws IOException {
     lockChannel.close();
   }
 
   private void acquireLock() throws IOException {
-    String message = "The data directory %s is in use by another server".formatted(root);
-    try {
-      if (lockChannel.tryLock() == null) {
-        throw new IOException(message);
-      }
-    } catch (OverlappingFileLockException e) {
-      throw new IOException(message, e);
-    }
+    FileOperations.lockFile(
+        lockChannel, "The data directory %s is in use by another server".formatted(root));
   }
 
-  private static void createOrVerifyProperties(Path file, Map<String, String> expected)
+  private void createOrVerifyProperties(Path file, Map<String, String> expected)
       throws IOException {
     if (Files.exists(file)) {
       verifyProperties(file, expected);
-      return;
+      if (!needsMigration(readProperties(file))) {
+        return;
+      }
+      try (var store = new FileSegmentStore(getLogDirectory())) {
+        LogBounds.writeEmptyBounds(store);
+      }
     }
     var properties = new Properties();
     expected.forEach(properties::setProperty);
@@ -111,12 +138,24 @@ final class DataDirectory implements Closeable {
     FileOperations.syncDirectory(requireNonNull(file.toAbsolutePath().getParent()));
   }
 
-  private static void verifyProperties(Path file, Map<String, String> expected) throws IOException {
+  private static boolean needsMigration(Properties properties) {
+    return FORMAT_VERSION_WITHOUT_BOUNDS.equals(properties.getProperty(FORMAT_VERSION_KEY));
+  }
+
+  private static Properties readProperties(Path file) throws IOException {
     var properties = new Properties();
     try (var reader = Files.newBufferedReader(file)) {
       properties.load(reader);
     } catch (IOException | IllegalArgumentException e) {
       throw new IOException("Cannot read %s: %s".formatted(file, e), e);
+    }
+    return properties;
+  }
+
+  private static void verifyProperties(Path file, Map<String, String> expected) throws IOException {
+    Properties properties = readProperties(file);
+    if (needsMigration(properties)) {
+      properties.setProperty(FORMAT_VERSION_KEY, Integer.toString(FORMAT_VERSION));
     }
     for (Map.Entry<String, String> entry : expected.entrySet()) {
       String actual = properties.getProperty(entry.getKey());

@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.annotations.VisibleForTesting;
+import com.google.common.collect.Maps;
 import com.google.common.io.Closer;
 import dev.baton.core.rejoin.VoterAssignment;
 import dev.baton.journal.catchup.CopyVerification;
 import dev.baton.journal.file.FileOperations;
+import dev.baton.journal.log.EntryRelocator;
 import dev.baton.journal.log.FileSegmentStore;
 import dev.baton.journal.log.Marker;
 import dev.baton.journal.log.SegmentStore;
@@ -22,6 +24,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URLEncoder;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +43,10 @@ public final class Journal implements AutoCloseable {
   // A longer gap between ticks is a stall of this process, during which it could not hear a leader.
   private static final long MAX_TICK_GAP_MILLIS = 60;
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(250);
+  private static final Duration BOUNDS_SYNC_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration SEGMENT_VERIFICATION_INTERVAL = Duration.ofSeconds(30);
+  private static final Duration LOG_EXPIRY_INTERVAL = Duration.ofMinutes(10);
+  private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
   private static final long MIN_SEGMENT_BYTES = 64L << 10;
   private static final long MAX_SEGMENT_BYTES = 32L << 20;
   // Few at a time, because the log retains every entry since the start of the oldest download.
@@ -48,6 +55,11 @@ public final class Journal implements AutoCloseable {
   // About 200 MB/s in all, which bounds the processor time that the senders need.
   private static final int MAX_LOG_COPY_COUNT = 2;
   private static final int MAX_APPLIED_BACKLOG_COUNT = 3;
+
+  @FunctionalInterface
+  private interface FileTask {
+    void run() throws IOException;
+  }
 
   private final JournalOptions options;
   private final Closer resources;
@@ -73,6 +85,8 @@ public final class Journal implements AutoCloseable {
   private final Map<Integer, SupervisedReplica> replicas = new ConcurrentHashMap<>();
   private long lastTickMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   private long deletablePosition;
+  private long lastRotationPosition;
+  private volatile long expiredPosition;
 
   private Journal(
       JournalOptions options,
@@ -84,6 +98,10 @@ public final class Journal implements AutoCloseable {
     this.resources = resources;
     dataDirectory = resources.register(DataDirectory.open(options));
     Marker marker = resources.register(openMarker(options));
+    marker.acquireLock();
+    if (Files.exists(BOOT_ID_FILE)) {
+      marker.recordBootId(Files.readAllLines(BOOT_ID_FILE).getFirst(), options.shardCount());
+    }
     SegmentStore segmentStore =
         resources.register(
             segmentStoreDecorator.apply(new FileSegmentStore(dataDirectory.getLogDirectory())));
@@ -96,7 +114,7 @@ public final class Journal implements AutoCloseable {
                 marker,
                 options.shardCount(),
                 segmentBytes,
-                options.diskConfirmedCurrent()));
+                dataDirectory.recordConfirmation(options.diskConfirmedCurrent())));
     storeResources = resources.register(new StoreResources());
 
     blockingExecutor =
@@ -110,6 +128,13 @@ public final class Journal implements AutoCloseable {
     resources
         .register(new PeriodicTasks("journal-maintenance"))
         .scheduleTask(MAINTENANCE_INTERVAL, this::runMaintenance);
+    // On a thread of their own, because they wait for the disk.
+    PeriodicTasks fileTasks = resources.register(new PeriodicTasks("log-maintenance"));
+    scheduleFileTask(fileTasks, MAINTENANCE_INTERVAL, this::reclaimSegments);
+    scheduleFileTask(fileTasks, BOUNDS_SYNC_INTERVAL, sharedLog::syncBounds);
+    scheduleFileTask(
+        fileTasks, SEGMENT_VERIFICATION_INTERVAL, sharedLog.getRepairer()::verifyNextSegment);
+    scheduleFileTask(fileTasks, LOG_EXPIRY_INTERVAL, this::expireLog);
   }
 
   /**
@@ -218,6 +243,24 @@ public final class Journal implements AutoCloseable {
     dispatcher.suspendLeaderRequests(shard, duration);
   }
 
+  /**
+   * Returns the shards that wait for an operator, because two of their voters have lost records.
+   */
+  public List<Integer> listLostShards() {
+    return Maps.filterValues(replicas, SupervisedReplica::isAwaitingLossAcceptance)
+        .keySet()
+        .stream()
+        .sorted()
+        .toList();
+  }
+
+  /** Lets the {@link #listLostShards} join with the longest remaining log, and returns them. */
+  public List<Integer> acceptDataLoss() {
+    List<Integer> shards = listLostShards();
+    replicas.values().forEach(SupervisedReplica::acceptDataLoss);
+    return shards;
+  }
+
   /** Returns whether the last write and sync of the log took over 500 ms. */
   public boolean isDiskSlow() {
     return sharedLog.isLastWriteSlow();
@@ -243,19 +286,43 @@ public final class Journal implements AutoCloseable {
   }
 
   private void runMaintenance() {
-    try {
-      // Deletion lags by one interval, so that a read of a just released entry still succeeds.
-      sharedLog.deleteSegmentsBefore(deletablePosition);
-      deletablePosition = sharedLog.getRetainedPosition();
-      var policy =
-          new SnapshotPolicy(
-              options.snapshotIntervalBytes(), options.shardCount(), sharedLog.getSyncedPosition());
-      for (SupervisedReplica replica : replicas.values()) {
-        replica.runMaintenance(policy);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    var policy =
+        new SnapshotPolicy(
+            options.snapshotIntervalBytes(), options.shardCount(), sharedLog.getSyncedPosition());
+    for (SupervisedReplica replica : replicas.values()) {
+      replica.runMaintenance(policy, expiredPosition);
     }
+  }
+
+  private void reclaimSegments() throws IOException {
+    // Deletion lags by one interval, so that a read of a just released entry still succeeds.
+    sharedLog.deleteSegmentsBefore(deletablePosition);
+    deletablePosition = sharedLog.getRetainedPosition();
+    new EntryRelocator(sharedLog, options.snapshotIntervalBytes()).relocateEntries();
+  }
+
+  /**
+   * Makes the shards release the entries that preceded the previous call. A log that hardly grows
+   * would otherwise retain the payloads of expired tasks.
+   */
+  @VisibleForTesting
+  synchronized void expireLog() throws IOException {
+    expiredPosition = lastRotationPosition;
+    // Recovery has just started a segment.
+    lastRotationPosition =
+        lastRotationPosition == 0 ? sharedLog.getSyncedPosition() : sharedLog.rotateSegment();
+  }
+
+  private static void scheduleFileTask(PeriodicTasks tasks, Duration interval, FileTask task) {
+    tasks.scheduleTask(
+        interval,
+        () -> {
+          try {
+            task.run();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
   }
 
   // The name does not depend on the data directory, so that the node's use of another directory

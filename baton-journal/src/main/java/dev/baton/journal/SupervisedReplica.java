@@ -12,6 +12,7 @@ import dev.baton.journal.catchup.LogRetention;
 import dev.baton.journal.catchup.ReplicaRecovery;
 import dev.baton.journal.catchup.ReplicaStatus;
 import dev.baton.journal.log.SnapshotPolicy;
+import dev.baton.journal.raft.DivergedLogException;
 import dev.baton.journal.raft.RaftNode;
 import dev.baton.journal.raft.ReplicaContext;
 import dev.baton.journal.raft.SnapshotRequiredException;
@@ -66,7 +67,7 @@ final class SupervisedReplica implements Replica, ReplicaStatus {
         new StoreDirectory(shardDirectory, storeResources, failure -> stopReason.complete(failure));
     exporter = new CheckpointExporter(context.log(), storeDirectory, this::hasState);
 
-    recovery = new ReplicaRecovery(context, assignment, this::isClosed);
+    recovery = new ReplicaRecovery(context, storeDirectory, assignment, this::isClosed);
     retention = new LogRetention(context);
     supervisorThread =
         Thread.ofPlatform()
@@ -86,6 +87,14 @@ final class SupervisedReplica implements Replica, ReplicaStatus {
 
   boolean hasCompleteCopy() {
     return hasCompleteCopy;
+  }
+
+  boolean isAwaitingLossAcceptance() {
+    return recovery.isAwaitingLossAcceptance();
+  }
+
+  void acceptDataLoss() {
+    recovery.acceptDataLoss();
   }
 
   void requestClose() {
@@ -108,7 +117,7 @@ final class SupervisedReplica implements Replica, ReplicaStatus {
    * Closes abandoned checkpoints, releases entries, and starts a log repair or a snapshot if one is
    * due.
    */
-  void runMaintenance(SnapshotPolicy policy) {
+  void runMaintenance(SnapshotPolicy policy, long expiredPosition) {
     exporter.closeIdleCheckpoints();
     if (runningNode != null && context.log().hasCorruptEntry()) {
       stopReason.complete(new IOException("The log has an unreadable entry"));
@@ -118,7 +127,8 @@ final class SupervisedReplica implements Replica, ReplicaStatus {
       return;
     }
     retention.releaseEntries(node, findStateIndex().orElse(0), policy);
-    if (policy.isSnapshotDue(context.log(), node.getLastAppliedIndex())) {
+    if (policy.isSnapshotDue(context.log(), node.getLastAppliedIndex())
+        || context.log().isSnapshotBefore(expiredPosition)) {
       node.saveSnapshot();
     }
   }
@@ -206,6 +216,11 @@ final class SupervisedReplica implements Replica, ReplicaStatus {
         reason = runNode(stopReason);
       } catch (IOException | RuntimeException e) {
         reason = stopReason.getNow(e);
+      }
+      // A new Raft node would not know which entries were applied, and would replace them.
+      if (reason instanceof DivergedLogException) {
+        logger.error("The replica of shard={} has stopped for good", context.getShard(), reason);
+        Uninterruptibles.awaitUninterruptibly(closeSignal);
       }
       if (System.nanoTime() - startNanos > MAX_RESTART_DELAY.toNanos()) {
         restartDelay = MIN_RESTART_DELAY;

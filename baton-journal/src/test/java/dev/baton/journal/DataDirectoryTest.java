@@ -33,7 +33,18 @@ class DataDirectoryTest {
   void refusesNewerFormat() throws IOException {
     Files.writeString(root.resolve("identity.properties"), "format_version=99\n");
 
-    assertRefusedWithoutChange("zimlo", "a1", 24, "format_version=99, expected 4");
+    assertRefusedWithoutChange("zimlo", "a1", 24, "format_version=99, expected 5");
+  }
+
+  @Test
+  void migratesFormatWithoutLogBounds() throws IOException {
+    Path file = root.resolve("identity.properties");
+    Files.writeString(file, Files.readString(file).replace("format_version=5", "format_version=4"));
+
+    openDirectory("zimlo", "a1", 24).close();
+
+    assertThat(file).content().contains("format_version=5");
+    assertThat(root.resolve("log/bounds")).isNotEmptyFile();
   }
 
   @Test

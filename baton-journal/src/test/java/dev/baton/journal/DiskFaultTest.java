@@ -10,6 +10,7 @@ import dev.baton.journal.rpc.ShardChannel;
 import dev.baton.journal.transport.Lane;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -44,6 +45,20 @@ class DiskFaultTest extends ClusterTestBase {
 
     awaitCondition().until(() -> leader.loadCount.get() > 1);
     cluster.assertNoLossOnAnyNode();
+  }
+
+  @Test
+  void deletesOldSegmentsOfLogThatHardlyGrows() throws IOException {
+    Path firstSegment = cluster.listFiles("a", ".segment").getFirst();
+
+    for (int count = 0; count < 2; count++) {
+      for (String name : TestCluster.NODE_NAMES) {
+        cluster.getNode(name).journal.expireLog();
+      }
+      cluster.commitValues(1);
+    }
+
+    awaitCondition().until(() -> !Files.exists(firstSegment));
   }
 
   @Test

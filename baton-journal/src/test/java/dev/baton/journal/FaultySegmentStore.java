@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Injects failures into a {@link SegmentStore}, and discards unsynced data at a power loss. */
 public final class FaultySegmentStore implements SegmentStore {
@@ -23,6 +25,7 @@ public final class FaultySegmentStore implements SegmentStore {
 
   private final SegmentStore delegate;
   private final Map<Long, Long> syncedSizes = new HashMap<>();
+  private final Set<Long> unreadableSegments = ConcurrentHashMap.newKeySet();
   private long remainingOperationCount = Long.MAX_VALUE;
   private boolean full;
   private boolean syncFailing;
@@ -44,6 +47,11 @@ public final class FaultySegmentStore implements SegmentStore {
 
   public synchronized void setSyncFailing(boolean newSyncFailing) {
     syncFailing = newSyncFailing;
+  }
+
+  /** Fails every read of {@code segment} until it is written or deleted, as bad sectors do. */
+  public void failReads(long segment) {
+    unreadableSegments.add(segment);
   }
 
   public void setSyncLatency(Duration newSyncLatency) {
@@ -80,6 +88,7 @@ public final class FaultySegmentStore implements SegmentStore {
   public synchronized void deleteSegment(long segment) throws IOException {
     countOperation();
     delegate.deleteSegment(segment);
+    unreadableSegments.remove(segment);
     syncedSizes.remove(segment);
   }
 
@@ -90,6 +99,9 @@ public final class FaultySegmentStore implements SegmentStore {
 
   @Override
   public void read(long segment, long offset, ByteBuffer target) throws IOException {
+    if (unreadableSegments.contains(segment)) {
+      throw new IOException("Input/output error");
+    }
     delegate.read(segment, offset, target);
   }
 
@@ -102,6 +114,7 @@ public final class FaultySegmentStore implements SegmentStore {
       throw new IOException("No space left on device");
     }
     delegate.write(segment, offset, source);
+    unreadableSegments.remove(segment);
   }
 
   @Override
@@ -123,6 +136,22 @@ public final class FaultySegmentStore implements SegmentStore {
       throw new IOException("Input/output error");
     }
     syncedSizes.remove(segment);
+  }
+
+  @Override
+  public void readBounds(ByteBuffer target) throws IOException {
+    delegate.readBounds(target);
+  }
+
+  @Override
+  public synchronized void writeBounds(ByteBuffer source) throws IOException {
+    countOperation();
+    delegate.writeBounds(source);
+  }
+
+  @Override
+  public synchronized void syncBounds() throws IOException {
+    countOperation();
   }
 
   @Override

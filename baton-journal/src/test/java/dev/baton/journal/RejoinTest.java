@@ -5,10 +5,14 @@ import static dev.baton.journal.TestCluster.NODE_NAMES;
 import static dev.baton.journal.TestCluster.awaitCondition;
 import static dev.baton.journal.TestCluster.getOtherNames;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.journal.file.FileOperations;
 import dev.baton.journal.rpc.RpcMethod;
+import dev.baton.journal.transport.Lane;
+import dev.baton.testsupport.ExpectedFailure;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -125,5 +129,160 @@ class RejoinTest extends ClusterTestBase {
 
     assertThat(proposals).isDone();
     cluster.assertNoLossOnAnyNode();
+  }
+
+  @Test
+  void stopsReplicaWhoseCommittedEntryTheLeaderLacks() throws IOException {
+    cluster.crashNode("c");
+    cluster.crashNode("a");
+    cluster.backUpDisk("a");
+    cluster.startNode("a");
+    cluster.commitValues(5);
+    cluster.assertNoLoss("b");
+    long lostTerm = cluster.awaitLeader().leaderTerms.getLast();
+    cluster.network.isolateNode("b");
+    cluster.cutPower(List.of("a"));
+    cluster.restoreDisk("a");
+    cluster.startNodeWithConfirmedDisk("a");
+    cluster.startNode("c");
+    awaitCondition().until(() -> !cluster.getNode("b").isLeader());
+    while (cluster.awaitLeader().leaderTerms.getLast() <= lostTerm) {
+      String leaderName = cluster.awaitLeader().name;
+      cluster.crashNode(leaderName);
+      cluster.startNode(leaderName);
+    }
+
+    cluster.network.reconnectNode("b");
+
+    awaitCondition().during(ELECTION_WINDOW).until(() -> !cluster.getNode("b").replica.hasJoined());
+  }
+
+  @Test
+  void ignoresOperatorStatementThatIsRepeatedAfterAnotherReboot() throws IOException {
+    cluster.crashNode("a");
+    cluster.cutPower(List.of("b"));
+    cluster.startNodeWithConfirmedDisk("b");
+    cluster.commitValues(1);
+
+    cluster.cutPower(List.of("b"));
+    cluster.startNodeWithConfirmedDisk("b");
+
+    assertNotJoining("b");
+  }
+
+  @Test
+  void refusesSecondProcessWithSameMarker() throws IOException {
+    var options =
+        new JournalOptions(
+            "test", "a", 1, root.resolve("other"), root.resolve("a-marker"), false, 1 << 20);
+
+    assertThatThrownBy(() -> Journal.open(options, cluster.network.createTransport("d")).close())
+        .hasMessageContaining("in use by another server");
+
+    cluster.crashNode("c");
+    cluster.crashNode("a");
+    cluster.startNode("a");
+    cluster.commitValues(1);
+  }
+
+  @Test
+  void retainsMarkerAfterStartWithOtherDirectoryThatNeverJoined() throws IOException {
+    cluster.crashNode("c");
+    cluster.crashNode("a");
+    cluster.backUpDisk("a");
+    FileOperations.deleteDirectory(cluster.getDataDirectory("a"));
+    cluster.startNode("a");
+    cluster.crashNode("a");
+
+    cluster.restoreDisk("a");
+    cluster.startNode("a");
+
+    cluster.commitValues(1);
+    cluster.assertNoLossOnAnyNode();
+  }
+
+  @Test
+  void rejoinsUnderLoadWhilePeerSyncsSlowly() throws IOException {
+    TestNode leader = cluster.awaitLeader();
+    TestNode slowNode = cluster.getNode(getOtherNames(leader.name).getFirst());
+    String rebootedName = getOtherNames(leader.name).getLast();
+    cluster.cutPower(List.of(rebootedName));
+    slowNode.disk.setSyncLatency(Duration.ofMillis(1500));
+
+    try (var load = new PeriodicTasks("load")) {
+      load.scheduleTask(
+          Duration.ofMillis(200),
+          () -> {
+            var _ = cluster.proposeValues(leader, 1);
+          });
+      cluster.startNode(rebootedName);
+      awaitCondition().until(cluster.getNode(rebootedName).replica::hasJoined);
+    } finally {
+      slowNode.disk.setSyncLatency(Duration.ZERO);
+    }
+
+    cluster.assertNoLossOnAnyNode();
+  }
+
+  @Test
+  @ExpectedFailure("K47")
+  void commitsAfterRebootWhileAnotherNodeIsDown() throws IOException {
+    cluster.crashNode("a");
+    cluster.cutPower(List.of("b"));
+
+    cluster.startNode("b");
+
+    awaitCondition()
+        .atMost(ELECTION_WINDOW)
+        .untilAsserted(() -> assertThat(cluster.getNode("b").replica.hasJoined()).isTrue());
+    cluster.commitValues(1);
+  }
+
+  @Test
+  @ExpectedFailure("K6")
+  void ignoresOperatorStatementThatIsRepeatedWithCopyFromBeforeIt() throws IOException {
+    cluster.crashNode("a");
+    cluster.cutPower(List.of("b"));
+    cluster.backUpDisk("b");
+    cluster.startNodeWithConfirmedDisk("b");
+    cluster.commitValues(1);
+    cluster.crashNode("c");
+    cluster.cutPower(List.of("b"));
+    cluster.restoreDisk("b");
+
+    cluster.startNodeWithConfirmedDisk("b");
+
+    assertThat(cluster.hasJoinedLog("b")).isFalse();
+  }
+
+  @Test
+  @ExpectedFailure("K42")
+  void recoversFromLossOfOnlyStateWithWitnessAndLaggingReplica() throws IOException {
+    cluster.commitUntilLogIsTruncated();
+    cluster.network.setFilter(
+        (_, receiverName, lane, serviceId) ->
+            serviceId != RpcMethod.OPEN_CHECKPOINT.serviceId()
+                && !(receiverName.equals("b") && lane == Lane.REPLICATION));
+    cluster.crashNode("b");
+    cluster.commitUntilLogIsTruncated();
+    cluster.startNode("b");
+    for (String name : List.of("c", "a")) {
+      cluster.crashNode(name);
+      cluster.restoreDisk(name);
+      cluster.startNode(name);
+      awaitCondition().atMost(ELECTION_WINDOW).until(cluster.getNode(name).replica::hasJoined);
+    }
+
+    cluster.network.clearFilter();
+
+    awaitCondition().atMost(ELECTION_WINDOW).until(cluster.getNode("a").replica::hasState);
+    cluster.assertNoLossOnAnyNode();
+  }
+
+  private void assertNotJoining(String name) {
+    awaitCondition()
+        .failFast(cluster.getNode(name).replica::hasJoined)
+        .during(ELECTION_WINDOW)
+        .until(() -> !cluster.hasLeader());
   }
 }

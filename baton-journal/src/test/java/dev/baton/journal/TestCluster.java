@@ -8,6 +8,10 @@ import com.google.common.io.MoreFiles;
 import dev.baton.core.rejoin.LogPosition;
 import dev.baton.core.rejoin.VoterAssignment;
 import dev.baton.journal.file.FileOperations;
+import dev.baton.journal.format.PositionRequest;
+import dev.baton.journal.rpc.RpcDispatcher;
+import dev.baton.journal.rpc.RpcMethod;
+import dev.baton.journal.transport.Lane;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -118,6 +122,20 @@ final class TestCluster implements AutoCloseable {
    */
   void restoreDisk(String name) throws IOException {
     replaceDirectory(root.resolve(name + "-backup"), getDataDirectory(name));
+  }
+
+  /** Returns whether the node may vote, although its Raft node may not have started yet. */
+  boolean hasJoinedLog(String name) {
+    return new RpcDispatcher(network.createTransport("observer"))
+        .openChannel(0)
+        .sendRequest(
+            name,
+            Lane.CONTROL,
+            RpcMethod.GET_POSITION,
+            PositionRequest.getDefaultInstance(),
+            Duration.ofSeconds(60))
+        .join()
+        .getJoined();
   }
 
   boolean hasLeader() {

@@ -74,7 +74,9 @@ final class Rejoiner {
                     peerDisk.committedIndex,
                     peerDisk.getLastIndexByVoter(),
                     hasPeerJoined,
-                    peerDisk.lastMovePosition)));
+                    peerDisk.lastMovePosition,
+                    /* recordsLost= */ false,
+                    /* movingVoterNames= */ List.of())));
   }
 
   private void copyLog(RejoinAction.CopyLog copy) {

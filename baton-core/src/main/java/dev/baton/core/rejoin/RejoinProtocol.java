@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * acknowledgement, because it proposes nothing after the entry that removes it.
  *
  * <p>A log that ends before a completed move names outdated voters, and is never the floor.
+ *
+ * <p>If two voters have lost records, the floor may lack what they committed together. They then
+ * wait until an operator accepts the loss.
  */
 public final class RejoinProtocol {
   // One round is not enough. After follower F has answered, the leader can commit an entry with the
@@ -43,6 +47,12 @@ public final class RejoinProtocol {
   private long floorTerm;
   private long localCommittedIndex;
   private LogPosition lastMovePosition = LogPosition.EMPTY;
+  private long localTerm;
+  private boolean recordsLost;
+  private Set<String> lostVoterNames = Set.of();
+  private Set<String> acceptedVoterNames = Set.of();
+  private List<String> answeredVoterNames = List.of();
+  private LossTerms lossTerms = LossTerms.NONE;
 
   /**
    * Starts the first query round.
@@ -88,8 +98,38 @@ public final class RejoinProtocol {
     localCommittedIndex = committedIndex;
   }
 
+  /** Records that the local log was found empty, damaged or rolled back. */
+  public void recordLocalLoss() {
+    recordsLost = true;
+  }
+
+  /** Returns the voters that have lost records, if the replica waits for {@link #acceptLoss}. */
+  public Set<String> getLostVoterNames() {
+    return lostVoterNames;
+  }
+
+  /** Gives up the writes that only the current {@link #getLostVoterNames} held. */
+  public void acceptLoss() {
+    if (!lostVoterNames.isEmpty()) {
+      acceptedVoterNames = lostVoterNames;
+      lostVoterNames = Set.of();
+      lossTerms = lossTerms.mergeWith(new LossTerms(getHighestTerm(), 0));
+    }
+  }
+
+  /** Returns what the {@link #getAnsweredVoterNames} must have saved before this replica joins. */
+  public LossTerms getLossTerms() {
+    return lossTerms;
+  }
+
+  /** Returns the other voters whose answers define the floor. */
+  public List<String> getAnsweredVoterNames() {
+    return answeredVoterNames;
+  }
+
   /** Returns the next step, given the replica's durable term, vote and last log position. */
   public RejoinAction getNextAction(long term, boolean hasVoted, LogPosition syncedPosition) {
+    localTerm = term;
     if (diskCurrent) {
       return new RejoinAction.Join();
     }
@@ -145,6 +185,7 @@ public final class RejoinProtocol {
   }
 
   private boolean hasRequiredAnswers() {
+    lostVoterNames = Set.of();
     Map.Entry<String, PeerAnswer> holder = findFloorHolder();
     LogPosition floor = holder == null ? LogPosition.EMPTY : holder.getValue().position();
     if (floor.isBefore(lastMovePosition)) {
@@ -174,11 +215,42 @@ public final class RejoinProtocol {
       // This replica can be that removed voter, if the floor holder has missed the removal.
       requiredNames.addAll(
           Maps.filterValues(lastDeletedIndexByVoter, index -> index >= committedIndex).keySet());
-      return answersByName.keySet().containsAll(excludeSelf(requiredNames));
+      return answersByName.keySet().containsAll(excludeSelf(requiredNames))
+          && assessLoss(voterNames);
     }
     // A committed change that added this node would be known to one member of any majority that has
     // forgotten nothing. A node that is no voter has nothing to forget.
     return 2 * voterAnswers.stream().filter(PeerAnswer::joined).count() > voterNames.size();
+  }
+
+  /** Returns whether the answers of all other {@code voterNames} let this voter join. */
+  private boolean assessLoss(Collection<String> voterNames) {
+    Map<String, PeerAnswer> voterAnswers = Maps.filterKeys(answersByName, voterNames::contains);
+    var lostNames =
+        new TreeSet<>(Maps.filterValues(voterAnswers, PeerAnswer::recordsLost).keySet());
+    lostNames.add(nodeName);
+    Map.Entry<String, PeerAnswer> holder = findFloorHolder();
+    // The two ends of a move are in no majority together, and one region's loss takes both.
+    boolean isMajorityLost =
+        recordsLost
+            && lostNames.size() > 1
+            && (holder == null || !holder.getValue().movingVoterNames().containsAll(lostNames));
+    // The logs of a new shard are empty too, but it has had no election.
+    if (isMajorityLost && getHighestTerm() > 0 && !acceptedVoterNames.containsAll(lostNames)) {
+      lostVoterNames = lostNames;
+      return false;
+    }
+    answeredVoterNames = List.copyOf(voterAnswers.keySet());
+    // Each commit is on two disks, so two that are current hold all of them between them.
+    if (completedRoundCount == QUERY_ROUND_COUNT - 1
+        && Maps.filterValues(voterAnswers, PeerAnswer::joined).size() < 2) {
+      lossTerms = lossTerms.mergeWith(new LossTerms(0, getHighestTerm()));
+    }
+    return true;
+  }
+
+  private long getHighestTerm() {
+    return Math.max(localTerm, floorTerm);
   }
 
   private long getCommittedIndex() {

@@ -156,7 +156,9 @@ class RejoinProtocolTest {
   void waitsForLogThatReachesLastMoveOfPeerAssignment() {
     protocol.recordAnswer("b", 1, createAnswer(2, LONG_OLD_LOG, VOTERS, true));
     protocol.recordAnswer(
-        "c", 1, new PeerAnswer(0, LogPosition.EMPTY, 0, Map.of(), false, SHORT_NEW_LOG));
+        "c",
+        1,
+        new PeerAnswer(0, LogPosition.EMPTY, 0, Map.of(), false, SHORT_NEW_LOG, false, List.of()));
 
     assertThat(protocol.isAwaitingAnswers(1)).isTrue();
   }
@@ -183,7 +185,9 @@ class RejoinProtocolTest {
             99,
             Maps.toMap(VOTERS, name -> 99L),
             true,
-            LogPosition.EMPTY);
+            LogPosition.EMPTY,
+            false,
+            List.of());
 
     protocol.recordAnswer("b", 1, answer);
     protocol.recordAnswer("c", 1, answer);
@@ -206,7 +210,9 @@ class RejoinProtocolTest {
             10,
             Maps.toMap(VOTERS, name -> 20L),
             false,
-            LogPosition.EMPTY));
+            LogPosition.EMPTY,
+            false,
+            List.of()));
 
     assertThat(protocol.isAwaitingAnswers(1)).isFalse();
   }
@@ -243,7 +249,9 @@ class RejoinProtocolTest {
         committedIndex,
         Map.of("a", 20L, "b", 20L, "c", 20L, "d", 9L),
         false,
-        LogPosition.EMPTY);
+        LogPosition.EMPTY,
+        false,
+        List.of());
   }
 
   private static PeerAnswer createAnswer(
@@ -254,7 +262,9 @@ class RejoinProtocolTest {
         0,
         Maps.toMap(voterNames, name -> position.index()),
         joined,
-        LogPosition.EMPTY);
+        LogPosition.EMPTY,
+        false,
+        List.of());
   }
 
   private void answerRound(LogPosition positionOfB, LogPosition positionOfC) {

@@ -2,12 +2,15 @@ package dev.baton.journal.catchup;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.rejoin.LogPosition;
+import dev.baton.core.rejoin.LossTerms;
 import dev.baton.core.state.StateKeys;
 import dev.baton.journal.format.CopiedEntry;
 import dev.baton.journal.format.CopiedHistory;
@@ -18,6 +21,7 @@ import dev.baton.journal.format.ReadHistoryRequest;
 import dev.baton.journal.format.ReadHistoryResponse;
 import dev.baton.journal.format.ReadLogRequest;
 import dev.baton.journal.format.ReadLogResponse;
+import dev.baton.journal.format.RecoveryStatus;
 import dev.baton.journal.format.SnapshotDescriptor;
 import dev.baton.journal.log.EntryLocation;
 import dev.baton.journal.log.RecordType;
@@ -39,6 +43,7 @@ import java.util.concurrent.Semaphore;
 public final class CatchUpService {
   private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(1);
   private static final int MAX_RESPONSE_BYTES = 2 << 20;
+  private static final int MAX_QUERY_ROUND_COUNT = 16;
 
   @FunctionalInterface
   private interface BlockingHandler<Q, R> {
@@ -49,6 +54,8 @@ public final class CatchUpService {
   private final ShardLog log;
   private final StoreDirectory storeDirectory;
   private final ReplicaStatus replica;
+  private final Cache<Long, Long> awaitedIndexByNonce =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAX_QUERY_ROUND_COUNT).build();
 
   /** Creates a service that answers once its handlers are registered. */
   public CatchUpService(
@@ -75,8 +82,12 @@ public final class CatchUpService {
   }
 
   private PositionResponse getPosition(PositionRequest request) throws IOException {
-    // A leader counts a forgotten acknowledgement even for an entry that it has not synced itself.
-    log.awaitEntry(replica.getLastAppendedIndex(), SYNC_TIMEOUT);
+    if (request.getNonce() != 0) {
+      awaitAppendedEntries(request.getNonce());
+    }
+    log.raiseLossTerms(new LossTerms(request.getAcceptedLossTerm(), request.getPossibleLossTerm()));
+    // Read before the position, which is complete once these say so.
+    RecoveryStatus recoveryStatus = log.getRecoveryStatus();
     boolean joined = log.hasJoined();
     var response =
         PositionResponse.newBuilder()
@@ -101,8 +112,19 @@ public final class CatchUpService {
           .setLastMoveTerm(movePosition.term())
           .setLastMoveIndex(movePosition.index())
           .setJoined(joined)
+          .setRecoveryStatus(recoveryStatus)
+          .addAllMovingVoterNames(log.getVoterHistory().listMovingVoters())
           .build();
     }
+  }
+
+  /**
+   * A leader counts a forgotten acknowledgement even for an entry that it has not synced itself. A
+   * repeated query waits for the same entries as the first, so that it succeeds on a slow disk.
+   */
+  private void awaitAppendedEntries(long nonce) throws IOException {
+    long lastIndex = replica.getLastAppendedIndex();
+    log.awaitEntry(awaitedIndexByNonce.asMap().merge(nonce, lastIndex, Math::min), SYNC_TIMEOUT);
   }
 
   private ReadLogResponse readLog(ReadLogRequest request) throws IOException {

@@ -2,19 +2,26 @@ package dev.baton.journal.catchup;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.baton.core.rejoin.LogPosition;
+import dev.baton.core.rejoin.LossTerms;
 import dev.baton.core.rejoin.PeerAnswer;
 import dev.baton.core.rejoin.RejoinAction;
 import dev.baton.core.rejoin.RejoinProtocol;
 import dev.baton.core.rejoin.VoterAssignment;
+import dev.baton.journal.format.PositionRequest;
 import dev.baton.journal.format.PositionResponse;
+import dev.baton.journal.format.RecoveryStatus;
 import dev.baton.journal.log.ShardLog;
 import dev.baton.journal.raft.ReplicaContext;
+import dev.baton.journal.store.StoreDirectory;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,9 +35,13 @@ public final class ReplicaRecovery {
   private final ReplicaContext context;
   private final ShardLog log;
 
+  private final StoreDirectory storeDirectory;
   private final CatchUpClient client;
 
   private final LogCopier logCopier;
+  private final Map<String, LossTerms> lossTermsByPeer = new HashMap<>();
+  private final AtomicBoolean lossAccepted = new AtomicBoolean();
+  private volatile boolean awaitingLossAcceptance;
   private volatile VoterAssignment assignment;
   private long lastWarningNanos = System.nanoTime();
 
@@ -40,9 +51,13 @@ public final class ReplicaRecovery {
    * @param closed once true, methods throw {@link CancellationException}
    */
   public ReplicaRecovery(
-      ReplicaContext context, VoterAssignment assignment, BooleanSupplier closed) {
+      ReplicaContext context,
+      StoreDirectory storeDirectory,
+      VoterAssignment assignment,
+      BooleanSupplier closed) {
 
     this.context = context;
+    this.storeDirectory = storeDirectory;
     this.assignment = assignment;
     this.log = context.log();
 
@@ -60,6 +75,18 @@ public final class ReplicaRecovery {
     return assignment.lastMovePosition();
   }
 
+  /** Returns whether two voters have lost records. Safe for use by any thread. */
+  public boolean isAwaitingLossAcceptance() {
+    return awaitingLossAcceptance;
+  }
+
+  /** Ends that wait, and has no effect on a later one. Safe for use by any thread. */
+  public void acceptDataLoss() {
+    if (awaitingLossAcceptance) {
+      lossAccepted.set(true);
+    }
+  }
+
   /** Carries out the {@link RejoinProtocol}. */
   public void joinGroup() throws IOException {
     var protocol =
@@ -71,19 +98,37 @@ public final class ReplicaRecovery {
     long lastLogIndex = log.getLastPosition().index();
     protocol.recordLocalVoters(
         log.getVoterHistory().getLastIndexByVoter(lastLogIndex), lastLogIndex);
+    if (log.getRecoveryStatus().getRecordsLost()) {
+      // A store shows that the shard is not new, even if every log is empty.
+      if (storeDirectory.getStore().getAppliedIndex() != 0) {
+        log.raiseTerm(1);
+      }
+    }
+    lossAccepted.set(false);
     while (true) {
+      if (lossAccepted.getAndSet(false)) {
+        protocol.acceptLoss();
+      }
       protocol.recordAssignment(assignment);
       protocol.recordLocalCommittedIndex(log.getCommittedIndex());
       switch (protocol.getNextAction(
           log.getTerm(), !log.getVotedFor().isEmpty(), log.getLastPosition())) {
-        case RejoinAction.QueryPeers query -> queryPeers(protocol, query);
+        case RejoinAction.QueryPeers query -> {
+          queryPeers(protocol, query);
+          log.raiseLossTerms(
+              lossTermsByPeer.values().stream()
+                  .reduce(protocol.getLossTerms(), LossTerms::mergeWith));
+          discardStoreWithLostWrites();
+        }
         case RejoinAction.AdoptTerm(long term) -> log.saveVote(term, context.nodeName());
         case RejoinAction.CopyLog copy -> copyFloor(protocol, copy);
         case RejoinAction.SaveCommittedIndex(long index) ->
             log.saveSnapshot(log.getSnapshot().toBuilder().setCommittedIndex(index).build());
         case RejoinAction.Join() -> {
-          log.markJoined();
-          return;
+          if (tryAnnounceLossTerms(protocol)) {
+            log.markJoined();
+            return;
+          }
         }
       }
     }
@@ -105,6 +150,10 @@ public final class ReplicaRecovery {
           try {
             PositionResponse answer = client.awaitResponse(response);
             var position = new LogPosition(answer.getLastLogTerm(), answer.getLastLogIndex());
+            RecoveryStatus status = answer.getRecoveryStatus();
+            lossTermsByPeer.put(
+                peerName,
+                new LossTerms(status.getAcceptedLossTerm(), status.getPossibleLossTerm()));
             protocol.recordAnswer(
                 peerName,
                 answer.getNonce(),
@@ -114,13 +163,56 @@ public final class ReplicaRecovery {
                     answer.getCommittedIndex(),
                     answer.getLastIndexByVoterMap(),
                     answer.getJoined(),
-                    new LogPosition(answer.getLastMoveTerm(), answer.getLastMoveIndex())));
+                    new LogPosition(answer.getLastMoveTerm(), answer.getLastMoveIndex()),
+                    status.getRecordsLost(),
+                    answer.getMovingVoterNamesList()));
           } catch (CatchUpException e) {
             failures.add("node=%s: %s".formatted(peerName, e.getMessage()));
           }
         });
+    awaitingLossAcceptance = !protocol.getLostVoterNames().isEmpty();
+    if (awaitingLossAcceptance) {
+      failures.addFirst(
+          "The logs of nodes=%s are empty, damaged or restored, so acknowledged writes may be lost. Put a current disk back, or run `baton cluster accept-data-loss`."
+              .formatted(protocol.getLostVoterNames()));
+    }
     if (protocol.isAwaitingAnswers(query.nonce())) {
       delayRetry(String.join("; ", failures));
+    }
+  }
+
+  /** Returns whether every voter has saved the {@link LossTerms}. Any of them may lead next. */
+  private boolean tryAnnounceLossTerms(RejoinProtocol protocol) {
+    LossTerms terms = log.getLossTerms();
+    PositionRequest request =
+        PositionRequest.newBuilder()
+            .setAcceptedLossTerm(terms.acceptedTerm())
+            .setPossibleLossTerm(terms.possibleTerm())
+            .build();
+    for (String peerName : protocol.getAnsweredVoterNames()) {
+      try {
+        if (!lossTermsByPeer.getOrDefault(peerName, LossTerms.NONE).covers(terms)) {
+          client.awaitResponse(context.queryPosition(peerName, request));
+        }
+      } catch (CatchUpException e) {
+        protocol.recordCopyFailure();
+        delayRetry("node=%s: %s".formatted(peerName, e.getMessage()));
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** A store that has applied lost entries would skip the new entries with the same indexes. */
+  private void discardStoreWithLostWrites() throws IOException {
+    long acceptedTerm = log.getLossTerms().acceptedTerm();
+    LogPosition lastPosition = log.getLastPosition();
+    if (log.getRecoveryStatus().getRecordsLost()
+        && acceptedTerm > 0
+        && acceptedTerm >= lastPosition.term()
+        && storeDirectory.getStore().getAppliedIndex() > lastPosition.index()) {
+      logger.warn("Deleting the store of shard={}, which holds lost writes", log.getShard());
+      storeDirectory.resetStore();
     }
   }
 

@@ -8,6 +8,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -56,6 +57,17 @@ public final class FileOperations {
   public static void deleteDirectory(Path directory) throws IOException {
     if (Files.exists(directory)) {
       MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+
+  /** Locks a file until {@code channel} is closed, or throws with {@code failureMessage}. */
+  public static void lockFile(FileChannel channel, String failureMessage) throws IOException {
+    try {
+      if (channel.tryLock() == null) {
+        throw new IOException(failureMessage);
+      }
+    } catch (OverlappingFileLockException e) {
+      throw new IOException(failureMessage, e);
     }
   }
 }

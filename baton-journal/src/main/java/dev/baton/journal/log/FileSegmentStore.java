@@ -17,11 +17,16 @@ import java.util.concurrent.ConcurrentSkipListMap;
 /** Keeps each segment in one open file of a directory. */
 public final class FileSegmentStore implements SegmentStore {
   private final Path directory;
+  private final FileChannel boundsChannel;
   private final Map<Long, FileChannel> channels = new ConcurrentSkipListMap<>();
 
   public FileSegmentStore(Path directory) throws IOException {
     this.directory = directory;
     FileOperations.createDirectory(directory);
+    boundsChannel = openFile(directory.resolve("bounds"));
+    if (boundsChannel.size() == 0) {
+      FileOperations.syncDirectory(directory);
+    }
     for (Path file : MoreFiles.listFiles(directory)) {
       Long segment = Longs.tryParse(MoreFiles.getNameWithoutExtension(file));
       if (segment != null && file.equals(getPath(segment))) {
@@ -75,20 +80,35 @@ public final class FileSegmentStore implements SegmentStore {
   }
 
   @Override
+  public void readBounds(ByteBuffer target) throws IOException {
+    FileOperations.readFully(boundsChannel, 0, target);
+  }
+
+  @Override
+  public void writeBounds(ByteBuffer source) throws IOException {
+    FileOperations.writeFully(boundsChannel, 0, source);
+  }
+
+  @Override
+  public void syncBounds() throws IOException {
+    boundsChannel.force(false);
+  }
+
+  @Override
   public void close() throws IOException {
+    boundsChannel.close();
     for (FileChannel channel : channels.values()) {
       channel.close();
     }
   }
 
   private void openSegment(long segment) throws IOException {
-    channels.put(
-        segment,
-        FileChannel.open(
-            getPath(segment),
-            StandardOpenOption.CREATE,
-            StandardOpenOption.READ,
-            StandardOpenOption.WRITE));
+    channels.put(segment, openFile(getPath(segment)));
+  }
+
+  private static FileChannel openFile(Path file) throws IOException {
+    return FileChannel.open(
+        file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
   }
 
   private FileChannel getChannel(long segment) throws IOException {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record LogRecord(RecordType type, int shard, long index, long term, ByteString payload) {
   private static final int CHECKSUM_BYTES = Integer.BYTES;
-  private static final int HEADER_BYTES = 29;
+  static final int HEADER_BYTES = 29;
 
   int getSizeBytes() {
     return HEADER_BYTES + payload.size();

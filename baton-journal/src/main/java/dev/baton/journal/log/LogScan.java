@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The longest valid prefix of the shared log. A torn tail and a corrupt record both end it: either
@@ -15,6 +17,8 @@ import java.util.function.ObjLongConsumer;
  * @param corrupt whether synced records are known to follow the prefix
  */
 record LogScan(NavigableMap<Long, Long> segmentNonces, long endPosition, boolean corrupt) {
+  private static final Logger logger = LoggerFactory.getLogger(LogScan.class);
+
   /** Passes each record of the prefix and its position to {@code visitor}. */
   static LogScan scanSegments(SegmentStore store, ObjLongConsumer<LogRecord> visitor)
       throws IOException {
@@ -27,16 +31,23 @@ record LogScan(NavigableMap<Long, Long> segmentNonces, long endPosition, boolean
       if (segment != position) {
         return new LogScan(segmentNonces, position, true);
       }
-      int sizeBytes = Math.toIntExact(store.getSizeBytes(segment));
-      if (buffer.capacity() < sizeBytes) {
-        buffer = ByteBuffer.allocate(sizeBytes);
+      try {
+        int sizeBytes = Math.toIntExact(store.getSizeBytes(segment));
+        if (buffer.capacity() < sizeBytes) {
+          buffer = ByteBuffer.allocate(sizeBytes);
+        }
+        store.read(segment, 0, buffer.clear().limit(sizeBytes));
+      } catch (IOException e) {
+        logger.warn("Cannot read the log's segment={}: {}", segment, e.toString());
+        return new LogScan(segmentNonces, position, true);
       }
-      store.read(segment, 0, buffer.clear().limit(sizeBytes));
       buffer.flip();
       for (LogRecord record; (record = LogRecord.decode(buffer, position)) != null; ) {
         if (record.type() == RecordType.SEGMENT_HEADER) {
           segmentNonces.put(segment, record.term());
         } else {
+          // A repair may have overwritten the header.
+          segmentNonces.putIfAbsent(segment, 0L);
           visitor.accept(record, position);
         }
         position += record.getSizeBytes();

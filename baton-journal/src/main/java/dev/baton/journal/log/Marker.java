@@ -1,5 +1,8 @@
 package dev.baton.journal.log;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.journal.file.FileOperations;
 import java.io.Closeable;
 import java.io.IOException;
@@ -8,6 +11,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * joined. A log that still holds the recorded position has lost no vote and no acknowledged entry.
  *
  * <p>The file holds the nonce of the last segment (8 bytes), the synced position (8), their CRC32C
- * (4) and one flag for each shard. It is never synced: its storage is memory, and a reboot deletes
- * it.
+ * (4), one flag for each shard, and the kernel's boot ID. It is never synced, and vouches only for
+ * that boot.
  */
 public final class Marker implements Closeable {
   private static final int CHECKSUM_OFFSET = 2 * Long.BYTES;
@@ -44,9 +48,13 @@ public final class Marker implements Closeable {
     }
   }
 
+  private final Path file;
   private final FileChannel channel;
+  private boolean detached;
+  private @Nullable SyncPoint deferredSyncPoint;
 
   public Marker(Path file) throws IOException {
+    this.file = file;
     channel =
         FileChannel.open(
             file,
@@ -56,21 +64,59 @@ public final class Marker implements Closeable {
             LinkOption.NOFOLLOW_LINKS);
   }
 
-  @Nullable SyncPoint readSyncPoint() throws IOException {
+  /** Excludes other processes until {@link #close}. */
+  public void acquireLock() throws IOException {
+    FileOperations.lockFile(channel, "The marker %s is in use by another server".formatted(file));
+  }
+
+  /** Revokes the joins of another boot, which a marker on a persistent file system would retain. */
+  public void recordBootId(String bootId, int shardCount) throws IOException {
+    long offset = (long) FLAGS_OFFSET + shardCount;
+    ByteBuffer currentId = UTF_8.encode(bootId);
+    ByteBuffer savedId = ByteBuffer.allocate(currentId.remaining());
+    if (channel.read(savedId, offset) > 0 && !savedId.flip().equals(currentId)) {
+      for (int shard = 0; shard < shardCount; shard++) {
+        if (readStatus(shard) == ShardStatus.JOINED) {
+          writeStatus(shard, ShardStatus.UNKNOWN);
+        }
+      }
+    }
+    FileOperations.writeFully(channel, offset, currentId);
+  }
+
+  /**
+   * Reports every shard as incomplete, and leaves the file unchanged until one joins. A process
+   * that never votes must not invalidate the marker of the node's real data directory.
+   */
+  synchronized void detachFile() {
+    detached = true;
+  }
+
+  @Nullable SyncPoint readSyncPoint(int shardCount) throws IOException {
     if (channel.size() < FLAGS_OFFSET) {
       return null;
     }
     ByteBuffer buffer = ByteBuffer.allocate(FLAGS_OFFSET);
     FileOperations.readFully(channel, 0, buffer);
+    if (buffer.flip().equals(ByteBuffer.allocate(FLAGS_OFFSET)) && !hasAnyFlag(shardCount)) {
+      return null;
+    }
     var point = new SyncPoint(buffer.getLong(0), buffer.getLong(Long.BYTES));
     return encodeSyncPoint(point).equals(buffer.rewind()) ? point : UNREACHABLE_POINT;
   }
 
-  void writeSyncPoint(SyncPoint point) throws IOException {
-    FileOperations.writeFully(channel, 0, encodeSyncPoint(point));
+  synchronized void writeSyncPoint(SyncPoint point) throws IOException {
+    if (detached) {
+      deferredSyncPoint = point;
+    } else {
+      FileOperations.writeFully(channel, 0, encodeSyncPoint(point));
+    }
   }
 
-  ShardStatus readStatus(int shard) throws IOException {
+  synchronized ShardStatus readStatus(int shard) throws IOException {
+    if (detached) {
+      return ShardStatus.INCOMPLETE;
+    }
     ByteBuffer flag = ByteBuffer.allocate(1);
     channel.read(flag, (long) FLAGS_OFFSET + shard);
     return Stream.of(ShardStatus.values())
@@ -79,7 +125,21 @@ public final class Marker implements Closeable {
         .orElse(ShardStatus.INCOMPLETE);
   }
 
-  void writeStatus(int shard, ShardStatus status) throws IOException {
+  /** Ends {@link #detachFile}, so that the file describes this process's log. */
+  synchronized void attachFile(int shardCount) throws IOException {
+    if (detached) {
+      byte[] flags = new byte[shardCount];
+      Arrays.fill(flags, ShardStatus.INCOMPLETE.flag);
+      FileOperations.writeFully(channel, FLAGS_OFFSET, ByteBuffer.wrap(flags));
+      FileOperations.writeFully(channel, 0, encodeSyncPoint(requireNonNull(deferredSyncPoint)));
+      detached = false;
+    }
+  }
+
+  synchronized void writeStatus(int shard, ShardStatus status) throws IOException {
+    if (detached) {
+      return;
+    }
     FileOperations.writeFully(
         channel, (long) FLAGS_OFFSET + shard, ByteBuffer.wrap(new byte[] {status.flag}));
   }
@@ -87,6 +147,12 @@ public final class Marker implements Closeable {
   @Override
   public void close() throws IOException {
     channel.close();
+  }
+
+  private boolean hasAnyFlag(int shardCount) throws IOException {
+    ByteBuffer flags = ByteBuffer.allocate(shardCount);
+    channel.read(flags, FLAGS_OFFSET);
+    return !flags.clear().equals(ByteBuffer.allocate(shardCount));
   }
 
   private static ByteBuffer encodeSyncPoint(SyncPoint point) {

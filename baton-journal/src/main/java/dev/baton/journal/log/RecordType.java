@@ -17,7 +17,17 @@ public enum RecordType {
   /** Sets the snapshot descriptor, which is the payload. */
   SNAPSHOT(6),
   /** Sets the snapshot descriptor and removes every entry, atomically. */
-  RESET(7);
+  RESET(7),
+  /** Sets the RecoveryStatus, which is the payload. */
+  RECOVERY_STATUS(8),
+  /** Removes the entries before the index. */
+  PREFIX_TRUNCATION(9),
+  /** Overwrites damaged records. The log must reach the position in the index to replace them. */
+  PADDING(10),
+  /** A copy of a {@link #DATA} entry. It does not remove the entries after it. */
+  RELOCATED_DATA(11),
+  /** A copy of a {@link #CONFIGURATION} entry. It does not remove the entries after it. */
+  RELOCATED_CONFIGURATION(12);
 
   private static final ImmutableList<RecordType> TYPES = ImmutableList.copyOf(values());
 

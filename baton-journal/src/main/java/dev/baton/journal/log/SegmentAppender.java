@@ -14,6 +14,7 @@ final class SegmentAppender {
 
   private final SegmentStore store;
   private final Marker marker;
+  private final LogBounds bounds;
   private final long maxSegmentBytes;
   private final ByteBuffer buffer;
   private final Random nonceGenerator = new SecureRandom();
@@ -23,9 +24,11 @@ final class SegmentAppender {
   private volatile long syncedPosition;
   private volatile long lastSyncNanos = System.nanoTime();
 
-  SegmentAppender(SegmentStore store, Marker marker, long maxSegmentBytes, long endPosition) {
+  SegmentAppender(
+      SegmentStore store, Marker marker, LogBounds bounds, long maxSegmentBytes, long endPosition) {
     this.store = store;
     this.marker = marker;
+    this.bounds = bounds;
     this.maxSegmentBytes = maxSegmentBytes;
     this.buffer = ByteBuffer.allocateDirect((int) Math.min(maxSegmentBytes, MAX_BUFFER_BYTES));
     this.syncedPosition = endPosition;
@@ -91,6 +94,7 @@ final class SegmentAppender {
     position += drainBuffer(buffer, position);
     store.sync(segment);
     lastSyncNanos = System.nanoTime();
+    bounds.writeEndPosition(position);
     marker.writeSyncPoint(new Marker.SyncPoint(segmentNonce, position));
     syncedPosition = position;
     tailValid = true;

@@ -31,4 +31,12 @@ public interface SegmentStore extends Closeable {
   void truncate(long segment, long sizeBytes) throws IOException;
 
   void sync(long segment) throws IOException;
+
+  /** Fills {@code target} with the encoded {@link LogBounds}. */
+  void readBounds(ByteBuffer target) throws IOException;
+
+  /** Overwrites the bounds. The change may be lost until {@link #syncBounds} returns. */
+  void writeBounds(ByteBuffer source) throws IOException;
+
+  void syncBounds() throws IOException;
 }

@@ -4,17 +4,23 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.rejoin.LogPosition;
+import dev.baton.core.rejoin.LossTerms;
+import dev.baton.journal.format.RecoveryStatus;
 import dev.baton.journal.format.SnapshotDescriptor;
 import dev.baton.journal.format.VoterConfiguration;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,12 +32,18 @@ public final class ShardLog {
   /** The result of {@link #getEntryTerm} for an index that the log does not hold. */
   public static final long UNKNOWN_TERM = -1;
 
+  /** Fills a gap that a repair or a relocation left, until recovery has read the later records. */
+  private static final EntryLocation MISSING_ENTRY =
+      new EntryLocation(RecordType.PADDING, UNKNOWN_TERM, -1, 0);
+
   private final int shard;
   private final SharedLog sharedLog;
   private final Marker marker;
   private final List<EntryLocation> locations = new ArrayList<>();
   private final NavigableMap<Long, VoterConfiguration> configurationsByIndex = new TreeMap<>();
-  private final AtomicLong corruptIndex = new AtomicLong();
+  private final Map<Long, EntryLocation> corruptEntries = new ConcurrentHashMap<>();
+  private final Object recoveryStatusLock = new Object();
+  private volatile RecoveryStatus recoveryStatus = RecoveryStatus.getDefaultInstance();
   private long firstLocationIndex;
   private long firstRequiredIndex;
   // The snapshot after which the entries started. Later snapshots do not replace it.
@@ -52,11 +64,36 @@ public final class ShardLog {
 
   /** Returns whether the marker shows that this log holds every vote and acknowledged entry. */
   public boolean hasJoined() throws IOException {
-    return marker.readStatus(shard) == Marker.ShardStatus.JOINED;
+    return !recoveryStatus.getRecordsLost()
+        && marker.readStatus(shard) == Marker.ShardStatus.JOINED;
   }
 
   public void markJoined() throws IOException {
+    updateRecoveryStatus(status -> status.setRecordsLost(false));
+    sharedLog.attachMarker();
     marker.writeStatus(shard, Marker.ShardStatus.JOINED);
+  }
+
+  public RecoveryStatus getRecoveryStatus() {
+    return recoveryStatus;
+  }
+
+  public LossTerms getLossTerms() {
+    RecoveryStatus status = recoveryStatus;
+    return new LossTerms(status.getAcceptedLossTerm(), status.getPossibleLossTerm());
+  }
+
+  /** Saves each of {@code minTerms} that exceeds the current value. */
+  public void raiseLossTerms(LossTerms minTerms) throws IOException {
+    if (!getLossTerms().covers(minTerms)) {
+      updateRecoveryStatus(
+          status -> {
+            LossTerms terms = getLossTerms().mergeWith(minTerms);
+            return status
+                .setAcceptedLossTerm(terms.acceptedTerm())
+                .setPossibleLossTerm(terms.possibleTerm());
+          });
+    }
   }
 
   /** Returns whether the disk has left a write unfinished for several seconds. */
@@ -151,6 +188,12 @@ public final class ShardLog {
         || getEntryTerm(position.index()) == position.term();
   }
 
+  /** Returns whether an entry from the snapshot's last one on precedes {@code position}. */
+  public synchronized boolean isSnapshotBefore(long position) {
+    EntryLocation location = findEntry(Math.max(snapshot.getIndex(), getFirstIndex()));
+    return location != null && location.position() < position;
+  }
+
   /** Returns the growth of the shared log since the first entry at or after {@code index}. */
   synchronized long getBytesSince(long index) {
     EntryLocation location = findEntry(Math.max(index, getFirstIndex()));
@@ -163,7 +206,7 @@ public final class ShardLog {
       return sharedLog.readPayload(location);
     } catch (IOException e) {
       if (location.equals(findEntry(index))) {
-        corruptIndex.set(index);
+        markCorrupt(index, location);
       }
       throw new IOException(
           "Cannot read the log entry at index=%d of shard=%d".formatted(index, shard), e);
@@ -247,22 +290,44 @@ public final class ShardLog {
   }
 
   public boolean hasCorruptEntry() {
-    return corruptIndex.get() != 0;
+    corruptEntries
+        .entrySet()
+        .removeIf(entry -> !entry.getValue().equals(findEntry(entry.getKey())));
+    return !corruptEntries.isEmpty();
   }
 
   /**
-   * Removes an unreadable entry, if there is one. Unless the snapshot covers it, the entries after
-   * it are removed too, and the shard has to join again.
+   * Removes the unreadable entries, and repairs their segments. Unless the snapshot covers such an
+   * entry, those after it are removed too, and the shard has to join again.
    */
   public void discardCorruptEntries() throws IOException {
-    long index = corruptIndex.get();
+    do {
+      removeCorruptEntries();
+      // Can find further entries in the damaged range.
+      sharedLog.getRepairer().repairSegments();
+    } while (hasCorruptEntry());
+  }
+
+  void markCorrupt(long index, EntryLocation location) {
+    sharedLog.getRepairer().reportDamage(location.position());
+    corruptEntries.put(index, location);
+  }
+
+  private void removeCorruptEntries() throws IOException {
+    while (hasCorruptEntry()) {
+      long index = corruptEntries.keySet().stream().min(Comparator.naturalOrder()).orElse(0L);
+      discardEntry(index);
+    }
+  }
+
+  private void discardEntry(long index) throws IOException {
     if (index <= getSnapshot().getIndex()) {
       truncatePrefix(index + 1);
     } else {
       marker.writeStatus(shard, Marker.ShardStatus.INCOMPLETE);
+      updateRecoveryStatus(status -> status.setRecordsLost(true));
       truncateSuffix(index - 1);
     }
-    corruptIndex.compareAndSet(index, 0);
   }
 
   /** Waits until the entry at {@code index} is synced. */
@@ -286,18 +351,62 @@ public final class ShardLog {
   /** Removes entries that do not connect to the snapshot, which a lost segment leaves behind. */
   void discardDetachedEntries() throws IOException {
     if (getFirstIndex() > getSnapshot().getIndex() + 1) {
-      corruptIndex.set(getFirstIndex());
-      discardCorruptEntries();
+      discardEntry(getFirstIndex());
+    }
+    for (int offset; (offset = locations.lastIndexOf(MISSING_ENTRY)) >= 0; ) {
+      discardEntry(Math.min(firstLocationIndex + offset, getSnapshot().getIndex() + 1));
     }
   }
 
+  /** Takes effect on disk with the next segment. Only recovery calls this. */
+  void markRecordsLost() {
+    recoveryStatus = getRecoveryStatus().toBuilder().setRecordsLost(true).build();
+  }
+
+  // During a relocation the first entry is not the oldest one.
   synchronized long getRetainedPosition() {
-    return locations.isEmpty() ? Long.MAX_VALUE : locations.getFirst().position();
+    return locations.stream().mapToLong(EntryLocation::position).min().orElse(Long.MAX_VALUE);
+  }
+
+  synchronized long getRetainedBytes() {
+    return locations.stream().mapToLong(EntryLocation::sizeBytes).sum();
+  }
+
+  /** Returns, by index, the entries from {@code startPosition} to before {@code endPosition}. */
+  synchronized NavigableMap<Long, EntryLocation> listEntriesBetween(
+      long startPosition, long endPosition) {
+    var entries = new TreeMap<Long, EntryLocation>();
+    long index = firstLocationIndex;
+    for (EntryLocation location : locations) {
+      if (location.position() >= startPosition && location.position() < endPosition) {
+        entries.put(index, location);
+      }
+      index++;
+    }
+    return entries;
   }
 
   synchronized List<LogRecord> getStateRecords() {
     return List.of(
-        createVoteRecord(term, votedFor), createSnapshotRecord(RecordType.SNAPSHOT, snapshot));
+        createStatusRecord(recoveryStatus),
+        createVoteRecord(term, votedFor),
+        createSnapshotRecord(RecordType.SNAPSHOT, snapshot));
+  }
+
+  /** Returns records that supersede every earlier removal of entries. */
+  synchronized List<LogRecord> getRangeRecords() {
+    return List.of(
+        new LogRecord(RecordType.TRUNCATION, shard, getLastIndex(), 0, ByteString.EMPTY),
+        new LogRecord(RecordType.PREFIX_TRUNCATION, shard, getFirstIndex(), 0, ByteString.EMPTY));
+  }
+
+  /** Like {@link #applyRecord}, for recovery, in which a relocated entry may have no original. */
+  synchronized void replayRecord(LogRecord record, long position) {
+    if (record.type() == RecordType.RELOCATED_DATA
+        || record.type() == RecordType.RELOCATED_CONFIGURATION) {
+      extendLocations(record.index());
+    }
+    applyRecord(record, position);
   }
 
   /** Applies a synced record, after a write and during recovery alike. */
@@ -305,18 +414,14 @@ public final class ShardLog {
     switch (record.type()) {
       case DATA, CONFIGURATION -> {
         removeEntriesFrom(record.index());
-        if (locations.isEmpty()) {
-          firstLocationIndex = record.index();
-          startPosition = new LogPosition(snapshot.getTerm(), snapshot.getIndex());
-        }
-        locations.add(
-            new EntryLocation(record.type(), record.term(), position, record.getSizeBytes()));
-        if (record.type() == RecordType.CONFIGURATION) {
-          configurationsByIndex.put(
-              record.index(), record.parsePayload(VoterConfiguration.parser()));
-        }
+        extendLocations(record.index());
+        setEntry(record.type(), record, position);
         notifyAll();
       }
+      case RELOCATED_DATA -> setEntry(RecordType.DATA, record, position);
+      case RELOCATED_CONFIGURATION -> setEntry(RecordType.CONFIGURATION, record, position);
+      case PREFIX_TRUNCATION -> truncatePrefix(record.index());
+      case RECOVERY_STATUS -> recoveryStatus = record.parsePayload(RecoveryStatus.parser());
       case TRUNCATION -> removeEntriesFrom(record.index() + 1);
       case VOTE -> {
         term = record.term();
@@ -327,8 +432,51 @@ public final class ShardLog {
         snapshot = record.parsePayload(SnapshotDescriptor.parser());
         removeEntriesFrom(0);
       }
-      case SEGMENT_HEADER -> throw new IllegalArgumentException("A segment header has no shard");
+      case SEGMENT_HEADER, PADDING ->
+          throw new IllegalArgumentException("A record of type=" + record.type() + " has no shard");
     }
+  }
+
+  private void extendLocations(long index) {
+    if (locations.isEmpty()) {
+      firstLocationIndex = index;
+      startPosition = new LogPosition(snapshot.getTerm(), snapshot.getIndex());
+    }
+    if (index < firstLocationIndex) {
+      locations.addAll(
+          0, Collections.nCopies(Math.toIntExact(firstLocationIndex - index), MISSING_ENTRY));
+      firstLocationIndex = index;
+    }
+    while (firstLocationIndex + locations.size() <= index) {
+      locations.add(MISSING_ENTRY);
+    }
+  }
+
+  private void setEntry(RecordType type, LogRecord record, long position) {
+    // An entry can be released while it is being relocated.
+    if (findEntry(record.index()) == null) {
+      return;
+    }
+    locations.set(
+        (int) (record.index() - firstLocationIndex),
+        new EntryLocation(type, record.term(), position, record.getSizeBytes()));
+    if (type == RecordType.CONFIGURATION) {
+      configurationsByIndex.put(record.index(), record.parsePayload(VoterConfiguration.parser()));
+    }
+  }
+
+  private void updateRecoveryStatus(UnaryOperator<RecoveryStatus.Builder> editor)
+      throws IOException {
+    synchronized (recoveryStatusLock) {
+      RecoveryStatus newStatus = editor.apply(recoveryStatus.toBuilder()).build();
+      if (!newStatus.equals(recoveryStatus)) {
+        sharedLog.writeRecords(List.of(createStatusRecord(newStatus)));
+      }
+    }
+  }
+
+  private LogRecord createStatusRecord(RecoveryStatus status) {
+    return new LogRecord(RecordType.RECOVERY_STATUS, shard, 0, 0, status.toByteString());
   }
 
   private void removeEntriesFrom(long index) {

@@ -1,13 +1,18 @@
 package dev.baton.journal.log;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -34,7 +39,10 @@ public final class SharedLog implements Closeable {
   private final SegmentStore store;
   private final List<ShardLog> shardLogs = new ArrayList<>();
   private final NavigableSet<Long> segments = new ConcurrentSkipListSet<>();
+  private final Marker marker;
+  private final LogBounds bounds;
   private final SegmentAppender appender;
+  private final SegmentRepairer repairer;
   // Bounded by the number of calling threads, because each waits for its own write.
   private final BlockingQueue<PendingWrite> pendingWrites = new LinkedBlockingQueue<>();
   private final ExecutorService writerExecutor =
@@ -56,16 +64,22 @@ public final class SharedLog implements Closeable {
       boolean diskConfirmedCurrent)
       throws IOException {
     this.store = store;
-    for (int shard = 0; shard < shardCount; shard++) {
-      shardLogs.add(new ShardLog(shard, this, marker));
-    }
-    LogScan scan = LogScan.scanSegments(store, this::applyRecord);
+    this.marker = marker;
+    bounds = new LogBounds(store);
+    repairer = new SegmentRepairer(this, store, segments, shardLogs);
+    LogScan scan = replaySegments(shardCount);
     segments.addAll(scan.segmentNonces().keySet());
-    validateMarker(marker, scan, diskConfirmedCurrent);
-    appender = new SegmentAppender(store, marker, maxSegmentBytes, scan.endPosition());
+    validateMarker(scan);
+    long endPosition = segments.isEmpty() ? deleteAllSegments() : scan.endPosition();
+    appender = new SegmentAppender(store, marker, bounds, maxSegmentBytes, endPosition);
     startSegment();
+    bounds.saveStartPosition(segments.first());
     for (ShardLog shardLog : shardLogs) {
       shardLog.discardDetachedEntries();
+      int shard = shardLog.getShard();
+      if (diskConfirmedCurrent && marker.readStatus(shard) == Marker.ShardStatus.UNKNOWN) {
+        marker.writeStatus(shard, Marker.ShardStatus.JOINED);
+      }
     }
   }
 
@@ -86,12 +100,34 @@ public final class SharedLog implements Closeable {
   /** Deletes, oldest first, the segments that end at or before {@code position}. */
   public void deleteSegmentsBefore(long position) throws IOException {
     Long firstRetainedSegment = segments.floor(position);
-    if (firstRetainedSegment != null) {
+    if (firstRetainedSegment == null || firstRetainedSegment.equals(segments.first())) {
+      return;
+    }
+    bounds.saveStartPosition(firstRetainedSegment);
+    synchronized (repairer) {
       for (long segment : segments.headSet(firstRetainedSegment)) {
         store.deleteSegment(segment);
         segments.remove(segment);
       }
     }
+  }
+
+  /** Makes a later loss of the records that are synced now detectable after a power loss. */
+  public void syncBounds() throws IOException {
+    store.syncBounds();
+  }
+
+  public SegmentRepairer getRepairer() {
+    return repairer;
+  }
+
+  /** Starts a segment, so that the last one can be deleted, and returns its position. */
+  public long rotateSegment() throws IOException {
+    return callOnWriterThread(
+        () -> {
+          startSegment();
+          return segments.last();
+        });
   }
 
   @Override
@@ -121,8 +157,51 @@ public final class SharedLog implements Closeable {
     var write = new PendingWrite(records, new CompletableFuture<>());
     pendingWrites.add(write);
     writerExecutor.execute(this::writePendingRecords);
+    awaitWrite(write.completion());
+  }
+
+  /** Blocks until {@code task} has run. No other write changes a shard's log meanwhile. */
+  <T> T callOnWriterThread(Callable<T> task) throws IOException {
+    var result = new CompletableFuture<T>();
+    writerExecutor.execute(
+        () -> {
+          writeStartNanos = System.nanoTime();
+          try {
+            result.complete(task.call());
+          } catch (Exception e) {
+            result.completeExceptionally(e);
+          } finally {
+            writeStartNanos = null;
+          }
+        });
+    return awaitWrite(result);
+  }
+
+  /** Syncs and applies {@code records} on the writer thread, and returns the end of the log. */
+  long appendRecords(List<LogRecord> records) throws IOException {
+    if (!appender.canAppend()) {
+      startSegment();
+    }
+    long position = appender.getSyncedPosition();
+    appender.appendRecords(records);
+    for (LogRecord record : records) {
+      shardLogs.get(record.shard()).applyRecord(record, position);
+      position += record.getSizeBytes();
+    }
+    return position;
+  }
+
+  List<ShardLog> getShardLogs() {
+    return shardLogs;
+  }
+
+  void attachMarker() throws IOException {
+    marker.attachFile(shardLogs.size());
+  }
+
+  private static <T> T awaitWrite(CompletableFuture<T> completion) throws IOException {
     try {
-      write.completion().join();
+      return completion.join();
     } catch (CompletionException e) {
       throw new IOException("Cannot write to the log: " + e.getMessage(), e);
     }
@@ -142,24 +221,61 @@ public final class SharedLog implements Closeable {
     return buffer.position(location.sizeBytes() - record.payload().size()).slice();
   }
 
-  // Must precede the first write, which moves the marker's sync point into this log.
-  private void validateMarker(Marker marker, LogScan scan, boolean diskConfirmedCurrent)
-      throws IOException {
-    Marker.SyncPoint syncPoint = marker.readSyncPoint();
-    boolean hasLostRecords =
-        scan.corrupt() || (syncPoint != null && !scan.containsSyncPoint(syncPoint));
-    if (hasLostRecords) {
-      logger.warn(
-          "The log has lost its records after position={}. Every shard catches up from its peers before it votes.",
-          scan.endPosition());
+  private LogScan replaySegments(int shardCount) throws IOException {
+    shardLogs.clear();
+    for (int shard = 0; shard < shardCount; shard++) {
+      shardLogs.add(new ShardLog(shard, this, marker));
     }
-    for (int shard = 0; shard < shardLogs.size(); shard++) {
-      if (hasLostRecords || segments.isEmpty()) {
-        marker.writeStatus(shard, Marker.ShardStatus.INCOMPLETE);
-      } else if (diskConfirmedCurrent && marker.readStatus(shard) == Marker.ShardStatus.UNKNOWN) {
-        marker.writeStatus(shard, Marker.ShardStatus.JOINED);
+    var paddingsByRequiredPosition = new TreeMap<Long, Long>();
+    LogScan scan =
+        LogScan.scanSegments(
+            store,
+            (record, position) -> {
+              if (record.type() == RecordType.PADDING) {
+                paddingsByRequiredPosition.putIfAbsent(record.index(), position);
+              } else {
+                shardLogs.get(record.shard()).replayRecord(record, position);
+              }
+            });
+    Map.Entry<Long, Long> padding = paddingsByRequiredPosition.higherEntry(scan.endPosition());
+    if (padding == null) {
+      return scan;
+    }
+    // The records that replaced the overwritten ones are lost too, so the valid prefix ends here.
+    long segment = requireNonNull(scan.segmentNonces().floorKey(padding.getValue()));
+    bounds.invalidateBounds();
+    store.truncate(segment, padding.getValue() - segment);
+    return replaySegments(shardCount);
+  }
+
+  // Must precede the first write, which removes the evidence of a loss.
+  private void validateMarker(LogScan scan) throws IOException {
+    Marker.SyncPoint syncPoint = marker.readSyncPoint(shardLogs.size());
+    if (scan.corrupt()
+        || !bounds.isCoveredBy(scan)
+        || (syncPoint != null && !scan.containsSyncPoint(syncPoint))) {
+      if (syncPoint != null || !store.listSegments().isEmpty()) {
+        logger.warn(
+            "The log has lost its records before position={} or after position={}. Every shard catches up from its peers before it votes.",
+            segments.isEmpty() ? scan.endPosition() : segments.first(),
+            scan.endPosition());
       }
+      bounds.invalidateBounds();
+      marker.detachFile();
+      shardLogs.forEach(ShardLog::markRecordsLost);
     }
+  }
+
+  /**
+   * Returns a position after the deleted segments, so that a new log reuses none of their names.
+   */
+  private long deleteAllSegments() throws IOException {
+    long position = 0;
+    for (long segment : store.listSegments()) {
+      store.deleteSegment(segment);
+      position = segment + 1;
+    }
+    return position;
   }
 
   private void writePendingRecords() {
@@ -172,15 +288,7 @@ public final class SharedLog implements Closeable {
     long startNanos = System.nanoTime();
     writeStartNanos = startNanos;
     try {
-      if (!appender.canAppend()) {
-        startSegment();
-      }
-      long position = appender.getSyncedPosition();
-      appender.appendRecords(records);
-      for (LogRecord record : records) {
-        applyRecord(record, position);
-        position += record.getSizeBytes();
-      }
+      appendRecords(records);
       writes.forEach(write -> write.completion().complete(null));
     } catch (IOException | RuntimeException e) {
       writes.forEach(write -> write.completion().completeExceptionally(e));
@@ -196,14 +304,11 @@ public final class SharedLog implements Closeable {
   }
 
   // Each segment repeats every vote and snapshot, so that only entries keep old segments alive.
-  private void startSegment() throws IOException {
+  // Runs on the writer thread, or during recovery.
+  void startSegment() throws IOException {
     long segment = appender.getSyncedPosition();
     appender.startSegment(
         shardLogs.stream().flatMap(log -> log.getStateRecords().stream()).toList());
     segments.add(segment);
-  }
-
-  private void applyRecord(LogRecord record, long position) {
-    shardLogs.get(record.shard()).applyRecord(record, position);
   }
 }

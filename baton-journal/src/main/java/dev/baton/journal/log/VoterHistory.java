@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The configurations of a shard from its snapshot on. Only the snapshot's is known to be committed.
@@ -57,6 +58,19 @@ public record VoterHistory(
   public boolean isOutgoingVoter(String nodeName) {
     List<String> voterNames = getLastConfiguration().getVoterNamesList();
     return !voterNames.isEmpty() && !voterNames.contains(nodeName);
+  }
+
+  /** Returns the voters that only some of the old and new configurations name. */
+  public List<String> listMovingVoters() {
+    List<List<String>> voterSets =
+        Stream.concat(Stream.of(snapshot.getConfiguration()), entriesByIndex.values().stream())
+            .<List<String>>flatMap(
+                voters -> Stream.of(voters.getOldVoterNamesList(), voters.getVoterNamesList()))
+            .filter(names -> !names.isEmpty())
+            .toList();
+    return getVoterNames().stream()
+        .filter(name -> !voterSets.stream().allMatch(names -> names.contains(name)))
+        .toList();
   }
 
   /** Returns whether a change that ended by {@code committedIndex} removed one of the voters. */

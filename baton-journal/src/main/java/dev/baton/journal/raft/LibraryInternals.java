@@ -1,6 +1,7 @@
 package dev.baton.journal.raft;
 
 import java.lang.reflect.Method;
+import org.apache.commons.lang3.ClassUtils;
 import org.apache.commons.lang3.reflect.FieldUtils;
 
 /** Reaches the private members of the Raft library, where it has no setting or extension point. */
@@ -23,11 +24,11 @@ final class LibraryInternals {
     }
   }
 
-  static void invokeMethod(Object owner, String methodName) {
+  static void invokeMethod(Object owner, String methodName, Object... arguments) {
     try {
-      Method method = owner.getClass().getDeclaredMethod(methodName);
+      Method method = owner.getClass().getDeclaredMethod(methodName, ClassUtils.toClass(arguments));
       method.setAccessible(true);
-      method.invoke(owner);
+      method.invoke(owner, arguments);
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("Cannot invoke method=" + methodName + " of " + owner.getClass(), e);
     }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static dev.baton.journal.raft.ResponseCollector.collectResponse;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
@@ -12,6 +13,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowResponse;
 import com.alipay.sofa.jraft.storage.LogManager;
+import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.baton.core.port.Election;
 import dev.baton.core.rejoin.LogPosition;
@@ -26,6 +28,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +43,7 @@ final class RaftRequestHandler {
   private final ReplicaContext context;
   private final ShardLog log;
   private final NodeImpl node;
+  private final Supplier<LogManager> logManagerSupplier;
   private final ElectionPolicy electionPolicy;
   private final LiveLeaders liveLeaders;
   private final Executor electionExecutor;
@@ -63,6 +67,8 @@ final class RaftRequestHandler {
     this.context = context;
     this.log = context.log();
     this.node = node;
+    logManagerSupplier =
+        Suppliers.memoize(() -> (LogManager) LibraryInternals.readField(node, "logManager"));
     this.electionPolicy = electionPolicy;
     this.liveLeaders =
         new LiveLeaders(name -> name.equals(context.nodeName()) || context.isServerAlive(name));
@@ -137,6 +143,8 @@ final class RaftRequestHandler {
             appendExecutor,
             done -> {
               appendQueuePermits.release();
+              requireCommittedEntries(senderName, request);
+              evictUncommittedEntries();
               return node.handleAppendEntriesRequest(removeCompactedEntries(request), done);
             })
         .thenApply(response -> requireSyncedEntries(lastPosition, response))
@@ -153,12 +161,57 @@ final class RaftRequestHandler {
    * read and send a full window of entries, only to repeat that after the refusal.
    */
   private AppendEntriesResponse requireCapacity(AppendEntriesResponse probeResponse) {
-    var logManager = (LogManager) LibraryInternals.readField(node, "logManager");
+
     checkState(
-        !probeResponse.getSuccess() || logManager.hasAvailableCapacityToAppendEntries(1),
+        !probeResponse.getSuccess() || getLogManager().hasAvailableCapacityToAppendEntries(1),
         "shard=%s has too many unapplied entries",
         log.getShard());
     return probeResponse;
+  }
+
+  /**
+   * The library keeps entries in memory until they are applied, and refuses more at its limit. A
+   * new leader commits nothing until this follower holds its whole log, so that could last forever.
+   */
+  private void evictUncommittedEntries() {
+    LogManager logManager = getLogManager();
+    if (logManager.hasAvailableCapacityToAppendEntries(1)
+        || !node.getNodeState().isActive()
+        || node.getLastAppliedLogIndex() < node.getLastCommittedIndex()) {
+      return;
+    }
+    LogPosition synced = log.getLastPosition();
+    // Otherwise the disk may hold entries that those in memory have yet to replace.
+    if (logManager.getLastLogId(false).equals(new LogId(synced.index(), synced.term()))) {
+      LibraryInternals.invokeMethod(
+          logManager, "clearMemoryLogs", new LogId(synced.index(), synced.term()));
+    }
+  }
+
+  /** Stops the replica if a current leader's {@code request} conflicts with a committed entry. */
+  private void requireCommittedEntries(String senderName, AppendEntriesRequest request) {
+    for (int offset = 0; offset <= request.getEntriesCount(); offset++) {
+      long index = request.getPrevLogIndex() + offset;
+      long term = offset == 0 ? request.getPrevLogTerm() : request.getEntries(offset - 1).getTerm();
+      // The library's log is the authority, because it can commit an entry before it is synced.
+      if (areTermsConflicting(term, log.getEntryTerm(index))
+          && request.getTerm() >= log.getTerm()
+          && node.getNodeState().isActive()
+          && index <= node.getLastCommittedIndex()
+          && areTermsConflicting(term, getLogManager().getTerm(index))) {
+        var failure = new DivergedLogException(senderName, index);
+        failureHandler.accept(failure);
+        throw failure;
+      }
+    }
+  }
+
+  private static boolean areTermsConflicting(long leaderTerm, long localTerm) {
+    return leaderTerm > 0 && localTerm > 0 && leaderTerm != localTerm;
+  }
+
+  private LogManager getLogManager() {
+    return logManagerSupplier.get();
   }
 
   private FollowerStatus buildStatus(long lastRequestIndex, boolean isSuccessfulProbe) {

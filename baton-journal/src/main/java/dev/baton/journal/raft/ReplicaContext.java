@@ -58,12 +58,13 @@ public record ReplicaContext(
   }
 
   public CompletableFuture<PositionResponse> queryPosition(String peerName, long nonce) {
+    return queryPosition(peerName, PositionRequest.newBuilder().setNonce(nonce).build());
+  }
+
+  public CompletableFuture<PositionResponse> queryPosition(
+      String peerName, PositionRequest request) {
     return channel.sendRequest(
-        peerName,
-        Lane.CONTROL,
-        RpcMethod.GET_POSITION,
-        PositionRequest.newBuilder().setNonce(nonce).build(),
-        POSITION_TIMEOUT);
+        peerName, Lane.CONTROL, RpcMethod.GET_POSITION, request, POSITION_TIMEOUT);
   }
 
   /** Returns whether the server {@code peerName} has been heard within the election timeout. */

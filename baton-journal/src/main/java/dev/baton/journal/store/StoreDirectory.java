@@ -54,6 +54,13 @@ public final class StoreDirectory {
     }
   }
 
+  /** Replaces the store by an empty one. */
+  public void resetStore() throws IOException {
+    corrupt = true;
+    failed = true;
+    openStore();
+  }
+
   public void closeStore() {
     RocksStateStore openStore = store;
     store = null;

@@ -1,12 +1,17 @@
 package dev.baton.journal.store;
 
 import java.nio.file.Path;
+import java.util.regex.Pattern;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
 /** A RocksDB operation failed. */
 public final class StoreException extends RuntimeException {
   private static final long serialVersionUID = 1L;
+
+  // RocksDB reports errno only as text. A failed write or sync leaves the existing files intact.
+  private static final Pattern UNREADABLE_FILE =
+      Pattern.compile("No such file|[Ww]hile [^:/]*read.*Input/output error");
 
   private final boolean corruption;
 
@@ -17,7 +22,7 @@ public final class StoreException extends RuntimeException {
         status != null
             && switch (status.getCode()) {
               case Corruption -> true;
-              case IOError -> String.valueOf(cause.getMessage()).contains("No such file");
+              case IOError -> UNREADABLE_FILE.matcher(String.valueOf(cause.getMessage())).find();
               // InvalidArgument and NotSupported can occur on every replica, with intact files.
               default -> false;
             };

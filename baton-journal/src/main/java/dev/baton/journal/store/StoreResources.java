@@ -38,7 +38,6 @@ public final class StoreResources implements Closeable {
   private static final long BLOCK_CACHE_BYTES = 256L << 20;
   private static final long TOTAL_WRITE_BUFFER_BYTES = 1L << 30;
   private static final long WRITE_BUFFER_BYTES = 32L << 20;
-  private static final int MAX_OPEN_FILES_PER_SHARD = 128;
   private static final int MIN_BLOB_BYTES = 256;
   // Less lets garbage grow to half of the store, and more rewrites payloads that expire soon. See
   // journal/disk-use.md.
@@ -102,7 +101,8 @@ public final class StoreResources implements Closeable {
         // Equally loaded shards flush and compact at the same time, and must not take every core.
         .setMaxBackgroundJobs(
             Math.clamp(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 3), 2, 8))
-        .setMaxOpenFiles(MAX_OPEN_FILES_PER_SHARD)
+        // With any limit, lookups in a larger store reopen files and read their filters again.
+        .setMaxOpenFiles(-1)
         .setMaxFileOpeningThreads(1)
         .setTableCacheNumshardbits(2)
         // Incremental writeback, so that a flush does not delay the log's fsync.

@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 
 final class InMemorySegmentStore implements SegmentStore {
   final Map<Long, byte[]> segments = new ConcurrentSkipListMap<>();
+  byte[] bounds = new byte[0];
 
   @Override
   public List<Long> listSegments() {
@@ -53,6 +54,20 @@ final class InMemorySegmentStore implements SegmentStore {
 
   @Override
   public void sync(long segment) {}
+
+  @Override
+  public void readBounds(ByteBuffer target) {
+    target.put(bounds);
+  }
+
+  @Override
+  public void writeBounds(ByteBuffer source) {
+    bounds = new byte[source.remaining()];
+    source.get(bounds);
+  }
+
+  @Override
+  public void syncBounds() {}
 
   @Override
   public void close() {}

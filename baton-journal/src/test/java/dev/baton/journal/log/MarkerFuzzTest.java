@@ -42,6 +42,7 @@ class MarkerFuzzTest implements AutoCloseable {
     HEADER.encode(segment, 0);
     var store = new InMemorySegmentStore();
     store.segments.put(0L, segment.array());
+    LogBounds.writeEmptyBounds(store);
 
     try (var marker = new Marker(Files.write(file, mutant));
         var log = new SharedLog(store, marker, SHARD_COUNT, 1000, false)) {

@@ -161,11 +161,13 @@ class SharedLogTest {
   void requiresRejoinAfterAnyFlippedByteDespiteOperatorStatement() throws IOException {
     runWorkloadUntilCrash(Long.MAX_VALUE, OPERATION_COUNT, UnsyncedData.RETAINED);
     Map<Long, byte[]> intactSegments = Map.copyOf(disk.segments);
+    byte[] intactBounds = disk.bounds;
     byte[] intactMarker = Files.readAllBytes(directory.resolve("marker"));
 
     for (long segment : disk.listSegments()) {
       for (int offset = 0; offset < intactSegments.get(segment).length; offset++) {
         restoreSegments(intactSegments);
+        disk.bounds = intactBounds;
         Files.write(directory.resolve("marker"), intactMarker, StandardOpenOption.WRITE);
         disk.segments.get(segment)[offset] ^= 1;
 

@@ -1,0 +1,294 @@
+package dev.baton.journal.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.ByteString;
+import dev.baton.journal.FaultySegmentStore;
+import dev.baton.journal.format.SnapshotDescriptor;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Damages the files of a log with two shards, whose entries alternate. */
+class LogDamageTest {
+  private static final int SHARD_COUNT = 2;
+  private static final int SEGMENT_BYTES = 2000;
+  private static final int ENTRY_COUNT = 20;
+
+  @TempDir Path directory;
+  private FaultySegmentStore store;
+  private Marker marker;
+  private SharedLog log;
+
+  @BeforeEach
+  void writeLog() throws IOException {
+    openLog(false);
+    copyMissingEntries();
+  }
+
+  @AfterEach
+  void closeLog() throws IOException {
+    log.close();
+    store.close();
+    marker.close();
+  }
+
+  @Test
+  void requiresRejoinAfterLossOfSegmentsBeforeOneWithoutEntries() throws IOException {
+    restartProcess();
+    closeLog();
+    for (Path file : listSegmentFiles().reversed().stream().skip(1).toList()) {
+      Files.delete(file);
+    }
+
+    openLog(false);
+
+    assertThat(log.getShardLog(0).hasJoined()).isFalse();
+    assertThat(log.getShardLog(1).hasJoined()).isFalse();
+  }
+
+  @Test
+  void ignoresConfirmationAfterRebootWithoutLastSegment() throws IOException {
+    rebootMachine();
+    Files.delete(listSegmentFiles().getLast());
+
+    openLog(true);
+
+    assertThat(log.getShardLog(0).hasJoined()).isFalse();
+  }
+
+  @Test
+  void ignoresConfirmationAfterRebootsWithCorruptLastRecord() throws IOException {
+    rebootMachine();
+    overwriteBytes(createPayload(1, ENTRY_COUNT), 1);
+    openLog(false);
+    rebootMachine();
+
+    openLog(true);
+
+    assertThat(log.getShardLog(1).hasJoined()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "0, 700", "0, 5000", "10, 1", "5, 700", "20, 5000"})
+  void retainsLaterWritesAtRestartAfterRepair(int snapshotIndex, int damagedBytes)
+      throws IOException {
+    ShardLog shardLog = log.getShardLog(0);
+    if (snapshotIndex > 0) {
+      shardLog.saveSnapshot(
+          SnapshotDescriptor.newBuilder().setIndex(snapshotIndex).setTerm(1).build());
+    }
+    overwriteBytes(createPayload(0, 4), damagedBytes);
+    assertThatThrownBy(() -> shardLog.readPayload(4, shardLog.findEntry(4)))
+        .isInstanceOf(IOException.class);
+    repairShards();
+    shardLog.saveVote(7, "a");
+
+    restartProcess();
+
+    assertThat(log.getShardLog(0).getTerm()).isEqualTo(7);
+    assertLogComplete();
+  }
+
+  @Test
+  void requiresRejoinWithUnreadableSegment() throws IOException {
+    log.close();
+    store.failReads(store.listSegments().getFirst());
+
+    log = new SharedLog(store, marker, SHARD_COUNT, SEGMENT_BYTES, false);
+
+    assertThat(log.getShardLog(0).hasJoined()).isFalse();
+    copyMissingEntries();
+    restartProcess();
+    assertLogComplete();
+  }
+
+  @Test
+  void repairsUnreadableSegmentThatNoShardReads() throws IOException {
+    store.failReads(store.listSegments().getFirst());
+
+    log.getRepairer().verifyNextSegment();
+
+    assertThat(log.getShardLog(1).hasCorruptEntry()).isTrue();
+    repairShards();
+    log.close();
+    log = new SharedLog(store, marker, SHARD_COUNT, SEGMENT_BYTES, false);
+    assertLogComplete();
+  }
+
+  @Test
+  void endsLogAtPaddingWhoseReplacementIsLost() throws IOException {
+    long lastOriginalSegment = store.listSegments().getLast();
+    overwriteBytes(createPayload(0, 4), 1);
+    log.getRepairer().verifyNextSegment();
+    repairShards();
+    store.truncate(lastOriginalSegment, 0);
+
+    restartProcess();
+
+    assertThat(log.getShardLog(0).hasJoined()).isFalse();
+    assertThat(log.getShardLog(0).getLastIndex()).isEqualTo(3);
+    assertThat(log.getShardLog(1).getLastIndex()).isEqualTo(3);
+  }
+
+  @Test
+  void requiresRejoinWithMarkerOfAnotherBoot() throws IOException {
+    marker.recordBootId("boot-1", SHARD_COUNT);
+    marker.recordBootId("boot-1", SHARD_COUNT);
+    assertThat(log.getShardLog(0).hasJoined()).isTrue();
+
+    marker.recordBootId("boot-2", SHARD_COUNT);
+    restartProcess();
+
+    assertThat(log.getShardLog(0).hasJoined()).isFalse();
+  }
+
+  @Test
+  void boundsLogWhileOneShardReleasesNothing() throws IOException {
+    for (int count = 0; count < 100; count++) {
+      appendReleasedEntries(10);
+      reclaimSegments();
+
+      assertThat(log.getSyncedPosition() - store.listSegments().getFirst())
+          .isLessThan(8 * SEGMENT_BYTES);
+    }
+    restartProcess();
+    assertLogComplete();
+  }
+
+  @ParameterizedTest
+  @EnumSource(FaultySegmentStore.UnsyncedData.class)
+  void retainsEntriesAfterCrashAtEveryStepOfRelocation(FaultySegmentStore.UnsyncedData unsyncedData)
+      throws IOException {
+    for (int crashIndex = 0; crashIndex < 15; crashIndex++) {
+      appendReleasedEntries(100);
+      store.failAfter(crashIndex);
+      try {
+        reclaimSegments();
+      } catch (IOException e) {
+        assertThat(e).hasMessageContaining("Injected failure");
+      }
+      store.cutPower(unsyncedData);
+      restartProcess();
+      log.deleteSegmentsBefore(log.getRetainedPosition());
+      restartProcess();
+
+      assertLogComplete();
+    }
+  }
+
+  private void reclaimSegments() throws IOException {
+    new EntryRelocator(log, SEGMENT_BYTES).relocateEntries();
+    log.deleteSegmentsBefore(log.getRetainedPosition());
+  }
+
+  private void appendReleasedEntries(int entryCount) throws IOException {
+    ShardLog shardLog = log.getShardLog(1);
+    for (int count = 0; count < entryCount; count++) {
+      appendEntry(1, shardLog.getLastIndex() + 1);
+    }
+    shardLog.saveSnapshot(
+        SnapshotDescriptor.newBuilder().setIndex(shardLog.getLastIndex()).setTerm(1).build());
+    shardLog.truncatePrefix(shardLog.getLastIndex());
+  }
+
+  private void repairShards() throws IOException {
+    for (int shard = 0; shard < 2 * SHARD_COUNT; shard++) {
+      log.getShardLog(shard % SHARD_COUNT).discardCorruptEntries();
+    }
+    copyMissingEntries();
+  }
+
+  private void copyMissingEntries() throws IOException {
+    for (int index = 1; index <= ENTRY_COUNT; index++) {
+      for (int shard = 0; shard < SHARD_COUNT; shard++) {
+        if (log.getShardLog(shard).getLastIndex() < index) {
+          appendEntry(shard, index);
+        }
+      }
+    }
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      log.getShardLog(shard).markJoined();
+    }
+  }
+
+  private void appendEntry(int shard, long index) throws IOException {
+    ByteString payload = ByteString.copyFromUtf8(createPayload(shard, index));
+    log.getShardLog(shard)
+        .appendEntries(List.of(new LogRecord(RecordType.DATA, shard, index, 1, payload)));
+  }
+
+  private void assertLogComplete() throws IOException {
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      assertThat(log.getShardLog(shard).hasJoined()).isTrue();
+      assertThat(log.getShardLog(shard).getLastIndex()).isGreaterThanOrEqualTo(ENTRY_COUNT);
+      assertEntriesReadable(log.getShardLog(shard));
+    }
+  }
+
+  private static void assertEntriesReadable(ShardLog shardLog) throws IOException {
+    assertThat(shardLog.getSnapshot().getIndex())
+        .isBetween(shardLog.getFirstIndex() - 1, shardLog.getLastIndex());
+    for (long index = shardLog.getFirstIndex(); index <= shardLog.getLastIndex(); index++) {
+      ByteBuffer payload = shardLog.readPayload(index, shardLog.findEntry(index));
+      assertThat(ByteString.copyFrom(payload).toStringUtf8())
+          .isEqualTo(createPayload(shardLog.getShard(), index));
+    }
+  }
+
+  private static String createPayload(int shard, long index) {
+    return "shard=%d index=%d %s".formatted(shard, index, "x".repeat(100));
+  }
+
+  /** Overwrites at most {@code sizeBytes} of a segment, from the start of {@code payload}. */
+  private void overwriteBytes(String payload, int sizeBytes) throws IOException {
+    for (Path file : listSegmentFiles()) {
+      byte[] bytes = Files.readAllBytes(file);
+      int offset = Bytes.indexOf(bytes, payload.getBytes(UTF_8));
+      if (offset >= 0) {
+        Arrays.fill(bytes, offset, Math.min(bytes.length, offset + sizeBytes), (byte) 0);
+        Files.write(file, bytes, StandardOpenOption.WRITE);
+        return;
+      }
+    }
+    throw new AssertionError("No segment holds payload=" + payload);
+  }
+
+  private List<Path> listSegmentFiles() throws IOException {
+    return MoreFiles.listFiles(directory.resolve("log")).stream()
+        .filter(file -> file.toString().endsWith(".segment"))
+        .sorted()
+        .toList();
+  }
+
+  private void restartProcess() throws IOException {
+    closeLog();
+    openLog(false);
+  }
+
+  private void rebootMachine() throws IOException {
+    closeLog();
+    Files.delete(directory.resolve("marker"));
+  }
+
+  private void openLog(boolean diskConfirmedCurrent) throws IOException {
+    store = new FaultySegmentStore(new FileSegmentStore(directory.resolve("log")));
+    marker = new Marker(directory.resolve("marker"));
+    log = new SharedLog(store, marker, SHARD_COUNT, SEGMENT_BYTES, diskConfirmedCurrent);
+  }
+}
