@@ -7,7 +7,32 @@ max_calls_per_second: 25
 deduplication:
   retention: 24h
   replay_header: Idempotent-Replayed
+  # A 402 comes from a request that began to execute, so Stripe caches it.
+  stored_status_codes: [402]
 response_rules:
+  # A cancellation succeeds only if the object is canceled.
+  - {method: POST, path: /v1/*/*/cancel, when: {status_codes: [200], json: {/status: canceled}}, outcome: succeeded}
+  - {method: POST, path: /v1/*/*/cancel, when: {status_codes: [200]}, outcome: unknown}
+
+  # The successes. Add a rule for each other object that your tasks create or change.
+  - {method: POST, when: {status_codes: [200], json: {/status: succeeded}}, outcome: succeeded}
+  - {method: POST, when: {status_codes: [200], json: {/status: requires_capture}}, outcome: succeeded}
+  - {method: POST, when: {status_codes: [200], json: {/object: customer}}, outcome: succeeded}
+
+  - {method: POST, when: {status_codes: [200], json: {/status: failed}}, outcome: declined_stored}
+  - {method: POST, when: {status_codes: [200], json: {/status: canceled}}, outcome: declined_stored}
+  - method: POST
+    when: {status_codes: [200], json: {/status: requires_payment_method, /last_payment_error: "*"}}
+    outcome: declined_stored
+
+  # No money has moved yet. A webhook supplies the outcome.
+  - {method: POST, when: {status_codes: [200], json: {/status: requires_payment_method}}, outcome: accepted}
+  - {method: POST, when: {status_codes: [200], json: {/status: requires_confirmation}}, outcome: accepted}
+  - {method: POST, when: {status_codes: [200], json: {/status: requires_action}}, outcome: accepted}
+  - {method: POST, when: {status_codes: [200], json: {/status: processing}}, outcome: accepted}
+  - {method: POST, when: {status_codes: [200], json: {/status: pending}}, outcome: accepted}
+
   # The key was used with other parameters, so some request with this key may have been applied.
-  - when: {status_codes: [400], json: {/error/type: idempotency_error}}
-    outcome: unknown
+  - {when: {status_codes: [400], json: {/error/type: idempotency_error}}, outcome: unknown}
+  # A reply that is not listed above is no success.
+  - {method: POST, when: {status_codes: [200, 201, 204]}, outcome: unknown}

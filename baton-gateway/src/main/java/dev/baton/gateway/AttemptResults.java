@@ -6,6 +6,7 @@ import dev.baton.gateway.spi.ProviderReply;
 import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.AttemptStatus;
 import dev.baton.protocol.Limits;
+import dev.baton.protocol.ProviderResponse;
 import io.netty.handler.codec.DateFormatter;
 import java.time.Duration;
 import java.time.Instant;
@@ -22,10 +23,18 @@ final class AttemptResults {
     return AttemptResult.newBuilder().setStatus(status).setReason(reason).build();
   }
 
+  /**
+   * The result is journaled. Of a reply that is no outcome it holds only the status code, because
+   * an error page can echo the request and its credentials.
+   */
   static AttemptResult createResult(Classification classification, ProviderReply reply) {
+    ProviderResponse response =
+        classification == Classification.NOT_APPLIED || classification == Classification.UNKNOWN
+            ? ProviderResponse.newBuilder().setStatusCode(reply.statusCode()).build()
+            : reply.toResponse();
     AttemptResult.Builder result =
         AttemptResult.newBuilder()
-            .setResponse(reply.toResponse())
+            .setResponse(response)
             .setRetryAfterMillis(getRetryAfter(reply).toMillis());
     switch (classification) {
       case SUCCEEDED -> result.setStatus(AttemptStatus.ATTEMPT_STATUS_SUCCEEDED);

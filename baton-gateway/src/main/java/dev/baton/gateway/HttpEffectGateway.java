@@ -22,8 +22,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a server's provider calls and status queries over HTTP, on its own threads. */
@@ -38,6 +40,8 @@ public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
   private final EventLoopGroup eventLoops;
   private final ClusterRateLimits rateLimits;
   private volatile ImmutableMap<String, ProviderAdmission> providers = ImmutableMap.of();
+  // Their open calls still count for a drain.
+  private final List<ProviderAdmission> removedProviders = new CopyOnWriteArrayList<>();
   private volatile boolean admissionStopped;
 
   /** Throws IllegalArgumentException if a file or class that a provider names cannot be used. */
@@ -53,6 +57,8 @@ public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
             threadCount,
             new DefaultThreadFactory("baton-gateway", true),
             BatchingSelectStrategy.createIoHandlerFactory());
+    // A thread that started with its first call could fail to start at a thread limit.
+    eventLoops.forEach(eventLoop -> eventLoop.execute(() -> {}));
     rateLimits = new ClusterRateLimits(eventLoops.next(), coordinatorClient);
     try {
       reloadProviders(configs);
@@ -89,6 +95,8 @@ public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
           }
           updated.put(name, admission);
         });
+    removedProviders.removeIf(admission -> admission.getStatus().openCallCount() == 0);
+    removedProviders.addAll(removed.values());
     providers = updated.buildOrThrow();
     removed.values().forEach(admission -> admission.getClient().stopProbing());
   }
@@ -155,7 +163,11 @@ public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
 
   /** Returns the number of calls that are reserved, queued or in flight. */
   public int getOpenCallCount() {
-    return getProviderStatuses().stream().mapToInt(ProviderStatus::openCallCount).sum();
+    return streamAllProviders().mapToInt(admission -> admission.getStatus().openCallCount()).sum();
+  }
+
+  private Stream<ProviderAdmission> streamAllProviders() {
+    return Stream.concat(providers.values().stream(), removedProviders.stream());
   }
 
   /** Makes this server the coordinator of the cluster-wide rate limits. */
@@ -179,7 +191,7 @@ public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
   @Override
   public synchronized void close() {
     if (!eventLoops.isShuttingDown()) {
-      providers.values().forEach(admission -> admission.getClient().cancelQueuedRequests());
+      streamAllProviders().forEach(admission -> admission.getClient().cancelQueuedRequests());
       var _ =
           eventLoops
               .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, SECONDS)

@@ -8,9 +8,15 @@ import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.deser.std.JsonNodeDeserializer;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.json.JsonParserFactory;
@@ -28,11 +34,37 @@ final class JsonBodies {
               .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION));
   private static final JsonParserFactory TREE_FACTORY =
       new JsonParserFactory(JsonFactory.builder());
-  private static final ObjectMapper MAPPER = new ObjectMapper();
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper()
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .registerModule(
+              new SimpleModule()
+                  .addDeserializer(JsonNode.class, new DuplicateMarkingDeserializer()));
+  private static final ByteString BYTE_ORDER_MARK = ByteString.fromHex("efbbbf");
+
+  /** Replaces a member that is repeated with another value by a POJO node. */
+  private static final class DuplicateMarkingDeserializer extends JsonNodeDeserializer {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    protected void _handleDuplicateField(
+        JsonParser parser,
+        DeserializationContext context,
+        JsonNodeFactory nodeFactory,
+        String name,
+        ObjectNode parent,
+        JsonNode oldValue,
+        JsonNode newValue) {
+      // A container is still empty here, so it cannot be compared.
+      if (newValue.isContainerNode() || !newValue.equals(oldValue)) {
+        parent.putPOJO(name, "ambiguous");
+      }
+    }
+  }
 
   private JsonBodies() {}
 
-  /** Returns a missing node if {@code json} is malformed. */
+  /** Returns a missing node if {@code json} is not exactly one JSON value. */
   static JsonNode parseTree(ByteString json) {
     try (JsonParser parser = TREE_FACTORY.createParser(json.toByteArray())) {
       return MAPPER.readValue(parser, JsonNode.class);
@@ -41,17 +73,30 @@ final class JsonBodies {
     }
   }
 
-  /** Returns the bytes of the value at {@code pointer}, or null if it is absent or malformed. */
-  static @Nullable ByteString findValue(ByteString json, JsonPointer pointer) {
+  /** Returns whether the member at {@code pointer}, or a parent, is repeated with another value. */
+  static boolean isAmbiguous(JsonNode tree, JsonPointer pointer) {
+    return !pointer.matches() && (tree.at(pointer).isPojo() || isAmbiguous(tree, pointer.head()));
+  }
+
+  /**
+   * Returns the bytes of the value at {@code pointer}, or null if it is absent, ambiguous or
+   * malformed.
+   */
+  static @Nullable ByteString findValue(ByteString body, JsonPointer pointer) {
+    JsonNode tree = parseTree(body);
+    if (tree.isMissingNode() || isAmbiguous(tree, pointer)) {
+      return null;
+    }
+    ByteString json =
+        body.startsWith(BYTE_ORDER_MARK) ? body.substring(BYTE_ORDER_MARK.size()) : body;
     try (JsonParser parser = FACTORY.createParser(json.toByteArray())) {
+      parser.disable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION);
       if (parser.nextToken() == null || !seekValue(parser, pointer).matches()) {
         return null;
       }
       int startOffset = getTokenOffset(parser);
       parser.skipChildren().finishToken();
-      int endOffset = (int) parser.currentLocation().getByteOffset();
-      skipRemainingTokens(parser);
-      return json.substring(startOffset, endOffset);
+      return json.substring(startOffset, (int) parser.currentLocation().getByteOffset());
     } catch (IOException _) {
       return null;
     }

@@ -26,12 +26,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Adds a bearer token from the client credentials grant. Concurrent requests share one token
- * request, and a token is replaced in the background before it expires.
+ * request, and a token is replaced in the background before it expires. A 401 need not mean that
+ * the token is invalid, so rejections cause at most one replacement in an interval.
  */
 final class OAuth2Authenticator implements RequestAuthenticator {
   private static final Logger logger = LoggerFactory.getLogger(OAuth2Authenticator.class);
   private static final String AUTHORIZATION = "authorization";
   private static final long RETRY_DELAY_NANOS = SECONDS.toNanos(1);
+  private static final long REJECTION_INTERVAL_NANOS = SECONDS.toNanos(10);
   private static final int DEFAULT_LIFETIME_SECONDS = 3_600;
   private static final double REFRESH_FRACTION = 0.75;
   private static final double EXPIRY_FRACTION = 0.95;
@@ -49,6 +51,8 @@ final class OAuth2Authenticator implements RequestAuthenticator {
   // The token request in progress, or the latest one if it failed.
   private @Nullable CompletableFuture<Token> refresh;
   private long refreshStartedAtNanos;
+  private boolean tokenRejected;
+  private long nextRejectionAtNanos = System.nanoTime();
 
   OAuth2Authenticator(OAuth2Config config, HttpSender sender) {
     this.sender = sender;
@@ -65,15 +69,29 @@ final class OAuth2Authenticator implements RequestAuthenticator {
   @Override
   public synchronized void invalidateCredentials(OutboundRequest rejectedRequest) {
     if (token != null
+        && System.nanoTime() - nextRejectionAtNanos >= 0
         && token.authorization().equals(rejectedRequest.headers().get(AUTHORIZATION))) {
-      token = null;
+      tokenRejected = true;
+      nextRejectionAtNanos = System.nanoTime() + REJECTION_INTERVAL_NANOS;
     }
+  }
+
+  HttpSender getSender() {
+    return sender;
+  }
+
+  /** Returns whether the next request must wait for the token endpoint. */
+  synchronized boolean needsToken() {
+    return token == null || token.isOlderThan(EXPIRY_FRACTION);
   }
 
   private synchronized CompletableFuture<Token> getToken() {
     Token current = token;
     if (current == null || current.isOlderThan(EXPIRY_FRACTION)) {
       return refreshToken();
+    }
+    if (tokenRejected) {
+      return refreshToken().exceptionally(_ -> keepToken(current));
     }
     if (current.isOlderThan(REFRESH_FRACTION)) {
       var _ = refreshToken();
@@ -108,7 +126,14 @@ final class OAuth2Authenticator implements RequestAuthenticator {
 
   private synchronized void storeToken(Token newToken) {
     token = newToken;
+    tokenRejected = false;
     refresh = null;
+  }
+
+  /** A rejected token that cannot be replaced may still be valid for other requests. */
+  private synchronized Token keepToken(Token current) {
+    tokenRejected = false;
+    return current;
   }
 
   // The messages leave out the reply's body, which can hold a token.
@@ -124,8 +149,10 @@ final class OAuth2Authenticator implements RequestAuthenticator {
       throw new IOException(
           "the reply has status code " + reply.statusCode() + " and no valid access_token");
     }
+    // A token without a positive lifetime would otherwise be fetched again for each request.
+    long lifetimeSeconds = document.path("expires_in").asLong();
     long lifetimeNanos =
-        SECONDS.toNanos(document.path("expires_in").asLong(DEFAULT_LIFETIME_SECONDS));
+        SECONDS.toNanos(lifetimeSeconds > 0 ? lifetimeSeconds : DEFAULT_LIFETIME_SECONDS);
     return new Token("Bearer " + accessToken, requestedAtNanos, lifetimeNanos);
   }
 

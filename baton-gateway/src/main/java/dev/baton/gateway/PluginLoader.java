@@ -35,7 +35,7 @@ final class PluginLoader {
               .loadClass(config.className())
               .getConstructor(Map.class)
               .newInstance(config.settings());
-    } catch (IOException | ReflectiveOperationException | LinkageError e) {
+    } catch (IOException | ReflectiveOperationException | RuntimeException | Error e) {
       throw new IllegalArgumentException(
           "plugin.class_name=%s cannot be created by a public constructor that takes a Map<String, String>: %s"
               .formatted(config.className(), Throwables.getRootCause(e)),

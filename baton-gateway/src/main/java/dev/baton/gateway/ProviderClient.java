@@ -12,7 +12,10 @@ import dev.baton.gateway.config.ProviderConfig;
 import dev.baton.gateway.config.StatusQueryConfig;
 import dev.baton.gateway.http.Endpoint;
 import dev.baton.gateway.http.ExchangeResult;
+import dev.baton.gateway.http.GrpcStatus;
+import dev.baton.gateway.http.HostResolver;
 import dev.baton.gateway.http.HttpSender;
+import dev.baton.gateway.spi.Classification;
 import dev.baton.gateway.spi.OutboundRequest;
 import dev.baton.gateway.spi.ProviderReply;
 import dev.baton.gateway.spi.RequestAuthenticator;
@@ -47,8 +50,10 @@ final class ProviderClient {
   private final RequestSubmitter submitter;
   private final List<HttpSender> senders = new ArrayList<>();
   private final HttpSender callSender;
-  // Status queries have their own connections, so that neither kind of backlog delays the other.
+  // Status queries have a quarter of the connections, so that neither kind of backlog delays the
+  // other.
   private final HttpSender querySender;
+  private final @Nullable OAuth2Authenticator oauth2;
 
   /**
    * Throws IllegalArgumentException if a file or class that {@code config} names cannot be used.
@@ -57,9 +62,19 @@ final class ProviderClient {
     this.config = config;
     policy = ProviderPolicies.createPolicy(config);
     requestFactory = new RequestFactory(config);
-    Endpoint endpoint = Endpoint.createEndpoint(config.baseUrl(), config.httpVersion(), config);
-    callSender = new HttpSender(eventLoop, endpoint);
-    querySender = new HttpSender(eventLoop, endpoint);
+    Endpoint endpoint =
+        Endpoint.createEndpoint(
+            config.baseUrl(), config.httpVersion(), config, HostResolver.SYSTEM);
+    int queryConnectionCount =
+        config.statusQuery() == null ? 0 : Math.ceilDiv(endpoint.maxConnectionCount() - 1, 4);
+    callSender =
+        new HttpSender(
+            eventLoop,
+            endpoint.withMaxConnectionCount(endpoint.maxConnectionCount() - queryConnectionCount));
+    querySender =
+        queryConnectionCount == 0
+            ? callSender
+            : new HttpSender(eventLoop, endpoint.withMaxConnectionCount(queryConnectionCount));
     senders.addAll(List.of(callSender, querySender));
 
     Object plugin = config.plugin() == null ? null : PluginLoader.loadPlugin(config.plugin());
@@ -68,6 +83,7 @@ final class ProviderClient {
     statusQuery = selectStatusQuery(config.statusQuery(), plugin, classifier);
     RequestAuthenticator authenticator;
     if (config.oauth2() == null) {
+      oauth2 = null;
       authenticator = plugin instanceof RequestAuthenticator custom ? custom : null;
     } else {
       checkArgument(
@@ -75,9 +91,12 @@ final class ProviderClient {
           "oauth2 cannot be combined with a RequestAuthenticator plug-in");
       var tokenSender =
           new HttpSender(
-              eventLoop, Endpoint.createEndpoint(config.oauth2().tokenUrl(), null, config));
+              eventLoop,
+              Endpoint.createEndpoint(
+                  config.oauth2().tokenUrl(), null, config, HostResolver.SYSTEM));
       senders.add(tokenSender);
-      authenticator = new OAuth2Authenticator(config.oauth2(), tokenSender);
+      oauth2 = new OAuth2Authenticator(config.oauth2(), tokenSender);
+      authenticator = oauth2;
     }
     submitter = new RequestSubmitter(config, eventLoop, authenticator);
   }
@@ -91,11 +110,19 @@ final class ProviderClient {
   }
 
   boolean isReachable() {
-    return callSender.isReachable() && querySender.isReachable();
+    return listRequiredSenders().stream().allMatch(HttpSender::isReachable)
+        && querySender.isReachable();
   }
 
   boolean isResponding() {
-    return callSender.isResponding();
+    return listRequiredSenders().stream().allMatch(HttpSender::isResponding);
+  }
+
+  /** Lists the senders that the next call depends on. */
+  private List<HttpSender> listRequiredSenders() {
+    return oauth2 != null && oauth2.needsToken()
+        ? List.of(callSender, oauth2.getSender())
+        : List.of(callSender);
   }
 
   long getMaxOpenCallCount() {
@@ -122,12 +149,6 @@ final class ProviderClient {
   }
 
   void sendCall(ProviderCall call, SendPermit permit, Consumer<AttemptResult> callback) {
-    String method = call.request().getMethod();
-    String path = call.request().getPath();
-    boolean canFetchReplyAgain =
-        call.effectKey().isEmpty()
-            || config.deduplication() != null
-            || config.statusQuery() != null;
     submitter.submitRequest(
         callSender,
         () -> requestFactory.createCallRequest(call),
@@ -135,13 +156,8 @@ final class ProviderClient {
         result ->
             callback.accept(
                 switch (result) {
-                  case ExchangeResult.Replied(_, boolean truncated)
-                      when truncated && canFetchReplyAgain ->
-                      AttemptResults.createResult(
-                          AttemptStatus.ATTEMPT_STATUS_UNKNOWN, "response_truncated");
-                  case ExchangeResult.Replied(ProviderReply reply, _) ->
-                      AttemptResults.createResult(
-                          classifier.classifyReply(method, path, reply), reply);
+                  case ExchangeResult.Replied(ProviderReply reply, boolean truncated) ->
+                      createResult(call.request(), reply, truncated);
                   case ExchangeResult.NotSent(String reason) ->
                       AttemptResults.createResult(AttemptStatus.ATTEMPT_STATUS_NOT_SENT, reason);
                   case ExchangeResult.Unprocessed(String reason) ->
@@ -162,7 +178,8 @@ final class ProviderClient {
         permit,
         result -> {
           if (result instanceof ExchangeResult.Replied(ProviderReply reply, boolean truncated)
-              && !truncated) {
+              && !truncated
+              && !GrpcStatus.isUnsuccessful(reply)) {
             callback.accept(parseStatusReply(effectKey, reply), reply);
           } else {
             callback.accept(new StatusQueryResult.Inconclusive(), null);
@@ -171,7 +188,7 @@ final class ProviderClient {
   }
 
   void probeEndpoint() {
-    callSender.probeEndpoint();
+    listRequiredSenders().forEach(HttpSender::probeEndpoint);
   }
 
   void stopProbing() {
@@ -193,6 +210,37 @@ final class ProviderClient {
         : new RuleStatusQuery(config.rules());
   }
 
+  private AttemptResult createResult(
+      ProviderRequest request, ProviderReply reply, boolean truncated) {
+    Classification outcome = classifyReply(request, reply);
+    boolean needsWholeReply =
+        switch (outcome) {
+          case SUCCEEDED, ACCEPTED, UNKNOWN -> true;
+          // A resend fetches the stored decline with its body.
+          case DECLINED_STORED -> config.deduplication() != null;
+          case DECLINED, NOT_APPLIED -> false;
+        };
+    return truncated && needsWholeReply
+        ? AttemptResults.createResult(Classification.UNKNOWN, reply).toBuilder()
+            .setReason("response_truncated")
+            .build()
+        : AttemptResults.createResult(outcome, reply);
+  }
+
+  /** Does not throw, because the attempt would then never end. */
+  private Classification classifyReply(ProviderRequest request, ProviderReply reply) {
+    try {
+      Classification outcome =
+          classifier.classifyReply(request.getMethod(), request.getPath(), reply);
+      boolean isPositive =
+          outcome == Classification.SUCCEEDED || outcome == Classification.ACCEPTED;
+      return isPositive && GrpcStatus.isUnsuccessful(reply) ? Classification.UNKNOWN : outcome;
+    } catch (RuntimeException e) {
+      logger.warn("Cannot classify a reply from {}", config.baseUrl(), new RedactedException(e));
+      return Classification.UNKNOWN;
+    }
+  }
+
   private OutboundRequest createStatusRequest(String effectKey) {
     StatusQueryConfig query = requireNonNull(config.statusQuery());
     var request =
@@ -211,7 +259,7 @@ final class ProviderClient {
     try {
       return requireNonNull(statusQuery.parseReply(effectKey, reply));
     } catch (Throwable e) {
-      logger.warn("The StatusQuery for {} failed", config.baseUrl(), e);
+      logger.warn("The StatusQuery for {} failed", config.baseUrl(), new RedactedException(e));
       return new StatusQueryResult.Inconclusive();
     }
   }

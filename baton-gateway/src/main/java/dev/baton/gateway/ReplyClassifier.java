@@ -2,6 +2,8 @@ package dev.baton.gateway;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
+import com.google.protobuf.ByteString;
+import dev.baton.gateway.ReplyMatcher.Source;
 import dev.baton.gateway.config.DeduplicationConfig;
 import dev.baton.gateway.config.HttpSyntax;
 import dev.baton.gateway.config.ProviderConfig;
@@ -9,10 +11,7 @@ import dev.baton.gateway.config.ResponseRule;
 import dev.baton.gateway.spi.Classification;
 import dev.baton.gateway.spi.ProviderReply;
 import dev.baton.gateway.spi.ResponseClassifier;
-import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +22,7 @@ import org.slf4j.LoggerFactory;
 final class ReplyClassifier {
   private static final Logger logger = LoggerFactory.getLogger(ReplyClassifier.class);
   private static final Splitter SEGMENT_SPLITTER = Splitter.on('/');
+  private static final ByteString QUOTE = ByteString.copyFromUtf8("\"");
 
   private final ProviderConfig config;
   private final @Nullable ResponseClassifier plugin;
@@ -33,77 +33,111 @@ final class ReplyClassifier {
   }
 
   Classification classifyReply(String method, String path, ProviderReply reply) {
-    var matcher = new ReplyMatcher(reply, /* hasHeaders= */ true);
-    return selectOutcome(
-        listCandidates(
-            classifyByPlugin(method, path, reply),
-            rule ->
-                matchesOperation(rule, method, path)
-                    ? matcher.matchCondition(rule.when())
-                    : Match.NO,
-            reply.statusCode()),
-        isStoredResult(reply));
+    boolean isStored = isStoredResult(reply);
+    Classification outcome = classifyByPlugin(method, path, reply, reply.bodyOmitted());
+    return outcome != null
+        ? markStored(outcome, isStored)
+        : classifyByRules(
+            reply, Source.DIRECT, rule -> Match.of(matchesOperation(rule, method, path)), isStored);
   }
 
   /**
-   * Classifies the stored reply that a status query returned, without its operation and headers.
+   * Classifies the stored reply that a status query returned, whose body is a JSON value or
+   * omitted. The outcome is unknown unless every direct reply that could have been stored in this
+   * form, for any operation and with any headers, has that outcome.
    */
   Classification classifyStoredReply(ProviderReply reply) {
-    var matcher = new ReplyMatcher(reply, /* hasHeaders= */ false);
-    return selectOutcome(
-        listCandidates(
-            classifyByPlugin("", "", reply),
-            rule ->
-                matcher
-                    .matchCondition(rule.when())
-                    .and(
-                        rule.method() == null && rule.path() == null
-                            ? Match.YES
-                            : Match.UNDECIDABLE),
-            reply.statusCode()),
-        /* isStored= */ true);
+    if (!reply.body().startsWith(QUOTE)) {
+      return classifyStoredForm(
+          reply, reply.body().isEmpty() ? Source.STORED_TEXT : Source.STORED_JSON);
+    }
+    // The string is either the whole JSON body, or the text of a body of any type.
+    var text = ByteString.copyFromUtf8(JsonBodies.parseTree(reply.body()).asText());
+    Classification outcome = classifyStoredForm(reply, Source.STORED_JSON);
+    Classification textOutcome =
+        classifyStoredForm(
+            new ProviderReply(reply.statusCode(), reply.headers(), text, false),
+            Source.STORED_TEXT);
+    return outcome == textOutcome ? outcome : Classification.UNKNOWN;
   }
 
-  /** Lists the outcomes that the reply can have, depending on which undecidable rules match. */
-  private List<Classification> listCandidates(
-      @Nullable Classification pluginOutcome,
-      Function<ResponseRule, Match> ruleMatcher,
-      int statusCode) {
-    if (pluginOutcome != null) {
-      return List.of(pluginOutcome);
+  private Classification classifyStoredForm(ProviderReply reply, Source source) {
+    Classification pluginOutcome = classifyByPlugin("", "", reply, /* isPartial= */ true);
+    if (pluginOutcome == null) {
+      return classifyByRules(
+          reply,
+          source,
+          rule -> isForAnyOperation(rule) ? Match.YES : Match.UNDECIDABLE,
+          /* isStored= */ true);
     }
-    var candidates = new ArrayList<Classification>();
+    // Given the operation, the plug-in could have left the reply to that operation's rule.
+    Classification outcome = markStored(pluginOutcome, /* isStored= */ true);
+    var matcher = new ReplyMatcher(reply, source);
     for (ResponseRule rule : config.responseRules()) {
-      Match match = ruleMatcher.apply(rule);
-      if (match != Match.NO) {
-        candidates.add(rule.outcome());
-      }
-      if (match == Match.YES) {
-        return candidates;
+      if (!isForAnyOperation(rule)
+          && markStored(rule.outcome(), /* isStored= */ true) != outcome
+          && matcher.matchCondition(rule.when()) != Match.NO) {
+        return Classification.UNKNOWN;
       }
     }
-    candidates.add(classifyStatusCode(statusCode));
-    return candidates;
+    return outcome;
   }
 
-  private static Classification selectOutcome(List<Classification> candidates, boolean isStored) {
-    Set<Classification> outcomes = EnumSet.noneOf(Classification.class);
-    candidates.forEach(candidate -> outcomes.add(isStored ? markStored(candidate) : candidate));
-    return outcomes.size() == 1 ? outcomes.iterator().next() : Classification.UNKNOWN;
+  /** Returns unknown if the outcome depends on whether an undecidable rule matches. */
+  private Classification classifyByRules(
+      ProviderReply reply,
+      Source source,
+      Function<ResponseRule, Match> operationMatcher,
+      boolean isStored) {
+    var matcher = new ReplyMatcher(reply, source);
+    Classification outcome = null;
+    for (ResponseRule rule : config.responseRules()) {
+      Match match = operationMatcher.apply(rule);
+      if (match != Match.NO) {
+        match = match.and(matcher.matchCondition(rule.when()));
+      }
+      if (match != Match.NO) {
+        outcome = mergeOutcomes(outcome, markStored(rule.outcome(), isStored));
+        if (match == Match.YES) {
+          return outcome;
+        }
+      }
+    }
+    return mergeOutcomes(outcome, markStored(classifyStatusCode(reply.statusCode()), isStored));
   }
 
-  private static Classification markStored(Classification classification) {
-    return classification == Classification.DECLINED
+  private static Classification mergeOutcomes(
+      @Nullable Classification earlier, Classification later) {
+    if (earlier == null || earlier == later) {
+      return later;
+    }
+    return isDecline(earlier) && isDecline(later)
+        ? Classification.DECLINED
+        : Classification.UNKNOWN;
+  }
+
+  private static boolean isDecline(Classification outcome) {
+    return outcome == Classification.DECLINED || outcome == Classification.DECLINED_STORED;
+  }
+
+  private static Classification markStored(Classification outcome, boolean isStored) {
+    return isStored && outcome == Classification.DECLINED
         ? Classification.DECLINED_STORED
-        : classification;
+        : outcome;
   }
 
   private @Nullable Classification classifyByPlugin(
-      String method, String path, ProviderReply reply) {
+      String method, String path, ProviderReply reply, boolean isPartial) {
+    if (plugin == null) {
+      return null;
+    }
     try {
-      return plugin == null ? null : plugin.classifyResponse(method, path, reply);
+      return isPartial
+          ? plugin.classifyPartialResponse(method, path, reply)
+          : plugin.classifyResponse(method, path, reply);
     } catch (Throwable e) {
-      logger.warn("The ResponseClassifier for {} failed", config.baseUrl(), e);
+      logger.warn(
+          "The ResponseClassifier for {} failed", config.baseUrl(), new RedactedException(e));
       return Classification.UNKNOWN;
     }
   }
@@ -112,11 +146,18 @@ final class ReplyClassifier {
     if (statusCode == 401 || config.notAppliedStatusCodes().contains(statusCode)) {
       return Classification.NOT_APPLIED;
     }
-    if (statusCode / 100 == 2) {
-      return Classification.SUCCEEDED;
-    }
-    boolean isAmbiguous = statusCode == 403 || statusCode == 408 || statusCode == 409;
-    return statusCode / 100 == 4 && !isAmbiguous ? Classification.DECLINED : Classification.UNKNOWN;
+    return switch (statusCode) {
+      case 202 -> Classification.ACCEPTED;
+      // The body of a 207 can report failures. The other codes concern a proxy, the connection, the
+      // request rate or a concurrent request, and are not the provider's refusal of the operation.
+      case 207, 403, 407, 408, 409, 421, 425, 429, 499 -> Classification.UNKNOWN;
+      default ->
+          switch (statusCode / 100) {
+            case 2 -> Classification.SUCCEEDED;
+            case 4 -> Classification.DECLINED;
+            default -> Classification.UNKNOWN;
+          };
+    };
   }
 
   private boolean isStoredResult(ProviderReply reply) {
@@ -131,6 +172,10 @@ final class ReplyClassifier {
                 .headers()
                 .getOrDefault(Ascii.toLowerCase(replayHeader), "false")
                 .equalsIgnoreCase("false"));
+  }
+
+  private static boolean isForAnyOperation(ResponseRule rule) {
+    return rule.method() == null && rule.path() == null;
   }
 
   private static boolean matchesOperation(ResponseRule rule, String method, String path) {

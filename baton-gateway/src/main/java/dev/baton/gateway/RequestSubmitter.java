@@ -27,15 +27,23 @@ final class RequestSubmitter {
 
   private static final Logger logger = LoggerFactory.getLogger(RequestSubmitter.class);
 
+  /**
+   * A permit has expired by then, and its step can neither time out nor be listed until the attempt
+   * ends.
+   */
+  private static final long AUTHENTICATION_TIMEOUT_MILLIS = 10_000;
+
   private final ProviderConfig config;
   private final EventLoop eventLoop;
   private final @Nullable RequestAuthenticator authenticator;
+  private final CredentialRedactor redactor;
 
   RequestSubmitter(
       ProviderConfig config, EventLoop eventLoop, @Nullable RequestAuthenticator authenticator) {
     this.config = config;
     this.eventLoop = eventLoop;
     this.authenticator = authenticator;
+    redactor = new CredentialRedactor(config);
   }
 
   // The request is built on the event loop, because the caller is a shard's thread.
@@ -56,7 +64,10 @@ final class RequestSubmitter {
               return;
             }
             if (authenticator == null) {
-              sender.sendRequest(request, permit, callback);
+              sender.sendRequest(
+                  request,
+                  permit,
+                  CredentialRedactor.wrapCallback(callback, redactor::redactReply));
             } else {
               sendAuthenticatedRequest(authenticator, sender, request, permit, callback);
             }
@@ -75,14 +86,22 @@ final class RequestSubmitter {
     var _ =
         CompletableFuture.completedFuture(request)
             .thenCompose(authenticator::authenticateRequest)
-            .orTimeout(config.requestTimeout().toMillis(), MILLISECONDS)
+            .orTimeout(
+                Math.min(config.requestTimeout().toMillis(), AUTHENTICATION_TIMEOUT_MILLIS),
+                MILLISECONDS)
             .whenComplete(
                 (authenticated, failure) -> {
                   if (authenticated == null) {
-                    logger.debug("Cannot authenticate a request for {}", config.baseUrl(), failure);
+                    logger.debug(
+                        "Cannot authenticate a request for {}",
+                        config.baseUrl(),
+                        failure == null ? null : new RedactedException(failure));
                     callback.accept(new ExchangeResult.NotSent(AUTHENTICATION_FAILED));
                     return;
                   }
+                  Consumer<ExchangeResult> redactingCallback =
+                      CredentialRedactor.wrapCallback(
+                          callback, reply -> redactor.redactReply(reply, request, authenticated));
                   sender.sendRequest(
                       authenticated,
                       permit,
@@ -93,7 +112,7 @@ final class RequestSubmitter {
                             authenticator.invalidateCredentials(authenticated);
                           }
                         } finally {
-                          callback.accept(result);
+                          redactingCallback.accept(result);
                         }
                       });
                 });

@@ -21,13 +21,14 @@ final class RuleStatusQuery implements StatusQuery {
 
   @Override
   public StatusQueryResult parseReply(String effectKey, ProviderReply reply) {
-    var matcher = new ReplyMatcher(reply, /* hasHeaders= */ true);
-    return rules.stream()
-        .filter(rule -> matcher.matchCondition(rule.when()) != Match.NO)
-        .findFirst()
-        .filter(rule -> matcher.matchCondition(rule.when()) == Match.YES)
-        .map(rule -> applyRule(rule, reply))
-        .orElseGet(StatusQueryResult.Inconclusive::new);
+    var matcher = new ReplyMatcher(reply, ReplyMatcher.Source.DIRECT);
+    for (StatusQueryRule rule : rules) {
+      Match match = matcher.matchCondition(rule.when());
+      if (match != Match.NO) {
+        return match == Match.YES ? applyRule(rule, reply) : new StatusQueryResult.Inconclusive();
+      }
+    }
+    return new StatusQueryResult.Inconclusive();
   }
 
   private static StatusQueryResult applyRule(StatusQueryRule rule, ProviderReply reply) {

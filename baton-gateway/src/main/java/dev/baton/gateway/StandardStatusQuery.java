@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import dev.baton.core.port.StatusQueryResult;
+import dev.baton.gateway.spi.Classification;
 import dev.baton.gateway.spi.ProviderReply;
 import dev.baton.gateway.spi.StatusQuery;
 import dev.baton.protocol.Outcome;
@@ -32,19 +33,25 @@ final class StandardStatusQuery implements StatusQuery {
     if (reply.statusCode() == 200 && state.equals("in_progress")) {
       return new StatusQueryResult.InProgress();
     }
-    if (reply.statusCode() != 200 || !state.equals("completed")) {
+    JsonNode statusCode = document.path("status_code");
+    if (reply.statusCode() != 200 || !state.equals("completed") || !statusCode.isInt()) {
       return new StatusQueryResult.Inconclusive();
     }
     ByteString body =
         document.has("body") ? JsonBodies.findValue(reply.body(), BODY_POINTER) : ByteString.EMPTY;
     var storedReply =
         new ProviderReply(
-            document.path("status_code").intValue(),
+            statusCode.intValue(),
             Map.of(),
             requireNonNullElse(body, ByteString.EMPTY),
             body == null);
+    Classification classification =
+        classifier.classifyStoredReply(
+            document.hasNonNull("body")
+                ? storedReply
+                : createReplyWithoutBody(statusCode.intValue()));
     StepResult.Builder result = StepResult.newBuilder().setResponse(storedReply.toResponse());
-    return switch (classifier.classifyStoredReply(storedReply)) {
+    return switch (classification) {
       case SUCCEEDED ->
           new StatusQueryResult.Completed(result.setOutcome(Outcome.OUTCOME_SUCCEEDED).build());
       case DECLINED, DECLINED_STORED ->
@@ -52,5 +59,11 @@ final class StandardStatusQuery implements StatusQuery {
       case ACCEPTED -> new StatusQueryResult.InProgress();
       case NOT_APPLIED, UNKNOWN -> new StatusQueryResult.Inconclusive();
     };
+  }
+
+  /** The provider may not have stored the body, so only the status code shows that it was empty. */
+  private static ProviderReply createReplyWithoutBody(int statusCode) {
+    boolean isEmpty = ReplyMatcher.isNoContentStatus(statusCode);
+    return new ProviderReply(statusCode, Map.of(), ByteString.EMPTY, /* bodyOmitted= */ !isEmpty);
   }
 }

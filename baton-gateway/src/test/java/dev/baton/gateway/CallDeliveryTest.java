@@ -21,6 +21,7 @@ import dev.baton.protocol.Limits;
 import io.vertx.core.buffer.Buffer;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -253,11 +254,13 @@ class CallDeliveryTest {
     var newCall = fixture.startCall("/new", VALID_PERMIT);
     waitUntil(() -> provider.arrivals.size() == 2);
     assertThat(fixture.gateway.getOpenCallCount()).isEqualTo(2);
-    provider.arrivals.forEach(
-        arrival -> arrival.sendReply(200, arrival.request().getHeader("Authorization")));
+    assertThat(provider.arrivals)
+        .extracting(arrival -> arrival.request().getHeader("Authorization"))
+        .containsExactly("Bearer secret", "Bearer rotated");
+    provider.arrivals.forEach(arrival -> arrival.sendReply(200, arrival.request().path()));
 
-    assertThat(openCall.join().getResponse().getBody().toStringUtf8()).isEqualTo("Bearer secret");
-    assertThat(newCall.join().getResponse().getBody().toStringUtf8()).isEqualTo("Bearer rotated");
+    assertThat(openCall.join().getResponse().getBody().toStringUtf8()).isEqualTo("/v1/old");
+    assertThat(newCall.join().getResponse().getBody().toStringUtf8()).isEqualTo("/v1/new");
   }
 
   @Test
@@ -279,5 +282,20 @@ class CallDeliveryTest {
     assertThat(held.join().getStatus()).isEqualTo(ATTEMPT_STATUS_NOT_SENT);
     assertThat(inFlight.join().getStatus()).isEqualTo(ATTEMPT_STATUS_UNKNOWN);
     assertThat(late.resultNow().getStatus()).isEqualTo(ATTEMPT_STATUS_NOT_SENT);
+  }
+
+  @Test
+  void countsOpenCallOfRemovedProvider() {
+    provider.setHandler(_ -> {});
+    var call = fixture.startCall("/holds", VALID_PERMIT);
+    waitUntil(() -> provider.arrivals.size() == 1);
+
+    fixture.gateway.reloadProviders(Map.of());
+    fixture.gateway.reloadProviders(Map.of());
+
+    assertThat(fixture.gateway.getOpenCallCount()).isOne();
+    provider.arrivals.getFirst().sendReply(200, "{}");
+    assertThat(call.join().getStatus()).isEqualTo(ATTEMPT_STATUS_SUCCEEDED);
+    assertThat(fixture.gateway.getOpenCallCount()).isZero();
   }
 }

@@ -1,6 +1,7 @@
 package dev.baton.gateway;
 
 import static dev.baton.gateway.GatewayFixture.VALID_PERMIT;
+import static dev.baton.gateway.GatewayFixture.createPost;
 import static dev.baton.gateway.GatewayFixture.waitUntil;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_SENT;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
@@ -12,7 +13,9 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.baton.core.port.SendPermit;
 import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.AttemptStatus;
+import dev.baton.protocol.Header;
 import io.netty.handler.codec.http2.Http2Error;
+import io.vertx.core.http.HttpServerOptions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -28,6 +31,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConnectionFailureTest {
   private static final String HTTP_2 = "http_version: '2'";
@@ -63,19 +67,55 @@ class ConnectionFailureTest {
     }
   }
 
-  @Test
-  void leavesTruncatedReplyUnknownOnlyIfItCanBeFetchedAgain() throws IOException {
-    try (var server =
-        createHttp1Server("HTTP/1.1 200 OK|Content-Length: 10||{", new AtomicInteger())) {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "HTTP/1.1 200 OK|Content-Length: 10||{",
+        "HTTP/1.1 200 OK|Transfer-Encoding: chunked||2|{}|",
+        "HTTP/1.1 200 OK|Content-Type: application/json||{\"status\": \"decl",
+        "HTTP/1.1 200 OK||{}{",
+        "HTTP/1.1 200 OK||19",
+        "HTTP/1.1 200 OK||<reply><status>decl",
+        "HTTP/1.1 200 OK||status=decl",
+        "HTTP/1.1 200 OK||"
+      })
+  void leavesReplyUnknownUnlessItIsProvablyComplete(String response) throws IOException {
+    try (var server = createHttp1Server(response, new AtomicInteger())) {
       fixture.configureProvider(server.getUrl());
-      AttemptResult result = fixture.sendCall("/holds");
-      assertThat(result.getStatus()).isEqualTo(ATTEMPT_STATUS_SUCCEEDED);
-      assertThat(result.getResponse().getBodyOmitted()).isTrue();
 
-      fixture.configureProvider(server.getUrl(), "deduplication: {retention: 1h}");
-      assertThat(fixture.sendCall("/holds"))
-          .isEqualTo(AttemptResults.createResult(ATTEMPT_STATUS_UNKNOWN, "response_truncated"));
+      AttemptResult result = fixture.sendCall("/holds");
+
+      assertThat(result.getStatus()).isEqualTo(ATTEMPT_STATUS_UNKNOWN);
+      assertThat(result.getReason()).isEqualTo("response_truncated");
+      assertThat(result.getResponse().getStatusCode()).isEqualTo(200);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "HTTP/1.0 200 OK||[1]|",
+        "HTTP/1.0 200 OK||<?xml version='1.0'?><a:reply><ok/></a:reply>",
+        "HTTP/1.0 204 No Content||"
+      })
+  void acceptsCompleteReplyWithoutLength(String response) throws IOException {
+    try (var server = createHttp1Server(response, new AtomicInteger())) {
+      fixture.configureProvider(server.getUrl());
+
+      assertThat(fixture.sendCall("/holds").getStatus()).isEqualTo(ATTEMPT_STATUS_SUCCEEDED);
+    }
+  }
+
+  @Test
+  void leavesHttp2ReplyBelowContentLengthUnknown() {
+    fixture.configureProvider(provider.getUrl(), HTTP_2);
+    provider.setHandler(
+        arrival -> {
+          var response = arrival.addReplyHeader("content-length", "10").request().response();
+          response.write("{").onComplete(_ -> response.end());
+        });
+
+    assertThat(fixture.sendCall("/holds").getStatus()).isEqualTo(ATTEMPT_STATUS_UNKNOWN);
   }
 
   @Test
@@ -255,6 +295,37 @@ class ConnectionFailureTest {
 
       assertThat(call.join().getStatus()).isEqualTo(expectedStatus);
       waitUntil(fixture::canReserve);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"429, NOT_APPLIED", "422, DECLINED", "400, UNKNOWN", "402, UNKNOWN"})
+  void keepsOutcomeOfTruncatedRefusalUnlessBodyIsNeededOrStored(
+      int statusCode, String expectedStatus) throws IOException {
+    String response = "HTTP/1.1 %d No|Content-Length: 10||{".formatted(statusCode);
+    try (var server = createHttp1Server(response, new AtomicInteger())) {
+      fixture.configureProvider(
+          server.getUrl(),
+          "deduplication: {retention: 1h, stored_status_codes: [402]}",
+          "response_rules: [{when: {status_codes: [400], body_contains: exists}, outcome: accepted}]");
+
+      assertThat(fixture.sendCall("/holds").getStatus().name())
+          .isEqualTo("ATTEMPT_STATUS_" + expectedStatus);
+    }
+  }
+
+  @Test
+  void reportsHeadersOverHttp2LimitAsNotSent() {
+    var options = new HttpServerOptions();
+    options.getInitialSettings().setMaxHeaderListSize(4_096);
+    try (var server = new StubProvider(options)) {
+      fixture.configureProvider(server.getUrl(), HTTP_2);
+      var header = Header.newBuilder().setName("X-Note").setValue("x".repeat(5_000));
+
+      assertThat(fixture.sendCall(createPost("/large", "{}").addHeaders(header)))
+          .isEqualTo(AttemptResults.createResult(ATTEMPT_STATUS_NOT_SENT, "headers_too_large"));
+      assertThat(fixture.sendCall("/small").getStatus()).isEqualTo(ATTEMPT_STATUS_SUCCEEDED);
+      assertThat(server.arrivals).hasSize(1);
     }
   }
 

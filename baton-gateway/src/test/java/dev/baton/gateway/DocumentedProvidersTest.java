@@ -4,6 +4,7 @@ import static dev.baton.gateway.GatewayFixture.KEY;
 import static dev.baton.gateway.GatewayFixture.PROVIDER;
 import static dev.baton.gateway.GatewayFixture.createPost;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_DECLINED_STORED;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_UNKNOWN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -43,7 +44,8 @@ class DocumentedProvidersTest {
   void stripeReplaysCachedResultAfterLostReply(int statusCode, String expectedStatus)
       throws IOException {
     configureProvider("stripe", provider);
-    Map<String, Reply> cache = simulateKeyCache(new Reply(statusCode, "{}"));
+    Map<String, Reply> cache =
+        simulateKeyCache(new Reply(statusCode, "{\"status\": \"succeeded\"}"));
     var request =
         createPost("/v1/payment_intents", "amount=1990&currency=eur")
             .setContentType(RequestFactory.FORM_TYPE);
@@ -134,27 +136,83 @@ class DocumentedProvidersTest {
       delimiter = '|',
       textBlock =
           """
-      stripe   | /v1/refunds          | 400 | {"error":{"type":"idempotency_error"}}      | UNKNOWN
-      stripe   | /v1/refunds          | 400 | {"error":{"type":"invalid_request_error"}}  | DECLINED
-      stripe   | /v1/refunds          | 409 | {}                                          | UNKNOWN
-      adyen    | /payments            | 200 | {"resultCode":"Authorised"}                 | SUCCEEDED
-      adyen    | /payments            | 200 | {"resultCode":"Pending"}                    | ACCEPTED
-      adyen    | /payments            | 422 | {"errorCode":"704"}                         | UNKNOWN
-      adyen    | /payments/7/captures | 201 | {"status":"received"}                       | ACCEPTED
-      rapid    | /v3/itineraries      | 400 | {"errors":[{"type":"duplicate_itinerary"}]} | ACCEPTED
-      rapid    | /v3/itineraries      | 409 | {"type":"price_mismatch"}                   | DECLINED
-      sendgrid | /v3/mail/send        | 202 | ''                                          | SUCCEEDED
-      sendgrid | /v3/mail/send        | 403 | {"errors":[]}                               | DECLINED
-      sendgrid | /v3/mail/send        | 500 | {"errors":[]}                               | UNKNOWN
+      stripe   | POST | /v1/payment_intents           | 200 | {"object":"payment_intent","status":"succeeded"}               | SUCCEEDED
+      stripe   | POST | /v1/payment_intents           | 200 | {"object":"payment_intent","status":"requires_capture"}        | SUCCEEDED
+      stripe   | POST | /v1/payment_intents           | 200 | {"object":"payment_intent","status":"requires_action"}         | ACCEPTED
+      stripe   | POST | /v1/payment_intents           | 200 | {"object":"payment_intent","status":"processing"}              | ACCEPTED
+      stripe   | POST | /v1/payment_intents           | 200 | {"object":"payment_intent","status":"requires_confirmation"}   | ACCEPTED
+      stripe   | POST | /v1/payment_intents           | 200 | {"object":"payment_intent","status":"requires_payment_method"} | ACCEPTED
+      stripe   | POST | /v1/payment_intents/7/confirm | 200 | {"object":"payment_intent","status":"canceled"}                | DECLINED_STORED
+      stripe   | POST | /v1/payment_intents/7/cancel  | 200 | {"object":"payment_intent","status":"canceled"}                | SUCCEEDED
+      stripe   | POST | /v1/payment_intents/7/cancel  | 200 | {"object":"payment_intent","status":"succeeded"}               | UNKNOWN
+      stripe   | POST | /v1/payment_intents/7/confirm | 200 | {"last_payment_error":{},"status":"requires_payment_method"}   | DECLINED_STORED
+      stripe   | POST | /v1/payment_intents           | 200 | {"object":"payment_intent","status":"unlisted"}                | UNKNOWN
+      stripe   | POST | /v1/payment_intents           | 200 | ''                                                             | UNKNOWN
+      stripe   | POST | /v1/payment_intents           | 402 | {}                                                             | DECLINED_STORED
+      stripe   | GET  | /v1/payment_intents/7         | 200 | {"object":"payment_intent","status":"requires_action"}         | SUCCEEDED
+      stripe   | POST | /v1/refunds                   | 200 | {"object":"refund","status":"succeeded"}                       | SUCCEEDED
+      stripe   | POST | /v1/refunds                   | 200 | {"object":"refund","status":"pending"}                         | ACCEPTED
+      stripe   | POST | /v1/refunds                   | 200 | {"object":"refund","status":"failed"}                          | DECLINED_STORED
+      stripe   | POST | /v1/customers                 | 200 | {"object":"customer"}                                          | SUCCEEDED
+      stripe   | POST | /v1/refunds                   | 400 | {"error":{"type":"idempotency_error"}}                         | UNKNOWN
+      stripe   | POST | /v1/refunds                   | 400 | {"error":{"type":"invalid_request_error"}}                     | DECLINED
+      stripe   | POST | /v1/refunds                   | 409 | {}                                                             | UNKNOWN
+      adyen    | POST | /payments                     | 200 | {"resultCode":"Authorised"}                                    | SUCCEEDED
+      adyen    | POST | /payments                     | 200 | {"resultCode":"Pending"}                                       | ACCEPTED
+      adyen    | POST | /payments                     | 422 | {"errorCode":"704"}                                            | UNKNOWN
+      adyen    | POST | /payments/7/captures          | 201 | {"status":"received"}                                          | ACCEPTED
+      adyen    | POST | /payments                     | 200 | {"resultCode":"RedirectShopper"}                               | ACCEPTED
+      adyen    | POST | /payments                     | 200 | {"resultCode":"ChallengeShopper"}                              | ACCEPTED
+      adyen    | POST | /payments                     | 200 | {"resultCode":"IdentifyShopper"}                               | ACCEPTED
+      adyen    | POST | /payments                     | 200 | {"resultCode":"PresentToShopper"}                              | ACCEPTED
+      adyen    | POST | /payments                     | 200 | {"resultCode":"PartiallyAuthorised"}                           | ACCEPTED
+      adyen    | POST | /payments                     | 200 | {"resultCode":"Received"}                                      | ACCEPTED
+      adyen    | POST | /payments                     | 200 | {"resultCode":"Cancelled"}                                     | DECLINED_STORED
+      adyen    | POST | /payments                     | 200 | {"resultCode":"Error"}                                         | DECLINED_STORED
+      adyen    | POST | /payments                     | 200 | {"resultCode":"AuthenticationFinished"}                        | UNKNOWN
+      adyen    | POST | /payments                     | 200 | {}                                                             | UNKNOWN
+      adyen    | POST | /cancels                      | 201 | {"status":"received"}                                          | ACCEPTED
+      adyen    | POST | /orders                       | 200 | {"resultCode":"Success"}                                       | SUCCEEDED
+      rapid    | POST | /v3/itineraries               | 400 | {"errors":[{"type":"duplicate_itinerary"}]}                    | ACCEPTED
+      rapid    | POST | /v3/itineraries               | 409 | {"type":"price_mismatch"}                                      | DECLINED
+      rapid    | POST | /v3/itineraries               | 201 | {"itinerary_id":"7"}                                           | SUCCEEDED
+      rapid    | POST | /v3/itineraries               | 201 | {"itinerary_id":"7","encoded_challenge_config":"c"}            | ACCEPTED
+      rapid    | POST | /v3/itineraries               | 201 | {}                                                             | UNKNOWN
+      sendgrid | POST | /v3/mail/send                 | 202 | ''                                                             | SUCCEEDED
+      sendgrid | POST | /v3/mail/send                 | 403 | {"errors":[]}                                                  | DECLINED
+      sendgrid | POST | /v3/mail/send                 | 500 | {"errors":[]}                                                  | UNKNOWN
+      sendgrid | POST | /v3/mail/send                 | 200 | ''                                                             | UNKNOWN
       """)
   void classifiesPublishedReply(
-      String name, String path, int statusCode, String body, String expectedStatus)
+      String name, String method, String path, int statusCode, String body, String expectedStatus)
       throws IOException {
     configureProvider(name, provider);
     provider.setHandler(arrival -> arrival.sendReply(statusCode, body));
 
-    assertThat(fixture.sendCall(path).getStatus().name())
+    assertThat(fixture.sendCall(createPost(path, "").setMethod(method)).getStatus().name())
         .isEqualTo("ATTEMPT_STATUS_" + expectedStatus);
+  }
+
+  @Test
+  void adyenDetailsRequestCarriesKeyOnlyInHeader() throws IOException {
+    configureProvider("adyen-details", provider);
+    provider.setHandler(arrival -> arrival.sendReply(200, "{\"resultCode\": \"Authorised\"}"));
+
+    assertThat(fixture.sendCall("/payments/details").getStatus())
+        .isEqualTo(ATTEMPT_STATUS_SUCCEEDED);
+    assertThat(provider.arrivals.getFirst().body()).hasToString("{}");
+    assertThat(provider.arrivals.getFirst().request().getHeader("Idempotency-Key")).isEqualTo(KEY);
+  }
+
+  @Test
+  void rapidBookingIsInProgressUntilEveryRoomIsBooked() throws IOException {
+    configureProvider("rapid", provider);
+    provider.setHandler(
+        arrival ->
+            arrival.sendReply(
+                200, "[{\"rooms\": [{\"status\": \"booked\"}, {\"status\": \"pending\"}]}]"));
+
+    assertThat(fixture.queryStatus(KEY)).isEqualTo(new StatusQueryResult.InProgress());
   }
 
   /**

@@ -51,15 +51,12 @@ class JsonBodiesFuzzTest {
 
   @Property(seed = "1", tries = 10_000)
   void foundValueIsOneJsonValue(@ForAll("generateMutants") byte[] body) throws IOException {
-    JsonNode tree = JsonBodies.parseTree(ByteString.copyFrom(body));
     for (String pointer : List.of("", "/a/0", "/a/1/b", "/meta")) {
       ByteString value =
           JsonBodies.findValue(ByteString.copyFrom(body), JsonPointer.compile(pointer));
       if (value != null) {
         JsonNode parsedValue = MAPPER.readTree(value.toByteArray());
-        if (!tree.isMissingNode()) {
-          assertThat(parsedValue).isEqualTo(tree.at(pointer));
-        }
+        assertThat(parsedValue).isEqualTo(MAPPER.readTree(body).at(pointer));
       }
     }
   }

@@ -14,17 +14,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
-/** An nginx reverse proxy on loopback that requires mutual TLS and closes connections early. */
+/** An nginx reverse proxy on loopback that requires mutual TLS. */
 final class NginxProcess implements AutoCloseable {
-  static final int KEEP_ALIVE_TIMEOUT_MILLIS = 40;
-
   private static final Path EXECUTABLE = Path.of("/usr/sbin/nginx");
 
   private final Path directory;
   private final int port;
   private final Process master;
 
-  NginxProcess(Path directory, TestCertificate server, TestCertificate client, String upstreamUrl)
+  NginxProcess(
+      Path directory,
+      TestCertificate server,
+      TestCertificate client,
+      String upstreamUrl,
+      String directives)
       throws IOException {
     this.directory = directory;
     try (var socket = new ServerSocket(0, 0, InetAddress.ofLiteral("127.0.0.1"))) {
@@ -34,7 +37,7 @@ final class NginxProcess implements AutoCloseable {
         directory.resolve("nginx.conf"),
         Resources.toString(Resources.getResource("nginx.conf.template"), UTF_8)
             .formatted(
-                KEEP_ALIVE_TIMEOUT_MILLIS,
+                directives,
                 port,
                 server.certificateFile(),
                 server.keyFile(),

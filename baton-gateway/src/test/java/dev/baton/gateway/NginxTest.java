@@ -24,6 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class NginxTest {
+  private static final int KEEP_ALIVE_TIMEOUT_MILLIS = 40;
   private static final int BURST_COUNT = 20;
   private static final int EFFECTS_PER_BURST = 40;
 
@@ -46,7 +47,9 @@ class NginxTest {
       String httpVersion, String expectedProtocol, @TempDir Path directory) throws Exception {
     NginxProcess.assumeInstalled();
     Map<String, AttemptStatus> statusByPath = new ConcurrentHashMap<>();
-    try (var nginx = new NginxProcess(directory, server, client, provider.getUrl())) {
+    String directives =
+        "keepalive_requests 25; keepalive_timeout %dms;".formatted(KEEP_ALIVE_TIMEOUT_MILLIS);
+    try (var nginx = new NginxProcess(directory, server, client, provider.getUrl(), directives)) {
       fixture.configureProvider(
           nginx.getUrl(),
           "http_version: '" + httpVersion + "'",
@@ -64,7 +67,7 @@ class NginxTest {
           }
         }
         // The next burst races with nginx's close of the idle connections.
-        Thread.sleep(NginxProcess.KEEP_ALIVE_TIMEOUT_MILLIS + random.nextLong(-8, 3));
+        Thread.sleep(KEEP_ALIVE_TIMEOUT_MILLIS + random.nextLong(-8, 3));
       }
     }
 

@@ -1,5 +1,6 @@
 package dev.baton.gateway;
 
+import static dev.baton.gateway.GatewayFixture.PROVIDER;
 import static dev.baton.gateway.GatewayFixture.waitUntil;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_APPLIED;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_SENT;
@@ -7,8 +8,10 @@ import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -55,6 +58,32 @@ class OAuth2Test {
   }
 
   @Test
+  void fetchesOneTokenForManyRejections() {
+    configureOAuth2("basic", 3_600);
+    provider.setHandler(arrival -> arrival.sendReply(401, "{}"));
+    long startedAtNanos = System.nanoTime();
+
+    for (int index = 0; index < 15; index++) {
+      assertThat(fixture.sendCall("/holds").getStatus()).isEqualTo(ATTEMPT_STATUS_NOT_APPLIED);
+    }
+
+    int intervalCount = (int) Duration.ofNanos(System.nanoTime() - startedAtNanos).toSeconds() / 10;
+    assertThat(tokenServer.arrivals).hasSizeBetween(2, 2 + intervalCount);
+  }
+
+  @Test
+  void keepsRejectedTokenIfItCannotBeReplaced() {
+    configureOAuth2("basic", 3_600);
+    provider.setHandler(
+        arrival -> arrival.sendReply(arrival.request().path().equals("/admin") ? 401 : 200, "{}"));
+    fixture.sendCall("/admin");
+    tokenServer.setHandler(arrival -> arrival.sendReply(429, "{}"));
+
+    assertThat(fixture.sendCall("/holds").getStatus()).isEqualTo(ATTEMPT_STATUS_SUCCEEDED);
+    assertThat(tokenServer.arrivals).hasSize(2);
+  }
+
+  @Test
   void replacesExpiringToken() {
     configureOAuth2("basic", 1);
 
@@ -78,10 +107,37 @@ class OAuth2Test {
     waitUntil(() -> fixture.sendCall("/holds").getStatus() == ATTEMPT_STATUS_SUCCEEDED);
   }
 
+  @Test
+  void reportsProviderAsUnreachableWhileNoTokenCanBeRequested() {
+    configureOAuth2("basic", 3_600);
+    tokenServer.close();
+
+    assertThat(fixture.sendCall("/holds").getStatus()).isEqualTo(ATTEMPT_STATUS_NOT_SENT);
+    assertThat(fixture.gateway.getUnreachableProviders()).containsExactly(PROVIDER);
+
+    tokenServer.startListening();
+    waitUntil(
+        () -> {
+          fixture.gateway.probeProviders(Set.of(PROVIDER));
+          return fixture.gateway.getRespondingProviders().contains(PROVIDER);
+        });
+    assertThat(fixture.gateway.getUnreachableProviders()).isEmpty();
+  }
+
+  @Test
+  void endsAttemptBeforeUnansweredTokenRequestTimesOut() {
+    configureOAuth2("basic", 3_600);
+    tokenServer.setHandler(_ -> {});
+
+    assertThat(fixture.sendCall("/holds"))
+        .isEqualTo(AttemptResults.createResult(ATTEMPT_STATUS_NOT_SENT, "authentication_failed"));
+  }
+
   private void configureOAuth2(String clientAuthentication, int lifetimeSeconds) {
     issueTokens(lifetimeSeconds);
     fixture.configureProvider(
         provider.getUrl(),
+        "request_timeout: 10m",
         """
         oauth2:
           token_url: %s/token

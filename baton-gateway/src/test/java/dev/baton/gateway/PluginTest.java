@@ -3,6 +3,7 @@ package dev.baton.gateway;
 import static dev.baton.gateway.GatewayFixture.KEY;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_SENT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.core.port.StatusQueryResult;
 import dev.baton.protocol.AttemptStatus;
@@ -110,5 +111,24 @@ class PluginTest {
   void buildsAndParsesStatusQuery() {
     assertThat(fixture.queryStatus(KEY)).isEqualTo(new StatusQueryResult.NotFound());
     assertThat(provider.arrivals.getFirst().request().getHeader("X-Reference")).isEqualTo(KEY);
+  }
+
+  @Test
+  void refusesPluginWhoseInitializerThrowsError(@TempDir Path directory) throws IOException {
+    String source =
+        """
+        public class FailingPlugin {
+          static { if (true) { throw new AssertionError("initializer"); } }
+          public FailingPlugin(java.util.Map<String, String> settings) {}
+        }
+        """;
+    Path failingJar =
+        PluginJars.buildJar(
+            Files.writeString(directory.resolve("FailingPlugin.java"), source), directory);
+    String setting = "plugin: {jar_file: '%s', class_name: FailingPlugin}".formatted(failingJar);
+
+    assertThatThrownBy(() -> fixture.configureProvider(provider.getUrl(), setting))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("AssertionError: initializer");
   }
 }

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ProviderLimitsTest {
   @AutoClose final GatewayFixture fixture = new GatewayFixture();
@@ -144,6 +145,30 @@ class ProviderLimitsTest {
     // Any other request would wait for the queue timeout of 10 s.
     assertThat(System.nanoTime() - startedAtNanos).isLessThan(SECONDS.toNanos(9));
     assertThat(provider.arrivals).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void sharesConnectionLimitBetweenCallsAndStatusQueries(int maxConnectionCount) {
+    fixture.configureProvider(
+        provider.getUrl(),
+        "max_connections_per_server: " + maxConnectionCount,
+        "idle_timeout: 10m",
+        "status_query: {path: '/{key}'}");
+    var repliesReleased = new CompletableFuture<Boolean>();
+    provider.setHandler(
+        arrival -> {
+          var _ = repliesReleased.thenRun(() -> arrival.sendReply(200, "{}"));
+        });
+    var calls = fixture.startCalls(maxConnectionCount);
+    waitUntil(() -> provider.arrivals.size() == maxConnectionCount || !fixture.canReserve());
+    repliesReleased.complete(true);
+    calls.forEach(CompletableFuture::join);
+
+    fixture.queryStatus(KEY);
+
+    assertThat(provider.arrivals).hasSize(maxConnectionCount + 1);
+    assertThat(provider.countConnections()).isLessThanOrEqualTo(maxConnectionCount);
   }
 
   private long countAvailableReservations(int requestBytes) {

@@ -1,5 +1,7 @@
 package dev.baton.gateway;
 
+import static dev.baton.gateway.GatewayFixture.PROVIDER;
+import static dev.baton.gateway.GatewayFixture.waitUntil;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_SENT;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +11,7 @@ import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.core.net.PemTrustOptions;
 import java.nio.file.Path;
+import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -53,6 +56,21 @@ class ProviderTlsTest {
   @Test
   void sendsNothingIfServerRejectsClientCertificate() {
     assertNotSent(server, server.formatTlsSetting(server));
+  }
+
+  @Test
+  void reportsCallAsNotSentIfHttp1ServerRejectsClientCertificateOverTls13() {
+    try (var provider =
+        new StubProvider(
+            createOptions(server).setEnabledSecureTransportProtocols(Set.of("TLSv1.3")))) {
+      fixture.configureProvider(
+          provider.getUrl(), "http_version: '1.1'", server.formatTlsSetting(server));
+
+      assertThat(fixture.sendCall("/holds"))
+          .isEqualTo(AttemptResults.createResult(ATTEMPT_STATUS_NOT_SENT, "connect_failed"));
+      assertThat(provider.arrivals).isEmpty();
+      waitUntil(() -> fixture.gateway.getUnreachableProviders().contains(PROVIDER));
+    }
   }
 
   private void assertNotSent(TestCertificate presented, String tlsSetting) {

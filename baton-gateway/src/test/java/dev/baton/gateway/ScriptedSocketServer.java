@@ -11,9 +11,14 @@ final class ScriptedSocketServer implements AutoCloseable {
     void serveConnection(Socket socket) throws IOException;
   }
 
-  private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.ofLiteral("127.0.0.1"));
+  private final ServerSocket listener;
 
   ScriptedSocketServer(Script script) throws IOException {
+    this(new ServerSocket(0, 0, InetAddress.ofLiteral("127.0.0.1")), script);
+  }
+
+  ScriptedSocketServer(ServerSocket listener, Script script) {
+    this.listener = listener;
     Thread.startVirtualThread(
         () -> {
           try {

@@ -20,7 +20,7 @@ public record DeduplicationConfig(
     @Nullable String replayHeader,
     @Nullable String keyScope) {
   public DeduplicationConfig {
-    storedStatusCodes = requireNonNullElse(storedStatusCodes, Set.of(402));
+    storedStatusCodes = requireNonNullElse(storedStatusCodes, Set.of());
     ConfigChecks.checkPresent("deduplication.retention", retention);
     ConfigChecks.checkPositive("deduplication.retention", retention);
     ConfigChecks.checkStatusCodes("deduplication.stored_status_codes", storedStatusCodes, 200);

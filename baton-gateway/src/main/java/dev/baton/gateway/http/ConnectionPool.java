@@ -7,11 +7,13 @@ import com.google.common.primitives.Ints;
 import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
+import java.net.InetAddress;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,10 +26,12 @@ final class ConnectionPool {
   private static final long RECONNECT_DELAY_NANOS = MILLISECONDS.toNanos(200);
   private static final long RECENT_READ_NANOS = SECONDS.toNanos(2);
   private static final long PROBE_AFTER_SILENCE_NANOS = SECONDS.toNanos(1);
+  private static final long LOOKUP_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   private final EventLoop eventLoop;
   private final Endpoint endpoint;
   private final Runnable changeListener;
+  private final HostAddresses addresses;
   private final Set<HttpConnection> connections = new HashSet<>();
   // A superset of the connections that can send.
   private final SequencedSet<HttpConnection> candidates = new LinkedHashSet<>();
@@ -35,6 +39,12 @@ final class ConnectionPool {
   // An estimate at first, then the limit of the latest connection.
   private volatile int exchangesPerConnection;
   private long nextConnectAtNanos = System.nanoTime();
+  private long nextLookupAtNanos = System.nanoTime();
+  // When a connection attempt last ended, or started while no other was in progress.
+  private long connectProgressAtNanos = System.nanoTime();
+  // The duration of the latest successful connection attempt.
+  private long handshakeNanos;
+  private long certificateRejectedAtNanos = System.nanoTime() - RECENT_READ_NANOS;
   private volatile boolean reachable = true;
   private volatile boolean responding;
 
@@ -45,6 +55,7 @@ final class ConnectionPool {
     this.eventLoop = eventLoop;
     this.endpoint = endpoint;
     this.changeListener = changeListener;
+    addresses = new HostAddresses(eventLoop, endpoint);
     exchangesPerConnection = endpoint.mayUseHttp2() ? Http2Connection.MAX_STREAM_COUNT : 1;
   }
 
@@ -79,6 +90,11 @@ final class ConnectionPool {
 
   /** Starts the connections that {@code exchangeCount} waiting exchanges need. */
   void openConnections(int exchangeCount, long nowNanos) {
+    openConnections(exchangeCount, addresses::resolveHost, nowNanos);
+  }
+
+  private void openConnections(
+      int exchangeCount, Supplier<Future<List<InetAddress>>> lookup, long nowNanos) {
     if (nowNanos - nextConnectAtNanos < 0) {
       return;
     }
@@ -91,13 +107,18 @@ final class ConnectionPool {
             parallelLimit,
             endpoint.maxConnectionCount() - connections.size());
     for (int missingCount = targetCount - connectingCount; missingCount > 0; missingCount--) {
-      connectingCount++;
-      Future<HttpConnection> attempt = ConnectAttempt.openConnection(eventLoop, endpoint);
+      if (connectingCount++ == 0) {
+        connectProgressAtNanos = nowNanos;
+      }
+      Future<HttpConnection> attempt =
+          ConnectAttempt.openConnection(eventLoop, endpoint, lookup.get());
       var _ =
           attempt.addListener(
               _ -> {
                 connectingCount--;
+                connectProgressAtNanos = System.nanoTime();
                 if (attempt.isSuccess()) {
+                  handshakeNanos = connectProgressAtNanos - nowNanos;
                   addConnection(attempt.getNow());
                 } else {
                   handleConnectFailure(attempt.cause());
@@ -106,9 +127,15 @@ final class ConnectionPool {
     }
   }
 
+  /** Opens a connection without a request. It replaces any earlier one that no request has used. */
+  void openProbeConnection(long nowNanos) {
+    closeUnusedConnections();
+    openConnections(1, nowNanos);
+  }
+
   void enforceTimeouts(long nowNanos) {
     for (HttpConnection connection : List.copyOf(connections)) {
-      if (connection.isIdleTimeoutExpired(nowNanos)) {
+      if (connection.shouldClose(nowNanos)) {
         connection.closeConnection();
       } else {
         connection.enforceTimeouts(nowNanos);
@@ -121,12 +148,48 @@ final class ConnectionPool {
       markUnreachable("no connection has answered a PING");
     } else if (hasReadWithin(RECENT_READ_NANOS, nowNanos)) {
       markReachable();
+    } else if (connectingCount > 0
+        && nowNanos - connectProgressAtNanos > RECENT_READ_NANOS + handshakeNanos
+        && hasSilentRequests(nowNanos)) {
+      markUnreachable("open requests are silent, and a new connection has not been answered");
+    }
+    if (!connections.isEmpty() && nowNanos - nextLookupAtNanos >= 0) {
+      nextLookupAtNanos = nowNanos + LOOKUP_INTERVAL_NANOS;
+      var _ = addresses.resolveHost().addListener(_ -> retireConnectionsToFormerAddresses());
     }
   }
 
-  /** Returns whether only a new connection can show that the endpoint is reachable. */
-  boolean needsProbe(long nowNanos) {
-    return !reachable || isPingUnansweredFor(PROBE_AFTER_SILENCE_NANOS, nowNanos);
+  /** Opens a connection if nothing else can show that the endpoint is reachable. */
+  void probeIfSilent(long nowNanos) {
+    if (!reachable || isPingUnansweredFor(PROBE_AFTER_SILENCE_NANOS, nowNanos)) {
+      openConnections(1, nowNanos);
+    } else if (!responding
+        && nowNanos - connectProgressAtNanos >= PROBE_AFTER_SILENCE_NANOS
+        && hasSilentRequests(nowNanos)) {
+      // Servers limit PINGs, so handshakes monitor the path during slow requests. They need no
+      // lookup, whose failure would say nothing about that path.
+      closeUnusedConnections();
+      openConnections(
+          1, () -> eventLoop.newSucceededFuture(addresses.getKnownAddresses()), nowNanos);
+    }
+  }
+
+  private void closeUnusedConnections() {
+    connections.stream()
+        .filter(connection -> !connection.hasCarriedRequest())
+        .toList()
+        .forEach(HttpConnection::closeConnection);
+  }
+
+  private void retireConnectionsToFormerAddresses() {
+    connections.stream()
+        .filter(connection -> !addresses.containsAddress(connection.address))
+        .forEach(HttpConnection::retireConnection);
+  }
+
+  private boolean hasSilentRequests(long nowNanos) {
+    return connections.stream()
+        .anyMatch(connection -> connection.getSilenceNanos(nowNanos) >= PROBE_AFTER_SILENCE_NANOS);
   }
 
   /** A slow provider still answers PINGs, and a read on any connection counts as an answer. */
@@ -146,7 +209,8 @@ final class ConnectionPool {
   }
 
   private void markReachable() {
-    if (!reachable) {
+    // A TLS 1.3 handshake succeeds even if the server then rejects the client certificate.
+    if (!reachable && System.nanoTime() - certificateRejectedAtNanos >= RECENT_READ_NANOS) {
       logger.info("{} is reachable again", endpoint.url());
       reachable = true;
     }
@@ -164,7 +228,11 @@ final class ConnectionPool {
     markReachable();
     exchangesPerConnection = connection.getMaxExchangeCount();
     connections.add(connection);
-    connection.setCapacityListener(() -> offerConnection(connection));
+    addresses.preferAddress(connection.address);
+    var _ = connection.certificateRejection.thenAccept(this::handleCertificateRejection);
+    connection.joinPool(
+        () -> offerConnection(connection),
+        () -> connections.size() >= endpoint.maxConnectionCount());
     var _ =
         connection
             .channel
@@ -193,15 +261,26 @@ final class ConnectionPool {
     changeListener.run();
   }
 
+  private void handleCertificateRejection(String alert) {
+    certificateRejectedAtNanos = System.nanoTime();
+    nextConnectAtNanos = certificateRejectedAtNanos + RECONNECT_DELAY_NANOS;
+    markUnreachable(alert);
+  }
+
   private void handleConnectFailure(Throwable cause) {
     long nowNanos = System.nanoTime();
     nextConnectAtNanos = nowNanos + RECONNECT_DELAY_NANOS;
     if (eventLoop.isShuttingDown() || hasReadWithin(RECENT_READ_NANOS, nowNanos)) {
       return;
     }
+    boolean isTimeout = cause instanceof ConnectTimeoutException;
+    // A server at its connection limit refuses probes, but still serves the open connections.
+    if (!isTimeout && findWritableConnection(nowNanos) != null) {
+      return;
+    }
     markUnreachable(cause.toString());
     // A server that refuses connections may be draining, and then still answers the open requests.
-    if (endpoint.deduplicates() && cause instanceof ConnectTimeoutException) {
+    if (endpoint.deduplicates() && isTimeout) {
       List.copyOf(connections)
           .forEach(connection -> connection.abortConnection(HttpConnection.CONNECTION_LOST));
     }

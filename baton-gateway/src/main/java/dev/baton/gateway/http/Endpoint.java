@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Endpoint(
     URI url,
+    HostResolver resolver,
     @Nullable String httpVersion,
     @Nullable SslContext sslContext,
     Duration connectTimeout,
@@ -34,11 +35,12 @@ public record Endpoint(
    * Reads the TLS files of {@code config}, and throws IllegalArgumentException if they are invalid.
    */
   public static Endpoint createEndpoint(
-      URI url, @Nullable String httpVersion, ProviderConfig config) {
+      URI url, @Nullable String httpVersion, ProviderConfig config, HostResolver resolver) {
     SslContext sslContext =
         url.getScheme().equals("https") ? createSslContext(httpVersion, config.tls()) : null;
     return new Endpoint(
         url,
+        resolver,
         httpVersion,
         sslContext,
         config.connectTimeout(),
@@ -46,6 +48,19 @@ public record Endpoint(
         config.idleTimeout(),
         config.maxConnectionsPerServer(),
         config.deduplication() != null);
+  }
+
+  public Endpoint withMaxConnectionCount(int count) {
+    return new Endpoint(
+        url,
+        resolver,
+        httpVersion,
+        sslContext,
+        connectTimeout,
+        requestTimeout,
+        idleTimeout,
+        count,
+        deduplicates);
   }
 
   boolean mayUseHttp2() {

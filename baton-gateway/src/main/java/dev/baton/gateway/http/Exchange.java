@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.core.port.SendPermit;
@@ -13,6 +14,7 @@ import dev.baton.gateway.spi.ProviderReply;
 import dev.baton.protocol.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import java.io.EOFException;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -26,18 +28,24 @@ import org.slf4j.LoggerFactory;
 /** One request and the assembly of its reply. */
 final class Exchange {
   private static final Logger logger = LoggerFactory.getLogger(Exchange.class);
-  private static final ImmutableSet<String> COMPRESSED_ENCODINGS =
-      ImmutableSet.of("gzip", "x-gzip", "deflate", "br", "zstd");
+  private static final ImmutableSet<String> GZIP_ENCODINGS = ImmutableSet.of("gzip", "x-gzip");
+
+  // Some servers put the name of a character set in Content-Encoding.
+  private static final ImmutableSet<String> IDENTITY_ENCODINGS =
+      ImmutableSet.of("", "identity", "none", "utf-8", "utf8", "us-ascii", "iso-8859-1");
 
   private final SendPermit permit;
   private final Consumer<ExchangeResult> callback;
   private final Semaphore replyBufferBytes;
+  private final boolean isHeadRequest;
   // Null after the write, so that a call in flight does not retain its headers.
   private @Nullable OutboundRequest request;
   private long phaseStartedAtNanos = System.nanoTime();
   private int statusCode;
   private Map<String, String> headers = Map.of();
   private ByteString body = ByteString.EMPTY;
+  private boolean requestComplete;
+  private boolean replyComplete;
   private boolean finished;
 
   Exchange(
@@ -49,6 +57,7 @@ final class Exchange {
     this.permit = permit;
     this.callback = callback;
     this.replyBufferBytes = replyBufferBytes;
+    isHeadRequest = request.method().equals("HEAD");
   }
 
   SendPermit.Decision tryConsumePermit() {
@@ -72,60 +81,123 @@ final class Exchange {
     return statusCode != 0;
   }
 
+  /**
+   * Records that the request is written, or that the server has asked for no more of it. Returns
+   * whether the exchange can finish.
+   */
+  boolean recordRequestEnd() {
+    requestComplete = true;
+    return replyComplete;
+  }
+
+  /** Returns whether the exchange can finish. */
+  boolean recordReplyEnd() {
+    replyComplete = true;
+    return !isEarlySuccess();
+  }
+
+  boolean isReplyComplete() {
+    return replyComplete;
+  }
+
+  /** A server can acknowledge a request that it is still reading. */
+  private boolean isEarlySuccess() {
+    return !requestComplete && statusCode / 100 == 2;
+  }
+
   void startReply(
       int statusCode,
       Iterable<? extends Map.Entry<? extends CharSequence, ? extends CharSequence>> fields) {
     this.statusCode = statusCode;
     headers = new HashMap<>();
     for (var field : fields) {
-      headers.putIfAbsent(
-          Ascii.toLowerCase(field.getKey().toString()), field.getValue().toString());
+      String name = Ascii.toLowerCase(field.getKey().toString());
+      headers.merge(
+          name,
+          field.getValue().toString(),
+          (first, next) -> name.equals("content-encoding") ? first + ", " + next : first);
+    }
+  }
+
+  /** Adds the gRPC status, which is the only trailer that affects an outcome, to the headers. */
+  void addGrpcStatus(@Nullable CharSequence status) {
+    if (status != null) {
+      headers.merge(
+          GrpcStatus.FIELD_NAME,
+          status.toString(),
+          (header, trailer) -> trailer.equals(GrpcStatus.OK) ? header : trailer);
     }
   }
 
   /** Returns false if the body has exceeded a limit, which finishes the exchange. */
   boolean appendBody(ByteBuf chunk) {
-    boolean isOversized = body.size() + chunk.readableBytes() > Limits.MAX_PAYLOAD_BYTES;
-    if (isOversized || !replyBufferBytes.tryAcquire(chunk.readableBytes())) {
-      finishWithoutBody(!isOversized);
-      return false;
-    }
-    body = body.concat(UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(chunk)));
-    return true;
-  }
-
-  void finishReply() {
-    ByteString content = decodeBody();
-    if (content == null) {
-      finishWithoutBody(false);
+    if (body.size() + chunk.readableBytes() > Limits.MAX_PAYLOAD_BYTES) {
+      finishWithoutBody();
+    } else if (!replyBufferBytes.tryAcquire(chunk.readableBytes())) {
+      finishTruncated();
     } else {
-      finishWith(
-          new ExchangeResult.Replied(
-              new ProviderReply(statusCode, headers, content, false), false));
+      body = body.concat(UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(chunk)));
+    }
+    return !finished;
+  }
+
+  /** Finishes a reply whose end the protocol has marked. */
+  void finishReply() {
+    Long declaredBytes = Longs.tryParse(headers.getOrDefault("content-length", ""));
+    if (canHaveBody() && declaredBytes != null && declaredBytes != body.size()) {
+      finishTruncated();
+    } else {
+      finishBody(/* isEndMarked= */ true, /* hasClosureAlert= */ false);
     }
   }
 
-  /**
-   * Returns null if the body cannot be decoded within the payload limit. No rule would match an
-   * encoded body, so a decline could pass as a success.
-   */
-  private @Nullable ByteString decodeBody() {
+  /** Finishes a reply without a length, whose connection has closed. */
+  void finishCloseDelimitedReply(boolean hasClosureAlert) {
+    finishBody(/* isEndMarked= */ !canHaveBody(), hasClosureAlert);
+  }
+
+  private boolean canHaveBody() {
+    return !isHeadRequest && statusCode != 204 && statusCode != 304;
+  }
+
+  // An undecodable body is omitted. No rule would match it, so a decline could pass as a success.
+  private void finishBody(boolean isEndMarked, boolean hasClosureAlert) {
     String encoding = Ascii.toLowerCase(headers.getOrDefault("content-encoding", ""));
-    if (body.isEmpty() || !COMPRESSED_ENCODINGS.contains(encoding)) {
-      return body;
+    if (!body.isEmpty() && GZIP_ENCODINGS.contains(encoding)) {
+      finishGzipBody(isEndMarked);
+    } else if (!isEndMarked && !CloseDelimitedBodies.isComplete(body, hasClosureAlert)) {
+      finishTruncated();
+    } else if (!body.isEmpty() && !IDENTITY_ENCODINGS.contains(encoding)) {
+      finishWithoutBody();
+    } else {
+      finishWithBody(body);
     }
+  }
+
+  /** The gzip format marks its own end. */
+  private void finishGzipBody(boolean isEndMarked) {
+    byte[] content;
     try (var input = new GZIPInputStream(body.newInput())) {
-      byte[] content = input.readNBytes(Limits.MAX_PAYLOAD_BYTES);
-      return input.read() < 0 ? UnsafeByteOperations.unsafeWrap(content) : null;
-    } catch (IOException _) {
-      return null;
+      content = input.readNBytes(Limits.MAX_PAYLOAD_BYTES + 1);
+    } catch (IOException e) {
+      if (e instanceof EOFException || !isEndMarked) {
+        finishTruncated();
+      } else {
+        finishWithoutBody();
+      }
+      return;
+    }
+    if (content.length > Limits.MAX_PAYLOAD_BYTES) {
+      finishWithoutBody();
+    } else {
+      finishWithBody(UnsafeByteOperations.unsafeWrap(content));
     }
   }
 
   /** Finishes a written request of whose reply nothing more will arrive. */
   void abortReply(String reason) {
     if (hasStatus()) {
-      finishWithoutBody(true);
+      finishTruncated();
     } else {
       finishWith(new ExchangeResult.Unanswered(reason));
     }
@@ -143,9 +215,24 @@ final class Exchange {
     }
   }
 
-  private void finishWithoutBody(boolean truncated) {
+  private void finishWithBody(ByteString content) {
+    finishWithReply(new ProviderReply(statusCode, headers, content, false), /* truncated= */ false);
+  }
+
+  private void finishWithoutBody() {
+    finishWithReply(
+        new ProviderReply(statusCode, headers, ByteString.EMPTY, true), /* truncated= */ false);
+  }
+
+  private void finishTruncated() {
+    finishWithReply(
+        new ProviderReply(statusCode, headers, ByteString.EMPTY, true), /* truncated= */ true);
+  }
+
+  private void finishWithReply(ProviderReply reply, boolean truncated) {
     finishWith(
-        new ExchangeResult.Replied(
-            new ProviderReply(statusCode, headers, ByteString.EMPTY, true), truncated));
+        isEarlySuccess()
+            ? new ExchangeResult.Unanswered("request_truncated")
+            : new ExchangeResult.Replied(reply, truncated));
   }
 }

@@ -1,10 +1,10 @@
 package dev.baton.gateway.http;
 
+import com.google.common.base.Throwables;
 import dev.baton.gateway.spi.OutboundRequest;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.HttpClientCodec;
@@ -17,20 +17,36 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
+import java.util.regex.Pattern;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** An HTTP/1.1 connection, which carries one exchange at a time. */
 final class Http1Connection extends HttpConnection {
   private static final int MAX_HEADER_BYTES = 64 << 10;
+  private static final int KEEP_ALIVE_INTERVAL_SECONDS = 2;
 
+  // The JDK exposes the type of an alert only in the exception's message.
+  private static final Pattern CERTIFICATE_ALERT =
+      Pattern.compile(
+          "Received fatal alert: (\\w*certificate|unknown_ca|access_denied|decrypt_error|handshake_failure)");
+
+  private final boolean usesTls13;
   private @Nullable Exchange currentExchange;
   private ChannelFuture lastWrite;
+  private boolean hasReadResponse;
   private boolean keepAlive = true;
+  private boolean closeDelimited;
 
   Http1Connection(Channel channel, Endpoint endpoint) {
-    super(channel, endpoint);
+    super(channel, endpoint, KEEP_ALIVE_INTERVAL_SECONDS);
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    usesTls13 = tls != null && tls.engine().getSession().getProtocol().equals("TLSv1.3");
     lastWrite = channel.newSucceededFuture();
+    // After a failed write, the socket may still hold a reply or a TLS alert.
+    channel.config().setAutoClose(false);
     var codec =
         new HttpClientCodec(
             new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_BYTES), false, false);
@@ -53,7 +69,7 @@ final class Http1Connection extends HttpConnection {
   }
 
   @Override
-  void writeRequest(Exchange exchange, long nowNanos) {
+  void encodeRequest(Exchange exchange, long nowNanos) {
     currentExchange = exchange;
     keepAlive = false;
     OutboundRequest request = exchange.takeRequest(nowNanos);
@@ -68,7 +84,17 @@ final class Http1Connection extends HttpConnection {
     if (!request.body().isEmpty() || !message.method().equals(HttpMethod.GET)) {
       HttpUtil.setContentLength(message, request.body().size());
     }
-    lastWrite = channel.write(message).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    lastWrite =
+        channel
+            .write(message)
+            .addListener(
+                write -> {
+                  if (write.isSuccess()
+                      && exchange.recordRequestEnd()
+                      && exchange.equals(currentExchange)) {
+                    finishExchange(exchange);
+                  }
+                });
   }
 
   @Override
@@ -82,7 +108,9 @@ final class Http1Connection extends HttpConnection {
   void abortExchanges(String reason) {
     Exchange exchange = currentExchange;
     currentExchange = null;
-    if (exchange != null) {
+    if (exchange != null && certificateRejection.isDone()) {
+      exchange.finishWith(new ExchangeResult.NotSent("connect_failed"));
+    } else if (exchange != null) {
       exchange.abortReply(reason);
     }
   }
@@ -91,6 +119,7 @@ final class Http1Connection extends HttpConnection {
   public void channelRead(ChannelHandlerContext context, Object message) {
     try {
       if (currentExchange != null
+          && !currentExchange.isReplyComplete()
           && message instanceof HttpObject part
           && part.decoderResult().isSuccess()) {
         readResponsePart(currentExchange, part);
@@ -103,9 +132,12 @@ final class Http1Connection extends HttpConnection {
   }
 
   private void readResponsePart(Exchange exchange, HttpObject part) {
+    hasReadResponse = true;
     // An interim (1xx) response and its empty content are skipped.
     if (part instanceof HttpResponse response && response.status().code() >= 200) {
       keepAlive = HttpUtil.isKeepAlive(response);
+      closeDelimited =
+          !HttpUtil.isContentLengthSet(response) && !HttpUtil.isTransferEncodingChunked(response);
       exchange.startReply(response.status().code(), response.headers());
     }
     if (!(part instanceof HttpContent content) || !exchange.hasStatus()) {
@@ -114,15 +146,46 @@ final class Http1Connection extends HttpConnection {
     if (!exchange.appendBody(content.content())) {
       currentExchange = null;
       abortConnection(CONNECTION_LOST);
-    } else if (part instanceof LastHttpContent) {
-      currentExchange = null;
-      lastUsedAtNanos = System.nanoTime();
-      // A server can answer before it has read the whole request.
-      keepAlive &= lastWrite.isSuccess();
-      if (!keepAlive) {
-        closeConnection();
+    } else if (part instanceof LastHttpContent last) {
+      exchange.addGrpcStatus(last.trailingHeaders().get(GrpcStatus.FIELD_NAME));
+      if (exchange.recordReplyEnd()) {
+        finishExchange(exchange);
       }
+    }
+  }
+
+  private void finishExchange(Exchange exchange) {
+    currentExchange = null;
+    lastUsedAtNanos = System.nanoTime();
+    // A server can refuse a request before it has read all of it.
+    keepAlive &= lastWrite.isSuccess();
+    if (!keepAlive) {
+      closeConnection();
+    }
+    if (closeDelimited) {
+      exchange.finishCloseDelimitedReply(hasClosureAlert());
+    } else {
       exchange.finishReply();
     }
+  }
+
+  /**
+   * A TLS 1.3 server checks the client certificate after the client's handshake has ended, but
+   * before it reads a request (RFC 8446, section 4.4.2.4).
+   */
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (usesTls13
+        && !hasReadResponse
+        && Throwables.getRootCause(cause) instanceof SSLException alert
+        && CERTIFICATE_ALERT.matcher(alert.toString()).find()) {
+      certificateRejection.complete(alert.toString());
+    }
+    super.exceptionCaught(context, cause);
+  }
+
+  private boolean hasClosureAlert() {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    return tls != null && tls.sslCloseFuture().isSuccess();
   }
 }

@@ -1,6 +1,7 @@
 package dev.baton.gateway.http;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.primitives.Ints;
@@ -9,6 +10,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2ConnectionHandlerBuilder;
@@ -32,8 +34,7 @@ final class Http2Connection extends HttpConnection {
   private static final int MAX_HEADER_BYTES = 64 << 10;
   private static final int RECEIVE_WINDOW_BYTES = 4 << 20;
   private static final int MIN_SEND_WINDOW_BYTES = 16 << 10;
-  private static final long PING_AFTER_SILENCE_NANOS = MILLISECONDS.toNanos(400);
-  private static final long MAX_SILENCE_FOR_SEND_NANOS = SECONDS.toNanos(1);
+  private static final int KEEP_ALIVE_INTERVAL_SECONDS = 1;
   private static final long PING_TIMEOUT_NANOS = SECONDS.toNanos(6);
 
   // By stream ID, in the order of the writes and so of the request timeouts.
@@ -41,7 +42,7 @@ final class Http2Connection extends HttpConnection {
   private final Consumer<HttpConnection> settingsListener;
   private final Http2ConnectionHandler codec;
   private final ChannelHandlerContext codecContext;
-  private long pingSentAtNanos = lastReadAtNanos;
+  private final PingSchedule pings = new PingSchedule();
   private int unwrittenBodyBytes;
 
   /**
@@ -49,7 +50,7 @@ final class Http2Connection extends HttpConnection {
    * server's limits.
    */
   Http2Connection(Channel channel, Endpoint endpoint, Consumer<HttpConnection> settingsListener) {
-    super(channel, endpoint);
+    super(channel, endpoint, KEEP_ALIVE_INTERVAL_SECONDS);
     this.settingsListener = settingsListener;
     var listener = new FrameListener();
     codec =
@@ -82,20 +83,21 @@ final class Http2Connection extends HttpConnection {
     var connection = codec.connection();
     int sendWindowBytes =
         codec.encoder().flowController().windowSize(connection.connectionStream());
-    return exchanges.size() < MAX_STREAM_COUNT
+    return connection.numActiveStreams() < MAX_STREAM_COUNT
         && connection.local().canOpenStream()
         && connection.local().lastStreamCreated() < MAX_STREAM_ID
         && !connection.goAwayReceived()
         && !connection.goAwaySent()
         && sendWindowBytes - unwrittenBodyBytes >= MIN_SEND_WINDOW_BYTES
-        && nowNanos - lastReadAtNanos < MAX_SILENCE_FOR_SEND_NANOS;
+        && pings.allowsRequest(nowNanos, isPoolFull());
   }
 
   @Override
-  void writeRequest(Exchange exchange, long nowNanos) {
+  void encodeRequest(Exchange exchange, long nowNanos) {
     OutboundRequest request = exchange.takeRequest(nowNanos);
     int streamId = codec.connection().local().incrementAndGetNextStreamId();
     exchanges.put(streamId, exchange);
+    pings.recordRequest(nowNanos);
     int bodyBytes = request.body().size();
     Http2Headers headers =
         new DefaultHttp2Headers(false)
@@ -107,42 +109,96 @@ final class Http2Connection extends HttpConnection {
     if (bodyBytes > 0 || !request.method().equals("GET")) {
       headers.addInt("content-length", bodyBytes);
     }
+    ChannelPromise headersWritten =
+        channel
+            .newPromise()
+            .addListener(
+                write -> {
+                  // The encoder checks the server's limit before it produces a byte.
+                  if (write.cause() instanceof Http2Exception.HeaderListSizeException) {
+                    removeExchange(
+                        streamId,
+                        unsent ->
+                            unsent.finishWith(new ExchangeResult.NotSent("headers_too_large")));
+                  }
+                });
     // The codec closes the stream or the connection if a write fails, which ends the exchange.
     var _ =
         codec
             .encoder()
-            .writeHeaders(codecContext, streamId, headers, 0, bodyBytes == 0, channel.newPromise());
-    if (bodyBytes > 0) {
+            .writeHeaders(codecContext, streamId, headers, 0, bodyBytes == 0, headersWritten);
+    if (bodyBytes == 0) {
+      recordRequestEnd(streamId);
+    } else if (headersWritten.cause() == null) {
       unwrittenBodyBytes += bodyBytes;
+      ChannelPromise bodyWritten =
+          channel
+              .newPromise()
+              .addListener(
+                  write -> {
+                    unwrittenBodyBytes -= bodyBytes;
+                    if (write.isSuccess()) {
+                      recordRequestEnd(streamId);
+                    }
+                  });
       ByteBuf body = Unpooled.wrappedBuffer(request.body().asReadOnlyByteBuffer());
-      var _ =
-          codec
-              .encoder()
-              .writeData(codecContext, streamId, body, 0, true, channel.newPromise())
-              .addListener(_ -> unwrittenBodyBytes -= bodyBytes);
+      var _ = codec.encoder().writeData(codecContext, streamId, body, 0, true, bodyWritten);
+    }
+  }
+
+  private void recordRequestEnd(int streamId) {
+    Exchange exchange = exchanges.get(streamId);
+    if (exchange != null && exchange.recordRequestEnd()) {
+      removeExchange(streamId, Exchange::finishReply);
     }
   }
 
   @Override
   void enforceTimeouts(long nowNanos) {
     while (hasExchanges() && isRequestTimeoutExpired(exchanges.firstEntry().getValue(), nowNanos)) {
-      int streamId = exchanges.firstEntry().getKey();
-      removeExchange(streamId, exchange -> exchange.abortReply(REQUEST_TIMEOUT));
-      cancelStream(streamId);
+      abandonStream(exchanges.firstEntry().getKey());
     }
-    long pingWaitNanos = getPingWaitNanos(nowNanos);
-    if (pingWaitNanos > PING_TIMEOUT_NANOS) {
+    if (pings.getPingWaitNanos(nowNanos) > PING_TIMEOUT_NANOS) {
       abortConnection(CONNECTION_LOST);
-    } else if (pingWaitNanos == 0 && nowNanos - lastReadAtNanos > PING_AFTER_SILENCE_NANOS) {
-      pingSentAtNanos = nowNanos;
+    } else if (!hasExchanges() && codec.connection().numActiveStreams() > 0) {
+      retireConnection(); // Closing it cancels the abandoned streams.
+    } else if (pings.tryStartPing(nowNanos)) {
       var _ = codec.encoder().writePing(codecContext, false, nowNanos, channel.newPromise());
       channel.flush();
     }
   }
 
+  /**
+   * Resets the stream only if it still transfers data. Servers treat many resets as an attack, and
+   * close the connection with its other streams.
+   */
+  private void abandonStream(int streamId) {
+    boolean isReceiving = requireNonNull(exchanges.get(streamId)).hasStatus();
+    removeExchange(streamId, exchange -> exchange.abortReply(REQUEST_TIMEOUT));
+    if (isReceiving || isSending(streamId)) {
+      cancelStream(streamId);
+    }
+  }
+
+  private boolean isSending(int streamId) {
+    Http2Stream stream = codec.connection().stream(streamId);
+    return stream != null && stream.state().localSideOpen();
+  }
+
   @Override
   long getPingWaitNanos(long nowNanos) {
-    return pingSentAtNanos - lastReadAtNanos > 0 ? nowNanos - pingSentAtNanos : 0;
+    return pings.getPingWaitNanos(nowNanos);
+  }
+
+  @Override
+  long getSilenceNanos(long nowNanos) {
+    return hasExchanges() ? pings.getSilenceNanos(nowNanos) : 0;
+  }
+
+  @Override
+  void recordRead(long nowNanos) {
+    super.recordRead(nowNanos);
+    pings.recordRead(nowNanos);
   }
 
   @Override
@@ -156,6 +212,9 @@ final class Http2Connection extends HttpConnection {
     Exchange exchange = exchanges.remove(streamId);
     if (exchange != null) {
       lastUsedAtNanos = System.nanoTime();
+      if (!hasExchanges()) {
+        pings.recordIdle();
+      }
       finisher.accept(exchange);
     }
   }
@@ -173,10 +232,12 @@ final class Http2Connection extends HttpConnection {
   }
 
   private void finishStream(int streamId) {
+    if (!requireNonNull(exchanges.get(streamId)).recordReplyEnd()) {
+      return;
+    }
     removeExchange(streamId, Exchange::finishReply);
-    // A server can answer before it has read the whole request.
-    Http2Stream stream = codec.connection().stream(streamId);
-    if (stream != null && stream.state().localSideOpen()) {
+    // A server can refuse a request before it has read all of it.
+    if (isSending(streamId)) {
       cancelStream(streamId);
     }
   }
@@ -213,13 +274,19 @@ final class Http2Connection extends HttpConnection {
         Http2Headers headers,
         int padding,
         boolean endOfStream) {
+      int statusCode = requireNonNullElse(Ints.tryParse(String.valueOf(headers.status())), 0);
+      boolean startsReply = statusCode >= 200;
+      if (startsReply) {
+        pings.recordReply();
+      }
       Exchange exchange = exchanges.get(streamId);
       if (exchange == null) {
         return;
       }
-      // Interim (1xx) responses and trailers are skipped.
-      Integer statusCode = Ints.tryParse(String.valueOf(headers.status()));
-      if (!exchange.hasStatus() && statusCode != null && statusCode >= 200) {
+      // An interim (1xx) response is skipped.
+      if (exchange.hasStatus()) {
+        exchange.addGrpcStatus(headers.get(GrpcStatus.FIELD_NAME));
+      } else if (startsReply) {
         exchange.startReply(statusCode, headers);
       }
       if (endOfStream && exchange.hasStatus()) {
@@ -240,12 +307,17 @@ final class Http2Connection extends HttpConnection {
         return consumedBytes;
       }
       if (!exchange.appendBody(data)) {
-        exchanges.remove(streamId);
+        removeExchange(streamId, _ -> {});
         cancelStream(streamId);
       } else if (endOfStream) {
         finishStream(streamId);
       }
       return consumedBytes;
+    }
+
+    @Override
+    public void onPingAckRead(ChannelHandlerContext context, long data) {
+      pings.recordPingAcknowledgement();
     }
 
     @Override
@@ -255,6 +327,9 @@ final class Http2Connection extends HttpConnection {
           && exchange != null
           && !exchange.hasStatus()) {
         reportUnprocessed(streamId);
+      } else if (errorCode == Http2Error.NO_ERROR.code()) {
+        // The server needs no more of the request, and its reply stands (RFC 9113, section 8.1).
+        recordRequestEnd(streamId);
       }
     }
 

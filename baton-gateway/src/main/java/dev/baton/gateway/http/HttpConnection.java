@@ -4,6 +4,13 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.nio.NioChannelOption;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import jdk.net.ExtendedSocketOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,15 +23,38 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
 
   private static final Logger logger = LoggerFactory.getLogger(HttpConnection.class);
 
+  private static final int KEEP_ALIVE_PROBE_COUNT = 5;
+
   final Channel channel;
+  final InetAddress address;
   final Endpoint endpoint;
   long lastReadAtNanos = System.nanoTime();
   long lastUsedAtNanos = System.nanoTime();
+  // The TLS alert with which the server has rejected the client certificate.
+  final CompletableFuture<String> certificateRejection = new CompletableFuture<>();
   private Runnable capacityListener = () -> {};
+  private BooleanSupplier poolFull = () -> false;
+  private boolean used;
+  private boolean retired;
 
-  HttpConnection(Channel channel, Endpoint endpoint) {
+  /** TCP keep-alive detects a lost connection without a frame that the HTTP server could count. */
+  HttpConnection(Channel channel, Endpoint endpoint, int keepAliveIntervalSeconds) {
     this.channel = channel;
     this.endpoint = endpoint;
+    address = ((InetSocketAddress) channel.remoteAddress()).getAddress();
+
+    channel
+        .config()
+        .setOptions(
+            Map.of(
+                ChannelOption.SO_KEEPALIVE,
+                true,
+                NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE),
+                keepAliveIntervalSeconds,
+                NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL),
+                keepAliveIntervalSeconds,
+                NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT),
+                KEEP_ALIVE_PROBE_COUNT));
   }
 
   /** Returns how many exchanges the connection can carry at once. */
@@ -34,8 +64,7 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
 
   abstract boolean hasCapacity(long nowNanos);
 
-  /** Encodes the request of {@code exchange}. The caller flushes the channel. */
-  abstract void writeRequest(Exchange exchange, long nowNanos);
+  abstract void encodeRequest(Exchange exchange, long nowNanos);
 
   abstract void enforceTimeouts(long nowNanos);
 
@@ -46,21 +75,52 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
     return 0;
   }
 
-  /** Sets the listener that runs whenever {@link #canSend} may have become true. */
-  final void setCapacityListener(Runnable listener) {
-    capacityListener = listener;
+  /** Returns for how long open HTTP/2 requests have waited without a read, or 0. */
+  long getSilenceNanos(long nowNanos) {
+    return 0;
+  }
+
+  void recordRead(long nowNanos) {
+    lastReadAtNanos = nowNanos;
+  }
+
+  /** {@code capacityListener} runs whenever {@link #canSend} may have become true. */
+  final void joinPool(Runnable capacityListener, BooleanSupplier poolFull) {
+    this.capacityListener = capacityListener;
+    this.poolFull = poolFull;
+  }
+
+  final boolean isPoolFull() {
+    return poolFull.getAsBoolean();
+  }
+
+  /** Encodes the request of {@code exchange}. The caller flushes the channel. */
+  final void writeRequest(Exchange exchange, long nowNanos) {
+    used = true;
+    encodeRequest(exchange, nowNanos);
+  }
+
+  final boolean hasCarriedRequest() {
+    return used;
+  }
+
+  /** The connection takes no further request, and is closed once its open ones have ended. */
+  final void retireConnection() {
+    retired = true;
   }
 
   /** Returns whether a request written now would go to the socket without waiting in a buffer. */
   final boolean canSend(long nowNanos) {
     return channel.isActive()
         && channel.isWritable()
-        && !isIdleTimeoutExpired(nowNanos)
+        && !retired
+        && !shouldClose(nowNanos)
         && hasCapacity(nowNanos);
   }
 
-  final boolean isIdleTimeoutExpired(long nowNanos) {
-    return !hasExchanges() && nowNanos - lastUsedAtNanos > endpoint.idleTimeout().toNanos();
+  final boolean shouldClose(long nowNanos) {
+    return !hasExchanges()
+        && (retired || nowNanos - lastUsedAtNanos > endpoint.idleTimeout().toNanos());
   }
 
   final boolean isRequestTimeoutExpired(Exchange exchange, long nowNanos) {
@@ -86,7 +146,7 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
 
   @Override
   public final void channelReadComplete(ChannelHandlerContext context) {
-    lastReadAtNanos = System.nanoTime();
+    recordRead(System.nanoTime());
     capacityListener.run();
   }
 
@@ -101,7 +161,7 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
   }
 
   @Override
-  public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     logger.debug("The connection to {} failed", endpoint.url(), cause);
     abortConnection(CONNECTION_LOST);
   }

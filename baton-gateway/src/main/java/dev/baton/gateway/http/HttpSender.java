@@ -67,7 +67,7 @@ public final class HttpSender {
     eventLoop.execute(
         () -> {
           if (!pool.isResponding()) {
-            pool.openConnections(1, System.nanoTime());
+            pool.openProbeConnection(System.nanoTime());
             scheduleTick();
           }
         });
@@ -161,9 +161,8 @@ public final class HttpSender {
 
   private void runTick(long scheduledAtNanos) {
     long nowNanos = System.nanoTime();
-    boolean isProbing = probingEnabled && pool.needsProbe(nowNanos);
     tickScheduled = false;
-    if (isProbing || !queue.isEmpty() || !pool.isEmpty()) {
+    if ((probingEnabled && !pool.isReachable()) || !queue.isEmpty() || !pool.isEmpty()) {
       scheduleTick();
     }
     // After a process pause, timers run before the sockets are read. A timeout would then discard
@@ -177,8 +176,8 @@ public final class HttpSender {
     if (queue.isEmpty()) {
       saturated = false;
     }
-    if (isProbing) {
-      pool.openConnections(1, nowNanos);
+    if (probingEnabled) {
+      pool.probeIfSilent(nowNanos);
     }
     scheduleDispatch();
   }

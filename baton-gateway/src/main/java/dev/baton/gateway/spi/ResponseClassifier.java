@@ -2,16 +2,30 @@ package dev.baton.gateway.spi;
 
 import org.jspecify.annotations.Nullable;
 
-/** Classifies replies that {@code response_rules} cannot describe. It runs before those rules. */
+/**
+ * Classifies replies that {@code response_rules} cannot describe. It runs before those rules. Each
+ * method returns null to leave the reply to the rules and defaults. An exception makes the reply
+ * unknown.
+ */
 public interface ResponseClassifier {
   /**
-   * Returns null to leave the reply to the rules and defaults. An exception makes the attempt
-   * unknown.
+   * Classifies a call's reply that was read in full.
    *
-   * @param method the call's method, or empty for a stored reply that a status query returned
-   * @param path the call's path and query relative to {@code base_url}, or empty in the same case
-   * @param reply has no headers in the same case; return {@code UNKNOWN} if the outcome depends on
-   *     them
+   * @param path the call's path and query relative to {@code base_url}
    */
   @Nullable Classification classifyResponse(String method, String path, ProviderReply reply);
+
+  /**
+   * Classifies a reply whose body is omitted, or a stored reply that a status query returned. An
+   * override must return what {@link #classifyResponse} returns for the whole reply, or {@code
+   * UNKNOWN} if that depends on a missing part.
+   *
+   * @param method empty for a stored reply
+   * @param path empty for a stored reply
+   * @param reply a stored reply has no headers, and its JSON may have been serialized again
+   */
+  default @Nullable Classification classifyPartialResponse(
+      String method, String path, ProviderReply reply) {
+    return Classification.UNKNOWN;
+  }
 }

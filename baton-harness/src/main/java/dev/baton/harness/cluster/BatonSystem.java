@@ -181,7 +181,11 @@ public final class BatonSystem implements SystemUnderTest {
       config.putObject("tls").put("ca_file", layout.getCredentials().getCaFile().toString());
     }
     if (provider.deduplicates()) {
-      config.putObject("deduplication").put("retention", formatDuration(provider.keyRetention()));
+      config
+          .putObject("deduplication")
+          .put("retention", formatDuration(provider.keyRetention()))
+          .putArray("stored_status_codes")
+          .add(402);
     }
     if (provider.answersStatusQueries()) {
       config

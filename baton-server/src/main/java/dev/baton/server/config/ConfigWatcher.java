@@ -75,7 +75,8 @@ public final class ConfigWatcher {
       checkReloadable(config);
       listener.accept(config);
       logger.info("Reloaded certificates, tokens and providers from file={}", file);
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
+      // This thread must survive any failure, or no later revocation would take effect.
       logger.error("Cannot reload file={}: {}", file, e.getMessage());
     }
   }

@@ -68,6 +68,21 @@ class ConfigWatcherTest {
     assertThat(reloadedConfigs).isEmpty();
   }
 
+  @Test
+  void reloadsAgainAfterListenerThrowsError() throws IOException {
+    Files.writeString(file, originalText.replace("7400", "7450"));
+    pollFiles(1);
+    watcher.pollFiles(
+        _ -> {
+          throw new AssertionError("The listener failed");
+        });
+
+    Files.writeString(file, originalText);
+    pollFiles(2);
+
+    assertThat(reloadedConfigs).hasSize(1);
+  }
+
   private void pollFiles(int pollCount) {
     for (int poll = 0; poll < pollCount; poll++) {
       watcher.pollFiles(reloadedConfigs::add);

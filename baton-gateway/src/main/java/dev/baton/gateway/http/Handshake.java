@@ -1,0 +1,111 @@
+package dev.baton.gateway.http;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.ApplicationProtocolNames;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.Promise;
+import java.io.IOException;
+import java.net.InetAddress;
+
+/**
+ * The TCP handshake with one address, the TLS handshake and the HTTP/2 preface.
+ *
+ * <p>Invariant: no request is written, and no permit consumed, before all of these are complete.
+ */
+final class Handshake {
+  private final Channel channel;
+  private final Endpoint endpoint;
+  private final Promise<HttpConnection> result;
+
+  private Handshake(Channel channel, Endpoint endpoint, Promise<HttpConnection> result) {
+    this.channel = channel;
+    this.endpoint = endpoint;
+    this.result = result;
+  }
+
+  /** It has no timeout. Cancelling the promise closes the socket. */
+  static Promise<HttpConnection> connectAddress(
+      EventLoop eventLoop, Endpoint endpoint, InetAddress address) {
+    ChannelFuture connected =
+        new Bootstrap()
+            .group(eventLoop)
+            .channel(NioSocketChannel.class)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0)
+            .handler(new ChannelInboundHandlerAdapter())
+            .connect(address, endpoint.getPort());
+    var handshake = new Handshake(connected.channel(), endpoint, eventLoop.newPromise());
+    var _ =
+        connected.addListener(
+            _ -> {
+              if (!connected.isSuccess()) {
+                handshake.result.tryFailure(connected.cause());
+              } else {
+                handshake.startProtocols();
+              }
+            });
+    return handshake.result.addListener(_ -> handshake.closeIfFailed());
+  }
+
+  private void startProtocols() {
+    var _ =
+        channel
+            .closeFuture()
+            .addListener(
+                _ -> {
+                  if (!result.isDone()) {
+                    result.setFailure(
+                        new IOException("The connection closed during the handshake"));
+                  }
+                });
+    SslContext sslContext = endpoint.sslContext();
+    if (sslContext == null) {
+      startHttp("2".equals(endpoint.httpVersion()));
+      return;
+    }
+    SslHandler tls =
+        sslContext.newHandler(channel.alloc(), endpoint.url().getHost(), endpoint.getPort());
+    tls.setHandshakeTimeoutMillis(0); // Netty's 10 s would override a longer connect_timeout.
+    channel.pipeline().addLast(tls);
+    var _ =
+        tls.handshakeFuture()
+            .addListener(
+                handshake -> {
+                  if (handshake.isSuccess()) {
+                    startHttp(ApplicationProtocolNames.HTTP_2.equals(tls.applicationProtocol()));
+                  } else {
+                    result.tryFailure(handshake.cause());
+                  }
+                });
+  }
+
+  private void startHttp(boolean isHttp2) {
+    if (isHttp2) {
+      var _ = new Http2Connection(channel, endpoint, result::trySuccess);
+    } else {
+      result.trySuccess(new Http1Connection(channel, endpoint));
+    }
+  }
+
+  private void closeIfFailed() {
+    if (!result.isSuccess()) {
+      // The pool reports the cause, so the pipeline must not log it as unhandled.
+      channel.pipeline().addLast(new ExceptionDiscarder());
+      if (channel.isOpen()) {
+        var _ = channel.close();
+      }
+    }
+  }
+
+  private static final class ExceptionDiscarder extends ChannelInboundHandlerAdapter {
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {}
+  }
+}
