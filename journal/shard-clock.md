@@ -1,19 +1,26 @@
-# Timers run on log time, not on the leader's wall clock
+# Timers run on log time, and no single wall clock sets it
 
-**Problem.** Wall clocks may be minutes apart, and may jump. With the leader's wall clock in each
-entry, a leader that is five minutes ahead expires five minutes of signal timeouts at once, which
-cancels bookings that the customer could still confirm. Taking the maximum with the previous entry's
-time then freezes all timers for five minutes under the next leader.
+**Problem.** Wall clocks may be minutes apart, and may jump. With the leader's wall clock in each entry, a leader that is five minutes ahead
+expires five minutes of signal timeouts at once, which cancels bookings that the customer could still confirm.
 
-**Decision.** A replica keeps the offset between log time and its monotonic clock, and continues from
-it when it leads. The wall clock corrects it by at most 500 ppm.
+**First design.** One clock followed the entries and approached the wall clock by 500 ppm, and a restarted leader took its wall clock.
+One wrong clock could move it by days ([K2](K2.md)), a slow replay passed as live entries ([N15](N15.md)), and each forward correction
+shortened the timers that had started while it lagged ([K17](K17.md)).
 
-A restarted process replays old entries, whose offsets are meaningless. It trusts the offset only after
-it has stayed the same for a second, which a replay cannot do. Until then it uses its wall clock, so
-the downtime of a whole cluster counts. An idle leader writes an entry every two seconds.
+**Decision.** There are two times.
 
-**Key retention is the exception.** There a clock that is behind is the unsafe one, so a resend needs
-both log time and the leader's wall clock to be within the window.
+*Log time* drives timers and retention. It runs on the leader's monotonic clock and is never adjusted. A term starts at the higher of two
+lower bounds of the previous term's clock:
 
-**Cost.** A wall clock that is wrong at a cluster's first start, or at a restart of all regions, shifts
-the displayed times, and the correction takes 33 minutes for each second of error.
+1. The last entry's time, plus the time since this process received or stamped an entry.
+2. What two regions' wall clocks say has passed. Entries record an upper bound of each region's wall clock minus log time. The new leader
+   compares each clock with its own record and takes the second highest result, so neither a constant error nor one jump has an effect.
+
+*Calendar time* is shown to users. It is log time plus an offset, which changes only when two regions' clocks put it too low or too high.
+Within one task it never decreases.
+
+**Key retention is the exception.** There a clock that is behind is the unsafe one. A resend must be within the window by log time, and by
+the median wall clock, or the later one if only two are known.
+
+**Cost.** Each leader change delays running timers by up to about a round trip. Downtime is not counted if fewer than two of the regions that the
+last leader had sampled return, and timers are then late.

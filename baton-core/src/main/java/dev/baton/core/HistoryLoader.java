@@ -28,10 +28,12 @@ final class HistoryLoader {
   private final ShardEnvironment environment;
   private long backoffNanos = MIN_BACKOFF_NANOS;
   private long retriedAtNanos;
+  private long reportedAtNanos;
 
   HistoryLoader(ShardEnvironment environment) {
     this.environment = environment;
     retriedAtNanos = environment.monotonicClock().getNanos();
+    reportedAtNanos = retriedAtNanos - MAX_BACKOFF_NANOS;
   }
 
   static void sendHistory(WorkerSession session, TaskHistory.Builder history) {
@@ -58,7 +60,9 @@ final class HistoryLoader {
             }
           } catch (RuntimeException e) {
             // An empty history would tell the worker that it does not own the task.
-            environment.shardExecutor().execute(() -> retries.add(retry));
+            environment
+                .shardExecutor()
+                .execute(() -> handleFailure(history.getExecution().getShard(), e, retry));
             return;
           }
           sendHistory(session, history);
@@ -80,6 +84,15 @@ final class HistoryLoader {
       }
     }
     startWaitingLoads();
+  }
+
+  private void handleFailure(int shard, RuntimeException cause, Runnable retry) {
+    retries.add(retry);
+    long nowNanos = environment.monotonicClock().getNanos();
+    if (nowNanos - reportedAtNanos >= MAX_BACKOFF_NANOS) {
+      reportedAtNanos = nowNanos;
+      environment.metrics().recordHistoryReadFailure(shard, cause);
+    }
   }
 
   private void startWaitingLoads() {

@@ -8,9 +8,9 @@ import dev.baton.core.apply.ApplyObserver;
 import dev.baton.core.apply.StateMachine;
 import dev.baton.core.leader.LoadDecision;
 import dev.baton.core.leader.ResultOutbox;
-import dev.baton.core.leader.ShardClock;
 import dev.baton.core.leader.ShardLeader;
 import dev.baton.core.leader.StartAdmission;
+import dev.baton.core.leader.TermStartClock;
 import dev.baton.core.leader.WorkerDirectory;
 import dev.baton.core.port.Election;
 import dev.baton.core.port.ReplicatedLog;
@@ -44,18 +44,21 @@ import org.jspecify.annotations.Nullable;
 public final class Shard {
   private record LoadedState(ShardState state, StateMachine followerStateMachine) {}
 
+  private record PendingTerm(ReplicatedLog log, Election election, long electedAtNanos) {}
+
   private final ShardLeader.ReplicaParts replica;
   private final HistoryLoader historyLoader;
   private WorkerDirectory workers;
   private @Nullable LoadedState loaded;
   private @Nullable ShardLeader leader;
+  private @Nullable PendingTerm pendingTerm;
 
   public Shard(ShardSettings settings, ShardEnvironment environment) {
     replica =
         new ShardLeader.ReplicaParts(
             settings,
             environment,
-            new ShardClock(environment),
+            new TermStartClock(settings.region(), environment),
             new ResultOutbox(settings.shard(), environment),
             new StartAdmission());
     historyLoader = new HistoryLoader(environment);
@@ -78,7 +81,7 @@ public final class Shard {
       return;
     }
     stopLeading();
-    replica.clock().observeEntry(entry);
+
     requireNonNull(loaded).followerStateMachine().applyEntry(index, term, entry);
   }
 
@@ -87,13 +90,27 @@ public final class Shard {
     requireNonNull(loaded).state().saveChanges();
   }
 
-  /** Starts to lead, once all entries of earlier terms have been applied. */
+  /**
+   * Starts to lead, once all entries of earlier terms have been applied. Without a sample of
+   * another region's clock, that is deferred for up to a second.
+   */
   public void startLeading(ReplicatedLog log, Election election) {
     stopLeading();
-    leader = new ShardLeader(replica, requireNonNull(loaded).state(), workers, log, election);
+    pendingTerm = new PendingTerm(log, election, replica.environment().monotonicClock().getNanos());
+    startPendingTerm();
+  }
+
+  private void startPendingTerm() {
+    PendingTerm pending = pendingTerm;
+    if (pending != null
+        && replica.clock().canStartTerm(requireNonNull(loaded).state(), pending.electedAtNanos())) {
+      pendingTerm = null;
+      leader = new ShardLeader(replica, loaded.state(), workers, pending.log(), pending.election());
+    }
   }
 
   public void stopLeading() {
+    pendingTerm = null;
     ShardLeader stopped = leader;
     leader = null;
     if (stopped != null) {
@@ -128,7 +145,7 @@ public final class Shard {
    * Returns whether this replica can be removed without leaving the outcome of any call unknown.
    */
   public boolean isDrained() {
-    return leader == null && areResultsSaved();
+    return leader == null && pendingTerm == null && areResultsSaved();
   }
 
   /**
@@ -136,6 +153,7 @@ public final class Shard {
    * between calls is therefore the batching delay, and should be a few milliseconds on a leader.
    */
   public void tick() {
+    startPendingTerm();
     if (leader != null) {
       leader.tick();
     }

@@ -31,6 +31,7 @@ class HistoryLoadTest extends ShardFixture {
     runFor(Duration.ofMillis(100));
     assertThat(readCount).isBetween(1, 4);
     assertThat(worker.histories).isEmpty();
+    assertThat(historyReadFailureCount).isEqualTo(1);
 
     store.write(store.getAppliedIndex(), events);
     runFor(Duration.ofMillis(100));

@@ -42,10 +42,14 @@ final class RecordingGateway implements EffectGateway {
   long endpointFingerprint = 1;
   int statusQueryBudget = Integer.MAX_VALUE;
   boolean hasCapacity = true;
+  boolean hasProviders = true;
   int openReservationCount;
 
   @Override
   public ProviderPolicy getPolicy(String provider) {
+    if (!hasProviders) {
+      return null;
+    }
     boolean hasBoth = provider.equals(DEDUPLICATING_AND_QUERYABLE);
     return new ProviderPolicy(
         endpointFingerprint,
@@ -56,6 +60,9 @@ final class RecordingGateway implements EffectGateway {
 
   @Override
   public String findRequestError(ProviderRequest request, boolean isEffect) {
+    if (!hasProviders) {
+      return "The provider is not configured.";
+    }
     return request.getPath().startsWith("/") ? null : "The path must start with a slash.";
   }
 

@@ -1,5 +1,7 @@
 package dev.baton.core;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.baton.core.port.WorkerSession;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.Hello;
@@ -20,6 +22,7 @@ final class RecordingWorker implements WorkerSession {
   final List<TaskNotification> notifications = new ArrayList<>();
   final List<TaskHistory> histories = new ArrayList<>();
   long queueingDelayMillis;
+  boolean failsToSend;
   private final Map<String, ExecutionId> executions = new HashMap<>();
   private final Hello hello;
 
@@ -48,6 +51,7 @@ final class RecordingWorker implements WorkerSession {
 
   @Override
   public void sendMessage(ServerMessage message) {
+    checkState(!failsToSend, "The session cannot send");
     if (message.hasHistory()) {
       histories.add(message.getHistory());
     } else if (message.hasNotification()) {

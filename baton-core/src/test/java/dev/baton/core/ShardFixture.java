@@ -8,6 +8,7 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.baton.core.port.Election;
 import dev.baton.core.port.MinimumCommitLatency;
+import dev.baton.core.port.PeerSampler;
 import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.port.ShardMetrics;
 import dev.baton.core.port.ShardSettings;
@@ -17,6 +18,7 @@ import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.FindEffects;
+import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.GetTask;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.ListEffects;
@@ -36,6 +38,7 @@ import dev.baton.protocol.TaskSnapshot;
 import dev.baton.protocol.TaskSpecification;
 import dev.baton.protocol.TaskState;
 import dev.baton.protocol.TaskUpdate;
+import dev.baton.protocol.TerminateTask;
 import dev.baton.protocol.WorkerMessage;
 import java.time.Duration;
 import java.time.Instant;
@@ -44,11 +47,14 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 
 /** A shard leader on a manual clock, whose log commits only when the test says so. */
 abstract class ShardFixture {
+  static final long INITIAL_WALL_MILLIS = 1_800_000_000_000L;
   static final String TASK_ID = "trip-1";
   static final Duration HISTORY_RETENTION = Duration.ofHours(1);
   static final Duration ID_RETENTION = Duration.ofHours(3);
@@ -62,8 +68,15 @@ abstract class ShardFixture {
   InMemoryStateStore store = new InMemoryStateStore();
   long term;
   int readCount;
+  int historyReadFailureCount;
   boolean areAllVotersAlive;
-  long wallClockOffsetMillis = 1_800_000_000_000L;
+  long wallClockOffsetMillis = INITIAL_WALL_MILLIS;
+  Duration historyRetention = HISTORY_RETENTION;
+  int commonEntryFormat = FormatVersions.LOG_ENTRY;
+
+  /** The error of the wall clock of each other region that answers. */
+  final Map<String, Duration> peerClockErrors =
+      new TreeMap<>(Map.of("b", Duration.ZERO, "c", Duration.ZERO));
 
   private final Deque<LogEntry> proposedEntries = new ArrayDeque<>();
   private final Deque<Runnable> shardQueue = new ArrayDeque<>();
@@ -83,10 +96,11 @@ abstract class ShardFixture {
     store = store.createCopy();
     shard =
         new Shard(
-            new ShardSettings("test", 0, "a", HISTORY_RETENTION, ID_RETENTION),
+            new ShardSettings("test", 0, "a", historyRetention, ID_RETENTION),
             new ShardEnvironment(
                 () -> nowNanos,
                 () -> Instant.ofEpochMilli(wallClockOffsetMillis).plusNanos(nowNanos),
+                new Peers(),
                 gateway,
                 (shardIndex, command, callback) -> forwardedCommands.add(command),
                 shardQueue::add,
@@ -95,7 +109,12 @@ abstract class ShardFixture {
                   read.run();
                 },
                 new MinimumCommitLatency(),
-                new ShardMetrics() {}));
+                new ShardMetrics() {
+                  @Override
+                  public void recordHistoryReadFailure(int shardIndex, RuntimeException cause) {
+                    historyReadFailureCount++;
+                  }
+                }));
     shard.loadState(store);
     replaceWorker(1);
     startNextTerm();
@@ -197,6 +216,25 @@ abstract class ShardFixture {
         Command.newBuilder().setCancelTask(CancelTask.newBuilder().setTaskId(TASK_ID)));
   }
 
+  ResultCode terminateTask() {
+    return executeCommand(
+        Command.newBuilder().setTerminateTask(TerminateTask.newBuilder().setTaskId(TASK_ID)));
+  }
+
+  TaskState getState() {
+    return getSnapshot(TASK_ID).getSummary().getState();
+  }
+
+  long getTrueWallMillis() {
+    return INITIAL_WALL_MILLIS + nowNanos / 1_000_000;
+  }
+
+  void startTaskWithTimeout(Duration timeout) {
+    StartTask.Builder start = buildStart(TASK_ID);
+    start.getSpecificationBuilder().setTimeoutMillis(timeout.toMillis());
+    executeCommand(Command.newBuilder().setStartTask(start));
+  }
+
   List<EffectSummary> findEffects(List<String> effectKeys) {
     var search = FindEffects.newBuilder().addAllEffectKeys(effectKeys);
     return executeQuery(Query.newBuilder().setFindEffects(search)).getEffects().getEffectsList();
@@ -292,5 +330,23 @@ abstract class ShardFixture {
                     ListEffects.newBuilder().setConflicted(conflicted).setLimit(10_000)))
         .getEffects()
         .getEffectsList();
+  }
+
+  private final class Peers implements PeerSampler {
+    @Override
+    public List<PeerSampler.ClockSample> getClockSamples() {
+      List<PeerSampler.ClockSample> samples = new ArrayList<>();
+      peerClockErrors.forEach(
+          (region, error) -> {
+            long wallMillis = getTrueWallMillis() + error.toMillis();
+            samples.add(new PeerSampler.ClockSample(region, wallMillis, wallMillis));
+          });
+      return samples;
+    }
+
+    @Override
+    public int getCommonEntryFormat() {
+      return commonEntryFormat;
+    }
   }
 }

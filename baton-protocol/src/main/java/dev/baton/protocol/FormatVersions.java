@@ -2,9 +2,20 @@ package dev.baton.protocol;
 
 /** The format versions that this release reads and writes. */
 public final class FormatVersions {
-  public static final int LOG_ENTRY = 3;
-  public static final int STORED_STATE = 3;
+  public static final int LOG_ENTRY = 4;
+
+  /** Every server can apply this format, so leaders write it until all report a newer one. */
+  public static final int OLDEST_LOG_ENTRY = 3;
+
+  /** A shard's stored state has the newest format of the entries that were applied to it. */
+  public static final int STORED_STATE = LOG_ENTRY;
+
   public static final int WORKER_PROTOCOL = 3;
 
   private FormatVersions() {}
+
+  /** Returns whether this release reads log entries and stored state of {@code formatVersion}. */
+  public static boolean isSupported(int formatVersion) {
+    return formatVersion >= OLDEST_LOG_ENTRY && formatVersion <= LOG_ENTRY;
+  }
 }

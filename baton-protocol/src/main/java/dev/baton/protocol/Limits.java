@@ -11,6 +11,15 @@ public final class Limits {
   public static final int MAX_STEP_COUNT = 10_000;
   public static final int MAX_HISTORY_BYTES = 64 << 20;
 
+  /** The history size up to which replies to steps that were admitted below the limit are saved. */
+  public static final int MAX_HISTORY_BYTES_WITH_REPLIES = 80 << 20;
+
+  /** Replaces {@link #MAX_STEP_COUNT} in a compensating task: each step may need two attempts. */
+  public static final int MAX_COMPENSATING_STEP_COUNT = 3 * MAX_STEP_COUNT;
+
+  /** Replaces {@link #MAX_HISTORY_BYTES} in a compensating task. It fits in one peer message. */
+  public static final int MAX_COMPENSATING_HISTORY_BYTES = 88 << 20;
+
   /** The number of signals that a task may have received and not yet consumed. */
   public static final int MAX_QUEUED_SIGNAL_COUNT = 1_000;
 

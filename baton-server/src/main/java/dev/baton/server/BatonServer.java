@@ -20,6 +20,7 @@ import dev.baton.server.cluster.ClusterDirectory;
 import dev.baton.server.cluster.LeaderBalancer;
 import dev.baton.server.cluster.NodeMonitor;
 import dev.baton.server.cluster.NodeStatusExchange;
+import dev.baton.server.cluster.PeerSampleExchange;
 import dev.baton.server.config.ClusterConfig;
 import dev.baton.server.config.NodeConfig;
 import dev.baton.server.http.ApiBackend;
@@ -68,6 +69,7 @@ public final class BatonServer implements Closeable {
   private final MinimumCommitLatency minimumCommitLatency = new MinimumCommitLatency();
   private final LocalShards shards;
   private final NodeStatusExchange exchange;
+  private final PeerSampleExchange samples;
   private final ClusterRouter router;
   private final HttpEffectGateway gateway;
   private final LeaderMetrics leaderMetrics;
@@ -118,6 +120,9 @@ public final class BatonServer implements Closeable {
     shards = new LocalShards(overloadDetector);
     resources.register(shards::close);
     exchange = new NodeStatusExchange(transport, System::nanoTime);
+    samples =
+        new PeerSampleExchange(
+            node, membership::getPlacement, transport, System::nanoTime, InstantSource.system());
     var directory = new ClusterDirectory(node, membership::getPlacement, shards, exchange);
     router = new ClusterRouter(node.name(), shards, transport, directory, System::nanoTime);
     var rateBudget = new RateBudgetChannel(transport, directory);
@@ -206,6 +211,7 @@ public final class BatonServer implements Closeable {
     PeriodicTasks controlTasks = resources.register(new PeriodicTasks("server-control"));
     controlTasks.scheduleTask(ClusterRouter.TICK_INTERVAL, router::tick);
     controlTasks.scheduleTask(NodeMonitor.TICK_INTERVAL, monitor::tick);
+    controlTasks.scheduleTask(PeerSampleExchange.TICK_INTERVAL, samples::tick);
     controlTasks.scheduleTask(LeaderBalancer.TICK_INTERVAL, balancer::tick);
     controlTasks.scheduleTask(
         PROBE_INTERVAL, () -> gateway.probeProviders(directory.listUnreachableProviders()));
@@ -224,6 +230,7 @@ public final class BatonServer implements Closeable {
         new ShardEnvironment(
             System::nanoTime,
             InstantSource.system(),
+            samples.createSampler(index),
             gateway,
             router,
             shardExecutor,

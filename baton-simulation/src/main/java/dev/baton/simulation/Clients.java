@@ -3,6 +3,7 @@ package dev.baton.simulation;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_DUPLICATE;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_INVALID_TASK_STATE;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_OK;
+import static dev.baton.protocol.TaskState.TASK_STATE_FAILED;
 
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.CancelTask;
@@ -15,6 +16,7 @@ import dev.baton.protocol.SignalTask;
 import dev.baton.protocol.StartTask;
 import dev.baton.protocol.TaskSnapshot;
 import dev.baton.protocol.TaskSpecification;
+import dev.baton.protocol.TerminateTask;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -75,6 +77,13 @@ final class Clients {
                     .setValue(ByteString.copyFromUtf8(taskId))),
         taskId,
         HistoryEvent::hasSignalReceived);
+    if (scheduler.drawBoolean(0.05)) {
+      submitUntilAcknowledged(
+          scheduler.drawInt(0, 10_000),
+          Command.newBuilder().setTerminateTask(TerminateTask.newBuilder().setTaskId(taskId)),
+          taskId,
+          event -> event.getStateChanged().getState() == TASK_STATE_FAILED);
+    }
     if (scheduler.drawBoolean(0.2)) {
       submitUntilAcknowledged(
           scheduler.drawInt(0, 5_000),

@@ -2,6 +2,7 @@ package dev.baton.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.Map;
 /** Everything that one seed simulates: three regions with one shard, and the providers. */
 final class Cluster {
   static final String NAME = "simulation";
+  static final Duration ID_RETENTION = Duration.ofDays(1);
 
   private static final int NANOS_PER_MILLISECOND = 1_000_000;
   private static final int MAX_CLOCK_DRIFT_NANOS_PER_MILLISECOND = 40_000;
@@ -26,11 +28,17 @@ final class Cluster {
   /** With wrong clocks, keys never expire, because at-most-once assumes that retention is kept. */
   final boolean hasClockFaults;
 
+  /** Until this time leaders write the oldest entry format, as during a rolling upgrade. */
+  final long upgradeMillis;
+
+  Duration historyRetention = ID_RETENTION;
+
   Cluster(long seed, Simulation.Mode mode) {
     this.mode = mode;
     scheduler = new Scheduler(seed);
     network = new Network(scheduler);
     hasClockFaults = scheduler.drawBoolean(0.5);
+    upgradeMillis = seed % 4 == 0 ? 10_000 : 0;
     for (SimulatedProvider.Kind kind : SimulatedProvider.Kind.values()) {
       providers.put(kind.name(), new SimulatedProvider(scheduler, kind, !hasClockFaults));
     }

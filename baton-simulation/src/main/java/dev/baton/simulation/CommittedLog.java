@@ -7,6 +7,7 @@ import dev.baton.core.apply.CommandResults;
 import dev.baton.core.apply.StateMachine;
 import dev.baton.core.query.QueryPlanner;
 import dev.baton.core.state.InMemoryStateStore;
+import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.Task;
 import dev.baton.protocol.Command;
@@ -17,14 +18,17 @@ import dev.baton.simulation.Disk.RaftEntry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** The entries that any replica knows to be committed, and the state that results from them. */
 final class CommittedLog {
   private final List<RaftEntry> entries = new ArrayList<>();
   private final Set<Long> termsWithLeader = new HashSet<>();
+  private final Map<Long, Long> clockOffsetsByTerm = new HashMap<>();
   private final InMemoryStateStore store = new InMemoryStateStore();
   private final ShardState state = new ShardState(store);
   private final Deque<Command> unappliedCommands = new ArrayDeque<>();
@@ -67,6 +71,38 @@ final class CommittedLog {
     Invariant.SINGLE_LOG.check(termsWithLeader.add(term), "term=%d has a second leader", term);
   }
 
+  /** Records log time minus real time. */
+  void recordClockOffset(long term, long offsetMillis) {
+    clockOffsetsByTerm.put(term, offsetMillis);
+  }
+
+  void checkCallIsNotStopped(String taskId, String effectKey) {
+    Task task = requireNonNull(state.getTasks().findTask(taskId));
+    boolean isCancelled =
+        task.getProgress().getCancelRequested()
+            && task.getOpenSteps().stream()
+                .map(OpenStep::getRecord)
+                .anyMatch(
+                    step ->
+                        step.getEffectKey().equals(effectKey)
+                            && !step.getCompensation()
+                            && step.getAttemptCount() == 1);
+    Invariant.NO_CALL_AFTER_STOP.check(
+        !isCancelled && !task.getProgress().getTerminated(),
+        "task=%s sent effect_key=%s",
+        taskId,
+        effectKey);
+  }
+
+  private void checkClockOffset(long term) {
+    Long previousMillis = clockOffsetsByTerm.get(state.getRecord().getLastTerm());
+    if (previousMillis != null && !state.isFormat3()) {
+      long gainMillis = requireNonNull(clockOffsetsByTerm.get(term)) - previousMillis;
+      Invariant.NO_EARLY_TIMER.check(
+          gainMillis <= 0, "term=%d has gain_millis=%d", term, gainMillis);
+    }
+  }
+
   void recordCommit(int index, RaftEntry entry) {
     if (index <= entries.size()) {
       Invariant.SINGLE_LOG.check(
@@ -77,6 +113,7 @@ final class CommittedLog {
     }
     entries.add(entry);
     if (entry.payload() != null) {
+      checkClockOffset(entry.term());
       unappliedCommands.addAll(entry.payload().getCommandsList());
       stateMachine.applyEntry(index, entry.term(), entry.payload());
       state.saveChanges();

@@ -105,8 +105,17 @@ final class FaultInjector {
                   raft.startElection();
                 }
               });
-      case SHIFT_WALL_CLOCK ->
-          machine.shiftWallClock(cluster.hasClockFaults ? scheduler.drawInt(-600_000, 600_000) : 0);
+      case SHIFT_WALL_CLOCK -> shiftWallClock(machine);
+    }
+  }
+
+  /** Without clock faults in all regions, one region's clock may be wrong by any amount. */
+  private void shiftWallClock(Machine machine) {
+    long shiftMillis = scheduler.drawInt(-600_000, 600_000);
+    if (cluster.hasClockFaults) {
+      machine.shiftWallClock(shiftMillis);
+    } else if (!cluster.committedLog.getState().isFormat3()) {
+      cluster.machines.getFirst().shiftWallClock(shiftMillis << scheduler.drawInt(0, 20));
     }
   }
 

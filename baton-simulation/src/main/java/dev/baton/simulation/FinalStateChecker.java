@@ -1,6 +1,7 @@
 package dev.baton.simulation;
 
 import static dev.baton.protocol.TaskState.TASK_STATE_CANCELLED;
+import static dev.baton.protocol.TaskState.TASK_STATE_FAILED;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -14,6 +15,7 @@ import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepResult;
 import dev.baton.protocol.TaskSnapshot;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,11 +46,15 @@ final class FinalStateChecker {
     }
     boolean isCancelledBeforeFirstStep =
         steps.isEmpty() && snapshot.getSummary().getState() == TASK_STATE_CANCELLED;
+    TaskProgram.Evaluation evaluation = new TaskProgram(taskId).evaluate(results);
+    boolean isTerminatedPrefix =
+        snapshot.getSummary().getState() == TASK_STATE_FAILED
+            && Collections.indexOfSubList(evaluation.steps(), steps) == 0;
     Invariant.REPLAYABLE_HISTORY.check(
         isCancelledBeforeFirstStep
-            || new TaskProgram(taskId)
-                .evaluate(results)
-                .equals(new TaskProgram.Evaluation(steps, snapshot.getSummary().getState())),
+            || isTerminatedPrefix
+            || evaluation.equals(
+                new TaskProgram.Evaluation(steps, snapshot.getSummary().getState())),
         "the saved results do not lead to the saved steps of %s",
         snapshot);
   }

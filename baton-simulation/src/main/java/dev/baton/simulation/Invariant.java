@@ -21,6 +21,12 @@ enum Invariant {
   RECOVERY,
   /** P7: a term has one leader, and a committed entry is never replaced. */
   SINGLE_LOG,
+  /** Log time never gains on real time, while at most one region's wall clock is wrong. */
+  NO_EARLY_TIMER,
+  /** A task's ID outlives its history, whatever the history retention becomes. */
+  ID_RETENTION,
+  /** A terminated task sends nothing, and a cancelled one only compensations and resends. */
+  NO_CALL_AFTER_STOP,
   /** Every saved request follows from the saved results before it. */
   REPLAYABLE_HISTORY,
   /** Replicas that have applied the same entries have the same store. */

@@ -37,6 +37,7 @@ final class ModelRaft implements ReplicatedLog {
   private final CommittedLog committedLog;
   private final Disk disk;
   private final int id;
+  private final boolean hasClockFaults;
   private Role role = Role.FOLLOWER;
   private int committedIndex;
   private int appliedIndex;
@@ -51,6 +52,7 @@ final class ModelRaft implements ReplicatedLog {
     this.committedLog = cluster.committedLog;
     this.disk = disk;
     id = process.id;
+    hasClockFaults = cluster.hasClockFaults;
     committedIndex = (int) disk.flushedState.getAppliedIndex();
     appliedIndex = committedIndex;
     lastForeignEntryNanos = process.getNanos();
@@ -60,6 +62,9 @@ final class ModelRaft implements ReplicatedLog {
 
   @Override
   public void propose(long term, LogEntry entry) {
+    if (!hasClockFaults) {
+      committedLog.recordClockOffset(term, entry.getTimeMillis() - scheduler.getMillis());
+    }
     if (role == Role.LEADER && term == disk.term) {
       appendAsLeader(entry, disk.getVoters());
     }

@@ -1,5 +1,7 @@
 package dev.baton.simulation;
 
+import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
@@ -146,6 +148,13 @@ final class ModelSession implements WorkerSession {
     /** Sends each step in its own update, so that a fault can separate the steps of a stage. */
     void runUntilBlocked() {
       if (!isLoaded || isFinished) {
+        return;
+      }
+      if (cluster.scheduler.drawBoolean(0.02)) {
+        isFinished = true;
+        sendUpdate(
+            TaskUpdate.newBuilder()
+                .setStateChange(StateChanged.newBuilder().setState(TASK_STATE_SUSPENDED)));
         return;
       }
       TaskProgram.Evaluation evaluation = program.evaluate(results);

@@ -1,18 +1,23 @@
 package dev.baton.simulation;
 
 import static dev.baton.protocol.Outcome.OUTCOME_NOT_APPLIED;
+import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 
 import dev.baton.core.state.OpenStep;
+import dev.baton.core.state.ShardState;
+import dev.baton.core.state.Task;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.ListEffects;
 import dev.baton.protocol.Outcome;
 import dev.baton.protocol.Query;
 import dev.baton.protocol.ResolveEffect;
+import dev.baton.protocol.RetryTask;
+import dev.baton.protocol.SetProviderPaused;
 import dev.baton.protocol.StepResult;
 import java.util.List;
 
-/** Reports what really happened at a provider, as a webhook or as an operator. */
+/** Acts as a webhook or an operator. Its outcomes are what really happened at the provider. */
 final class Operator {
   private final Cluster cluster;
 
@@ -50,6 +55,44 @@ final class Operator {
                     }
                   }
                 }));
+  }
+
+  void pauseProvider() {
+    setProviderPaused(cluster.scheduler.drawElement(List.copyOf(cluster.providers.keySet())), true);
+  }
+
+  /** Resumes the providers, and retries tasks, sometimes on a version that no worker offers. */
+  void resumeWork() {
+    ShardState state = cluster.committedLog.getState();
+    state
+        .getRecord()
+        .getPausedProvidersMap()
+        .keySet()
+        .forEach(provider -> setProviderPaused(provider, false));
+    int missingVersion = ModelWorker.TASK_TYPE.getVersion() + 1;
+    for (Task task : state.getTasks().getLiveTasks().values()) {
+      if (task.getProgress().getState() == TASK_STATE_SUSPENDED
+          || (task.isActive() && task.getProgress().getTypeVersion() == missingVersion)) {
+        int version = cluster.scheduler.drawElement(List.of(0, missingVersion - 1, missingVersion));
+        submitCommand(
+            Command.newBuilder()
+                .setRetryTask(
+                    RetryTask.newBuilder().setTaskId(task.getId()).setTypeVersion(version))
+                .setRequestId(cluster.scheduler.drawLong()));
+      }
+    }
+  }
+
+  private void setProviderPaused(String provider, boolean isPaused) {
+    submitCommand(
+        Command.newBuilder()
+            .setSetProviderPaused(
+                SetProviderPaused.newBuilder().setProvider(provider).setPaused(isPaused)));
+  }
+
+  private void submitCommand(Command.Builder command) {
+    ServerProcess server = cluster.drawLeader().getServer();
+    server.thread.execute(() -> server.shard.submitCommand(command.build(), result -> {}));
   }
 
   private void resolveEffect(ServerProcess server, EffectSummary effect) {

@@ -13,7 +13,6 @@ import dev.baton.core.port.WorkerSession;
 import dev.baton.core.state.InMemoryStateStore;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +27,6 @@ final class ServerProcess {
   private static final int FLUSH_INTERVAL_MILLIS = 2_500;
   private static final int MAINTENANCE_INTERVAL_MILLIS = 250;
   private static final int COMMAND_TIMEOUT_MILLIS = 2_000;
-  private static final Duration RETENTION = Duration.ofDays(1);
 
   final int id;
   final int region;
@@ -57,10 +55,16 @@ final class ServerProcess {
     store = disk.flushedState.createCopy();
     shard =
         new Shard(
-            new ShardSettings(Cluster.NAME, 0, String.valueOf(region), RETENTION, RETENTION),
+            new ShardSettings(
+                Cluster.NAME,
+                0,
+                String.valueOf(region),
+                cluster.historyRetention,
+                Cluster.ID_RETENTION),
             new ShardEnvironment(
                 machine::getNanos,
                 machine::getWallTime,
+                new SimulatedSampler(cluster, region),
                 new SimulatedGateway(cluster, gatewayThread),
                 this::routeCommand,
                 thread,

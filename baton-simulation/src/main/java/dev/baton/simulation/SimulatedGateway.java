@@ -93,6 +93,8 @@ final class SimulatedGateway implements EffectGateway {
         case HOLD -> thread.schedule(HOLD_INTERVAL_MILLIS, () -> tryWrite(call, permit, finish));
         case DROP -> finish.accept(ATTEMPT_STATUS_NOT_SENT);
         case SEND -> {
+          cluster.committedLog.checkCallIsNotStopped(
+              TaskProgram.parseTaskId(call.request().getPath()), call.effectKey());
           cluster.committedLog.checkEpoch(
               TaskProgram.parseTaskId(call.request().getPath()), call.ownerEpoch());
           cluster

@@ -7,6 +7,8 @@ import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.Task;
+import dev.baton.core.state.TaskTable;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -107,11 +109,19 @@ public final class Simulation {
             state.getTasks().getLiveTasks().values().stream()
                     .allMatch(Simulation::hasUnresolvedEffect)
                 && clients.isIdle(),
-        () -> {});
-    waitUntil(() -> state.getTasks().getLiveTaskCount() == 0, operator::resolveListedEffects);
+        operator::resumeWork);
+    waitUntil(
+        () -> state.getTasks().getLiveTaskCount() == 0,
+        () -> {
+          operator.resumeWork();
+          operator.resolveListedEffects();
+        });
     waitUntil(this::areReplicasCurrent, () -> {});
     clients.getTaskIds().forEach(taskId -> FinalStateChecker.checkHistory(cluster, taskId));
     FinalStateChecker.checkReplicas(cluster);
+    if (scheduler.drawBoolean(0.2)) {
+      runExpiryPhase();
+    }
     return new Summary(
         scheduler.getEventCount(),
         cluster.committedLog.getElectionCount(),
@@ -129,6 +139,8 @@ public final class Simulation {
       scheduleWithinStep(faultProbability, faults::injectFault);
       scheduleWithinStep(0.1, clients::startTask);
       scheduleWithinStep(0.3, operator::sendWebhook);
+      scheduleWithinStep(0.03, operator::pauseProvider);
+      scheduleWithinStep(0.3, operator::resumeWork);
       scheduleWithinStep(1, clients::readStatus);
       if (cluster.mode == Mode.MOVING_REPLICAS) {
         scheduleWithinStep(0.1, cluster.mover::startMove);
@@ -138,6 +150,31 @@ public final class Simulation {
     }
     cluster.network.setFaultProbability(0);
     scheduler.runFor(FaultInjector.MAX_DURATION_MILLIS);
+  }
+
+  /** Restarts all servers with a short history retention, and then with the original one. */
+  private void runExpiryPhase() {
+    TaskTable tasks = cluster.committedLog.getState().getTasks();
+    restartServers(Duration.ofSeconds(1));
+    waitUntil(
+        () ->
+            clients.getTaskIds().stream()
+                .map(tasks::findRetainedTask)
+                .allMatch(task -> task == null || task.getProgress().getConflictCount() > 0),
+        () -> {});
+    restartServers(Cluster.ID_RETENTION);
+    scheduler.runFor(5_000);
+    for (String taskId : clients.getTaskIds()) {
+      Invariant.ID_RETENTION.check(tasks.findTask(taskId) != null, "task=%s is forgotten", taskId);
+    }
+    waitUntil(this::areReplicasCurrent, () -> {});
+    FinalStateChecker.checkReplicas(cluster);
+  }
+
+  private void restartServers(Duration historyRetention) {
+    cluster.historyRetention = historyRetention;
+    cluster.machines.forEach(Machine::killServer);
+    cluster.machines.forEach(Machine::startServer);
   }
 
   private void scheduleWithinStep(double probability, Runnable action) {

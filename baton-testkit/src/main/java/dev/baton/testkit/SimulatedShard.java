@@ -51,6 +51,7 @@ final class SimulatedShard implements AutoCloseable {
             new ShardEnvironment(
                 () -> TimeUnit.MILLISECONDS.toNanos(clock.getElapsedMillis()),
                 clock,
+                List::of,
                 gateway,
                 (shardIndex, command, callback) -> {
                   throw new IllegalStateException("The only leader never forwards a command");

@@ -68,7 +68,10 @@ final class CallApplier {
       return;
     }
     if (record.getUncertainAttemptsCount() == 0) {
-      record.setPolicy(policy).setUncertainSinceMillis(state.getTimeMillis());
+      record
+          .setPolicy(policy)
+          .setUncertainSinceMillis(state.getTimeMillis())
+          .setCalendarOffsetMillis(state.getCalendarOffsetMillis());
     } else if (record.getUncertainAttemptsCount() == MAX_UNCERTAIN_ATTEMPT_COUNT) {
       record.removeUncertainAttempts(0).setUncertainAttempts(0, AttemptId.getDefaultInstance());
     }
@@ -188,6 +191,11 @@ final class CallApplier {
     record.setRetryAtMillis(
         state.getTimeMillis()
             + Math.clamp(result.getRetryAfterMillis(), 0, Limits.MAX_RETRY_AFTER.toMillis()));
-    steps.updateCall(step, record);
+    steps.updateCall(
+        step,
+        record,
+        result.getStatus() == ATTEMPT_STATUS_ACCEPTED && !state.isFormat3()
+            ? result.getResponse()
+            : null);
   }
 }

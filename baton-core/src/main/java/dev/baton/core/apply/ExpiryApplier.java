@@ -9,13 +9,17 @@ import dev.baton.core.state.SearchIndex;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.StateKeys;
 import dev.baton.core.state.StateTransaction;
+import dev.baton.core.state.StoredValues;
 import dev.baton.core.state.Task;
 import dev.baton.protocol.CommandResult;
+import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.ExpireTasks;
 import dev.baton.protocol.ShardRecord;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 
 /** Removes the history of finished tasks after their retention, and later their IDs. */
 final class ExpiryApplier {
@@ -42,19 +46,25 @@ final class ExpiryApplier {
     dueHistories.forEach(
         (queueKey, taskId) -> {
           record.setHistoryExpiryCursor(queueKey);
-          expireHistory(requireNonNull(state.getTasks().findTask(taskId)));
+          expireHistory(requireNonNull(state.getTasks().findTask(taskId)), queueKey);
         });
-
+    // The history retention under which these keys were queued is unknown, so none is deducted.
     long remainingIdRetentionMillis =
-        Math.max(0, command.getIdRetentionMillis() - command.getHistoryRetentionMillis());
-    Map<ByteString, String> dueIds =
-        takeDueTasks(StateKeys.ID_EXPIRY, record.getIdExpiryCursor(), remainingIdRetentionMillis);
-    dueIds.forEach(
-        (queueKey, taskId) -> {
-          record.setIdExpiryCursor(queueKey);
-          transaction.deleteValue(Keyspace.INDEX, StateKeys.encodeArchiveKey(taskId));
-        });
-    return Math.max(dueHistories.size(), dueIds.size()) == MAX_TASKS_PER_COMMAND
+        state.isFormat3()
+            ? Math.max(0, command.getIdRetentionMillis() - command.getHistoryRetentionMillis())
+            : command.getIdRetentionMillis();
+    int idCount =
+        expireIds(
+                takeDueTasks(
+                    StateKeys.ID_EXPIRY, record.getIdExpiryCursor(), remainingIdRetentionMillis),
+                record::setIdExpiryCursor)
+            + expireIds(
+                takeDueTasks(
+                    StateKeys.FINISH_TIME_ID_EXPIRY,
+                    record.getFinishTimeIdExpiryCursor(),
+                    command.getIdRetentionMillis()),
+                record::setFinishTimeIdExpiryCursor);
+    return Math.max(dueHistories.size(), idCount) >= MAX_TASKS_PER_COMMAND
         ? CommandResults.OK
         : CommandResults.DUPLICATE;
   }
@@ -85,7 +95,20 @@ final class ExpiryApplier {
     return taskIds;
   }
 
-  private void expireHistory(Task task) {
+  /** Returns the number of removed IDs. */
+  private int expireIds(Map<ByteString, String> dueIds, Consumer<ByteString> cursorSetter) {
+    dueIds.forEach(
+        (queueKey, taskId) -> {
+          cursorSetter.accept(queueKey);
+          transaction.deleteValue(Keyspace.INDEX, StateKeys.encodeArchiveKey(taskId));
+          if (!state.isFormat3()) {
+            deleteAttachments(StateKeys.decodeExpiryInstance(queueKey), (key, value) -> true);
+          }
+        });
+    return dueIds.size();
+  }
+
+  private void expireHistory(Task task, ByteString queueKey) {
     if (task.getProgress().getConflictCount() > 0) {
       state.getTasks().queueForExpiry(task, state.getTimeMillis());
       return;
@@ -95,7 +118,34 @@ final class ExpiryApplier {
           Keyspace.HISTORY, StateKeys.encodeEventKey(task.getInstance(), sequence));
     }
     SearchIndex.removeTask(transaction, task);
-    byte[] prefix = StateKeys.encodeAttachmentPrefix(task.getInstance());
+    deleteAttachments(
+        task.getInstance(), (key, value) -> state.isFormat3() || !mayBeContradicted(key, value));
+    state.getTasks().expireTask(task);
+    transaction.putValue(
+        Keyspace.INDEX,
+        state.isFormat3()
+            ? StateKeys.encodeExpiryKey(
+                StateKeys.ID_EXPIRY, state.getTimeMillis(), task.getInstance())
+            : StateKeys.encodeExpiryKey(
+                StateKeys.FINISH_TIME_ID_EXPIRY,
+                StateKeys.decodeExpiryTimeMillis(queueKey),
+                task.getInstance()),
+        task.getId().getBytes(UTF_8));
+  }
+
+  /** Returns whether the attachment is an outcome for which a gateway may still report a result. */
+  private static boolean mayBeContradicted(byte[] key, byte[] value) {
+    if (!StateKeys.isSavedOutcomeKey(key)) {
+      return false;
+    }
+    EffectSummary saved = StoredValues.parseValue(EffectSummary.parser(), value);
+    return saved.getIsResolvedExternally()
+        && saved.getUncertainAttemptsCount() > 0
+        && saved.getReason().isEmpty();
+  }
+
+  private void deleteAttachments(long instance, BiPredicate<byte[], byte[]> filter) {
+    byte[] prefix = StateKeys.encodeAttachmentPrefix(instance);
     state
         .getStore()
         .scan(
@@ -103,13 +153,10 @@ final class ExpiryApplier {
             prefix,
             StateKeys.computePrefixEnd(prefix),
             (key, value) -> {
-              transaction.deleteValue(Keyspace.INDEX, key);
+              if (filter.test(key, value)) {
+                transaction.deleteValue(Keyspace.INDEX, key);
+              }
               return true;
             });
-    state.getTasks().expireTask(task);
-    transaction.putValue(
-        Keyspace.INDEX,
-        StateKeys.encodeExpiryKey(StateKeys.ID_EXPIRY, state.getTimeMillis(), task.getInstance()),
-        task.getId().getBytes(UTF_8));
   }
 }

@@ -58,10 +58,13 @@ final class OwnershipApplier {
     return CommandResults.OK;
   }
 
-  /** Gives the task's new group a new epoch, so that the task's epoch does not decrease. */
+  /** Gives the task's new group a new epoch, unless the task's epoch increases without one. */
   void moveTask(Task task, int typeVersion) {
+    long previousEpoch = task.getGroup().getEpoch();
     state.getTasks().changeVersion(task, typeVersion);
-    assignNextEpoch(task.getGroup(), null);
+    if (state.isFormat3() || task.getGroup().getEpoch() <= previousEpoch) {
+      assignNextEpoch(task.getGroup(), null);
+    }
   }
 
   private void assignNextEpoch(OwnershipGroup group, @Nullable GroupOwner owner) {

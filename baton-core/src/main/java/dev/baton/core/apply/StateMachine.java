@@ -22,6 +22,7 @@ public final class StateMachine {
   private final StepTransitions steps;
   private final OwnershipApplier ownership;
   private final ExpiryApplier expiry;
+  private final RequestDeduplicator requests;
 
   public StateMachine(String clusterName, ShardState state, ApplyObserver observer) {
     this.state = state;
@@ -34,11 +35,12 @@ public final class StateMachine {
     calls = new CallApplier(state, steps, outcomes);
     updates = new UpdateApplier(clusterName, state, observer, steps, tasks, signals, calls);
     expiry = new ExpiryApplier(state);
+    requests = new RequestDeduplicator(state);
   }
 
   public void applyEntry(long index, long term, LogEntry entry) {
     checkState(
-        entry.getFormatVersion() == FormatVersions.LOG_ENTRY,
+        FormatVersions.isSupported(entry.getFormatVersion()),
         "The log entry at index=%s has format_version=%s, which this release cannot apply.",
         index,
         entry.getFormatVersion());
@@ -49,13 +51,21 @@ public final class StateMachine {
     ShardRecord.Builder record = state.editRecord();
     long expectedSequence = term == record.getLastTerm() ? record.getLastSequence() + 1 : 1;
     if (entry.getSequence() == expectedSequence) {
+      if (entry.hasClockOffsets()) {
+        record.setClockOffsets(entry.getClockOffsets());
+      } else if (expectedSequence == 1 && record.hasClockOffsets()) {
+        // They hold only for the clock of the term that recorded them.
+        record.getClockOffsetsBuilder().clearMaxWallOffsetsMillis();
+      }
+      // A leader never writes an older format than that of its state.
       record
+          .setFormatVersion(entry.getFormatVersion())
           .setLastTerm(term)
           .setLastSequence(expectedSequence)
           .setSendLeaseExtensionMillis(entry.getSendLeaseExtensionMillis())
           .setTimeMillis(Math.max(record.getTimeMillis(), entry.getTimeMillis()));
       for (Command command : entry.getCommandsList()) {
-        CommandResult result = applyCommand(command);
+        CommandResult result = requests.applyOnce(command, this::applyCommand);
         state.getTasks().finishCommand(state.getTimeMillis());
         observer.onCommandApplied(result);
       }

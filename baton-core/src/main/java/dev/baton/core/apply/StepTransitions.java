@@ -2,6 +2,7 @@ package dev.baton.core.apply;
 
 import static dev.baton.protocol.Interruption.INTERRUPTION_NONE;
 import static dev.baton.protocol.Interruption.INTERRUPTION_STEP_TIMEOUT;
+import static dev.baton.protocol.Interruption.INTERRUPTION_TASK_STOPPING;
 import static dev.baton.protocol.Outcome.OUTCOME_NOT_APPLIED;
 import static dev.baton.protocol.Outcome.OUTCOME_SUCCEEDED;
 import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
@@ -24,14 +25,17 @@ import dev.baton.protocol.EffectProgressed;
 import dev.baton.protocol.FireTimer;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.Interruption;
+import dev.baton.protocol.Limits;
 import dev.baton.protocol.OpenStepRecord;
 import dev.baton.protocol.Outcome;
+import dev.baton.protocol.ProviderResponse;
 import dev.baton.protocol.StepCompleted;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepResult;
 import dev.baton.protocol.StepState;
 import dev.baton.protocol.TaskProgress;
+import org.jspecify.annotations.Nullable;
 
 /** The changes of a step that several commands can cause: progress, interruption and completion. */
 public final class StepTransitions {
@@ -87,6 +91,12 @@ public final class StepTransitions {
 
   /** Saves {@code record} with the step state that follows from it. */
   void updateCall(OpenStep step, OpenStepRecord.Builder record) {
+    updateCall(step, record, null);
+  }
+
+  /** {@code acceptance} is the reply with which the provider has accepted the effect, if any. */
+  void updateCall(
+      OpenStep step, OpenStepRecord.Builder record, @Nullable ProviderResponse acceptance) {
     if (record.getHasProvisionalDecline() && record.getUncertainAttemptsCount() == 0) {
       byte[] decline =
           state.getTransaction().getIndexValue(StateKeys.encodeProvisionalDeclineKey(step));
@@ -101,7 +111,7 @@ public final class StepTransitions {
     record.setState(computeCallState(step, record));
     if (record.getState() == STEP_STATE_UNRESOLVED
         && previous.getState() != STEP_STATE_UNRESOLVED) {
-      record.setListedAtMillis(state.getTimeMillis());
+      record.setListedAtMillis(state.getCalendarMillis(step.getTask()));
       if (record.getReason().isEmpty()) {
         record.setReason(
             state.isProviderPaused(record.getProvider())
@@ -110,7 +120,7 @@ public final class StepTransitions {
       }
     }
     state.getSteps().updateStep(step, record.build());
-    recordProgress(step, previous);
+    recordProgress(step, previous, acceptance);
     if (!step.hasOpenPermit()) {
       observer.onCallWaiting(step);
     }
@@ -127,15 +137,15 @@ public final class StepTransitions {
   StepResult completeStep(OpenStep step, StepCompleted.Builder completion, long receivedAtMillis) {
     Task task = step.getTask();
     OpenStepRecord record = step.getRecord();
-    int bodyBytes = completion.getResult().getResponse().getBody().size();
-    if (bodyBytes > 0 && !task.hasHistoryCapacity(bodyBytes)) {
-      completion.getResultBuilder().getResponseBuilder().clearBody().setBodyOmitted(true);
+    ProviderResponse response = completion.getResult().getResponse();
+    if (!canSaveReply(task, response)) {
+      completion.getResultBuilder().setResponse(omitBody(response));
     }
     Outcome outcome = completion.getResult().getOutcome();
     if (record.getKind() == STEP_KIND_EFFECT
         && (outcome != OUTCOME_SUCCEEDED || completion.hasAttribution())) {
       // Apply never reads the history, so this record is what a late report is compared with.
-      // Nothing can contradict the provider's own success.
+      // Only a resolution can contradict the provider's own success, and it describes the effect.
       state
           .getTransaction()
           .putValue(
@@ -144,6 +154,7 @@ public final class StepTransitions {
               step.buildSummary().toBuilder()
                   .clearReason()
                   .setSavedOutcome(outcome)
+                  .setIsResolvedExternally(completion.hasAttribution() && !state.isFormat3())
                   .addAllUncertainAttempts(step.listUncertainAttempts())
                   .build()
                   .toByteArray());
@@ -160,8 +171,38 @@ public final class StepTransitions {
     return completion.getResult();
   }
 
+  /** A reply that task code may need, for example to compensate, can exceed the history limit. */
+  boolean canSaveReply(Task task, ProviderResponse response) {
+    if (state.isFormat3()) {
+      return response.getBody().isEmpty() || task.hasHistoryCapacity(response.getBody().size());
+    }
+    int replyBytes = response.getBody().size() + response.getContentTypeBytes().size();
+    int maxBytes =
+        task.getHeader().getIgnoresReplies()
+            ? Limits.MAX_HISTORY_BYTES
+            : Limits.MAX_HISTORY_BYTES_WITH_REPLIES;
+    return replyBytes == 0 || task.getProgress().getHistoryBytes() + replyBytes <= maxBytes;
+  }
+
+  /**
+   * Returns a reply that only operators read, without its body if that exceeds the history limit.
+   */
+  ProviderResponse fitToHistory(Task task, ProviderResponse response) {
+    return task.hasHistoryCapacity(response.getSerializedSize()) ? response : omitBody(response);
+  }
+
+  private ProviderResponse omitBody(ProviderResponse response) {
+    ProviderResponse.Builder omitted = response.toBuilder().clearBody().setBodyOmitted(true);
+    return (state.isFormat3() ? omitted : omitted.clearContentType()).build();
+  }
+
   void recordCompletion(Task task, StepKind kind, StepCompleted completion, long receivedAtMillis) {
     TaskProgress.Builder progress = state.getTasks().editProgress(task);
+    if (kind == STEP_KIND_EFFECT
+        && completion.getResult().getInterruption() == INTERRUPTION_TASK_STOPPING
+        && !state.isFormat3()) {
+      progress.setHasDroppedEffect(true);
+    }
     progress
         .setBlocked(false)
         .setLastResultAtMillis(Math.max(progress.getLastResultAtMillis(), receivedAtMillis));
@@ -193,23 +234,32 @@ public final class StepTransitions {
     return hasUnknownAttempt || isOverdue ? STEP_STATE_UNRESOLVED : STEP_STATE_PENDING;
   }
 
-  private void recordProgress(OpenStep step, OpenStepRecord previous) {
+  private void recordProgress(
+      OpenStep step, OpenStepRecord previous, @Nullable ProviderResponse acceptance) {
     OpenStepRecord record = step.getRecord();
     boolean hasNewDetail =
         !record.getReason().equals(previous.getReason())
             || record.getLastStatusCode() != previous.getLastStatusCode();
+    Task task = step.getTask();
+    // Repeated attempts must leave the history's capacity to the task's steps.
+    boolean recordsAttempt =
+        previous.getOpenPermitTerm() != record.getOpenPermitTerm()
+            && task.hasHistoryCapacity(Limits.MAX_HISTORY_BYTES / 2)
+            && !state.isFormat3();
     if (record.getState() != previous.getState()
-        || (hasNewDetail && step.getTask().hasHistoryCapacity(0))) {
-      state.appendEvent(
-          step.getTask(),
-          HistoryEvent.newBuilder()
-              .setEffectProgressed(
-                  EffectProgressed.newBuilder()
-                      .setStepIndex(step.getIndex())
-                      .setState(record.getState())
-                      .setAttempt(record.getAttemptCount())
-                      .setReason(record.getReason())
-                      .setStatusCode(record.getLastStatusCode())));
+        || (hasNewDetail && task.hasHistoryCapacity(0))
+        || recordsAttempt) {
+      EffectProgressed.Builder event =
+          EffectProgressed.newBuilder()
+              .setStepIndex(step.getIndex())
+              .setState(record.getState())
+              .setAttempt(record.getAttemptCount())
+              .setReason(record.getReason())
+              .setStatusCode(record.getLastStatusCode());
+      if (acceptance != null) {
+        event.setResponse(fitToHistory(task, acceptance));
+      }
+      state.appendEvent(task, HistoryEvent.newBuilder().setEffectProgressed(event));
     }
   }
 }

@@ -8,6 +8,7 @@ import static dev.baton.protocol.TaskState.TASK_STATE_COMPENSATING;
 import static dev.baton.protocol.TaskState.TASK_STATE_COMPLETED;
 import static dev.baton.protocol.TaskState.TASK_STATE_FAILED;
 import static dev.baton.protocol.TaskState.TASK_STATE_RUNNING;
+import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.state.OpenStep;
@@ -24,8 +25,11 @@ import dev.baton.protocol.StartTask;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.TaskHeader;
 import dev.baton.protocol.TaskProgress;
+import dev.baton.protocol.TaskProgressOrBuilder;
 import dev.baton.protocol.TaskSpecification;
+import dev.baton.protocol.TaskUpdate;
 import dev.baton.protocol.TerminateTask;
+import java.util.Set;
 import java.util.function.Function;
 
 /** Applies the commands that start a task or change its state. */
@@ -73,7 +77,8 @@ final class TaskApplier {
 
             // A copy, because the command shares the memory of its whole entry.
             .setDigest(ByteString.copyFrom(command.getDigest().asReadOnlyByteBuffer()))
-            .setStartedAtMillis(state.getTimeMillis())
+            .setStartedAtMillis(state.getCalendarMillis())
+            .setIgnoresReplies(specification.getIgnoresReplies() && !state.isFormat3())
             .setTraceParent(specification.getTraceParent())
             .setInputBytes(specification.getInput().size());
     specification.getLabelsMap().forEach(header::putLabels);
@@ -82,6 +87,9 @@ final class TaskApplier {
           computeDeadlineMillis(state.getTimeMillis(), specification.getTimeoutMillis()));
     }
     Task task = tasks.createTask(header.build(), specification.getTypeVersion());
+    if (!state.isFormat3()) {
+      tasks.editProgress(task).setLastResultAtMillis(state.getTimeMillis());
+    }
     state.appendEvent(task, HistoryEvent.newBuilder().setStarted(specification));
     observer.onTaskStarted(task, specification);
     return CommandResults.OK;
@@ -99,7 +107,64 @@ final class TaskApplier {
     return applyToTask(command.getTaskId(), task -> terminateTask(task, command.getAttribution()));
   }
 
-  void changeState(Task task, StateChanged.Builder change) {
+  /**
+   * Applies the state that the task's code has reached. A cancelled task compensates instead if it
+   * would complete without one of its effects, or be suspended although it has been retried.
+   */
+  void applyReportedState(Task task, TaskUpdate update) {
+    StateChanged.Builder change = update.getStateChange().toBuilder().clearAttribution();
+    if (isCancelling(task)
+        && change.getState() == TASK_STATE_COMPLETED
+        && hasInterruptedEffect(task)) {
+      startCompensating(task, "The task was stopped before all its effects were applied.");
+    } else if (isCancelling(task)
+        && change.getState() == TASK_STATE_SUSPENDED
+        && task.getProgress().getRetried()) {
+      stopAfterRefusal(task, change.getReason());
+    } else {
+      changeState(
+          task,
+          change,
+          state.isFormat3() ? Set.of() : Set.copyOf(update.getDetachedStepIndexesList()));
+    }
+  }
+
+  /** Ends the execution of a task that cannot continue. A cancelled task compensates. */
+  void stopAfterRefusal(Task task, String reason) {
+    if (isCancelling(task)) {
+      startCompensating(task, "The task was stopped and cannot continue: " + reason);
+    } else {
+      changeState(task, StateChanged.newBuilder().setState(TASK_STATE_SUSPENDED).setReason(reason));
+      steps.invalidateExecution(task);
+    }
+  }
+
+  /** Returns whether the task is cancelled or has timed out, and does not compensate yet. */
+  private boolean isCancelling(Task task) {
+    return task.getProgress().getCancelRequested()
+        && !task.getProgress().getCompensating()
+        && !state.isFormat3();
+  }
+
+  /** An open effect counts too, because it is dropped if its attempt does not apply. */
+  private static boolean hasInterruptedEffect(Task task) {
+    return task.getProgress().getHasDroppedEffect()
+        || task.getOpenSteps().stream()
+            .anyMatch(step -> step.getRecord().getKind() == STEP_KIND_EFFECT);
+  }
+
+  /** The owner replays the task's code up to its last recorded step, and then compensates. */
+  private void startCompensating(Task task, String reason) {
+    changeState(
+        task, StateChanged.newBuilder().setState(TASK_STATE_COMPENSATING).setReason(reason));
+    steps.invalidateExecution(task);
+  }
+
+  private void changeState(Task task, StateChanged.Builder change) {
+    changeState(task, change, Set.of());
+  }
+
+  private void changeState(Task task, StateChanged.Builder change, Set<Integer> detachedIndexes) {
     TaskProgress.Builder progress = tasks.editProgress(task);
     if (change.getState() == TASK_STATE_CANCELLED && progress.getTimedOut()) {
       change.setState(TASK_STATE_FAILED).setReason("The task's timeout has passed.");
@@ -110,10 +175,10 @@ final class TaskApplier {
     progress.setState(change.getState());
     if (change.getState() == TASK_STATE_COMPENSATING) {
       progress.setCompensating(true);
-      interruptTask(task);
+      interruptTask(task, detachedIndexes);
     } else if (task.isFinished()) {
-      progress.setFinishedAtMillis(state.getTimeMillis()).clearQueuedSignals();
-      interruptTask(task);
+      progress.setFinishedAtMillis(state.getCalendarMillis(task)).clearQueuedSignals();
+      interruptTask(task, Set.of());
     }
     state.appendEvent(task, HistoryEvent.newBuilder().setStateChanged(change));
   }
@@ -124,32 +189,47 @@ final class TaskApplier {
   }
 
   private CommandResult cancelTask(Task task, CancelRequested request) {
-    if (task.getProgress().getCancelRequested()) {
+    TaskProgressOrBuilder progress = task.getProgress();
+    boolean followsTimeout =
+        progress.getTimedOut()
+            && !request.getTimedOut()
+            && !progress.getCancelledAfterTimeout()
+            && !state.isFormat3();
+    if (progress.getCancelRequested() && !followsTimeout) {
       return CommandResults.DUPLICATE;
     }
     if (task.isFinished()) {
       return CommandResults.rejectTaskState("cancel", task);
     }
-    tasks.editProgress(task).setCancelRequested(true).setTimedOut(request.getTimedOut());
+    tasks
+        .editProgress(task)
+        .setCancelRequested(true)
+        .setTimedOut(request.getTimedOut() || followsTimeout)
+        .setCancelledAfterTimeout(followsTimeout);
     state.appendEvent(task, HistoryEvent.newBuilder().setCancelRequested(request));
     if (task.getProgress().getStepCount() == 0) {
       // There is nothing to compensate, so the task ends even if no worker offers its type.
       changeState(task, StateChanged.newBuilder().setState(TASK_STATE_CANCELLED));
       steps.invalidateExecution(task);
     } else {
-      interruptTask(task);
+      interruptTask(task, Set.of());
     }
     return CommandResults.OK;
   }
 
   private CommandResult retryTask(Task task, RetryTask command) {
-    if (task.isActive() || task.isFinished()) {
-      return task.isActive() && task.getProgress().getRetried()
-          ? CommandResults.DUPLICATE
-          : CommandResults.rejectTaskState("retry", task);
+    boolean changesVersion =
+        command.getTypeVersion() != 0
+            && command.getTypeVersion() != task.getProgress().getTypeVersion();
+    if (task.isActive() && task.getProgress().getRetried()) {
+      return changesVersion && !state.isFormat3()
+          ? correctVersion(task, command)
+          : CommandResults.DUPLICATE;
     }
-    if (command.getTypeVersion() != 0
-        && command.getTypeVersion() != task.getProgress().getTypeVersion()) {
+    if (task.isActive() || task.isFinished()) {
+      return CommandResults.rejectTaskState("retry", task);
+    }
+    if (changesVersion) {
       ownership.moveTask(task, command.getTypeVersion());
     }
     tasks.editProgress(task).setRetried(true);
@@ -159,6 +239,23 @@ final class TaskApplier {
             .setState(
                 task.getProgress().getCompensating() ? TASK_STATE_COMPENSATING : TASK_STATE_RUNNING)
             .setAttribution(command.getAttribution()));
+    steps.invalidateExecution(task);
+    return CommandResults.OK;
+  }
+
+  /** Moves a task that an earlier retry has resumed on a version that no worker offers. */
+  private CommandResult correctVersion(Task task, RetryTask command) {
+    if (task.getGroup().getRecord().hasOwner()) {
+      return CommandResults.rejectTaskState("change the type_version of", task);
+    }
+    ownership.moveTask(task, command.getTypeVersion());
+    state.appendEvent(
+        task,
+        HistoryEvent.newBuilder()
+            .setStateChanged(
+                StateChanged.newBuilder()
+                    .setState(task.getProgress().getState())
+                    .setAttribution(command.getAttribution())));
     steps.invalidateExecution(task);
     return CommandResults.OK;
   }
@@ -180,21 +277,25 @@ final class TaskApplier {
     return CommandResults.OK;
   }
 
-  private void interruptTask(Task task) {
+  private void interruptTask(Task task, Set<Integer> detachedIndexes) {
     tasks.cancelTimeout(task);
     for (OpenStep step : task.getOpenSteps()) {
-      if (!mayContinue(step)) {
+      if (!mayContinue(step) && !detachedIndexes.contains(step.getIndex())) {
         steps.interruptStep(step, INTERRUPTION_TASK_STOPPING);
       }
     }
   }
 
-  private static boolean mayContinue(OpenStep step) {
+  private boolean mayContinue(OpenStep step) {
     Task task = step.getTask();
     if (!task.isFinished()) {
       return step.getRecord().getCompensation();
     }
-    return task.getProgress().getState() == TASK_STATE_COMPLETED
-        && step.getRecord().getKind() == STEP_KIND_EFFECT;
+    // A cancellation or the start of the compensations has already interrupted what it must.
+    boolean continuesEffects =
+        state.isFormat3()
+            ? task.getProgress().getState() == TASK_STATE_COMPLETED
+            : !task.getProgress().getTerminated();
+    return continuesEffects && step.getRecord().getKind() == STEP_KIND_EFFECT;
   }
 }

@@ -1,6 +1,7 @@
 package dev.baton.core.apply;
 
 import static dev.baton.protocol.Interruption.INTERRUPTION_TASK_STOPPING;
+import static dev.baton.protocol.Outcome.OUTCOME_NOT_APPLIED;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_LIMIT_EXCEEDED;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_OWNER_EPOCH_MISMATCH;
 import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
@@ -8,7 +9,6 @@ import static dev.baton.protocol.StepKind.STEP_KIND_LOCAL;
 import static dev.baton.protocol.StepKind.STEP_KIND_SIGNAL;
 import static dev.baton.protocol.StepKind.STEP_KIND_SLEEP;
 import static dev.baton.protocol.StepState.STEP_STATE_PENDING;
-import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.state.OpenStep;
@@ -22,7 +22,6 @@ import dev.baton.protocol.InputBodies;
 import dev.baton.protocol.Limits;
 import dev.baton.protocol.OpenStepRecord;
 import dev.baton.protocol.SendPolicy;
-import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepCompleted;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepResult;
@@ -75,12 +74,13 @@ final class UpdateApplier {
       steps.invalidateExecution(task);
       return CommandResults.STALE;
     }
-    String limitError = findLimitError(task, update);
-    if (limitError != null) {
-      tasks.changeState(
-          task, StateChanged.newBuilder().setState(TASK_STATE_SUSPENDED).setReason(limitError));
-      steps.invalidateExecution(task);
-      return CommandResults.buildRejection(RESULT_CODE_LIMIT_EXCEEDED, "%s", limitError);
+    String refusal =
+        command.getIsRefusal() && !state.isFormat3()
+            ? update.getStateChange().getReason()
+            : findLimitError(task, update);
+    if (refusal != null) {
+      refuseUpdate(task, command, refusal);
+      return CommandResults.buildRejection(RESULT_CODE_LIMIT_EXCEEDED, "%s", refusal);
     }
     long timerStartMillis = computeTimerStartMillis(task, update);
     int permitIndex = 0;
@@ -96,7 +96,7 @@ final class UpdateApplier {
           timerStartMillis);
     }
     if (update.hasStateChange()) {
-      tasks.changeState(task, update.getStateChange().toBuilder().clearAttribution());
+      tasks.applyReportedState(task, update);
     }
     state
         .getTasks()
@@ -119,17 +119,56 @@ final class UpdateApplier {
         task.getGroup().getEpoch());
   }
 
-  private static @Nullable String findLimitError(Task task, TaskUpdate update) {
-    if (update.getFirstStepIndex() + update.getStepsCount() > Limits.MAX_STEP_COUNT) {
-      return "The task would exceed the limit of " + Limits.MAX_STEP_COUNT + " steps.";
+  private @Nullable String findLimitError(Task task, TaskUpdate update) {
+    boolean usesReserve = usesCompensationReserve(task);
+    int maxStepCount = usesReserve ? Limits.MAX_COMPENSATING_STEP_COUNT : Limits.MAX_STEP_COUNT;
+    if (update.getFirstStepIndex() + update.getStepsCount() > maxStepCount) {
+      return "The task would exceed the limit of " + maxStepCount + " steps.";
     }
+    int maxBytes = usesReserve ? Limits.MAX_COMPENSATING_HISTORY_BYTES : Limits.MAX_HISTORY_BYTES;
+    long freeBytes = maxBytes - task.getProgress().getHistoryBytes();
     // The size is computed only near the limit.
     if (update.getStepsCount() > 0
-        && !task.hasHistoryCapacity(Limits.MAX_WORKER_FRAME_BYTES)
-        && !task.hasHistoryCapacity(InputBodies.computeRestoredBytes(update))) {
-      return "The task's history would exceed the limit of " + Limits.MAX_HISTORY_BYTES + " bytes.";
+        && freeBytes < Limits.MAX_WORKER_FRAME_BYTES
+        && freeBytes < InputBodies.computeRestoredBytes(update)) {
+      return "The task's history would exceed the limit of " + maxBytes + " bytes.";
     }
     return null;
+  }
+
+  private boolean usesCompensationReserve(Task task) {
+    return task.getProgress().getCompensating() && !state.isFormat3();
+  }
+
+  /** A refused compensation completes as not applied, so that the remaining ones can run. */
+  private void refuseUpdate(Task task, UpdateTask command, String refusal) {
+    TaskUpdate update = command.getUpdate();
+    StepDefinition step =
+        update.getStepsCount() == 1 ? update.getSteps(0) : command.getRefusedCompensation();
+    int stepIndex = update.getFirstStepIndex();
+    if (!usesCompensationReserve(task)
+        || !step.getCompensation()
+        || step.getKind() != STEP_KIND_EFFECT
+        || stepIndex >= Limits.MAX_COMPENSATING_STEP_COUNT) {
+      tasks.stopAfterRefusal(task, refusal);
+      return;
+    }
+    state.getTasks().editProgress(task).setStepCount(stepIndex + 1);
+    state.appendEvent(
+        task,
+        HistoryEvent.newBuilder()
+            .setStepScheduled(
+                StepScheduled.newBuilder()
+                    .setStepIndex(stepIndex)
+                    .setDefinition(step.toBuilder().clearRequest())));
+    steps.recordCompletion(
+        task,
+        step.getKind(),
+        StepCompleted.newBuilder()
+            .setStepIndex(stepIndex)
+            .setResult(StepResult.newBuilder().setOutcome(OUTCOME_NOT_APPLIED).setRefusal(refusal))
+            .build(),
+        state.getTimeMillis());
   }
 
   /**
@@ -143,8 +182,12 @@ final class UpdateApplier {
             && update.getSteps(0).getKind() == STEP_KIND_SLEEP
             && update.hasBlockedAtCompletedCount()
             && task.getCompletedStepCount() == task.getProgress().getStepCount();
+    long lastResultAtMillis = task.getProgress().getLastResultAtMillis();
+    // A start in format 3 has its log time in the header instead.
     long runnableAtMillis =
-        Math.max(task.getHeader().getStartedAtMillis(), task.getProgress().getLastResultAtMillis());
+        state.isFormat3() || lastResultAtMillis == 0
+            ? Math.max(task.getHeader().getStartedAtMillis(), lastResultAtMillis)
+            : lastResultAtMillis;
     return isOnlySleeping
         ? Math.min(state.getTimeMillis(), runnableAtMillis + MAX_SLEEP_START_DELAY_MILLIS)
         : state.getTimeMillis();
@@ -219,6 +262,7 @@ final class UpdateApplier {
           .setProvider(definition.getRequest().getProvider())
           .setEffectKey(scheduled.getEffectKey())
           .setScheduledSequence(sequence)
+          .setCalendarOffsetMillis(state.getCalendarOffsetMillis())
           .setRequestBytes(InputBodies.computeRestoredBytes(definition.getRequest()));
       if (permit != null && !state.isProviderPaused(record.getProvider())) {
         calls.openAttempt(record, permit);

@@ -15,9 +15,8 @@ record ActionSelector(ShardClock clock, InheritedCalls inheritedCalls) {
       return Action.SEND;
     }
     if (!allowsAttempt(step, policy)) {
-      boolean isSameEndpoint =
-          policy.endpointFingerprint() == step.getRecord().getPolicy().getEndpointFingerprint();
-      return policy.hasStatusQuery() && isSameEndpoint ? Action.QUERY : null;
+      // Another endpoint may have the record too, and its "not found" settles nothing.
+      return policy.hasStatusQuery() ? Action.QUERY : null;
     }
     if (!policy.hasStatusQuery()) {
       return Action.RESEND;
@@ -34,7 +33,8 @@ record ActionSelector(ShardClock clock, InheritedCalls inheritedCalls) {
   }
 
   boolean allowsAttempt(OpenStep step, ProviderPolicy policy) {
-    return step.allowsAttempt(CallDispatcher.buildSendPolicy(policy), clock.getLatestMillis());
+    return !step.getTask().getProgress().getTerminated()
+        && step.allowsAttempt(CallDispatcher.buildSendPolicy(policy), clock.getLatestMillis(step));
   }
 
   static boolean needsResend(StatusQueryResult result, ProviderPolicy policy) {

@@ -54,9 +54,11 @@ final class CallDispatcher {
 
   private final Map<OpenStep, OneUsePermit> issuedPermits = new HashMap<>();
   private final Multiset<StepId> stepsBeingResolved = HashMultiset.create();
+  private final Multiset<String> tasksBeingRevoked = HashMultiset.create();
   private final LeaderContext context;
   private final OwnerNotifier owners;
   private final ResultOutbox outbox;
+  private @Nullable HistoryReader lastReader;
 
   CallDispatcher(LeaderContext context, OwnerNotifier owners, ResultOutbox outbox) {
     this.context = context;
@@ -81,19 +83,13 @@ final class CallDispatcher {
       ProposedPermit permit, @Nullable ProviderRequest request, CommandResult result) {
     OpenStep step = context.state().getTasks().findOpenStep(permit.stepId());
     if (CommandResults.isOk(result) && step != null && step.hasOpenPermit()) {
-      sendCall(step, permit, request == null ? readRequest(step) : request);
+      sendCall(step, permit, request == null ? readRequest(step, permit) : request);
       return;
     }
     permit.reservation().release();
     if (result.getCode() == RESULT_CODE_COMMIT_UNKNOWN && isUngranted(permit)) {
       // A later leader may still commit the permit, which nobody will then consume.
-      outbox.addReport(
-          buildReport(
-              permit,
-              AttemptResult.newBuilder()
-                  .setStatus(ATTEMPT_STATUS_NOT_SENT)
-                  .setReason("leader_changed")
-                  .build()));
+      reportNotSent(permit);
     }
   }
 
@@ -111,6 +107,37 @@ final class CallDispatcher {
             command,
             result -> {
               stepsBeingResolved.remove(stepId);
+              callback.accept(result);
+            });
+  }
+
+  /** A repeated or refused cancellation revokes nothing, so that it delays no compensation. */
+  void proposeCancellation(Command command, Consumer<CommandResult> callback) {
+    String taskId = command.getCancelTask().getTaskId();
+    Task task = context.state().getTasks().findLiveTask(taskId);
+    if (task != null && (task.getProgress().getCancelRequested() || task.isFinished())) {
+      context.proposals().addCommand(command, callback);
+    } else {
+      proposeRevocation(taskId, command, callback);
+    }
+  }
+
+  /**
+   * Proposes {@code command} after revoking the task's unsent permits, including those that precede
+   * it in the log. A call that the command leaves open gets a new permit.
+   */
+  void proposeRevocation(String taskId, Command command, Consumer<CommandResult> callback) {
+    Task task = context.state().getTasks().findLiveTask(taskId);
+    if (task != null) {
+      task.getOpenSteps().forEach(this::revokePermit);
+    }
+    tasksBeingRevoked.add(taskId);
+    context
+        .proposals()
+        .addCommand(
+            command,
+            result -> {
+              tasksBeingRevoked.remove(taskId);
               callback.accept(result);
             });
   }
@@ -144,7 +171,9 @@ final class CallDispatcher {
         new OneUsePermit(
             context, proposed.assignment(), proposed.requestedAtNanos(), deadlineNanos);
     issuedPermits.put(step, permit);
-    if (!stepsBeingResolved.isEmpty() && stepsBeingResolved.contains(proposed.stepId())) {
+    if ((!stepsBeingResolved.isEmpty() && stepsBeingResolved.contains(proposed.stepId()))
+        || tasksBeingRevoked.contains(step.getTask().getId())
+        || step.getTask().getProgress().getTerminated()) {
       revokePermit(step);
     }
     ProviderCall call =
@@ -163,7 +192,7 @@ final class CallDispatcher {
                 context
                     .environment()
                     .shardExecutor()
-                    .execute(() -> proposeReport(buildReport(proposed, result))));
+                    .execute(() -> handleReport(buildReport(proposed, result))));
   }
 
   /**
@@ -173,11 +202,22 @@ final class CallDispatcher {
     OpenStepRecord record = step.getRecord();
     long remainingMillis = PERMIT_LIFETIME_MILLIS;
     if (record.getUncertainAttemptsCount() > 1) {
-      remainingMillis = step.getResendDeadlineMillis(policy) - context.clock().getLatestMillis();
+      remainingMillis =
+          step.getResendDeadlineMillis(policy) - context.clock().getLatestMillis(step);
     } else if (record.hasDueAtMillis()) {
       remainingMillis = record.getDueAtMillis() - context.clock().getMillis();
     }
     return Math.clamp(remainingMillis, 0, PERMIT_LIFETIME_MILLIS);
+  }
+
+  /** A result is never dropped: the outbox delivers one that this leader cannot propose. */
+  private void handleReport(ReportAttempt report) {
+    try {
+      proposeReport(report);
+    } catch (RuntimeException e) {
+      outbox.closeCall(report, /* isSaved= */ false);
+      throw e;
+    }
   }
 
   private void proposeReport(ReportAttempt report) {
@@ -210,7 +250,25 @@ final class CallDispatcher {
         .build();
   }
 
-  private ProviderRequest readRequest(OpenStep step) {
-    return new HistoryReader(context.state().getStore(), step.getTask()).readRequest(step);
+  private void reportNotSent(ProposedPermit permit) {
+    outbox.addReport(
+        buildReport(
+            permit,
+            AttemptResult.newBuilder()
+                .setStatus(ATTEMPT_STATUS_NOT_SENT)
+                .setReason("leader_changed")
+                .build()));
+  }
+
+  /** A failure ends the term, and leaves the call to the next leader. */
+  private ProviderRequest readRequest(OpenStep step, ProposedPermit permit) {
+    try {
+      lastReader = new HistoryReader(context.state().getStore(), step.getTask(), lastReader);
+      return lastReader.readRequest(step);
+    } catch (RuntimeException e) {
+      permit.reservation().release();
+      reportNotSent(permit);
+      throw e;
+    }
   }
 }

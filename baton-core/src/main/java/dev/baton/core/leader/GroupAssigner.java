@@ -33,17 +33,25 @@ final class GroupAssigner {
 
   private final LeaderContext context;
   private final OwnerNotifier owners;
+  private final CallDispatcher dispatcher;
   private WorkerDirectory workers;
   private long nextRebalanceNanos;
   private boolean isReviewNeeded = true;
 
-  /** The number of proposed commands that change epochs. No transfer is planned meanwhile. */
+  /** The number of proposed transfers and version bindings. No transfer is planned meanwhile. */
   private int pendingCommandCount;
 
   /** Groups whose epoch a pending retry will supersede, so that a transfer must not assign them. */
   private final Multiset<GroupId> retriedGroups = HashMultiset.create();
 
-  GroupAssigner(LeaderContext context, OwnerNotifier owners, WorkerDirectory workers) {
+  private final Multiset<String> retriedTaskIds = HashMultiset.create();
+
+  GroupAssigner(
+      LeaderContext context,
+      OwnerNotifier owners,
+      CallDispatcher dispatcher,
+      WorkerDirectory workers) {
+    this.dispatcher = dispatcher;
     this.context = context;
     this.owners = owners;
     this.workers = workers;
@@ -78,9 +86,8 @@ final class GroupAssigner {
   }
 
   /**
-   * Proposes a retry that names a version. It supersedes the task's epoch and that of the task's
-   * new group. An earlier retry may be about to move the task, so all its possible groups are
-   * revoked.
+   * Proposes a retry that names a version. It supersedes the task's epoch, and that of the task's
+   * new group if that is the lower one. No other group is affected.
    */
   void proposeVersionChange(Command command, Consumer<CommandResult> callback) {
     RetryTask retry = command.getRetryTask();
@@ -93,17 +100,40 @@ final class GroupAssigner {
               callback);
       return;
     }
-    GroupId range = OwnershipTable.computeGroupId(task.getHeader(), 0);
-    retriedGroups.add(range);
-    context.state().getOwnership().getGroups().stream()
-        .filter(this::isRetried)
-        .forEach(owners::revokeGroup);
-    proposeCommand(
+    GroupId targetId = OwnershipTable.computeGroupId(task.getHeader(), retry.getTypeVersion());
+    OwnershipGroup target = context.state().getOwnership().findGroup(targetId);
+    boolean supersedesTarget = target == null || !keepsEpoch(target, task);
+    if (supersedesTarget) {
+      retriedGroups.add(targetId);
+      if (target != null) {
+        owners.revokeGroup(target);
+      }
+    }
+    retriedTaskIds.add(task.getId());
+    dispatcher.proposeRevocation(
+        task.getId(),
         command,
         result -> {
-          retriedGroups.remove(range);
+          if (supersedesTarget) {
+            retriedGroups.remove(targetId);
+          }
+          retriedTaskIds.remove(task.getId());
+          isReviewNeeded = true;
           callback.accept(result);
         });
+  }
+
+  /** Returns whether {@code target} certainly keeps its epoch when {@code task} joins it. */
+  private boolean keepsEpoch(OwnershipGroup target, Task task) {
+    if (retriedTaskIds.contains(task.getId())) {
+      return false;
+    }
+    OwnershipGroup source = task.getGroup();
+    // No proposed command changes the epoch of a group that has an assignment.
+    return source.equals(target)
+        || (!context.state().isFormat3()
+            && owners.findAssignment(source) != null
+            && target.getEpoch() > source.getEpoch());
   }
 
   /** Must not be called before the previous leader's send lease has expired. */
@@ -122,6 +152,7 @@ final class GroupAssigner {
     var planner = new TransferPlanner(context.settings().shard(), owners, workers);
     List<Transfer> transfers = new ArrayList<>();
     groups.stream()
+        .filter(group -> !isRetried(group))
         .collect(
             Collectors.groupingBy(OwnershipGroup::getType, LinkedHashMap::new, Collectors.toList()))
         .forEach(
@@ -155,10 +186,7 @@ final class GroupAssigner {
   }
 
   private boolean isRetried(OwnershipGroup group) {
-    return retriedGroups.contains(
-        group.getRecord().getId().toBuilder()
-            .setType(group.getType().toBuilder().clearVersion())
-            .build());
+    return retriedGroups.contains(group.getRecord().getId());
   }
 
   private void proposeVersionBinding(TaskType type, List<OwnershipGroup> groups) {

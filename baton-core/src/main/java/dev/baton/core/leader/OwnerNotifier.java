@@ -88,11 +88,8 @@ final class OwnerNotifier {
    */
   boolean showSpeculativeResult(OpenStep step, StepResult result) {
     Task task = step.getTask();
-    if (!task.isActive()
-        || findOwner(task.getGroup()) == null
-        || speculations.putIfAbsent(
-                new StepKey(task, step.getIndex()), new Speculation(buildExecutionId(task), result))
-            != null) {
+    var key = new StepKey(task, step.getIndex());
+    if (!task.isActive() || findOwner(task.getGroup()) == null || speculations.containsKey(key)) {
       return false;
     }
     sendNotification(
@@ -100,6 +97,7 @@ final class OwnerNotifier {
         TaskNotification.newBuilder()
             .setSpeculative(
                 StepCompleted.newBuilder().setStepIndex(step.getIndex()).setResult(result)));
+    speculations.put(key, new Speculation(buildExecutionId(task), result));
     return true;
   }
 

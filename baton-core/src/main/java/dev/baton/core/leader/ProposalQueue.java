@@ -29,14 +29,17 @@ final class ProposalQueue {
   private final Deque<Proposal> inFlight = new ArrayDeque<>();
   private final Deque<InFlightEntry> inFlightEntries = new ArrayDeque<>();
   private final SendLease lease;
+  private final ShardClock clock;
   private final EntryPacer pacer;
   private final ReplicatedLog log;
   private final long term;
+  private int entryFormat = FormatVersions.OLDEST_LOG_ENTRY;
   private long lastSequence;
   private long queuedBytes;
   private long inFlightBytes;
 
-  ProposalQueue(ReplicatedLog log, long term, SendLease lease, EntryPacer pacer) {
+  ProposalQueue(ReplicatedLog log, long term, SendLease lease, ShardClock clock, EntryPacer pacer) {
+    this.clock = clock;
     this.lease = lease;
     this.pacer = pacer;
     this.log = log;
@@ -60,6 +63,15 @@ final class ProposalQueue {
         || result.getCode() == RESULT_CODE_COMMIT_UNKNOWN;
   }
 
+  /** Returns the lowest format in which a command that is queued now can be proposed. */
+  int getEntryFormat() {
+    return entryFormat;
+  }
+
+  void raiseEntryFormat(int formatVersion) {
+    entryFormat = Math.max(entryFormat, formatVersion);
+  }
+
   long getQueuedBytes() {
     return queuedBytes;
   }
@@ -73,23 +85,23 @@ final class ProposalQueue {
     return queued.isEmpty() && inFlightEntries.isEmpty();
   }
 
-  void proposeQueuedCommands(long nowNanos, long timeMillis) {
+  void proposeQueuedCommands(long nowNanos) {
     while (!queued.isEmpty()
         && (queuedBytes >= TARGET_ENTRY_BYTES || pacer.isEntryDue(nowNanos))
         && inFlightBytes < MAX_IN_FLIGHT_BYTES
         && inFlightEntries.size() < MAX_IN_FLIGHT_ENTRY_COUNT) {
-      proposeEntry(nowNanos, timeMillis);
+      proposeEntry(nowNanos);
     }
   }
 
   /** Proposes one entry, which is empty if no command is queued. */
-  void proposeEntry(long nowNanos, long timeMillis) {
+  void proposeEntry(long nowNanos) {
     LogEntry.Builder entry =
         LogEntry.newBuilder()
-            .setFormatVersion(FormatVersions.LOG_ENTRY)
+            .setFormatVersion(entryFormat)
             .setSequence(++lastSequence)
-            .setSendLeaseExtensionMillis(lease.selectExtensionMillis(nowNanos))
-            .setTimeMillis(timeMillis);
+            .setSendLeaseExtensionMillis(lease.selectExtensionMillis(nowNanos));
+    clock.stampEntry(entry);
     int sizeBytes = 0;
     while (!queued.isEmpty() && sizeBytes < TARGET_ENTRY_BYTES) {
       Proposal proposal = queued.remove();

@@ -2,94 +2,106 @@ package dev.baton.core.leader;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.baton.core.port.PeerSampler;
 import dev.baton.core.port.ShardEnvironment;
-import dev.baton.core.state.ShardState;
+import dev.baton.core.state.OpenStep;
+import dev.baton.protocol.ClockOffsets;
+import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.LogEntry;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The source of a shard's log time. It follows the time in applied entries on the monotonic clock,
- * so that a jump of a wall clock, or a change of leader to a server whose wall clock differs,
- * neither fires timers early nor delays them. The wall clock sets it only when this process has not
- * seen the log advance in real time; otherwise it is approached gradually.
+ * The log time of one term. It runs on the monotonic clock and is never adjusted, so no timer or
+ * retention ends early. Wall clocks move only the calendar time.
  */
-public final class ShardClock {
-  private static final long MIN_OBSERVATION_MILLIS = 1_000;
-  private static final long MAX_OFFSET_DIFFERENCE_MILLIS = 400;
+final class ShardClock {
+  private static final long SAMPLING_INTERVAL_MILLIS = 1_000;
 
-  /** One millisecond of correction in each such interval is a rate of 500 parts per million. */
-  private static final long SLEW_INTERVAL_MILLIS = 2_000;
+  /** Keeps the samples' rounding errors from moving the calendar time backward. */
+  private static final long MAX_CALENDAR_LEAD_MILLIS = 100;
 
+  private final String region;
   private final ShardEnvironment environment;
+  private final long startMillis;
+  private final long startNanos;
+  private long calendarOffsetMillis;
 
-  /** Log time minus monotonic time. */
-  private long offsetMillis;
+  /** An upper bound of real time minus log time, unless two wall clocks are behind. */
+  private long maxCalendarOffsetMillis;
 
-  private boolean isSynchronized;
-  private long candidateOffsetMillis;
-  private long candidateObservedAtMillis;
-  private long slewedAtMillis;
+  private @Nullable ClockOffsets unproposedOffsets;
+  private long nextSamplingMillis;
+  private long lastStampNanos;
 
-  public ShardClock(ShardEnvironment environment) {
+  ShardClock(
+      String region, ShardEnvironment environment, long startMillis, long calendarOffsetMillis) {
+    this.region = region;
     this.environment = environment;
-  }
-
-  /**
-   * Records another leader's entry. A replay of old entries does not synchronize the clock, because
-   * their offsets do not stay the same over time.
-   */
-  public void observeEntry(LogEntry entry) {
-    long entryTimeMillis = entry.getTimeMillis();
-    long monotonicMillis = getMonotonicMillis();
-    long entryOffsetMillis = entryTimeMillis - monotonicMillis;
-    if (isSynchronized) {
-      // An entry can only be late, so the highest offset of a term is the most accurate. A new
-      // leader's clock is behind by such a delay, and its timers must not fire early here.
-      long maxDecreaseMillis =
-          entry.getSequence() == 1 ? MAX_OFFSET_DIFFERENCE_MILLIS : takeSlewMillis();
-      offsetMillis = Math.max(offsetMillis - maxDecreaseMillis, entryOffsetMillis);
-    } else if (Math.abs(entryOffsetMillis - candidateOffsetMillis) > MAX_OFFSET_DIFFERENCE_MILLIS) {
-      candidateOffsetMillis = entryOffsetMillis;
-      candidateObservedAtMillis = monotonicMillis;
-    } else if (monotonicMillis - candidateObservedAtMillis >= MIN_OBSERVATION_MILLIS) {
-      setTime(entryTimeMillis);
-    }
-  }
-
-  /** Called by the leader when it starts, and then regularly. */
-  void followWallClock(ShardState state) {
-    long wallMillis = environment.wallClock().millis();
-    if (!isSynchronized) {
-      setTime(wallMillis);
-    }
-    long slewMillis = takeSlewMillis();
-    offsetMillis += Math.clamp(wallMillis - getMillis(), -slewMillis, slewMillis);
-    if (getMillis() < state.getTimeMillis()) {
-      setTime(state.getTimeMillis());
-    }
+    this.startMillis = startMillis;
+    this.calendarOffsetMillis = calendarOffsetMillis;
+    startNanos = environment.monotonicClock().getNanos();
+    lastStampNanos = startNanos;
+    nextSamplingMillis = startMillis;
+    sampleWallClocks();
   }
 
   long getMillis() {
-    return getMonotonicMillis() + offsetMillis;
+    return startMillis + NANOSECONDS.toMillis(environment.monotonicClock().getNanos() - startNanos);
   }
 
-  /** Returns the later of log time and wall time, for deadlines that must never be missed. */
-  long getLatestMillis() {
-    return Math.max(getMillis(), environment.wallClock().millis());
+  /**
+   * Returns the log time plus any real time that it has not counted since {@code step} became
+   * uncertain, for deadlines that must never be missed.
+   */
+  long getLatestMillis(OpenStep step) {
+    return getMillis()
+        + Math.max(0, maxCalendarOffsetMillis - step.getRecord().getCalendarOffsetMillis());
   }
 
-  private void setTime(long timeMillis) {
-    slewedAtMillis = getMonotonicMillis();
-    offsetMillis = timeMillis - slewedAtMillis;
-    isSynchronized = true;
+  long getLastStampNanos() {
+    return lastStampNanos;
   }
 
-  private long takeSlewMillis() {
-    long slewMillis = (getMonotonicMillis() - slewedAtMillis) / SLEW_INTERVAL_MILLIS;
-    slewedAtMillis += slewMillis * SLEW_INTERVAL_MILLIS;
-    return slewMillis;
+  void stampEntry(LogEntry.Builder entry) {
+    entry.setTimeMillis(getMillis());
+    lastStampNanos = environment.monotonicClock().getNanos();
+    if (unproposedOffsets != null && entry.getFormatVersion() > FormatVersions.OLDEST_LOG_ENTRY) {
+      entry.setClockOffsets(unproposedOffsets);
+      unproposedOffsets = null;
+    }
   }
 
-  private long getMonotonicMillis() {
-    return NANOSECONDS.toMillis(environment.monotonicClock().getNanos());
+  /** Does nothing until the sampling interval has passed. */
+  void sampleWallClocks() {
+    // Read first, so that a pause of this thread can only raise the upper bounds.
+    long beforeMillis = getMillis();
+    if (beforeMillis < nextSamplingMillis) {
+      return;
+    }
+    List<PeerSampler.ClockSample> samples = WallClocks.listSamples(region, environment);
+    long afterMillis = getMillis();
+    nextSamplingMillis = afterMillis + SAMPLING_INTERVAL_MILLIS;
+    long minOffsetMillis =
+        WallClocks.computeLowMedian(
+                samples.stream().mapToLong(PeerSampler.ClockSample::earliestMillis))
+            - afterMillis;
+    maxCalendarOffsetMillis =
+        WallClocks.computeHighMedian(
+                samples.stream().mapToLong(PeerSampler.ClockSample::latestMillis))
+            - beforeMillis;
+    boolean hasSecondClock = samples.size() > 1;
+    if (hasSecondClock && calendarOffsetMillis < minOffsetMillis) {
+      calendarOffsetMillis = minOffsetMillis;
+    } else if (hasSecondClock
+        && calendarOffsetMillis > maxCalendarOffsetMillis + MAX_CALENDAR_LEAD_MILLIS) {
+      calendarOffsetMillis = maxCalendarOffsetMillis;
+    }
+    ClockOffsets.Builder offsets =
+        ClockOffsets.newBuilder().setCalendarOffsetMillis(calendarOffsetMillis);
+    samples.forEach(
+        sample ->
+            offsets.putMaxWallOffsetsMillis(sample.region(), sample.latestMillis() - beforeMillis));
+    unproposedOffsets = offsets.build();
   }
 }

@@ -46,7 +46,7 @@ public final class ShardLeader implements ApplyObserver {
   public record ReplicaParts(
       ShardSettings settings,
       ShardEnvironment environment,
-      ShardClock clock,
+      TermStartClock clock,
       ResultOutbox outbox,
       StartAdmission admission) {}
 
@@ -58,7 +58,7 @@ public final class ShardLeader implements ApplyObserver {
       Election election) {
     long term = election.term();
     long nowNanos = replica.environment().monotonicClock().getNanos();
-    replica.clock().followWallClock(state);
+    ShardClock clock = replica.clock().startTerm(state, election);
     var lease = new SendLease(state.getRecord(), election, nowNanos);
     context =
         new LeaderContext(
@@ -66,18 +66,23 @@ public final class ShardLeader implements ApplyObserver {
             replica.settings(),
             replica.environment(),
             state,
-            replica.clock(),
+            clock,
             lease,
             new ProposalQueue(
-                log, term, lease, new EntryPacer(replica.environment().minimumCommitLatency())));
+                log,
+                term,
+                lease,
+                clock,
+                new EntryPacer(replica.environment().minimumCommitLatency())));
+    context.proposals().raiseEntryFormat(state.getRecord().getFormatVersion());
     owners = new OwnerNotifier(replica.settings().shard());
-    assigner = new GroupAssigner(context, owners, workers);
     dispatcher = new CallDispatcher(context, owners, replica.outbox());
+    assigner = new GroupAssigner(context, owners, dispatcher, workers);
     reconciliation = new ReconciliationScheduler(context, owners, dispatcher);
     updates = new UpdateProposer(context, owners, dispatcher, reconciliation, loads);
     loads.setWorkers(workers);
     admission = new CommandAdmission(context, replica.admission());
-    timers = new TimerScheduler(context, owners);
+    timers = new TimerScheduler(context, owners, dispatcher);
     inheritedPermits = new InheritedPermits(context, election, replica.outbox().listOpenTerms());
     stateMachine = new StateMachine(replica.settings().clusterName(), state, this);
   }
@@ -127,7 +132,11 @@ public final class ShardLeader implements ApplyObserver {
   public void submitCommand(Command command, Consumer<CommandResult> callback) {
     boolean changesVersion = command.getRetryTask().getTypeVersion() != 0;
     // Only the expiry of its send lease revokes the permits of a former leader.
-    boolean revokesPermits = changesVersion || command.hasResolveEffect();
+    boolean revokesPermits =
+        changesVersion
+            || command.hasResolveEffect()
+            || command.hasCancelTask()
+            || command.hasTerminateTask();
     if (context.lease().isReleased() || (revokesPermits && !mayChangeEpochs())) {
       callback.accept(NOT_LEADER);
       return;
@@ -146,6 +155,10 @@ public final class ShardLeader implements ApplyObserver {
       callback.accept(refusal);
     } else if (command.hasResolveEffect()) {
       dispatcher.proposeResolution(command, callback);
+    } else if (command.hasCancelTask()) {
+      dispatcher.proposeCancellation(command, callback);
+    } else if (command.hasTerminateTask()) {
+      dispatcher.proposeRevocation(command.getTerminateTask().getTaskId(), command, callback);
     } else if (changesVersion) {
       assigner.proposeVersionChange(command, callback);
     } else {
@@ -155,20 +168,20 @@ public final class ShardLeader implements ApplyObserver {
 
   public void tick() {
     ProposalQueue proposals = context.proposals();
-    context.clock().followWallClock(context.state());
-    long timeMillis = context.clock().getMillis();
+    context.clock().sampleWallClocks();
+    proposals.raiseEntryFormat(context.environment().peers().getCommonEntryFormat());
     if (!context.lease().isReleased()) {
       inheritedPermits.proposeExpiries();
       if (mayChangeEpochs()) {
         assigner.proposeTransfers();
         reconciliation.startDueActions();
       }
-      timers.proposeDueCommands(timeMillis);
+      timers.proposeDueCommands(context.clock().getMillis());
       if (context.lease().isRenewalRequested() && proposals.isIdle()) {
-        proposals.proposeEntry(context.getNanos(), timeMillis);
+        proposals.proposeEntry(context.getNanos());
       }
     }
-    proposals.proposeQueuedCommands(context.getNanos(), timeMillis);
+    proposals.proposeQueuedCommands(context.getNanos());
   }
 
   /** See {@link dev.baton.core.Shard#prepareHandover}. */

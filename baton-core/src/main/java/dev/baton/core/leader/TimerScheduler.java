@@ -13,6 +13,7 @@ import dev.baton.protocol.CancelTask;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.ExpireTasks;
 import dev.baton.protocol.FireTimer;
+import dev.baton.protocol.FormatVersions;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -32,9 +33,11 @@ final class TimerScheduler {
   private final Set<TimerQueue.Timer> proposedTimers = new HashSet<>();
   private final LeaderContext context;
   private final OwnerNotifier owners;
+  private final CallDispatcher dispatcher;
   private long nextExpiryNanos;
 
-  TimerScheduler(LeaderContext context, OwnerNotifier owners) {
+  TimerScheduler(LeaderContext context, OwnerNotifier owners, CallDispatcher dispatcher) {
+    this.dispatcher = dispatcher;
     this.context = context;
     this.owners = owners;
     nextExpiryNanos = context.getNanos() + EXPIRY_INTERVAL_NANOS;
@@ -45,7 +48,9 @@ final class TimerScheduler {
       if (timer.dueAtMillis() > nowMillis || proposedTimers.size() >= MAX_PROPOSED_TIMER_COUNT) {
         break;
       }
-      if (proposedTimers.add(timer)) {
+      if (timer.stepIndex() == TimerQueue.TASK_TIMEOUT_INDEX) {
+        proposeTaskTimeout(timer);
+      } else if (proposedTimers.add(timer)) {
         context
             .proposals()
             .addCommand(prepareCommand(timer), result -> proposedTimers.remove(timer));
@@ -56,15 +61,21 @@ final class TimerScheduler {
     }
   }
 
-  private Command prepareCommand(TimerQueue.Timer timer) {
-    if (timer.stepIndex() == TimerQueue.TASK_TIMEOUT_INDEX) {
-      return Command.newBuilder()
-          .setCancelTask(
-              CancelTask.newBuilder()
-                  .setTaskId(timer.task().getId())
-                  .setRequest(CancelRequested.newBuilder().setTimedOut(true)))
-          .build();
+  /** Like a cancellation, it waits until a former leader can send none of the task's calls. */
+  private void proposeTaskTimeout(TimerQueue.Timer timer) {
+    if (context.lease().haveEarlierLeasesExpired(context.getNanos()) && proposedTimers.add(timer)) {
+      var cancel =
+          CancelTask.newBuilder()
+              .setTaskId(timer.task().getId())
+              .setRequest(CancelRequested.newBuilder().setTimedOut(true));
+      dispatcher.proposeRevocation(
+          cancel.getTaskId(),
+          Command.newBuilder().setCancelTask(cancel).build(),
+          result -> proposedTimers.remove(timer));
     }
+  }
+
+  private Command prepareCommand(TimerQueue.Timer timer) {
     OpenStep step = requireNonNull(timer.task().findOpenStep(timer.stepIndex()));
     boolean isSpeculative =
         step.getRecord().getKind() == STEP_KIND_SLEEP
@@ -80,6 +91,11 @@ final class TimerScheduler {
         ExpireTasks.newBuilder()
             .setHistoryRetentionMillis(context.settings().historyRetention().toMillis())
             .setIdRetentionMillis(context.settings().idRetention().toMillis());
+    if (context.proposals().getEntryFormat() == FormatVersions.OLDEST_LOG_ENTRY) {
+      // That format deducts the current history retention, whichever one an ID has had.
+      command.setIdRetentionMillis(
+          command.getIdRetentionMillis() + command.getHistoryRetentionMillis());
+    }
     context
         .proposals()
         .addCommand(

@@ -14,6 +14,7 @@ import dev.baton.protocol.Command;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.InitialPermit;
 import dev.baton.protocol.InputBodies;
+import dev.baton.protocol.Limits;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.TaskUpdate;
@@ -123,12 +124,16 @@ final class UpdateProposer {
             .setFirstStepIndex(update.getFirstStepIndex())
             .setStateChange(
                 StateChanged.newBuilder().setState(TASK_STATE_SUSPENDED).setReason(reason));
+    UpdateTask.Builder refusal = UpdateTask.newBuilder().setUpdate(suspension).setIsRefusal(true);
+    if (update.getStepsCount() == 1
+        && update.getSteps(0).getCompensation()
+        && update.getSteps(0).getNameBytes().size() <= Limits.MAX_NAME_BYTES) {
+      refusal.setRefusedCompensation(update.getSteps(0).toBuilder().clearRequest());
+    }
     context
         .proposals()
         .addCommand(
-            Command.newBuilder()
-                .setUpdateTask(UpdateTask.newBuilder().setUpdate(suspension))
-                .build(),
+            Command.newBuilder().setUpdateTask(refusal).build(),
             result -> {
               if (CommandResults.isOk(result)) {
                 owners.restartExecution(task);

@@ -38,7 +38,7 @@ final class UpdateValidator {
       }
       String error =
           hasValidRange(task, step.getRequest())
-              ? findStepError(step, gateway)
+              ? findStepError(task, step, gateway)
               : "body_in_input is not the range of its body in a plan's input.";
       if (error != null) {
         return "Cannot run step \"" + step.getName() + "\": " + error;
@@ -55,11 +55,16 @@ final class UpdateValidator {
     };
   }
 
-  private static @Nullable String findStepError(StepDefinition step, EffectGateway gateway) {
+  private static @Nullable String findStepError(
+      TaskHeader task, StepDefinition step, EffectGateway gateway) {
     return switch (step.getKind()) {
       case STEP_KIND_EFFECT, STEP_KIND_QUERY -> {
         String sizeError = findSizeError("The request body", step.getRequest().getBody());
-        yield sizeError != null
+        // The server that accepted a plan had its providers, so this one is about to load them.
+        boolean awaitsReload =
+            task.getType().equals(Plan.TASK_TYPE)
+                && gateway.getPolicy(step.getRequest().getProvider()) == null;
+        yield sizeError != null || awaitsReload
             ? sizeError
             : gateway.findRequestError(step.getRequest(), step.getKind() == STEP_KIND_EFFECT);
       }

@@ -13,6 +13,7 @@ import java.util.concurrent.Executor;
 public record ShardEnvironment(
     MonotonicClock monotonicClock,
     InstantSource wallClock,
+    PeerSampler peers,
     EffectGateway gateway,
     CommandRouter router,
     Executor shardExecutor,

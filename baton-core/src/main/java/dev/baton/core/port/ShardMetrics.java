@@ -13,4 +13,7 @@ public interface ShardMetrics {
 
   /** A call was refused at the send because its permit is revoked or expired. */
   default void recordFencedCall() {}
+
+  /** A history could not be read for a worker. Called at most once a second while reads fail. */
+  default void recordHistoryReadFailure(int shard, RuntimeException cause) {}
 }

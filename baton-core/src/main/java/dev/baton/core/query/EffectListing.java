@@ -27,7 +27,8 @@ final class EffectListing {
     fromKey = StateKeys.computeResumeKey(StateKeys.encodeConflictPrefix(), query.getAfter());
     if (!query.getConflicted()) {
       for (OpenStep step : state.getSteps().getUnresolvedEffects(fromKey)) {
-        if (matchesProvider(step.getRecord().getProvider()) && !addEffect(step.buildSummary())) {
+        if (matchesProvider(step.getRecord().getProvider())
+            && !addEffect(step.buildListingEntry())) {
           break;
         }
       }

@@ -11,6 +11,7 @@ import dev.baton.core.state.HistoryReader;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.StateKeys;
+import dev.baton.core.state.StoredValues;
 import dev.baton.core.state.Task;
 import dev.baton.core.state.TaskTable;
 import dev.baton.protocol.EffectKeys;
@@ -18,10 +19,14 @@ import dev.baton.protocol.EffectPage;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.FindEffects;
 import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.ProviderResponse;
 import dev.baton.protocol.QueryResult;
+import dev.baton.protocol.StepCompleted;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.StepScheduled;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -56,6 +61,9 @@ final class EffectSearch {
 
   QueryResult readEffects() {
     List.copyOf(missingKeysBySlot.keySet()).forEach(this::searchHistories);
+    if (!missingKeysBySlot.isEmpty()) {
+      searchConflicts();
+    }
     return QueryPlanner.startResult().setEffects(effects).build();
   }
 
@@ -85,16 +93,51 @@ final class EffectSearch {
     // An expired task has no events, and the first event is no step.
     for (Candidate task :
         Iterables.filter(candidates, candidate -> candidate.history().getEventCount() > 1)) {
-      for (HistoryEvent event : task.history().readEvents(1, task.history().getEventCount())) {
-        StepScheduled step = event.getStepScheduled();
-        if (missingKeys.remove(step.getEffectKey())) {
-          effects.addEffects(
-              EffectSummary.newBuilder()
-                  .setEffectKey(step.getEffectKey())
-                  .setStep(task.firstStep().toBuilder().setStepIndex(step.getStepIndex()))
-                  .setProvider(step.getDefinition().getRequest().getProvider()));
-        }
+      searchHistory(task, missingKeys);
+    }
+  }
+
+  private void searchHistory(Candidate task, Set<String> missingKeys) {
+    Map<Integer, EffectSummary.Builder> effectsByStepIndex = new HashMap<>();
+    for (HistoryEvent event : task.history().readEvents(1, task.history().getEventCount())) {
+      StepScheduled step = event.getStepScheduled();
+      if (missingKeys.remove(step.getEffectKey())) {
+        effectsByStepIndex.put(
+            step.getStepIndex(),
+            effects
+                .addEffectsBuilder()
+                .setEffectKey(step.getEffectKey())
+                .setStep(task.firstStep().toBuilder().setStepIndex(step.getStepIndex()))
+                .setStepName(step.getDefinition().getName())
+                .setProvider(step.getDefinition().getRequest().getProvider()));
+      }
+      StepCompleted completion = event.getStepCompleted();
+      EffectSummary.Builder effect = effectsByStepIndex.get(completion.getStepIndex());
+      if (event.hasStepCompleted() && effect != null) {
+        ProviderResponse response = completion.getResult().getResponse();
+        effect
+            .setSavedOutcome(completion.getResult().getOutcome())
+            .setIsResolvedExternally(completion.hasAttribution())
+            .setSavedStatusCode(response.getStatusCode())
+            .setSavedBodyDigest(Resolutions.computeBodyDigest(response));
       }
     }
+  }
+
+  /** Finds the effects that were contradicted after their task's expiry. */
+  private void searchConflicts() {
+    byte[] prefix = StateKeys.encodeConflictPrefix();
+    store.scan(
+        Keyspace.INDEX,
+        prefix,
+        StateKeys.computePrefixEnd(prefix),
+        (key, value) -> {
+          EffectSummary effect = StoredValues.parseValue(EffectSummary.parser(), value);
+          if (missingKeysBySlot.remove(
+              EffectKeys.getSlot(effect.getEffectKey()), effect.getEffectKey())) {
+            effects.addEffects(effect);
+          }
+          return !missingKeysBySlot.isEmpty();
+        });
   }
 }

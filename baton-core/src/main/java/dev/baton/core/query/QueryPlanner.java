@@ -52,6 +52,7 @@ public final class QueryPlanner {
       case FIND_EFFECTS -> new EffectSearch(state, query.getFindEffects())::readEffects;
       case LIST_TASKS -> new TaskListing(state, query.getListTasks())::readPage;
       case LIST_EFFECTS -> new EffectListing(state, query.getListEffects())::readPage;
+      case FIND_START -> TaskReader.prepareStartLookup(state, query.getFindStart());
       case GET_SUMMARY -> prepareSummary(state);
       case GET_MEMBERSHIP -> () -> readMembership(state.getStore());
       case KIND_NOT_SET ->

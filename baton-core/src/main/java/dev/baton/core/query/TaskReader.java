@@ -1,7 +1,6 @@
 package dev.baton.core.query;
 
 import static dev.baton.protocol.ResultCode.RESULT_CODE_TASK_NOT_FOUND;
-import static dev.baton.protocol.StepState.STEP_STATE_UNRESOLVED;
 
 import dev.baton.core.apply.CommandResults;
 import dev.baton.core.port.StateReader;
@@ -13,8 +12,10 @@ import dev.baton.core.state.Task;
 import dev.baton.protocol.GetTask;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.QueryResult;
+import dev.baton.protocol.StartTask;
 import dev.baton.protocol.TaskSnapshot;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Reads single tasks. */
 final class TaskReader {
@@ -26,22 +27,43 @@ final class TaskReader {
     if (heapTask != null) {
       return captureTask(store, heapTask, query);
     }
-    var archiveRead =
-        state.getTransaction().prepareIndexRead(StateKeys.encodeArchiveKey(query.getTaskId()));
+    Supplier<@Nullable Task> lookup = prepareLookup(state, query.getTaskId());
     return () -> {
-      byte[] value = archiveRead.get();
-      Task task = value == null ? null : Task.parseArchivedTask(value);
+      Task task = lookup.get();
       return task == null || task.isExpired()
           ? rejectUnknownTask(query.getTaskId())
           : captureTask(store, task, query).get();
     };
   }
 
+  static Supplier<QueryResult> prepareStartLookup(ShardState state, StartTask start) {
+    Supplier<@Nullable Task> lookup = prepareLookup(state, start.getTaskId());
+    return () -> {
+      Task task = lookup.get();
+      return task != null && task.getHeader().getDigest().equals(start.getDigest())
+          ? QueryPlanner.startResult().build()
+          : rejectUnknownTask(start.getTaskId());
+    };
+  }
+
+  /** Of a task on the heap, another thread may read only the header. */
+  private static Supplier<@Nullable Task> prepareLookup(ShardState state, String taskId) {
+    Task heapTask = state.getTasks().findTaskOnHeap(taskId);
+    if (heapTask != null) {
+      return () -> heapTask;
+    }
+    var archiveRead = state.getTransaction().prepareIndexRead(StateKeys.encodeArchiveKey(taskId));
+    return () -> {
+      byte[] value = archiveRead.get();
+      return value == null ? null : Task.parseArchivedTask(value);
+    };
+  }
+
   private static Supplier<QueryResult> captureTask(StateReader store, Task task, GetTask query) {
     TaskSnapshot.Builder snapshot = TaskSnapshot.newBuilder().setSummary(task.buildSummary());
     for (OpenStep step : task.getOpenSteps()) {
-      if (step.getRecord().getState() == STEP_STATE_UNRESOLVED) {
-        snapshot.addUnresolvedEffects(step.buildSummary());
+      if (step.isListed()) {
+        snapshot.addUnresolvedEffects(step.buildListingEntry());
       }
     }
     var history = new HistoryReader(store, task);

@@ -37,6 +37,14 @@ public final class HistoryReader {
     savedEventCount = task.getProgress().getEventCount() - unsavedEvents.size();
   }
 
+  /** Reuses the input that {@code previous} has read, if that is of the same task. */
+  public HistoryReader(StateReader store, Task task, @Nullable HistoryReader previous) {
+    this(store, task);
+    if (previous != null && previous.instance == instance) {
+      input = previous.input;
+    }
+  }
+
   public int getEventCount() {
     return savedEventCount + unsavedEvents.size();
   }
@@ -79,12 +87,17 @@ public final class HistoryReader {
         .build();
   }
 
+  /** The body is a copy, so that a call that waits in the gateway does not retain the input. */
   public ProviderRequest readRequest(OpenStep step) {
     int sequence = step.getRecord().getScheduledSequence();
-    return restoreBody(readEvents(sequence, sequence + 1).getFirst())
-        .getStepScheduled()
-        .getDefinition()
-        .getRequest();
+    ProviderRequest request =
+        restoreBody(readEvents(sequence, sequence + 1).getFirst())
+            .getStepScheduled()
+            .getDefinition()
+            .getRequest();
+    return request.toBuilder()
+        .setBody(ByteString.copyFrom(request.getBody().asReadOnlyByteBuffer()))
+        .build();
   }
 
   private ByteString readInput() {

@@ -10,6 +10,7 @@ import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
 import static dev.baton.protocol.StepKind.STEP_KIND_QUERY;
 import static dev.baton.protocol.StepState.STEP_STATE_ACCEPTED;
 import static dev.baton.protocol.StepState.STEP_STATE_PENDING;
+import static dev.baton.protocol.StepState.STEP_STATE_UNRESOLVED;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -30,9 +31,15 @@ public final class OpenStep extends IntrusiveSet.Element {
   /** How long a call may wait or be retried before it is listed as unresolved. */
   private static final long LISTING_DELAY_MILLIS = 60_000;
 
+  /** How long an effect may wait for the outcome that its provider has announced. */
+  private static final long ACCEPTED_LISTING_DELAY_MILLIS = 600_000;
+
   private final Task task;
   private final int index;
   OpenStepRecord record;
+
+  /** Derived from the record and the log time by {@link StepTable}. */
+  boolean isListed;
 
   OpenStep(Task task, OpenStepRecord record) {
     this.task = task;
@@ -70,6 +77,27 @@ public final class OpenStep extends IntrusiveSet.Element {
 
   public boolean mayHaveApplied() {
     return record.getUncertainAttemptsCount() > 0;
+  }
+
+  /** Returns whether the step is in the listing of unresolved effects. */
+  public boolean isListed() {
+    return isListed;
+  }
+
+  /**
+   * Returns the log time from which a query or an accepted effect is listed, or else {@link
+   * Long#MAX_VALUE}. Such a step keeps its state, which decides whether it is resent.
+   */
+  long getOverdueMillis() {
+    if (record.getKind() == STEP_KIND_QUERY) {
+      // The first attempt may take longer than the listing delay.
+      return record.getAttemptCount() == 1 && hasOpenPermit()
+          ? Long.MAX_VALUE
+          : getListingDeadlineMillis();
+    }
+    return record.getState() == STEP_STATE_ACCEPTED
+        ? record.getUncertainSinceMillis() + ACCEPTED_LISTING_DELAY_MILLIS
+        : Long.MAX_VALUE;
   }
 
   public long getListingDeadlineMillis() {
@@ -113,6 +141,18 @@ public final class OpenStep extends IntrusiveSet.Element {
             .setOutcome(outcome)
             .setResponse(report.getResult().getResponse())
             .build();
+  }
+
+  /** Returns the step's entry in a listing. */
+  public EffectSummary buildListingEntry() {
+    if (record.getState() == STEP_STATE_UNRESOLVED) {
+      return buildSummary();
+    }
+    String reason = record.getReason().isEmpty() ? "provider_unavailable" : record.getReason();
+    return buildSummary().toBuilder()
+        .setReason(record.getState() == STEP_STATE_ACCEPTED ? "outcome_overdue" : reason)
+        .setListedAtMillis(getOverdueMillis() + record.getCalendarOffsetMillis())
+        .build();
   }
 
   public EffectSummary buildSummary() {

@@ -31,7 +31,7 @@ public final class ShardState {
   private final TaskTable tasks;
   private final StepTable steps;
   private final ShardRecord.Builder record =
-      ShardRecord.newBuilder().setFormatVersion(FormatVersions.STORED_STATE);
+      ShardRecord.newBuilder().setFormatVersion(FormatVersions.OLDEST_LOG_ENTRY);
   private long unsavedIndex;
   private long unsavedEventBytes;
   private long savedAtMillis;
@@ -49,6 +49,7 @@ public final class ShardState {
         new byte[] {StateKeys.GROUP},
         new byte[] {StateKeys.TASK + 1},
         new Loader()::loadValue);
+    steps.indexOverdueSteps(getTimeMillis());
   }
 
   /** Returns the store, which lacks the changes since {@link #saveChanges}. */
@@ -84,7 +85,29 @@ public final class ShardState {
     return record;
   }
 
-  /** Returns the time of the latest applied entry. */
+  /** Returns whether the current entry must be applied by the rules of format 3. */
+  public boolean isFormat3() {
+    return record.getFormatVersion() == 3;
+  }
+
+  /** Returns calendar time, which is shown to users and drives no timer, minus log time. */
+  public long getCalendarOffsetMillis() {
+    return record.getClockOffsets().getCalendarOffsetMillis();
+  }
+
+  public long getCalendarMillis() {
+    return getTimeMillis() + getCalendarOffsetMillis();
+  }
+
+  /** Returns the calendar time of the task's next event, which is not before its last one. */
+  public long getCalendarMillis(Task task) {
+    return task.getProgress().getEventCount() == 0
+        ? getCalendarMillis()
+        : Math.max(
+            getCalendarMillis(), getTimeMillis() + task.getProgress().getCalendarOffsetMillis());
+  }
+
+  /** Returns the log time of the latest applied entry. */
   public long getTimeMillis() {
     return record.getTimeMillis();
   }
@@ -97,10 +120,12 @@ public final class ShardState {
   public int appendEvent(Task task, HistoryEvent.Builder event) {
     TaskProgress.Builder progress = tasks.editProgress(task);
     int sequence = progress.getEventCount();
+    long calendarMillis = getCalendarMillis(task);
+    progress.setCalendarOffsetMillis(calendarMillis - getTimeMillis());
     byte[] value =
         event
             .setSequence(sequence)
-            .setTimeMillis(getTimeMillis())
+            .setTimeMillis(calendarMillis)
             .setOwnerEpoch(task.group.getEpoch())
             .build()
             .toByteArray();
@@ -116,6 +141,7 @@ public final class ShardState {
 
   /** Ends the entry at {@code appliedIndex}, and saves the changes if enough have accumulated. */
   public void finishEntry(long appliedIndex) {
+    steps.indexOverdueSteps(getTimeMillis());
     unsavedIndex = appliedIndex;
     if (unsavedEventBytes >= MAX_UNSAVED_EVENT_BYTES
         || getTimeMillis() - savedAtMillis >= SAVE_INTERVAL_MILLIS) {
@@ -156,9 +182,10 @@ public final class ShardState {
 
     private void loadShardRecord(ShardRecord stored) {
       checkState(
-          stored.getFormatVersion() == FormatVersions.STORED_STATE,
-          "The stored state has format_version=%s, expected %s. Run the release that wrote it.",
+          FormatVersions.isSupported(stored.getFormatVersion()),
+          "The stored state has format_version=%s, expected %s to %s. Run the release that wrote it.",
           stored.getFormatVersion(),
+          FormatVersions.OLDEST_LOG_ENTRY,
           FormatVersions.STORED_STATE);
       record.mergeFrom(stored);
     }

@@ -15,8 +15,11 @@ public final class StateKeys {
   /** The tag of the queue of finished tasks whose history is retained. */
   public static final byte HISTORY_EXPIRY = 'E';
 
-  /** The tag of the queue of finished tasks whose ID alone is retained. */
+  /** The tag of format 3's queue of retained IDs, by the time at which their history expired. */
   public static final byte ID_EXPIRY = 'X';
+
+  /** The tag of the queue of retained IDs, by their time in {@link #HISTORY_EXPIRY}. */
+  public static final byte FINISH_TIME_ID_EXPIRY = 'Y';
 
   // Keyspace.LIVE. A load depends on this order: groups, the shard, and then each task's parts.
   static final byte GROUP = 'G';
@@ -120,7 +123,7 @@ public final class StateKeys {
     return encodeNumberedKey(ATTACHMENT, instance, SAVED_OUTCOME_PART, stepIndex);
   }
 
-  static boolean isSavedOutcomeKey(byte[] indexKey) {
+  public static boolean isSavedOutcomeKey(byte[] indexKey) {
     return indexKey[0] == ATTACHMENT && indexKey[TASK_PART_OFFSET] == SAVED_OUTCOME_PART;
   }
 
@@ -131,6 +134,14 @@ public final class StateKeys {
 
   public static byte[] encodeExpiryKey(byte queue, long timeMillis, long instance) {
     return startKey(queue, timeMillis, Long.BYTES).putLong(instance).array();
+  }
+
+  public static long decodeExpiryTimeMillis(ByteString expiryKey) {
+    return ByteBuffer.wrap(expiryKey.toByteArray()).getLong(1);
+  }
+
+  public static long decodeExpiryInstance(ByteString expiryKey) {
+    return ByteBuffer.wrap(expiryKey.toByteArray()).getLong(1 + Long.BYTES);
   }
 
   /** Returns the lowest key above {@code key}. */

@@ -9,9 +9,12 @@ import dev.baton.protocol.OpenStepRecord;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /** The open steps of a shard, with the indexes of calls and unresolved effects. */
@@ -20,6 +23,11 @@ public final class StepTable {
   private final NavigableMap<byte[], OpenStep> unresolvedEffects =
       new TreeMap<>(Arrays::compareUnsigned);
   private final Multiset<String> unresolvedProviders = HashMultiset.create();
+  private final NavigableSet<OpenStep> stepsByOverdueTime =
+      new TreeSet<>(
+          Comparator.comparingLong(OpenStep::getOverdueMillis)
+              .thenComparingLong(step -> step.getTask().getInstance())
+              .thenComparingInt(OpenStep::getIndex));
   private final StateTransaction transaction;
   private final TimerQueue timers;
   private final TaskTable tasks;
@@ -100,10 +108,28 @@ public final class StepTable {
       timers.setScheduled(
           new TimerQueue.Timer(timerMillis, step.getTask(), step.getIndex()), isIndexed);
     }
-    if (step.record.getState() != STEP_STATE_UNRESOLVED) {
-      return;
+    if (step.isListed || step.record.getState() == STEP_STATE_UNRESOLVED) {
+      setListed(step, isIndexed);
+    } else if (step.getOverdueMillis() != Long.MAX_VALUE) {
+      if (isIndexed) {
+        stepsByOverdueTime.add(step);
+      } else {
+        stepsByOverdueTime.remove(step);
+      }
     }
-    if (isIndexed) {
+  }
+
+  /** Lists the steps that are overdue at {@code nowMillis}. It changes nothing that is stored. */
+  void indexOverdueSteps(long nowMillis) {
+    while (!stepsByOverdueTime.isEmpty()
+        && stepsByOverdueTime.first().getOverdueMillis() <= nowMillis) {
+      setListed(stepsByOverdueTime.removeFirst(), true);
+    }
+  }
+
+  private void setListed(OpenStep step, boolean isListed) {
+    step.isListed = isListed;
+    if (isListed) {
       unresolvedEffects.put(step.encodeListingKey(), step);
       unresolvedProviders.add(step.record.getProvider());
     } else {

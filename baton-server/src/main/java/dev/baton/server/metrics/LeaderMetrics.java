@@ -11,9 +11,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Records the measurements of all shards that this server leads. */
 public final class LeaderMetrics implements ShardMetrics {
+  private static final Logger logger = LoggerFactory.getLogger(LeaderMetrics.class);
   private static final List<Duration> LATENCY_BUCKETS =
       IntStream.of(5, 10, 25, 50, 75, 100, 150, 250, 500, 1_000, 2_500, 10_000)
           .mapToObj(Duration::ofMillis)
@@ -65,6 +68,11 @@ public final class LeaderMetrics implements ShardMetrics {
   @Override
   public void recordFencedCall() {
     fencedCalls.increment();
+  }
+
+  @Override
+  public void recordHistoryReadFailure(int shard, RuntimeException cause) {
+    logger.warn("Cannot read a history of shard={} for a worker; retrying", shard, cause);
   }
 
   /** Returns the totals that this server shares with the others. */

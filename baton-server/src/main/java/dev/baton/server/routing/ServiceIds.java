@@ -7,6 +7,7 @@ public final class ServiceIds {
   public static final int NODE_STATUS = 66;
   public static final int RATE_BUDGET = 67;
   public static final int MEMBERSHIP = 68;
+  public static final int PEER_SAMPLE = 69;
 
   private ServiceIds() {}
 }

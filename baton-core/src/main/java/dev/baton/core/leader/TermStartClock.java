@@ -1,0 +1,76 @@
+package dev.baton.core.leader;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.baton.core.port.Election;
+import dev.baton.core.port.ShardEnvironment;
+import dev.baton.core.state.ShardState;
+import java.time.Duration;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Carries a shard's log time from one term to the next. See journal/shard-clock.md. */
+public final class TermStartClock {
+  /** A quorum has just answered, so a second region's sample takes about one round trip. */
+  private static final long SAMPLE_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** Log time of format 3 followed one wall clock, and is assumed to lag it by less than this. */
+  private static final long FORMAT_3_WALL_OFFSET_MILLIS = 2_000;
+
+  private final String region;
+  private final ShardEnvironment environment;
+  private @Nullable ShardClock lastLocalClock;
+
+  public TermStartClock(String region, ShardEnvironment environment) {
+    this.region = region;
+    this.environment = environment;
+  }
+
+  /** Returns false while a sample that would count the time without a leader is still expected. */
+  public boolean canStartTerm(ShardState state, long electedAtNanos) {
+    return state.isFormat3()
+        || !environment.peers().getClockSamples().isEmpty()
+        || environment.monotonicClock().getNanos() - electedAtNanos >= SAMPLE_TIMEOUT_NANOS;
+  }
+
+  /** Returns a clock that starts at a lower bound of what the previous term's clock would show. */
+  ShardClock startTerm(ShardState state, Election election) {
+    long timeMillis =
+        state.getRecord().getLastTerm() == 0
+            ? environment.wallClock().millis()
+            : Math.max(estimateFromWallClocks(state), estimateFromLastEntry(state, election));
+    lastLocalClock =
+        new ShardClock(region, environment, timeMillis, state.getCalendarOffsetMillis());
+    return lastLocalClock;
+  }
+
+  /** The last entry has existed since this process received or stamped it. */
+  private long estimateFromLastEntry(ShardState state, Election election) {
+    long nowNanos = environment.monotonicClock().getNanos();
+    long ageNanos = nowNanos - election.lastForeignEntryNanos();
+    if (lastLocalClock != null) {
+      ageNanos = Math.min(ageNanos, nowNanos - lastLocalClock.getLastStampNanos());
+    }
+    return state.getTimeMillis() + NANOSECONDS.toMillis(Math.max(0, ageNanos));
+  }
+
+  /**
+   * Counts the time that two regions' wall clocks have both advanced. Each clock is compared with
+   * its own earlier reading, so a constant error has no effect.
+   */
+  private long estimateFromWallClocks(ShardState state) {
+    Map<String, Long> offsets = state.getRecord().getClockOffsets().getMaxWallOffsetsMillisMap();
+    long[] estimates =
+        WallClocks.listSamples(region, environment).stream()
+            .filter(sample -> state.isFormat3() || offsets.containsKey(sample.region()))
+            .mapToLong(
+                sample ->
+                    sample.earliestMillis()
+                        - offsets.getOrDefault(sample.region(), FORMAT_3_WALL_OFFSET_MILLIS))
+            .toArray();
+    return estimates.length < 2
+        ? Long.MIN_VALUE
+        : WallClocks.computeLowMedian(LongStream.of(estimates));
+  }
+}

@@ -1,0 +1,101 @@
+package dev.baton.core;
+
+import static dev.baton.core.RecordingGateway.PLAIN;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_UNKNOWN;
+import static dev.baton.protocol.Outcome.OUTCOME_SUCCEEDED;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.baton.core.port.Keyspace;
+import dev.baton.core.port.Mutation;
+import dev.baton.core.port.StatusQueryResult;
+import dev.baton.core.state.StateKeys;
+import dev.baton.protocol.Command;
+import dev.baton.protocol.StartTask;
+import dev.baton.protocol.StepDefinition;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class CallDispatchTest extends ShardFixture {
+  @Test
+  void forwardsResultWhoseHandlerThrows() {
+    startEffect(PLAIN).sendAndCompleteWith(ATTEMPT_STATUS_SUCCEEDED);
+    worker.failsToSend = true;
+    assertThatThrownBy(this::proposeCommands).isInstanceOf(IllegalStateException.class);
+    worker.failsToSend = false;
+
+    runFor(Duration.ofMillis(100));
+    executeCommand(forwardedCommands.getFirst().toBuilder());
+
+    assertThat(getOutcomes()).containsExactly(OUTCOME_SUCCEEDED);
+    assertThat(worker.notifications.getLast().hasCompleted()).isTrue();
+  }
+
+  @Test
+  void releasesReservationIfTheRequestCannotBeRead() {
+    gateway.hasCapacity = false;
+    startTask(TASK_ID);
+    scheduleStep(TASK_ID, 0, buildEffect(PLAIN));
+    shard.saveState();
+    store.write(
+        store.getAppliedIndex(),
+        List.of(new Mutation(Keyspace.HISTORY, StateKeys.encodeEventKey(1, 1), null)));
+    gateway.hasCapacity = true;
+
+    assertThatThrownBy(() -> runFor(Duration.ofSeconds(1)))
+        .isInstanceOf(IllegalStateException.class);
+
+    assertThat(gateway.openReservationCount).isZero();
+    assertThat(shard.areResultsSaved()).as("the attempt awaits its report as not sent").isFalse();
+  }
+
+  @Test
+  void copiesBodyOfAWaitingCallOutOfTheInput() {
+    gateway.hasCapacity = false;
+    StartTask.Builder start = buildStart(TASK_ID);
+    start.getSpecificationBuilder().setInput(ByteString.copyFromUtf8("[1,19.90]"));
+    executeCommand(Command.newBuilder().setStartTask(start));
+    StepDefinition.Builder step = buildEffect(PLAIN);
+    step.getRequestBuilder().getBodyInInputBuilder().setOffset(3).setLength(5);
+    scheduleStep(TASK_ID, 0, step);
+    shard.saveState();
+    gateway.hasCapacity = true;
+    runFor(Duration.ofSeconds(1));
+
+    // A body that retains the input's array would change with it.
+    Arrays.fill(store.get(Keyspace.HISTORY, StateKeys.encodeEventKey(1, 0)), (byte) 0);
+
+    assertThat(gateway.calls.getFirst().call().request().getBody().toStringUtf8())
+        .isEqualTo("19.90");
+  }
+
+  @Test
+  void waitsUntilTheLeaderHasLoadedAPlansProvider() {
+    gateway.hasProviders = false;
+    startTask(TASK_ID);
+    scheduleStep(TASK_ID, 0, buildEffect(PLAIN));
+
+    gateway.hasProviders = true;
+    runFor(Duration.ofSeconds(11));
+
+    assertThat(gateway.calls).hasSize(1);
+  }
+
+  @Test
+  void queriesButDoesNotResendAtAnotherEndpoint() {
+    startEffect(RecordingGateway.DEDUPLICATING_AND_QUERYABLE)
+        .sendAndCompleteWith(ATTEMPT_STATUS_UNKNOWN);
+    gateway.endpointFingerprint++;
+    runFor(Duration.ofSeconds(1));
+
+    gateway.statusQueries.getFirst().accept(new StatusQueryResult.NotFound());
+    runFor(Duration.ofSeconds(1));
+
+    assertThat(gateway.statusQueries).hasSize(2);
+    assertThat(gateway.calls).hasSize(1);
+  }
+}

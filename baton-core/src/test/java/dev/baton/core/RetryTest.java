@@ -1,0 +1,121 @@
+package dev.baton.core;
+
+import static dev.baton.core.RecordingGateway.PLAIN;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_DUPLICATE;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_INVALID_TASK_STATE;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_OK;
+import static dev.baton.protocol.TaskState.TASK_STATE_COMPENSATION_FAILED;
+import static dev.baton.protocol.TaskState.TASK_STATE_COMPLETED;
+import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.port.SendPermit;
+import dev.baton.core.state.OwnershipTable;
+import dev.baton.protocol.Command;
+import dev.baton.protocol.GroupId;
+import dev.baton.protocol.RetryTask;
+import dev.baton.protocol.TaskHeader;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An acknowledged request is saved once, and a retry affects only its own task. */
+final class RetryTest extends ShardFixture {
+  @Test
+  void correctsVersionThatNoWorkerOffers() {
+    startSuspendedTask(TASK_ID);
+    executeCommand(buildRetry(TASK_ID, 2));
+
+    assertThat(executeCommand(buildRetry(TASK_ID, 1))).isEqualTo(RESULT_CODE_OK);
+
+    assertThat(getSnapshot(TASK_ID).getSummary().getTypeVersion()).isEqualTo(1);
+    scheduleStep(TASK_ID, 0, buildEffect(PLAIN));
+    assertThat(gateway.calls).hasSize(1);
+  }
+
+  @Test
+  void refusesAnotherVersionForATaskThatAWorkerRuns() {
+    startSuspendedTask(TASK_ID);
+    executeCommand(buildRetry(TASK_ID, 1));
+
+    assertThat(executeCommand(buildRetry(TASK_ID, 1))).isEqualTo(RESULT_CODE_DUPLICATE);
+    assertThat(executeCommand(buildRetry(TASK_ID, 2))).isEqualTo(RESULT_CODE_INVALID_TASK_STATE);
+  }
+
+  @Test
+  void appliesRedeliveredRetryOnce() {
+    startSuspendedTask(TASK_ID);
+    Command.Builder retry = buildRetry(TASK_ID, 0).setRequestId(7);
+    executeCommand(retry);
+    changeState(TASK_ID, 0, TASK_STATE_COMPENSATION_FAILED);
+    takeOver();
+
+    assertThat(executeCommand(retry)).isEqualTo(RESULT_CODE_OK);
+
+    assertThat(getState()).isEqualTo(TASK_STATE_COMPENSATION_FAILED);
+  }
+
+  @Test
+  void answersRedeliveredStartAsTheFirstOne() {
+    Command.Builder start = Command.newBuilder().setStartTask(buildStart(TASK_ID)).setRequestId(7);
+    executeCommand(start);
+    changeState(TASK_ID, 0, TASK_STATE_COMPLETED);
+    takeOver();
+
+    assertThat(executeCommand(start)).isEqualTo(RESULT_CODE_OK);
+    assertThat(executeCommand(start.setRequestId(8))).isEqualTo(RESULT_CODE_DUPLICATE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void keepsEpochOfOtherTasksDuringRetries(int version) {
+    RecordingGateway.Call call = startEffect(PLAIN);
+    List<String> taskIds = listTaskIdsOfSameRange(5);
+    taskIds.forEach(this::startSuspendedTask);
+    shard.setWorkers(List.of(worker, new RecordingWorker("second", "a", 2)));
+    executeCommand(buildRetry(taskIds.getFirst(), version));
+    long targetEpoch = getSnapshot(taskIds.getFirst()).getSummary().getOwnerEpoch();
+
+    taskIds.forEach(taskId -> executeCommand(buildRetry(taskId, version)));
+
+    assertThat(call.permit().tryConsume()).isEqualTo(SendPermit.Decision.SEND);
+    assertThat(targetEpoch).isGreaterThanOrEqualTo(call.call().ownerEpoch());
+    assertThat(taskIds)
+        .extracting(taskId -> getSnapshot(taskId).getSummary().getOwnerEpoch())
+        .containsOnly(targetEpoch);
+  }
+
+  @Test
+  void revokesPermitOfATaskThatChangesItsVersion() {
+    RecordingGateway.Call call = startEffect(PLAIN);
+    changeState(TASK_ID, 1, TASK_STATE_SUSPENDED);
+
+    shard.submitCommand(buildRetry(TASK_ID, 2).build(), result -> {});
+
+    assertThat(call.permit().tryConsume()).isEqualTo(SendPermit.Decision.DROP);
+  }
+
+  private static List<String> listTaskIdsOfSameRange(int count) {
+    return IntStream.range(0, 10_000)
+        .mapToObj(index -> "task-" + index)
+        .filter(taskId -> computeGroupId(taskId).equals(computeGroupId(TASK_ID)))
+        .limit(count)
+        .toList();
+  }
+
+  private static GroupId computeGroupId(String taskId) {
+    return OwnershipTable.computeGroupId(TaskHeader.newBuilder().setTaskId(taskId).build(), 1);
+  }
+
+  private void startSuspendedTask(String taskId) {
+    startTask(taskId);
+    changeState(taskId, 0, TASK_STATE_SUSPENDED);
+  }
+
+  private static Command.Builder buildRetry(String taskId, int version) {
+    return Command.newBuilder()
+        .setRetryTask(RetryTask.newBuilder().setTaskId(taskId).setTypeVersion(version));
+  }
+}

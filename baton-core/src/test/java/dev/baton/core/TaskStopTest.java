@@ -1,0 +1,163 @@
+package dev.baton.core;
+
+import static dev.baton.core.RecordingGateway.PLAIN;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_UNKNOWN;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_DUPLICATE;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_INVALID_TASK_STATE;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_NOT_LEADER;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_OK;
+import static dev.baton.protocol.TaskState.TASK_STATE_COMPENSATING;
+import static dev.baton.protocol.TaskState.TASK_STATE_COMPLETED;
+import static dev.baton.protocol.TaskState.TASK_STATE_FAILED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.port.ReconciliationStrategy;
+import dev.baton.core.port.SendPermit;
+import dev.baton.protocol.CancelTask;
+import dev.baton.protocol.Command;
+import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.StateChanged;
+import dev.baton.protocol.TaskState;
+import dev.baton.protocol.TaskUpdate;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A saved stop ends the unsent calls, and the task ends in a state that matches its effects. */
+final class TaskStopTest extends ShardFixture {
+  private static final Duration TIMEOUT = Duration.ofMillis(200);
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cancellation", "timeout", "termination"})
+  void dropsCallThatWaitsInTheGateway(String stop) {
+    startTaskWithTimeout(TIMEOUT);
+    scheduleStep(TASK_ID, 0, buildEffect(PLAIN));
+
+    switch (stop) {
+      case "cancellation" -> cancelTask();
+      case "termination" -> terminateTask();
+      default -> runFor(TIMEOUT);
+    }
+
+    assertThat(gateway.calls.getFirst().permit().tryConsume()).isEqualTo(SendPermit.Decision.DROP);
+  }
+
+  @Test
+  void dropsCallWhosePermitIsCommittedAfterTheCancellationIsProposed() {
+    startTask(TASK_ID);
+    submitUpdate(buildUpdate(TASK_ID, 0, buildEffect(PLAIN)));
+    proposeCommands();
+    shard.submitCommand(
+        Command.newBuilder().setCancelTask(CancelTask.newBuilder().setTaskId(TASK_ID)).build(),
+        result -> {});
+
+    commitEntries();
+
+    assertThat(gateway.calls.getFirst().permit().tryConsume()).isEqualTo(SendPermit.Decision.DROP);
+  }
+
+  @Test
+  void savesNoStopWhileTheFormerLeaderCanSend() {
+    startTaskWithTimeout(TIMEOUT);
+    scheduleStep(TASK_ID, 0, buildEffect(PLAIN));
+    electLeader();
+    runFor(TIMEOUT.multipliedBy(2));
+
+    assertThat(List.of(cancelTask(), terminateTask())).containsOnly(RESULT_CODE_NOT_LEADER);
+    assertThat(getSnapshot(TASK_ID).getEventsList()).noneMatch(HistoryEvent::hasCancelRequested);
+    runFor(Duration.ofSeconds(1));
+    assertThat(getSnapshot(TASK_ID).getEventsList()).anyMatch(HistoryEvent::hasCancelRequested);
+  }
+
+  @Test
+  void queriesButDoesNotResendAfterTermination() {
+    gateway.strategy = ReconciliationStrategy.RESEND;
+    RecordingGateway.Call call = startEffect(RecordingGateway.DEDUPLICATING_AND_QUERYABLE);
+    assertThat(call.permit().tryConsume()).isEqualTo(SendPermit.Decision.SEND);
+
+    terminateTask();
+    call.completeWith(ATTEMPT_STATUS_UNKNOWN);
+    runFor(Duration.ofSeconds(10));
+
+    assertThat(gateway.calls).hasSize(1);
+    assertThat(gateway.statusQueries).hasSize(1);
+    assertThat(listEffects(false)).hasSize(1);
+  }
+
+  @Test
+  void compensatesInsteadOfCompletingWithADroppedEffect() {
+    startEffect(PLAIN).sendAndCompleteWith(ATTEMPT_STATUS_SUCCEEDED);
+    cancelTask();
+
+    submitStateChange(
+        buildUpdate(TASK_ID, 1, buildEffect(PLAIN).setName("receipt")).toBuilder(),
+        TASK_STATE_COMPLETED);
+
+    assertThat(getState()).isEqualTo(TASK_STATE_COMPENSATING);
+    assertThat(worker.notifications.getLast().getWake()).isTrue();
+  }
+
+  @Test
+  void completesIfTheCancellationInterruptedNothing() {
+    startEffect(PLAIN).sendAndCompleteWith(ATTEMPT_STATUS_SUCCEEDED);
+    cancelTask();
+
+    changeState(TASK_ID, 1, TASK_STATE_COMPLETED);
+
+    assertThat(getState()).isEqualTo(TASK_STATE_COMPLETED);
+  }
+
+  @Test
+  void sendsDetachedEffectOfAFailingTask() {
+    gateway.hasCapacity = false;
+    startTask(TASK_ID);
+    submitStateChange(
+        buildUpdate(TASK_ID, 0, buildEffect(PLAIN)).toBuilder()
+            .addSteps(buildEffect("email").setName("email"))
+            .addDetachedStepIndexes(1),
+        TASK_STATE_COMPENSATING);
+    changeState(TASK_ID, 2, TASK_STATE_FAILED);
+
+    gateway.hasCapacity = true;
+    runFor(Duration.ofSeconds(1));
+
+    assertThat(gateway.calls)
+        .extracting(call -> call.call().request().getProvider())
+        .containsExactly("email");
+  }
+
+  @Test
+  void savesCancellationThatFollowsTheTimeoutOnce() {
+    startTaskWithTimeout(TIMEOUT);
+    scheduleStep(TASK_ID, 0, buildEffect(PLAIN));
+    runFor(TIMEOUT);
+
+    assertThat(List.of(cancelTask(), cancelTask()))
+        .containsExactly(RESULT_CODE_OK, RESULT_CODE_DUPLICATE);
+
+    assertThat(getSnapshot(TASK_ID).getEventsList())
+        .filteredOn(HistoryEvent::hasCancelRequested)
+        .extracting(event -> event.getCancelRequested().getTimedOut())
+        .containsExactly(true, false);
+  }
+
+  @Test
+  void refusesCancellationOfATaskThatHasFailedAtItsTimeout() {
+    startTaskWithTimeout(TIMEOUT);
+    runFor(TIMEOUT);
+
+    assertThat(cancelTask()).isEqualTo(RESULT_CODE_INVALID_TASK_STATE);
+  }
+
+  private void submitStateChange(TaskUpdate.Builder update, TaskState state) {
+    submitUpdate(
+        update
+            .clearBlockedAtCompletedCount()
+            .setStateChange(StateChanged.newBuilder().setState(state))
+            .build());
+    settle();
+  }
+}
