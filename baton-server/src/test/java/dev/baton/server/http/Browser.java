@@ -47,6 +47,14 @@ final class Browser implements AutoCloseable {
     driver.get(url.toString());
   }
 
+  void navigateBack() {
+    driver.navigate().back();
+  }
+
+  void executeScript(String script) {
+    driver.executeScript(script);
+  }
+
   /** Clicks the first link, button or summary with {@code label}. */
   void clickLabel(String label) {
     By locator =

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.Outcome;
 import dev.baton.protocol.ResolveEffect;
+import dev.baton.protocol.ResultCode;
 import dev.baton.server.config.SecurityConfig.Mode;
 import dev.baton.server.http.exchange.HttpLimits;
 import java.nio.file.Path;
@@ -121,5 +122,110 @@ class ConsoleTest {
       browser.waitForText("FORBIDDEN");
       assertThat(secureApi.cluster.commands).isEmpty();
     }
+  }
+
+  @Test
+  void marksValuesAsStaleAndDisablesActionsWhileTheyCannotBeRefreshed() {
+    openTask();
+
+    api.cluster.unreachableShards =
+        Set.copyOf(IntStream.range(0, FakeCluster.SHARD_COUNT).boxed().toList());
+    browser.waitForText("may be outdated");
+    assertThat(browser.countElements(".stale[inert] .badge"))
+        .isEqualTo(browser.countElements("main .badge"));
+    assertThat(browser.countElements("[inert] button"))
+        .isEqualTo(browser.countElements("main button"));
+
+    api.cluster.unreachableShards = Set.of();
+    browser.waitUntil(() -> assertThat(browser.countElements(".stale, [inert]")).isZero());
+  }
+
+  @Test
+  void keepsTheFilterAfterAnActionAndNamesWhatTheActionChanges() {
+    api.cluster.effects = Samples.createEffects("trip-17", 30);
+    browser.openPage(api.resolvePath("/#unresolved"));
+    browser.typeText("[name=step_name]", "capture");
+    browser.clickLabel("Select all 3");
+    browser.clickLabel("Resolve 3 selected");
+    browser.waitForText("3 of step capture at card, in tasks trip-17");
+
+    confirmResolution();
+
+    browser.waitForText("Resolve 0 selected");
+    browser.clickLabel("Select all 3");
+  }
+
+  @Test
+  void refreshesTheEffectListAndIgnoresSpaceAroundAFilter() {
+    api.cluster.effects = Samples.createEffects("trip", 30);
+    browser.openPage(api.resolvePath("/#unresolved"));
+    browser.typeText("[name=step_name]", "capture ");
+    browser.clickLabel("Select all 3");
+
+    api.cluster.effects = api.cluster.effects.subList(0, 20);
+
+    browser.waitForText("Select all 2", "Resolve 2 selected");
+  }
+
+  @Test
+  void closesADialogWithItsView() {
+    openTask();
+    browser.clickLabel("Cancel task");
+
+    browser.navigateBack();
+
+    browser.waitUntil(() -> assertThat(browser.countElements("dialog")).isZero());
+  }
+
+  @Test
+  void reportsALostReplyAsPossiblySavedEvenIfTheDialogWasClosed() {
+    openTask();
+    browser.executeScript(
+        """
+        const send = fetch;
+        window.fetch = async (path, options) => {
+          const response = await send(path, options);
+          if (options.method === "GET") return response;
+          document.querySelector("dialog").close();
+          throw new TypeError("connection lost");
+        };
+        """);
+    browser.clickLabel("Resolve");
+
+    confirmResolution();
+
+    browser.waitForText("may have been saved");
+  }
+
+  @Test
+  void reportsThatAConflictingOutcomeIsFinal() {
+    api.cluster.commandCode = ResultCode.RESULT_CODE_OUTCOME_CONFLICT;
+    openTask();
+    browser.clickLabel("Resolve");
+
+    confirmResolution();
+
+    browser.waitForText("another outcome, which is final");
+  }
+
+  @Test
+  void showsThatAPauseHoldsAnEffect() {
+    api.cluster.isProviderPaused = true;
+
+    browser.openPage(api.resolvePath("/#effect?key=" + Samples.CAPTURE_KEY));
+
+    browser.waitForText("Provider card is paused");
+  }
+
+  private void openTask() {
+    browser.openPage(api.resolvePath("/#tasks"));
+    browser.clickLabel(TASK_ID);
+    browser.waitForText("Cancel task", "gateway_unreachable, attempt 1");
+  }
+
+  private static void confirmResolution() {
+    browser.typeText("[name=outcome]", "s");
+    browser.typeText("dialog [name=reason]", "settlement report");
+    browser.clickLabel("Confirm");
   }
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.baton.core.port.EffectGateway;
 import dev.baton.core.port.ProviderPolicy;
 import dev.baton.core.port.StatusQueryResult;
+import dev.baton.protocol.Attribution;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.EffectPage;
@@ -45,6 +46,7 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
   volatile List<EffectSummary> effects = List.of();
   volatile Set<Integer> unreachableShards = Set.of();
   volatile String notReadyReason;
+  volatile boolean isProviderPaused;
 
   @Override
   public void submitCommand(int shard, Command command, Consumer<CommandResult> callback) {
@@ -98,6 +100,9 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
       case LIST_EFFECTS -> result.setEffects(listEffects(shard, query.getListEffects()));
       default -> {
         var summary = ShardSummary.newBuilder().setLiveTaskCount(1000);
+        if (isProviderPaused) {
+          summary.putPausedProviders("card", Attribution.getDefaultInstance());
+        }
         yield result.setSummary(
             summary.putUnresolvedCountsByProvider("card", shard == 0 ? effects.size() : 0));
       }

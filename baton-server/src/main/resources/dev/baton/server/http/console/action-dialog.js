@@ -9,7 +9,8 @@ import {
 
 /**
  * Asks for the reason of an operator action and for `fields`, and calls
- * `submit(values, reportProgress)`. The view is reloaded after any attempt.
+ * `submit(values, reportProgress)`. The view is reloaded after any attempt. The dialog closes
+ * with its view, but never while the result of a submission is open.
  */
 export function openActionDialog({ title, description, fields = [], submit }) {
   const statusArea = createElement("div");
@@ -27,6 +28,7 @@ export function openActionDialog({ title, description, fields = [], submit }) {
       dialog.close();
     } catch (error) {
       showStatus("failure", error.message);
+      dialog.showModal();
     }
     confirmButton.disabled = closeButton.disabled = false;
   };
@@ -43,8 +45,15 @@ export function openActionDialog({ title, description, fields = [], submit }) {
   );
 
   const dialog = createElement("dialog", {}, form);
-  dialog.oncancel = () => !closeButton.disabled;
+  const closeDialog = () => dialog.close();
+  addEventListener("hashchange", closeDialog);
   dialog.onclose = () => {
+    // A page cannot prevent a second Escape from closing a dialog.
+    if (closeButton.disabled || dialog.open) {
+      dialog.showModal();
+      return;
+    }
+    removeEventListener("hashchange", closeDialog);
     dialog.remove();
     if (wasSubmitted) {
       dispatchEvent(new Event("actioncompleted"));

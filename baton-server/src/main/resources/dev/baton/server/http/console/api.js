@@ -44,11 +44,16 @@ export function parseJson(text) {
 async function sendRequest(method, path, body) {
   const headers = getToken() ? { Authorization: `Bearer ${getToken()}` } : {};
   const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS);
-  const response = await fetch(path, { method, headers, body, signal }).catch((cause) => {
-    throw new Error("This server does not answer. Open the console of another region.", { cause });
-  });
+  const reportLostReply = (cause) => {
+    const advice =
+      method === "GET"
+        ? "Open the console of another region."
+        : "The change may have been saved. Check its state, here or in another region.";
+    throw new Error(`This server does not answer. ${advice}`, { cause });
+  };
+  const response = await fetch(path, { method, headers, body, signal }).catch(reportLostReply);
   if (response.ok) {
-    return response.text();
+    return response.text().catch(reportLostReply);
   }
   if (response.status === 401) {
     dispatchEvent(new Event("unauthenticated"));

@@ -31,31 +31,42 @@ const FILTER_LABELS = {
   effect_key: "Effect key",
 };
 
-export function showEffectList(page, state, { provider = "" }) {
-  const list = new EffectList(state);
+export function showEffectList(page, state, parameters) {
+  const { provider = "" } = parameters;
+  const list = new EffectList(state, parameters);
   page.append(createElement("h1", {}, TITLES[state], provider && ` of ${provider}`), list.element);
-  page.runTask(async () => {
+  let isRefresh = false;
+  const loadEffects = async () => {
     const query = { state, provider, page_size: EFFECTS_PER_REQUEST, page_token: "" };
+    let effects = [];
+    const unreachableShards = [];
+    let isLoading;
     do {
       const listing = await getJson("v1/effects", query);
-      list.addListing(listing);
+      effects = effects.concat(listing.effects);
+      unreachableShards.push(...listing.unreachable_shards);
       query.page_token = listing.next_page_token;
-    } while (query.page_token && page.isOpen && !list.isFull);
-  });
+      isLoading = query.page_token !== null && effects.length < MAX_LOADED_COUNT;
+      if (!isRefresh || !isLoading) {
+        list.setEffects(effects, unreachableShards, query.page_token !== null);
+      }
+    } while (isLoading && page.isOpen);
+    isRefresh = true;
+  };
+  page.pollTask(loadEffects, [list.element]);
 }
 
 class EffectList {
   #state;
   #effects = [];
-  #unreachableShards = [];
-  #hasMore = true;
-  #filters = {};
+  #parameters;
   #selectedKeys = new Set();
   #table;
   #actionArea = createElement("div");
   #noticeArea = createElement("div", {}, "Loading…");
 
-  constructor(state) {
+  constructor(state, parameters) {
+    this.#parameters = parameters;
     this.#state = state;
     this.#table = new PagedTable({
       columns: this.#createColumns(),
@@ -64,9 +75,10 @@ class EffectList {
     });
     const filterFields = Object.entries(FILTER_LABELS).map(([name, label]) => {
       const oninput = (event) => this.#setFilter(name, event.target.value);
+      const value = this.#getFilter(name);
       return createField(
         label,
-        createElement("input", { name, type: "search", placeholder: "contains", oninput }),
+        createElement("input", { name, value, type: "search", placeholder: "contains", oninput }),
       );
     });
     const reloadButton = createButton("Reload", () => location.reload());
@@ -75,37 +87,47 @@ class EffectList {
     this.element = createElement("div", {}, sections);
   }
 
-  get isFull() {
-    return this.#effects.length >= MAX_LOADED_COUNT;
-  }
-
-  addListing(listing) {
-    this.#effects.push(...listing.effects);
-    this.#unreachableShards.push(...listing.unreachable_shards);
-    this.#hasMore = listing.next_page_token !== null;
-    const loadedText = this.isFull
+  /** A new effect is never selected, and one that has left the list no longer is. */
+  setEffects(effects, unreachableShards, hasMore) {
+    const isChanged = effects.length === 0 || JSON.stringify(effects) !== JSON.stringify(this.#effects);
+    this.#effects = effects;
+    this.#selectedKeys = new Set(this.#findSelected().map((effect) => effect.effect_key));
+    const isFull = effects.length >= MAX_LOADED_COUNT;
+    const loadedText = isFull
       ? `Only ${formatCount(this.#effects.length)} effects are loaded. Reload after resolving them.`
       : `Loading, ${formatCount(this.#effects.length)} so far…`;
     updateChildren(
       this.#noticeArea,
-      createIncompleteNotice(this.#unreachableShards),
-      this.#hasMore && createNotice("neutral", loadedText),
+      createIncompleteNotice(unreachableShards),
+      hasMore && createNotice("neutral", loadedText),
     );
-    this.#renderRows();
+    if (isChanged) {
+      this.#renderRows();
+    }
   }
 
+  #getFilter(name) {
+    return this.#parameters[`${name}_contains`] ?? "";
+  }
+
+  /** Filters are kept in the URL, so that they survive an action, a reload and Back. */
   #setFilter(name, text) {
-    this.#filters[name] = text;
+    this.#parameters[`${name}_contains`] = text.trim();
+    history.replaceState(null, "", `#${this.#state}?${new URLSearchParams(this.#parameters)}`);
     // Otherwise an effect that the filter hides could be resolved unseen.
     this.#selectedKeys.clear();
     this.#renderRows(0);
   }
 
   #findMatches() {
-    const filters = Object.entries(this.#filters);
+    const filters = Object.keys(FILTER_LABELS).map((name) => [name, this.#getFilter(name)]);
     return this.#effects.filter((effect) =>
       filters.every(([name, text]) => effect[name].includes(text)),
     );
+  }
+
+  #findSelected() {
+    return this.#findMatches().filter((effect) => this.#selectedKeys.has(effect.effect_key));
   }
 
   #renderRows(pageIndex) {
@@ -124,13 +146,13 @@ class EffectList {
       this.#selectedKeys = new Set(effects.map((effect) => effect.effect_key));
       this.#renderRows();
     };
-    const keys = [...this.#selectedKeys];
-    const disabled = keys.length === 0;
+    const selected = this.#findSelected();
+    const disabled = selected.length === 0;
     this.#actionArea.replaceChildren(
       createToolbar(
         createButton(`Select all ${formatCount(matches.length)}`, () => selectEffects(matches)),
         createButton("Select none", () => selectEffects([]), { disabled }),
-        createResolveButton(`Resolve ${formatCount(keys.length)} selected`, keys, {
+        createResolveButton(`Resolve ${formatCount(selected.length)} selected`, selected, {
           className: "primary",
           disabled,
         }),
@@ -161,7 +183,7 @@ class EffectList {
     return {
       "": (effect) => this.#createCheckbox(effect.effect_key),
       ...sharedColumns,
-      Actions: (effect) => createResolveButton("Resolve", [effect.effect_key]),
+      Actions: (effect) => createResolveButton("Resolve", [effect]),
     };
   }
 

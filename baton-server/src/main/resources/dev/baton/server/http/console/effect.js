@@ -3,24 +3,39 @@
 import { encodePath, getJson } from "./api.js";
 import {
   createElement,
+  createNotice,
   createProperties,
   createTaskLink,
   createToolbar,
   formatAttribution,
   updateChildren,
 } from "./dom.js";
-import { createAcknowledgeButton, createResolveButton } from "./resolution.js";
+import { createAcknowledgeButton, createResolveButton, describeStep } from "./resolution.js";
 import { Timeline, formatRequest, renderResult, renderStepState } from "./timeline.js";
 
 export function showEffect(page, { key }) {
   const summary = createElement("div");
   const timeline = new Timeline({ expandsPayloads: true, loadPayloads: async (event) => event });
   page.append(createElement("h1", {}, `Effect ${key}`), summary, timeline.element);
-  page.pollTask(async () => {
+  const updateEffect = async () => {
     const effect = await getJson(encodePath`v1/effects/${key}`);
-    updateChildren(summary, renderSummary(effect.task_id, effect.step));
+    const notice = effect.step.state !== "completed" && (await loadPauseNotice(effect.step.provider));
+    updateChildren(summary, notice, renderSummary(effect.task_id, effect.step));
     timeline.setEvents(effect.events);
-  });
+  };
+  page.pollTask(updateEffect, [summary, timeline.element]);
+}
+
+async function loadPauseNotice(providerName) {
+  const { providers } = await getJson("v1/providers");
+  return (
+    providers.some(({ name, state }) => name === providerName && state === "paused") &&
+    createNotice(
+      "warning",
+      `Provider ${providerName} is paused. The next attempt of this call is unsent, and is sent ` +
+        "when the provider is resumed.",
+    )
+  );
 }
 
 function renderSummary(taskId, step) {
@@ -36,7 +51,7 @@ function renderSummary(taskId, step) {
     }),
     createToolbar(
       step.state !== "completed" &&
-        createResolveButton("Resolve", [step.effect_key], { className: "primary" }),
+        createResolveButton("Resolve", [describeStep(taskId, step)], { className: "primary" }),
       step.conflicted && createAcknowledgeButton(step.effect_key),
     ),
   ];

@@ -36,7 +36,7 @@ export function showOverview(page) {
 
   // The two requests are polled separately, because only the second needs a quorum.
   let previousNodes = [];
-  page.pollTask(async () => {
+  const updateCluster = async () => {
     const cluster = await getJson("v1/cluster");
     updateChildren(summary, renderSummary(cluster));
     updateChildren(members, renderWorkers(cluster), renderServers(cluster));
@@ -44,8 +44,8 @@ export function showOverview(page) {
     previousNodes = cluster.nodes;
     charts.calls.addSample(callsPerSecond);
     charts.delay.addSample(meanDelayMillis);
-  });
-  page.pollTask(async () => {
+  };
+  const updateProviders = async () => {
     let listing;
     try {
       listing = await getJson("v1/providers");
@@ -56,7 +56,9 @@ export function showOverview(page) {
       charts.unresolved.addSample(isComplete ? sumBy(listing.providers, countUnresolved) : null);
       charts.tasks.addSample(isComplete ? listing.live_task_count : null);
     }
-  });
+  };
+  page.pollTask(updateCluster, [summary, members]);
+  page.pollTask(updateProviders, [providers]);
 }
 
 /** Uses the servers that answered both times and did not restart in between. */

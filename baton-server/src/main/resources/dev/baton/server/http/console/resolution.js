@@ -6,6 +6,7 @@ import { createButton, createElement, createField, createSelect, formatCount } f
 
 const MAX_KEYS_PER_REQUEST = 500;
 const MAX_BODY_BYTES_PER_REQUEST = 2 ** 21;
+const MAX_NAMED_COUNT = 10;
 const OUTCOME_LABELS = {
   "": "Select…",
   succeeded: "succeeded: the provider applied it",
@@ -13,8 +14,11 @@ const OUTCOME_LABELS = {
   not_applied: "not_applied: it did not and will not take effect",
 };
 
-export function createResolveButton(label, effectKeys, properties) {
-  return createButton(label, () => openResolveDialog(effectKeys), properties);
+/** Returns a task's step in the form of a listed effect. */
+export const describeStep = (taskId, step) => ({ ...step, task_id: taskId, step_name: step.name });
+
+export function createResolveButton(label, effects, properties) {
+  return createButton(label, () => openResolveDialog(effects), properties);
 }
 
 export function createAcknowledgeButton(effectKey) {
@@ -30,7 +34,25 @@ export function createAcknowledgeButton(effectKey) {
   );
 }
 
-function openResolveDialog(effectKeys) {
+function truncateList(texts) {
+  const omittedCount = texts.length - MAX_NAMED_COUNT;
+  return omittedCount > 0
+    ? [...texts.slice(0, MAX_NAMED_COUNT), `and ${formatCount(omittedCount)} more`]
+    : texts;
+}
+
+function renderSelection(effects) {
+  const groups = Map.groupBy(effects, (effect) => `step ${effect.step_name} at ${effect.provider}`);
+  const lines = [...groups].map(([name, members]) => {
+    const taskIds = truncateList([...new Set(members.map((effect) => effect.task_id))]);
+    return `${formatCount(members.length)} of ${name}, in tasks ${taskIds.join(", ")}`;
+  });
+  const items = truncateList(lines).map((line) => createElement("li", {}, line));
+  return createElement("ul", {}, items);
+}
+
+function openResolveDialog(effects) {
+  const effectKeys = effects.map((effect) => effect.effect_key);
   const subject =
     effectKeys.length === 1 ? effectKeys[0] : `${formatCount(effectKeys.length)} effects`;
   const statusCodeInput = createElement("input", {
@@ -45,6 +67,7 @@ function openResolveDialog(effectKeys) {
       "Look up each effect key in the provider's records first. The task continues with this " +
       "outcome at once, and it cannot be changed.",
     fields: [
+      renderSelection(effects),
       createField("Outcome", createSelect({ name: "outcome", required: true }, OUTCOME_LABELS)),
       createField("Status code (optional)", statusCodeInput),
       createField(
@@ -76,10 +99,16 @@ async function resolveEffects(effectKeys, values, reportProgress) {
     failures.push(...results.filter((result) => !result.saved));
   }
   if (failures.length > 0) {
-    const [first] = failures;
+    const conflicts = failures.filter((failure) => failure.code === "OUTCOME_CONFLICT");
+    const first = conflicts[0] ?? failures[0];
+    const advice =
+      conflicts.length > 0
+        ? `${formatCount(conflicts.length)} had another outcome, which is final. ` +
+          "Check the conflicted effects."
+        : "It is safe to confirm again.";
     throw new Error(
       `${formatCount(failures.length)} of ${formatCount(effectKeys.length)} were not confirmed. ` +
-        `It is safe to confirm again. The first is ${first.effect_key}: ${first.code}: ${first.detail}`,
+        `${advice} The first is ${first.effect_key}: ${first.code}: ${first.detail}`,
     );
   }
 }

@@ -13,7 +13,7 @@ import {
   updateChildren,
 } from "./dom.js";
 import { PagedTable } from "./paged-table.js";
-import { createResolveButton } from "./resolution.js";
+import { createResolveButton, describeStep } from "./resolution.js";
 import { formatLabels } from "./task-list.js";
 import { Timeline, formatRequest, renderResult, renderStepState } from "./timeline.js";
 
@@ -35,22 +35,22 @@ const ACTIONS = [
     description: "The task fails at once. Its compensations do not run.",
   },
 ];
-const STEP_COLUMNS = {
+const createStepColumns = (taskId) => ({
   Step: (step) => step.name,
   Action: formatRequest,
   State: renderStepState,
   Outcome: (step) =>
     step.state === "unresolved"
-      ? createResolveButton("Resolve", [step.effect_key])
+      ? createResolveButton("Resolve", [describeStep(taskId, step)])
       : renderResult(step.result),
   Attempts: (step) => step.attempt_count,
   "Effect key": (step) => step.effect_key && createEffectLink(step.effect_key),
-};
+});
 
 export function showTask(page, { id }) {
   const summary = createElement("div");
   const steps = new PagedTable({
-    columns: STEP_COLUMNS,
+    columns: createStepColumns(id),
     rowsPerPage: STEPS_PER_PAGE,
     emptyText: "The task has no step yet.",
   });
@@ -60,13 +60,14 @@ export function showTask(page, { id }) {
   });
   page.append(createElement("h1", {}, `Task ${id}`), summary, steps.element, timeline.element);
   let events = [];
-  page.pollTask(async () => {
+  const updateTask = async () => {
     const task = await getJson(encodePath`v1/tasks/${id}`, { include_payloads: false });
     updateChildren(summary, renderSummary(task));
     steps.setRows(task.steps);
     events = events.concat(await getEvents(id, events.length, { include_payloads: false }));
     timeline.setEvents(events);
-  });
+  };
+  page.pollTask(updateTask, [summary, steps.element, timeline.element]);
 }
 
 function renderSummary(task) {
