@@ -7,6 +7,8 @@ import static dev.baton.journal.TestCluster.getOtherNames;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.baton.core.rejoin.LogPosition;
+import dev.baton.core.rejoin.VoterAssignment;
 import dev.baton.journal.file.FileOperations;
 import dev.baton.journal.rpc.RpcMethod;
 import dev.baton.journal.transport.Lane;
@@ -14,6 +16,7 @@ import dev.baton.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -129,6 +132,79 @@ class RejoinTest extends ClusterTestBase {
 
     assertThat(proposals).isDone();
     cluster.assertNoLossOnAnyNode();
+  }
+
+  @Test
+  void waitsAfterLossOfTwoDisks() throws IOException {
+    cluster.crashNode("b");
+    cluster.commitValues(5);
+    for (String name : List.of("a", "c")) {
+      cluster.crashNode(name);
+      cluster.restoreDisk(name);
+    }
+
+    cluster.startAllNodes();
+    assertNotJoining("a");
+    cluster.cutPower(NODE_NAMES);
+    cluster.startAllNodes();
+
+    assertNotJoining("c");
+  }
+
+  @Test
+  void formsNoOldGroupAfterRemovedVoterAndAnotherLoseTheirDisks() throws IOException {
+    cluster.startNode("d");
+    awaitCondition().until(cluster.getNode("d").replica::hasJoined);
+    cluster.crashNode("a");
+    awaitCondition()
+        .ignoreExceptions()
+        .until(
+            () -> {
+              if (cluster.getNode("b").replica.getVoterNames().contains("c")) {
+                cluster.tryReplaceVoter("c", "d");
+              }
+              return true;
+            });
+    cluster.commitValues(5);
+    cluster.network.isolateNode("d");
+    for (String name : List.of("b", "c")) {
+      cluster.crashNode(name);
+      cluster.restoreDisk(name);
+    }
+
+    cluster.startAllNodes();
+    awaitCondition().until(cluster.getNode("b").journal::listLostShards, List.of(0)::equals);
+
+    cluster.network.reconnectNode("d");
+    var assignment = new VoterAssignment(List.of("a", "b", "d"), LogPosition.EMPTY);
+    cluster.getNode("b").journal.updateAssignment(0, assignment);
+    cluster.assertNoLoss("b");
+  }
+
+  @Test
+  void continuesFromSurvivingLogOnceLossIsAccepted() throws IOException {
+    List<Long> survivingValues = cluster.getNode("b").getLocalValues();
+    assertThat(cluster.getNode("a").journal.acceptDataLoss()).isEmpty();
+    cluster.crashNode("b");
+    cluster.commitUntilLogIsTruncated();
+    for (String name : List.of("a", "c")) {
+      cluster.crashNode(name);
+      FileOperations.deleteDirectory(cluster.getDataDirectory(name).resolve("log"));
+    }
+    cluster.startAllNodes();
+
+    awaitCondition().until(cluster.getNode("a").journal::acceptDataLoss, List.of(0)::equals);
+
+    cluster.commitValues(1);
+    for (String name : NODE_NAMES) {
+      List<Long> values =
+          awaitCondition()
+              .ignoreExceptions()
+              .until(() -> cluster.getNode(name).readValues().get(), Objects::nonNull);
+      assertThat(values).startsWith(survivingValues.toArray(Long[]::new));
+      assertThat(values.get(survivingValues.size()))
+          .isGreaterThanOrEqualTo(cluster.getAcknowledgedCount());
+    }
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.baton.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
@@ -52,6 +53,19 @@ class DataFixtureTest extends DataFixtureTestBase {
       }
     }
     assertThat(receivedKeys).isEmpty();
+  }
+
+  /** A fixture holds one disk, so the two others count as lost. */
+  @Override
+  void waitUntilReady() {
+    await()
+        .atMost(InProcessCluster.TIMEOUT)
+        .until(
+            () -> {
+              sendRequest("POST", "/v1/cluster/accept-data-loss", "{\"reason\": \"test\"}");
+return cluster.isReady("b1") && cluster.isReady("c1");
+});
+    super.waitUntilReady();
   }
 
   private void assertTaskIsUnchanged(FileSystem archive, String taskId) throws Exception {

@@ -61,6 +61,10 @@ abstract class DataFixtureTestBase extends ServerTestBase {
     for (String nodeName : NODE_NAMES) {
       cluster.startServer(nodeName, config);
     }
+    waitUntilReady();
+  }
+
+  void waitUntilReady() {
     NODE_NAMES.forEach(cluster::waitUntilReady);
   }
 

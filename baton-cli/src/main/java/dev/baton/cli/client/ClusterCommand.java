@@ -2,6 +2,7 @@ package dev.baton.cli.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
 import dev.baton.server.config.ClusterConfig;
 import dev.baton.server.config.ConfigLoader;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -115,6 +117,29 @@ public final class ClusterCommand {
         .issueCertificate(
             config.getNode(nodeName), Objects.requireNonNullElse(extraHosts, List.of()), tls);
     printLine("Wrote " + tls.resolveForNode(nodeName).certificateFile() + " and its private key");
+  }
+
+  @Command(
+      name = "accept-data-loss",
+      description = "Continues without the writes that lost or restored disks lack.")
+  void acceptDataLoss(@Mixin ClientOptions options, @Mixin ReasonOption reason)
+      throws InterruptedException {
+    submitDecision(options, reason, "accept-data-loss", "Accepted the loss for shards ");
+  }
+
+  private static void submitDecision(
+      ClientOptions options, ReasonOption reason, String decision, String confirmation)
+      throws InterruptedException {
+    try (ApiClient client = options.openClient()) {
+      JsonNode reply =
+          client.sendJson(
+              "POST", ApiPath.of("/v1/cluster/{decision}", decision), reason.createBody());
+      JsonNode shards = reply.path("shards");
+      options
+          .createOutput()
+          .printConfirmation(
+              reply, shards.isEmpty() ? "No shard waits for a decision" : confirmation + shards);
+    }
   }
 
   private void printLine(String text) {

@@ -99,7 +99,8 @@ public final class ReplicaRecovery {
     protocol.recordLocalVoters(
         log.getVoterHistory().getLastIndexByVoter(lastLogIndex), lastLogIndex);
     if (log.getRecoveryStatus().getRecordsLost()) {
-      // A store shows that the shard is not new, even if every log is empty.
+      protocol.recordLocalLoss();
+// A store shows that the shard is not new, even if every log is empty.
       if (storeDirectory.getStore().getAppliedIndex() != 0) {
         log.raiseTerm(1);
       }

@@ -2,6 +2,7 @@ package dev.baton.server.http;
 
 import dev.baton.core.port.EffectGateway;
 import dev.baton.server.cluster.ClusterMonitor;
+import dev.baton.server.cluster.LossAcceptor;
 import dev.baton.server.membership.MembershipUpdater;
 import dev.baton.server.routing.ShardRouter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -17,6 +18,7 @@ public record ApiBackend(
     ShardRouter router,
     ClusterMonitor monitor,
     MembershipUpdater membership,
+    LossAcceptor lossAcceptor,
     EffectGateway gateway,
     Handler<RoutingContext> workerHandler,
     Handler<RoutingContext> metricsHandler,

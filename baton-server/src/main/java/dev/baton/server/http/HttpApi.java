@@ -2,6 +2,7 @@ package dev.baton.server.http;
 
 import dev.baton.server.config.ClusterConfig;
 import dev.baton.server.http.endpoint.ClusterEndpoints;
+import dev.baton.server.http.endpoint.DataLossEndpoints;
 import dev.baton.server.http.endpoint.EffectEndpoints;
 import dev.baton.server.http.endpoint.MembershipEndpoints;
 import dev.baton.server.http.endpoint.ProviderEndpoints;
@@ -70,6 +71,7 @@ public final class HttpApi {
     routes.addEffectRoutes(new EffectEndpoints(shards, providers));
     routes.addProviderRoutes(providers);
     routes.addMembershipRoutes(new MembershipEndpoints(backend.membership()));
+    routes.addDataLossRoutes(new DataLossEndpoints(backend.lossAcceptor()));
     routes.addServerRoutes(new ClusterEndpoints(config.clusterName(), backend.monitor()), backend);
     StaticFiles.loadFiles().forEach(routes::addStaticFile);
   }

@@ -14,6 +14,7 @@ import static io.vertx.core.http.HttpMethod.PUT;
 import com.google.common.base.Joiner;
 import dev.baton.server.config.Role;
 import dev.baton.server.http.endpoint.ClusterEndpoints;
+import dev.baton.server.http.endpoint.DataLossEndpoints;
 import dev.baton.server.http.endpoint.EffectEndpoints;
 import dev.baton.server.http.endpoint.MembershipEndpoints;
 import dev.baton.server.http.endpoint.ProviderEndpoints;
@@ -89,6 +90,10 @@ final class RouteTable {
     addEndpoint(PUT, "/v1/cluster/nodes/:name", OPERATORS, nodes::addNode);
     addEndpoint(POST, "/v1/cluster/nodes/:name/drain", OPERATORS, nodes::drainNode);
     addEndpoint(POST, "/v1/cluster/nodes/:name/remove", OPERATORS, nodes::removeNode);
+  }
+
+  void addDataLossRoutes(DataLossEndpoints losses) {
+    addEndpoint(POST, "/v1/cluster/accept-data-loss", OPERATORS, losses::acceptDataLoss);
   }
 
   void addServerRoutes(ClusterEndpoints cluster, ApiBackend backend) {

@@ -8,6 +8,7 @@ public final class ServiceIds {
   public static final int RATE_BUDGET = 67;
   public static final int MEMBERSHIP = 68;
   public static final int PEER_SAMPLE = 69;
+  public static final int DATA_LOSS = 75;
 
   private ServiceIds() {}
 }

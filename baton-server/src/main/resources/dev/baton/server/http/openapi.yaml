@@ -358,6 +358,20 @@ paths:
           description: The change is saved. Replicas move in the background.
           content: {application/json: {schema: {$ref: "#/components/schemas/MembershipChange"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster/accept-data-loss:
+    post:
+      operationId: acceptDataLoss
+      tags: [cluster]
+      summary: Continues without the writes that lost or restored disks lack.
+      x-roles: [operator]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/OperatorRequest"}}}
+      responses:
+        "200":
+          description: The shards that waited for a decision.
+          content: {application/json: {schema: {$ref: "#/components/schemas/DecidedShards"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /healthz:
     get:
       operationId: getHealth
@@ -621,6 +635,11 @@ components:
         live_task_count: {type: integer, format: int64}
         incomplete: {type: boolean}
         unreachable_shards: {type: array, items: {type: integer}}
+    DecidedShards:
+      type: object
+      required: [shards]
+      properties:
+        shards: {type: array, items: {type: integer}}
     PauseResult:
       type: object
       required: [name, paused]

@@ -25,6 +25,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The HTTP API on an ephemeral port, in front of a {@link FakeCluster}. */
@@ -57,6 +58,7 @@ final class ApiFixture implements AutoCloseable {
                 CompletableFuture.completedFuture(
                         InitialMembership.createProposal(config.nodes(), 1))
                     .thenApply(change),
+ () -> CompletableFuture.completedFuture(List.of()),
             cluster,
             context -> context.request().toWebSocket(),
             context -> context.end("metrics"),

@@ -52,6 +52,7 @@ class AuthorizationTest {
       GET /v1/providers viewer operator
       POST /v1/providers/{name}/pause operator
       POST /v1/providers/{name}/resume operator
+      POST /v1/cluster/accept-data-loss operator
       GET /v1/cluster viewer operator
       PUT /v1/cluster/nodes/{name} operator
       POST /v1/cluster/nodes/{name}/drain operator
