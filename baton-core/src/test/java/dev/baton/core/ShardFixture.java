@@ -12,6 +12,7 @@ import dev.baton.core.port.PeerSampler;
 import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.port.ShardMetrics;
 import dev.baton.core.port.ShardSettings;
+import dev.baton.core.rejoin.LossTerms;
 import dev.baton.core.state.InMemoryStateStore;
 import dev.baton.protocol.CancelTask;
 import dev.baton.protocol.Command;
@@ -70,6 +71,7 @@ abstract class ShardFixture {
   int readCount;
   int historyReadFailureCount;
   boolean areAllVotersAlive;
+  LossTerms lossTerms = LossTerms.NONE;
   long wallClockOffsetMillis = INITIAL_WALL_MILLIS;
   Duration historyRetention = HISTORY_RETENTION;
   int commonEntryFormat = FormatVersions.LOG_ENTRY;
@@ -123,7 +125,7 @@ abstract class ShardFixture {
   void startNextTerm() {
     shard.startLeading(
         (unusedTerm, entry) -> proposedEntries.add(entry),
-        new Election(++term, nowNanos, areAllVotersAlive, liveLeaderTerms::contains));
+        new Election(++term, nowNanos, areAllVotersAlive, liveLeaderTerms::contains, lossTerms));
   }
 
   void takeOver() {

@@ -208,6 +208,21 @@ class RejoinTest extends ClusterTestBase {
   }
 
   @Test
+  void informsRunningVoterOfPossibleLossAfterTwoOthersReboot() throws IOException {
+    long term = cluster.awaitLeader().leaderTerms.getLast();
+    cluster.cutPower(List.of("a", "c"));
+    cluster.network.setFilter(
+        (senderName, _, _, serviceId) ->
+            senderName.equals("b") || serviceId != RpcMethod.REQUEST_VOTE.serviceId());
+    awaitCondition().until(() -> !cluster.hasLeader());
+
+    cluster.startNode("a");
+    cluster.startNode("c");
+
+    assertThat(cluster.awaitLeader().lossTerms.possibleTerm()).isGreaterThanOrEqualTo(term);
+  }
+
+  @Test
   void stopsReplicaWhoseCommittedEntryTheLeaderLacks() throws IOException {
     cluster.crashNode("c");
     cluster.crashNode("a");

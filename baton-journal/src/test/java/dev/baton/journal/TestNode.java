@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.baton.core.port.Election;
 import dev.baton.core.port.StateStore;
+import dev.baton.core.rejoin.LossTerms;
 import dev.baton.core.rejoin.VoterAssignment;
 import dev.baton.journal.catchup.ReplicaStatus;
 import dev.baton.journal.transport.PeerTransport;
@@ -33,6 +34,7 @@ final class TestNode implements ReplicaListener, AutoCloseable {
   final List<Long> leaderTerms = new CopyOnWriteArrayList<>();
   final AtomicBoolean failNextEntry = new AtomicBoolean();
   FaultySegmentStore disk;
+  volatile LossTerms lossTerms = LossTerms.NONE;
 
   final Journal journal;
   final ExecutorService shardExecutor = Executors.newSingleThreadExecutor();
@@ -140,6 +142,7 @@ final class TestNode implements ReplicaListener, AutoCloseable {
 
   @Override
   public void onLeadershipStarted(Election election) {
+    lossTerms = election.lossTerms();
     leaderTerms.add(election.term());
     leaderTerm = election.term();
   }

@@ -152,7 +152,7 @@ public final class BatonServer implements Closeable {
                 router,
                 monitor,
                 membershipClient,
- new DataLossChannel(transport, membership, journal),
+                new DataLossChannel(transport, membership, journal),
                 gateway,
                 workers,
                 metrics,

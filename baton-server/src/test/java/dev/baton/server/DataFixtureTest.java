@@ -63,8 +63,8 @@ class DataFixtureTest extends DataFixtureTestBase {
         .until(
             () -> {
               sendRequest("POST", "/v1/cluster/accept-data-loss", "{\"reason\": \"test\"}");
-return cluster.isReady("b1") && cluster.isReady("c1");
-});
+              return cluster.isReady("b1") && cluster.isReady("c1");
+            });
     super.waitUntilReady();
   }
 

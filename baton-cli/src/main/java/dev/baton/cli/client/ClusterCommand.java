@@ -121,24 +121,39 @@ public final class ClusterCommand {
 
   @Command(
       name = "accept-data-loss",
-      description = "Continues without the writes that lost or restored disks lack.")
-  void acceptDataLoss(@Mixin ClientOptions options, @Mixin ReasonOption reason)
+      description = {
+        "Continues without the writes that lost or restored disks lack.",
+        "Every remaining effect of a surviving task then counts as possibly sent."
+      })
+  int acceptDataLoss(@Mixin ClientOptions options, @Mixin ReasonOption reason)
       throws InterruptedException {
-    submitDecision(options, reason, "accept-data-loss", "Accepted the loss for shards ");
+    return submitDecision(options, reason, "accept-data-loss", "Accepted the loss for shards ");
   }
 
-  private static void submitDecision(
+  @Command(
+      name = "confirm-disks",
+      description = "States that no disk was restored from a copy, which sends the held calls.")
+  int confirmDisks(@Mixin ClientOptions options, @Mixin ReasonOption reason)
+      throws InterruptedException {
+    return submitDecision(options, reason, "confirm-disks", "Confirmed the disks of shards ");
+  }
+
+  private static int submitDecision(
       ClientOptions options, ReasonOption reason, String decision, String confirmation)
       throws InterruptedException {
     try (ApiClient client = options.openClient()) {
       JsonNode reply =
           client.sendJson(
               "POST", ApiPath.of("/v1/cluster/{decision}", decision), reason.createBody());
-      JsonNode shards = reply.path("shards");
-      options
-          .createOutput()
-          .printConfirmation(
-              reply, shards.isEmpty() ? "No shard waits for a decision" : confirmation + shards);
+      boolean isIncomplete = reply.path("incomplete").asBoolean();
+      String message = confirmation + reply.path("shards");
+      if (isIncomplete) {
+        message +=
+            ". Shards %s did not answer. Repeat the command."
+                .formatted(reply.path("unreachable_shards"));
+      }
+      options.createOutput().printConfirmation(reply, message);
+      return isIncomplete ? ExitCodes.UNAVAILABLE : 0;
     }
   }
 

@@ -72,7 +72,9 @@ final class CallApplier {
           .setPolicy(policy)
           .setUncertainSinceMillis(state.getTimeMillis())
           .setCalendarOffsetMillis(state.getCalendarOffsetMillis());
-    } else if (record.getUncertainAttemptsCount() == MAX_UNCERTAIN_ATTEMPT_COUNT) {
+    } else if (!record.hasPolicy()) {
+      record.setPolicy(policy);
+    } else if (record.getUncertainAttemptsCount() >= MAX_UNCERTAIN_ATTEMPT_COUNT) {
       record.removeUncertainAttempts(0).setUncertainAttempts(0, AttemptId.getDefaultInstance());
     }
     record.addUncertainAttempts(

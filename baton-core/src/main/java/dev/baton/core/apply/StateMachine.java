@@ -22,6 +22,7 @@ public final class StateMachine {
   private final StepTransitions steps;
   private final OwnershipApplier ownership;
   private final ExpiryApplier expiry;
+  private final DataLossApplier losses;
   private final RequestDeduplicator requests;
 
   public StateMachine(String clusterName, ShardState state, ApplyObserver observer) {
@@ -33,7 +34,8 @@ public final class StateMachine {
     signals = new SignalApplier(state, steps);
     outcomes = new OutcomeApplier(state, steps);
     calls = new CallApplier(state, steps, outcomes);
-    updates = new UpdateApplier(clusterName, state, observer, steps, tasks, signals, calls);
+    losses = new DataLossApplier(state, steps);
+    updates = new UpdateApplier(clusterName, state, observer, steps, tasks, signals, calls, losses);
     expiry = new ExpiryApplier(state);
     requests = new RequestDeduplicator(state);
   }
@@ -85,6 +87,8 @@ public final class StateMachine {
       case RELEASE_SEND_LEASE -> ownership.applyLeaseRelease();
       case EXPIRE_TASKS -> expiry.applyExpiry(command.getExpireTasks());
       case BIND_VERSION -> ownership.applyVersionBinding(command.getBindVersion());
+      case RECORD_DATA_LOSS -> losses.applyLoss(command.getRecordDataLoss());
+      case DECIDE_DATA_LOSS -> losses.applyDecision(command.getDecideDataLoss());
       case START_TASK -> tasks.applyStart(command.getStartTask());
       case SIGNAL_TASK -> signals.applySignal(command.getSignalTask());
       case CANCEL_TASK -> tasks.applyCancel(command.getCancelTask());

@@ -42,6 +42,7 @@ final class UpdateApplier {
   private final TaskApplier tasks;
   private final SignalApplier signals;
   private final CallApplier calls;
+  private final DataLossApplier losses;
 
   UpdateApplier(
       String clusterName,
@@ -50,7 +51,8 @@ final class UpdateApplier {
       StepTransitions steps,
       TaskApplier tasks,
       SignalApplier signals,
-      CallApplier calls) {
+      CallApplier calls,
+      DataLossApplier losses) {
     this.clusterName = clusterName;
     this.state = state;
     this.observer = observer;
@@ -58,6 +60,7 @@ final class UpdateApplier {
     this.tasks = tasks;
     this.signals = signals;
     this.calls = calls;
+    this.losses = losses;
   }
 
   CommandResult applyUpdate(UpdateTask command) {
@@ -227,7 +230,7 @@ final class UpdateApplier {
     if (definition.getKind() == STEP_KIND_LOCAL) {
       return StepTransitions.buildValueResult(definition.getLocalValue());
     }
-    if (task.isStopping() && !definition.getCompensation()) {
+    if (isInterrupted(task, definition) && !losses.mayHaveSent(task, definition.getKind())) {
       return StepTransitions.buildInterruptedResult(INTERRUPTION_TASK_STOPPING);
     }
     ByteString value =
@@ -235,6 +238,10 @@ final class UpdateApplier {
             ? signals.takeQueuedSignal(task, definition.getSignalName())
             : null;
     return value == null ? null : StepTransitions.buildValueResult(value);
+  }
+
+  private static boolean isInterrupted(Task task, StepDefinition definition) {
+    return task.isStopping() && !definition.getCompensation();
   }
 
   private void openStep(
@@ -256,6 +263,7 @@ final class UpdateApplier {
       record.setDueAtMillis(
           TaskApplier.computeDeadlineMillis(timerStartMillis, definition.getDurationMillis()));
     }
+    boolean mayHaveApplied = false;
     if (OpenStep.isCallKind(definition.getKind())) {
       record
           .setName(definition.getName())
@@ -264,12 +272,17 @@ final class UpdateApplier {
           .setScheduledSequence(sequence)
           .setCalendarOffsetMillis(state.getCalendarOffsetMillis())
           .setRequestBytes(InputBodies.computeRestoredBytes(definition.getRequest()));
-      if (permit != null && !state.isProviderPaused(record.getProvider())) {
+      mayHaveApplied = losses.addLostAttempt(task, record);
+      if (permit != null && !mayHaveApplied && !state.isProviderPaused(record.getProvider())) {
         calls.openAttempt(record, permit);
       }
     }
     OpenStep step = state.getSteps().createStep(task, record.build());
-    if (step.isCall() && !step.hasOpenPermit()) {
+    if (isInterrupted(task, definition)) {
+      steps.interruptStep(step, INTERRUPTION_TASK_STOPPING);
+    } else if (mayHaveApplied) {
+      steps.updateCall(step, record);
+    } else if (step.isCall() && !step.hasOpenPermit()) {
       observer.onCallWaiting(step);
     }
   }

@@ -5,6 +5,7 @@ import dev.baton.core.port.ProviderPolicy;
 import dev.baton.core.port.ReconciliationStrategy;
 import dev.baton.core.port.StatusQueryResult;
 import dev.baton.core.state.OpenStep;
+import dev.baton.protocol.Interruption;
 import org.jspecify.annotations.Nullable;
 
 /** Decides from a provider's policy whether a waiting call is sent, resent or queried. */
@@ -33,7 +34,12 @@ record ActionSelector(ShardClock clock, InheritedCalls inheritedCalls) {
   }
 
   boolean allowsAttempt(OpenStep step, ProviderPolicy policy) {
+    // Only a data loss keeps such a step open, and a resend could be its first send.
+    boolean isInterruptedBeforeFirstAttempt =
+        step.getRecord().getAttemptCount() == 0
+            && step.getRecord().getInterruption() != Interruption.INTERRUPTION_NONE;
     return !step.getTask().getProgress().getTerminated()
+        && !isInterruptedBeforeFirstAttempt
         && step.allowsAttempt(CallDispatcher.buildSendPolicy(policy), clock.getLatestMillis(step));
   }
 

@@ -15,7 +15,9 @@ import dev.baton.core.state.ShardState;
 import dev.baton.core.state.Task;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
+import dev.baton.protocol.DataLoss;
 import dev.baton.protocol.ExecutionId;
+import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.LogEntry;
 import dev.baton.protocol.ReleaseSendLease;
 import dev.baton.protocol.StepCompleted;
@@ -41,6 +43,9 @@ public final class ShardLeader implements ApplyObserver {
   private final TimerScheduler timers;
   private final CommandAdmission admission;
   private final InheritedPermits inheritedPermits;
+
+  /** The state does not show yet which calls and timers to hold. */
+  private boolean isDataLossUnapplied;
 
   /** The parts of a replica that outlive a term. */
   public record ReplicaParts(
@@ -85,6 +90,10 @@ public final class ShardLeader implements ApplyObserver {
     timers = new TimerScheduler(context, owners, dispatcher);
     inheritedPermits = new InheritedPermits(context, election, replica.outbox().listOpenTerms());
     stateMachine = new StateMachine(replica.settings().clusterName(), state, this);
+    DataLoss loss = new DataLossDetector(replica, state, election).findLoss();
+    if (loss != null) {
+      proposeDataLoss(loss);
+    }
   }
 
   public long getTerm() {
@@ -170,7 +179,7 @@ public final class ShardLeader implements ApplyObserver {
     ProposalQueue proposals = context.proposals();
     context.clock().sampleWallClocks();
     proposals.raiseEntryFormat(context.environment().peers().getCommonEntryFormat());
-    if (!context.lease().isReleased()) {
+    if (!context.lease().isReleased() && !isDataLossUnapplied) {
       inheritedPermits.proposeExpiries();
       if (mayChangeEpochs()) {
         assigner.proposeTransfers();
@@ -243,6 +252,17 @@ public final class ShardLeader implements ApplyObserver {
   public void onCallClosed(OpenStep step) {
     dispatcher.revokePermit(step);
     reconciliation.removeCall(step);
+  }
+
+  private void proposeDataLoss(DataLoss loss) {
+    isDataLossUnapplied = true;
+    // A replica of an older release stops at this entry, instead of repeating effects if it leads.
+    context.proposals().raiseEntryFormat(FormatVersions.LOG_ENTRY);
+    context
+        .proposals()
+        .addCommand(
+            Command.newBuilder().setRecordDataLoss(loss).build(),
+            result -> isDataLossUnapplied = false);
   }
 
   private boolean mayChangeEpochs() {

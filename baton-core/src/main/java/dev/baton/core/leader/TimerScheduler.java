@@ -30,11 +30,15 @@ final class TimerScheduler {
    */
   private static final long EXPIRY_INTERVAL_NANOS = SECONDS.toNanos(2);
 
+  /** Held timers stay due, so each scan visits all of them. */
+  private static final long HELD_TIMER_SCAN_INTERVAL_MILLIS = 100;
+
   private final Set<TimerQueue.Timer> proposedTimers = new HashSet<>();
   private final LeaderContext context;
   private final OwnerNotifier owners;
   private final CallDispatcher dispatcher;
   private long nextExpiryNanos;
+  private long nextScanMillis = Long.MIN_VALUE;
 
   TimerScheduler(LeaderContext context, OwnerNotifier owners, CallDispatcher dispatcher) {
     this.dispatcher = dispatcher;
@@ -44,11 +48,16 @@ final class TimerScheduler {
   }
 
   void proposeDueCommands(long nowMillis) {
+    boolean isScanDue = nowMillis >= nextScanMillis;
     for (TimerQueue.Timer timer : context.state().getTimers().getTimers()) {
-      if (timer.dueAtMillis() > nowMillis || proposedTimers.size() >= MAX_PROPOSED_TIMER_COUNT) {
+      if (!isScanDue
+          || timer.dueAtMillis() > nowMillis
+          || proposedTimers.size() >= MAX_PROPOSED_TIMER_COUNT) {
         break;
       }
-      if (timer.stepIndex() == TimerQueue.TASK_TIMEOUT_INDEX) {
+      if (isHeld(timer)) {
+        nextScanMillis = nowMillis + HELD_TIMER_SCAN_INTERVAL_MILLIS;
+      } else if (timer.stepIndex() == TimerQueue.TASK_TIMEOUT_INDEX) {
         proposeTaskTimeout(timer);
       } else if (proposedTimers.add(timer)) {
         context
@@ -73,6 +82,19 @@ final class TimerScheduler {
           Command.newBuilder().setCancelTask(cancel).build(),
           result -> proposedTimers.remove(timer));
     }
+  }
+
+  /**
+   * What a timeout waits for may be in the lost writes, so it waits for the operator's decision.
+   */
+  private boolean isHeld(TimerQueue.Timer timer) {
+    if (!context.state().isDataLossSuspected()
+        || timer.task().getInstance()
+            > context.state().getRecord().getDataLossesList().getLast().getLastInstance()) {
+      return false;
+    }
+    OpenStep step = timer.task().findOpenStep(timer.stepIndex());
+    return step == null || step.getRecord().getKind() != STEP_KIND_SLEEP;
   }
 
   private Command prepareCommand(TimerQueue.Timer timer) {

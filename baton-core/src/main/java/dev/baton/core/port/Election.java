@@ -1,5 +1,6 @@
 package dev.baton.core.port;
 
+import dev.baton.core.rejoin.LossTerms;
 import java.util.function.LongPredicate;
 
 /**
@@ -11,9 +12,20 @@ import java.util.function.LongPredicate;
  *     open calls then stay pending while it confirms them, instead of being listed as unresolved.
  * @param hasLiveLeader returns, at the time of the call, whether the server that led an earlier
  *     term has answered ever since
+ * @param lossTerms the terms after which the log may lack acknowledged writes
  */
 public record Election(
     long term,
     long lastForeignEntryNanos,
     boolean areAllVotersAlive,
-    LongPredicate hasLiveLeader) {}
+    LongPredicate hasLiveLeader,
+    LossTerms lossTerms) {
+  /** Describes an election in a shard whose disks are known to be current. */
+  public Election(
+      long term,
+      long lastForeignEntryNanos,
+      boolean areAllVotersAlive,
+      LongPredicate hasLiveLeader) {
+    this(term, lastForeignEntryNanos, areAllVotersAlive, hasLiveLeader, LossTerms.NONE);
+  }
+}

@@ -73,6 +73,7 @@ public final class QueryPlanner {
     return ShardSummary.newBuilder()
         .setLiveTaskCount(state.getTasks().getLiveTaskCount())
         .putAllUnresolvedCountsByProvider(state.getSteps().countUnresolvedEffectsByProvider())
+        .setDataLossSuspected(state.isDataLossSuspected())
         .putAllPausedProviders(state.getRecord().getPausedProvidersMap())
         .build();
   }

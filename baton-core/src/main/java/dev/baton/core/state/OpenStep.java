@@ -113,11 +113,16 @@ public final class OpenStep extends IntrusiveSet.Element {
       return Long.MAX_VALUE;
     }
     long windowMillis =
-        Math.min(policy.getResendWindowMillis(), record.getPolicy().getResendWindowMillis());
+        Math.min(policy.getResendWindowMillis(), getFirstPolicy(policy).getResendWindowMillis());
     boolean isDeduplicated =
         windowMillis > 0
-            && policy.getEndpointFingerprint() == record.getPolicy().getEndpointFingerprint();
+            && policy.getEndpointFingerprint() == getFirstPolicy(policy).getEndpointFingerprint();
     return isDeduplicated ? record.getUncertainSinceMillis() + windowMillis : 0;
+  }
+
+  /** An attempt that was lost with the log is taken to have had the current policy. */
+  public SendPolicy getFirstPolicy(SendPolicy currentPolicy) {
+    return record.hasPolicy() ? record.getPolicy() : currentPolicy;
   }
 
   public boolean allowsAttempt(SendPolicy policy, long nowMillis) {

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.StateReader;
 import dev.baton.core.port.StateStore;
+import dev.baton.protocol.DataLoss;
 import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.GroupRecord;
 import dev.baton.protocol.HistoryEvent;
@@ -110,6 +111,12 @@ public final class ShardState {
   /** Returns the log time of the latest applied entry. */
   public long getTimeMillis() {
     return record.getTimeMillis();
+  }
+
+  /** Returns whether an operator has to say if the disks are current. */
+  public boolean isDataLossSuspected() {
+    return record.getDataLossesCount() > 0
+        && !record.getDataLossesList().stream().allMatch(DataLoss::getAccepted);
   }
 
   public boolean isProviderPaused(String provider) {

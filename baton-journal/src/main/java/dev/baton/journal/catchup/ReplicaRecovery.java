@@ -100,7 +100,7 @@ public final class ReplicaRecovery {
         log.getVoterHistory().getLastIndexByVoter(lastLogIndex), lastLogIndex);
     if (log.getRecoveryStatus().getRecordsLost()) {
       protocol.recordLocalLoss();
-// A store shows that the shard is not new, even if every log is empty.
+      // A store shows that the shard is not new, even if every log is empty.
       if (storeDirectory.getStore().getAppliedIndex() != 0) {
         log.raiseTerm(1);
       }

@@ -110,7 +110,12 @@ final class RaftRequestHandler {
     liveLeaders.recordLeader(term, context.nodeName());
     liveLeaders.removeSilentLeaders();
     boolean areAllVotersAlive = context.getPeerNames().stream().allMatch(context::isServerAlive);
-    return new Election(term, lastForeignEntryNanos, areAllVotersAlive, liveLeaders::hasLiveLeader);
+    return new Election(
+        term,
+        lastForeignEntryNanos,
+        areAllVotersAlive,
+        liveLeaders::hasLiveLeader,
+        log.getLossTerms());
   }
 
   void handleTick() {

@@ -71,7 +71,7 @@ public final class HttpApi {
     routes.addEffectRoutes(new EffectEndpoints(shards, providers));
     routes.addProviderRoutes(providers);
     routes.addMembershipRoutes(new MembershipEndpoints(backend.membership()));
-    routes.addDataLossRoutes(new DataLossEndpoints(backend.lossAcceptor()));
+    routes.addDataLossRoutes(new DataLossEndpoints(shards, backend.lossAcceptor()));
     routes.addServerRoutes(new ClusterEndpoints(config.clusterName(), backend.monitor()), backend);
     StaticFiles.loadFiles().forEach(routes::addStaticFile);
   }

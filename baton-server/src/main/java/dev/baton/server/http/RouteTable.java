@@ -94,6 +94,7 @@ final class RouteTable {
 
   void addDataLossRoutes(DataLossEndpoints losses) {
     addEndpoint(POST, "/v1/cluster/accept-data-loss", OPERATORS, losses::acceptDataLoss);
+    addEndpoint(POST, "/v1/cluster/confirm-disks", OPERATORS, losses::confirmDisks);
   }
 
   void addServerRoutes(ClusterEndpoints cluster, ApiBackend backend) {

@@ -372,6 +372,20 @@ paths:
           description: The shards that waited for a decision.
           content: {application/json: {schema: {$ref: "#/components/schemas/DecidedShards"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster/confirm-disks:
+    post:
+      operationId: confirmDisks
+      tags: [cluster]
+      summary: States that no disk was restored, which sends the held calls.
+      x-roles: [operator]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/OperatorRequest"}}}
+      responses:
+        "200":
+          description: The shards that waited for a decision.
+          content: {application/json: {schema: {$ref: "#/components/schemas/DecidedShards"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /healthz:
     get:
       operationId: getHealth
@@ -637,9 +651,11 @@ components:
         unreachable_shards: {type: array, items: {type: integer}}
     DecidedShards:
       type: object
-      required: [shards]
+      required: [shards, incomplete, unreachable_shards]
       properties:
         shards: {type: array, items: {type: integer}}
+        incomplete: {type: boolean, description: Some shards did not answer. Repeat the request.}
+        unreachable_shards: {type: array, items: {type: integer}}
     PauseResult:
       type: object
       required: [name, paused]

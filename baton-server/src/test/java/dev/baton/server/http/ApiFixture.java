@@ -58,7 +58,7 @@ final class ApiFixture implements AutoCloseable {
                 CompletableFuture.completedFuture(
                         InitialMembership.createProposal(config.nodes(), 1))
                     .thenApply(change),
- () -> CompletableFuture.completedFuture(List.of()),
+            () -> CompletableFuture.completedFuture(List.of()),
             cluster,
             context -> context.request().toWebSocket(),
             context -> context.end("metrics"),

@@ -53,6 +53,7 @@ class AuthorizationTest {
       POST /v1/providers/{name}/pause operator
       POST /v1/providers/{name}/resume operator
       POST /v1/cluster/accept-data-loss operator
+      POST /v1/cluster/confirm-disks operator
       GET /v1/cluster viewer operator
       PUT /v1/cluster/nodes/{name} operator
       POST /v1/cluster/nodes/{name}/drain operator

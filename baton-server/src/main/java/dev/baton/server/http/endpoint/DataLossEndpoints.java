@@ -1,12 +1,17 @@
 package dev.baton.server.http.endpoint;
 
 import com.google.protobuf.TextFormat;
+import dev.baton.protocol.Command;
+import dev.baton.protocol.DecideDataLoss;
+import dev.baton.protocol.Query;
 import dev.baton.server.cluster.LossAcceptor;
 import dev.baton.server.http.exchange.ApiRequest;
 import dev.baton.server.http.exchange.ApiResponse;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,17 +22,76 @@ import org.slf4j.LoggerFactory;
 public final class DataLossEndpoints {
   private static final Logger logger = LoggerFactory.getLogger(DataLossEndpoints.class);
 
+  private final ShardClient shards;
   private final LossAcceptor lossAcceptor;
 
-  public DataLossEndpoints(LossAcceptor lossAcceptor) {
+  public DataLossEndpoints(ShardClient shards, LossAcceptor lossAcceptor) {
+    this.shards = shards;
     this.lossAcceptor = lossAcceptor;
   }
 
   public Future<ApiResponse> acceptDataLoss(ApiRequest request) {
-    String reason = request.parseFields(List.of("reason")).getText("reason");
-    logger.warn(
-        "Data loss accepted: {}", TextFormat.shortDebugString(request.createAttribution(reason)));
+    Command decision = parseDecision(request, /* isAccepted= */ true);
     return Future.fromCompletionStage(lossAcceptor.acceptDataLoss(), Vertx.currentContext())
-        .map(shards -> ApiResponse.createJson(200, json -> json.writeScalars("shards", shards)));
+        .compose(lostShards -> submitToOtherShards(decision, lostShards));
+  }
+
+  public Future<ApiResponse> confirmDisks(ApiRequest request) {
+    return submitToOtherShards(parseDecision(request, /* isAccepted= */ false), List.of());
+  }
+
+  private static Command parseDecision(ApiRequest request, boolean isAccepted) {
+    String reason = request.parseFields(List.of("reason")).getText("reason");
+    var decision =
+        DecideDataLoss.newBuilder()
+            .setAccepted(isAccepted)
+            .setAttribution(request.createAttribution(reason));
+    logger.warn(
+        "{}: {}",
+        isAccepted ? "Data loss accepted" : "Disks confirmed as current",
+        TextFormat.shortDebugString(decision.getAttribution()));
+    return Command.newBuilder().setDecideDataLoss(decision).build();
+  }
+
+  private Future<ApiResponse> submitToOtherShards(Command decision, List<Integer> decidedShards) {
+    List<Future<Boolean>> replies =
+        IntStream.range(0, shards.getShardCount())
+            .mapToObj(
+                shard ->
+                    decidedShards.contains(shard)
+                        ? Future.succeededFuture(true)
+                        : submitDecision(shard, decision))
+            .toList();
+    return Future.join(replies)
+        .otherwiseEmpty()
+        .map(
+            _ ->
+                ApiResponse.createJson(
+                    200,
+                    json -> {
+                      json.writeScalars(
+                          "shards",
+                          filterShards(replies, reply -> reply.succeeded() && reply.result()));
+                      ShardResults.writeCompleteness(json, filterShards(replies, Future::failed));
+                    }));
+  }
+
+  /** Asks first whether the shard waits, because an older release cannot apply {@code decision}. */
+  private Future<Boolean> submitDecision(int shard, Command decision) {
+    return shards
+        .submitQuery(shard, Query.newBuilder().setGetSummary(true))
+        .compose(
+            result ->
+                result.getSummary().getDataLossSuspected()
+                    ? shards.submitCommand(shard, decision).map(true)
+                    : Future.succeededFuture(false));
+  }
+
+  private static List<Integer> filterShards(
+      List<Future<Boolean>> replies, Predicate<Future<Boolean>> condition) {
+    return IntStream.range(0, replies.size())
+        .filter(shard -> condition.test(replies.get(shard)))
+        .boxed()
+        .toList();
   }
 }

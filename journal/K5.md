@@ -1,0 +1,21 @@
+# K5: Restored copies of all servers repeated effects
+
+An audit restored copies of three stopped servers an hour later. The cluster resumed in silence, and sent an applied capture again.
+
+**Cause.** Nothing on the disks tells a restore from a power loss.
+
+**Fix.** A voter that rejoins while fewer than two peers have joined makes every voter save the current term. The first leader after that term
+compares the age of the last entry with 10 minutes. If the log is older, it journals a suspected loss before any other command. An accepted loss of
+[two disks](K4.md) takes the same path at any age.
+
+**Test.** `DataLossTest`, `DataLossRecoveryTest` and `RejoinTest.informsRunningVoterOfPossibleLossAfterTwoOthersReboot`.
+
+**Cost.** After two regions were rebooted during an outage of over 10 minutes, calls that are unsafe to repeat wait for `baton cluster confirm-disks`.
+The entry has log format 4, at which a replica of an older release stops.
+
+In the lost writes a surviving task may have sent any of its remaining effects. So each gets one uncertain attempt that dates from the last surviving
+entry, and the rules for unknown outcomes resend, query or list it. The confirmation removes that attempt. Timeouts wait for the decision, and owner
+epochs skip 2^24.
+
+Copies that are restored within 10 minutes of their last entry still pass as a power loss, from which the cluster must recover by itself. A task that
+started in the lost writes is unknown, so a repeated start runs it again.
