@@ -176,7 +176,7 @@ final class RequestFactory {
   }
 
   private static void checkHeadSize(ProviderRequest request) {
-    long byteCount = request.getPath().length();
+    long byteCount = request.getPath().length() + (long) request.getContentType().length();
     for (Header header : request.getHeadersList()) {
       byteCount += header.getName().length() + header.getValue().length() + HEADER_OVERHEAD_BYTES;
     }

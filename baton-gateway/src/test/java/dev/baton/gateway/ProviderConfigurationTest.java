@@ -86,6 +86,10 @@ class ProviderConfigurationTest {
         .contains("'..'");
     assertThat(
             fixture.gateway.findRequestError(
+                createPost("/holds", "{}").setContentType("x".repeat(6 << 10)).build(), true))
+        .contains("over the limit of 6144");
+    assertThat(
+            fixture.gateway.findRequestError(
                 createPost("/holds", "").setProvider("hotel").build(), true))
         .isEqualTo("provider 'hotel' is not configured, expected one of [card]");
   }

@@ -10,8 +10,11 @@ import dev.baton.protocol.TaskNotification;
 import dev.baton.protocol.TaskSpecification;
 import dev.baton.protocol.Welcome;
 import dev.baton.protocol.WorkerMessage;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.WebSocketFrame;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class BatonWorkerTest extends WorkerFixture {
@@ -24,7 +27,8 @@ class BatonWorkerTest extends WorkerFixture {
   @Test
   void runsTasksOfEveryServerInTheWelcomeAndDrainsOnClose() throws Exception {
     Map<String, String> urls = Map.of("a1", startWorkerEndpoint(), "b1", startWorkerEndpoint());
-    ByteString input = ByteString.copyFromUtf8("\"" + "x".repeat(50_000) + "\"");
+    // The result exceeds the frame limit of the test server, unless it is sent in fragments.
+    ByteString input = ByteString.copyFromUtf8("\"" + "x".repeat(150_000) + "\"");
     var started = TaskSpecification.newBuilder().setType("echo").setTypeVersion(1).setInput(input);
     Session configured;
     Session discovered;
@@ -113,6 +117,22 @@ class BatonWorkerTest extends WorkerFixture {
       discovered.assertNextMessageIsPong();
       discovered.assertNextMessageIsPong();
       assertThat(worker.getSessionCount()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void reportsProgressWhileAMessageIsStillArriving() throws Exception {
+    try (BatonWorker worker = startWorker(startWorkerEndpoint())) {
+      Session session = sessions.take();
+      session.sendWelcome("a1", Map.of(), 60_000);
+      session.assertNextMessageIsPong();
+      var heartbeat = new CompletableFuture<Buffer>();
+      session.socket().pongHandler(heartbeat::complete);
+
+      session.socket().writeFrame(WebSocketFrame.binaryFrame(Buffer.buffer("part"), false));
+
+      assertThat(heartbeat).succeedsWithin(Duration.ofSeconds(20));
+      assertThat(worker.getSessionCount()).isEqualTo(1);
     }
   }
 }

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,10 @@ final class SocketSession implements WebSocket.Listener, AutoCloseable {
   /** Under load, the messages of one interval share a frame and a system call. */
   private static final Duration MIN_FRAME_INTERVAL = Duration.ofMillis(1);
 
+  /** Each fragment renews the lease, which a large frame would outlast on a slow link. */
+  private static final int MAX_FRAGMENT_BYTES = 64 << 10;
+
+  private final AtomicBoolean hasUnreportedInput = new AtomicBoolean();
   private final Outbox outbox = new Outbox();
   private final SessionProbe probe = new SessionProbe(outbox::wakeWriter);
   private final RuntimeSession runtimeSession;
@@ -54,11 +59,15 @@ final class SocketSession implements WebSocket.Listener, AutoCloseable {
       if (ping != null) {
         awaitWrite(socket.sendPing(ping));
       }
+      boolean isHeartbeatDue = hasUnreportedInput.getAndSet(false);
       if (frame.getMessagesCount() > 0) {
-        awaitWrite(socket.sendBinary(ByteBuffer.wrap(frame.toByteArray()), true));
+        writeFragments(socket, frame.toByteArray());
         if (!Outbox.isFull(frame)) {
           Thread.sleep(MIN_FRAME_INTERVAL);
         }
+      } else if (isHeartbeatDue) {
+        // Renews the lease while the server's pings are queued behind other input.
+        awaitWrite(socket.sendPong(ByteBuffer.allocate(0)));
       }
     }
     return requireNonNull(closeCause);
@@ -77,6 +86,7 @@ final class SocketSession implements WebSocket.Listener, AutoCloseable {
 
   @Override
   public @Nullable CompletionStage<?> onBinary(WebSocket socket, ByteBuffer data, boolean last) {
+    hasUnreportedInput.set(true);
     frames.addPart(data);
     if (last) {
       // An exception is reported to onError.
@@ -115,6 +125,16 @@ final class SocketSession implements WebSocket.Listener, AutoCloseable {
         idleTimeout = Duration.ofMillis(message.getWelcome().getIdleTimeoutMillis());
       }
       default -> runtimeSession.handleMessage(message);
+    }
+  }
+
+  private void writeFragments(WebSocket socket, byte[] frame)
+      throws ExecutionException, InterruptedException {
+    for (int offset = 0; offset < frame.length && isAlive(); offset += MAX_FRAGMENT_BYTES) {
+      int length = Math.min(MAX_FRAGMENT_BYTES, frame.length - offset);
+      awaitWrite(
+          socket.sendBinary(
+              ByteBuffer.wrap(frame, offset, length), offset + length == frame.length));
     }
   }
 

@@ -5,8 +5,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.time.Duration;
 
 /**
- * Decides when a silent worker loses its session. Only the echo of a newer ping renews the lease,
- * so a link that is cut in either direction lets it expire. No promise depends on the lease.
+ * Decides when a silent worker loses its session. Every WebSocket frame renews the lease, because a
+ * slow link delays the echo of a ping. A worker that receives nothing falls silent, so a link that
+ * is cut in either direction lets it expire. No promise depends on the lease.
  */
 final class SessionLease {
   static final Duration PING_INTERVAL = Duration.ofMillis(250);
@@ -14,7 +15,7 @@ final class SessionLease {
   private static final long DURATION_NANOS = MILLISECONDS.toNanos(1_500);
   private static final long STALL_THRESHOLD_NANOS = 2 * PING_INTERVAL.toNanos();
 
-  /** Assumes that a worker receives and parses at least 10 MB/s. */
+  /** A worker is silent while it parses a frame, which is assumed to run at 10 MB/s or more. */
   private static final long TRANSFER_NANOS_PER_BYTE = 100;
 
   /**

@@ -67,6 +67,7 @@ final class WorkerConnection implements WorkerSession {
   void start() {
     socket.setWriteQueueMaxSize(FrameWriter.MAX_PENDING_BYTES);
     socket.binaryMessageHandler(this::handleFrame);
+    socket.frameHandler(_ -> lease.restart(System.nanoTime()));
     socket.exceptionHandler(error -> abortSession(String.valueOf(error.getMessage())));
     socket.closeHandler(_ -> endSession(WebSocketCloseStatus.NORMAL_CLOSURE, "disconnected"));
     timerId = context.owner().setTimer(HELLO_TIMEOUT.toMillis(), _ -> abortSession("no Hello"));

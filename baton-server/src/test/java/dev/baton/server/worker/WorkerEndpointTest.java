@@ -21,6 +21,7 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.WebSocket;
 import io.vertx.core.http.WebSocketClient;
+import io.vertx.core.http.WebSocketFrame;
 import io.vertx.ext.web.Router;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -30,8 +31,11 @@ import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WorkerEndpointTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -67,6 +71,32 @@ class WorkerEndpointTest {
     answersPings = false;
 
     assertSessionEnds("the lease expired");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsSessionWhileASlowTransferDelaysItsPongs(boolean isUpload) {
+    WebSocket socket = connectWorker();
+    // Each ping paces one fragment or heartbeat, and stays unanswered.
+    var frameCount = new AtomicInteger();
+    socket.binaryMessageHandler(
+        _ -> {
+          Buffer part = Buffer.buffer("part");
+          WebSocketFrame fragment =
+              frameCount.getAndIncrement() == 0
+                  ? WebSocketFrame.binaryFrame(part, false)
+                  : WebSocketFrame.continuationFrame(part, false);
+          if (isUpload) {
+            socket.writeFrame(fragment);
+          } else {
+            socket.writePong(part);
+          }
+        });
+    sendMessage(socket, WorkerMessage.newBuilder().setHello(HELLO));
+
+    await().atMost(TIMEOUT).until(() -> frameCount.get() > 10 || closeReason.isDone());
+
+    assertThat(endpoint.listWorkers()).containsExactly(HELLO);
   }
 
   @Test
