@@ -4,7 +4,7 @@ The tester of server leads saw 40 snapshot intervals on a server with one idle s
 
 **Cause.** Segments are deleted in order, and a shard that is stopped, or whose peers save no snapshot, releases no entry.
 
-**Fix.** Once the log exceeds three intervals and less than a quarter of it is retained, `EntryRelocator` copies the entries of the oldest shards to
+**Fix.** Once the log exceeds three intervals and less than half of it is retained, `EntryRelocator` copies the entries of the oldest shards to
 its end. The copies have their own record types, so a crash during a relocation truncates nothing.
 
 **Test.** `LogDamageTest.boundsLogWhileOneShardReleasesNothing` and `retainsEntriesAfterCrashAtEveryStepOfRelocation`.

@@ -14,6 +14,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Every server lacks a leader for at least {{ $value }} shards."
+      - alert: BatonDisksUnconfirmed
+        expr: sum(baton_unconfirmed_shards) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards hold calls, because their disks may be restored copies."
       - alert: BatonNoWorkers
         expr: max(baton_workers) == 0 and sum(baton_live_tasks) > 0
         for: 1m

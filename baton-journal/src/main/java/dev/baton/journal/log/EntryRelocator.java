@@ -17,8 +17,8 @@ import java.util.Objects;
 public record EntryRelocator(SharedLog sharedLog, long intervalBytes) {
   // Above the two intervals that the log holds if every shard releases its entries.
   private static final int MIN_LOG_INTERVAL_COUNT = 3;
-  // Bounds the write amplification to a third.
-  private static final int MIN_LOG_TO_RETAINED_RATIO = 4;
+  // A relocation then writes less than the released records that it makes deletable.
+  private static final int MIN_LOG_TO_RETAINED_RATIO = 2;
   private static final long BATCH_BYTES = 1 << 20;
 
   /** Blocks until a relocation, if one is due, has been synced. */

@@ -350,6 +350,9 @@ public final class ShardLog {
 
   /** Removes entries that do not connect to the snapshot, which a lost segment leaves behind. */
   void discardDetachedEntries() throws IOException {
+    if (getLastIndex() < getSnapshot().getIndex()) {
+      discardEntry(getLastIndex());
+    }
     if (getFirstIndex() > getSnapshot().getIndex() + 1) {
       discardEntry(getFirstIndex());
     }

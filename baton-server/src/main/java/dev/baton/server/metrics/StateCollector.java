@@ -127,6 +127,11 @@ public final class StateCollector implements MultiCollector {
 
   private void collectTasks(Samples samples, List<ShardSummary> summaries) {
     samples.addGauge(
+        "baton_unconfirmed_shards",
+        "Shards that this server leads and that hold calls until their disks are confirmed.",
+        Labels.EMPTY,
+        summaries.stream().filter(ShardSummary::getDataLossSuspected).count());
+    samples.addGauge(
         "baton_live_tasks",
         "Unfinished tasks in the shards that this server leads.",
         Labels.EMPTY,
