@@ -4,8 +4,10 @@ import static dev.baton.journal.TestCluster.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.rejoin.VoterAssignment;
+import dev.baton.journal.rpc.RpcMethod;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
 
 class MoveRedundancyTest extends ClusterTestBase {
@@ -20,5 +22,63 @@ class MoveRedundancyTest extends ClusterTestBase {
 
     cluster.startNode("b");
     awaitCondition().until(() -> source.canRemoveReplica(0, assignment));
+  }
+
+  @Test
+  void waitsForTargetThatDiedWithoutState() throws IOException {
+    cluster.commitUntilLogIsTruncated();
+    cluster.network.setFilter(
+        (_, _, _, serviceId) -> serviceId != RpcMethod.OPEN_CHECKPOINT.serviceId());
+    cluster.startNode("d");
+    awaitRefusal("c", "d", "node=d is still copying the state");
+
+    cluster.crashNode("d");
+
+    awaitRefusal("c", "d", "node=d is unreachable");
+    cluster.network.clearFilter();
+    cluster.startNode("d");
+    cluster.replaceVoter("c", "d");
+    assertThat(cluster.getNode("d").replica.hasState()).isTrue();
+  }
+
+  @Test
+  void copiesHistoriesFromSourceWhileAnotherVoterIsDown() throws IOException {
+    cluster.commitValues(TaskSequence.LIVE_TASK_COUNT + 10);
+    cluster.commitUntilLogIsTruncated();
+    cluster.network.setFilter(
+        (senderName, _, _, serviceId) -> {
+          TestNode sender = cluster.getNode(senderName);
+          return serviceId != RpcMethod.READ_HISTORY.serviceId()
+              || (sender != null && sender.isCopyingRecentHistories());
+        });
+    cluster.startNode("d");
+    awaitCondition().until(cluster.getNode("d").replica::hasJoined);
+    cluster.crashNode("b");
+
+    awaitRefusal("c", "d", "node=d is still copying the history");
+    assertThat(cluster.getNode("d").journal.hasCompleteCopy(0)).isFalse();
+
+    // The source is no longer a voter, but may hold the only copy.
+    cluster.network.setFilter(
+        (_, receiverName, _, serviceId) ->
+            serviceId != RpcMethod.READ_HISTORY.serviceId() || receiverName.equals("c"));
+    cluster.replaceVoter("c", "d");
+    cluster.crashNode("c");
+    cluster.assertNoLoss("d");
+  }
+
+  private void awaitRefusal(String sourceName, String targetName, String expectedReason) {
+    String reason =
+        awaitCondition()
+            .until(
+                () -> {
+                  try {
+                    return "Completed at " + cluster.tryReplaceVoter(sourceName, targetName);
+                  } catch (CompletionException e) {
+                    return e.getMessage();
+                  }
+                },
+                result -> result.startsWith("Completed") || result.contains(expectedReason));
+    assertThat(reason).contains(expectedReason);
   }
 }

@@ -31,6 +31,7 @@ import dev.baton.server.membership.MembershipClient;
 import dev.baton.server.membership.MembershipGossip;
 import dev.baton.server.membership.MoveCoordinator;
 import dev.baton.server.membership.MoveExecutor;
+import dev.baton.server.membership.Placement;
 import dev.baton.server.membership.ReplicaReconciler;
 import dev.baton.server.metrics.LeaderMetrics;
 import dev.baton.server.metrics.MetricsEndpoint;
@@ -115,7 +116,8 @@ public final class BatonServer implements Closeable {
                 config.shardCount(),
                 node.name(),
                 NodeAddresses.toPeerAddress(node.address()),
-                security.getPeerTls()));
+                security.getPeerTls(),
+                membership));
     resources.register(transport::close);
     shards = new LocalShards(overloadDetector);
     resources.register(shards::close);
@@ -132,7 +134,13 @@ public final class BatonServer implements Closeable {
 
     Journal journal = Journal.open(createJournalOptions(options), transport);
     resources.register(journal::close);
-    monitor = new NodeMonitor(shards, directory, exchange, createStatusSupplier(journal));
+    monitor =
+        new NodeMonitor(
+            shards,
+            directory,
+            exchange,
+            createStatusSupplier(journal),
+            membership::findClusterConflict);
     metrics
         .getRegistry()
         .getPrometheusRegistry()
@@ -190,13 +198,15 @@ public final class BatonServer implements Closeable {
         Map.of(
             "membership-gossip",
                 new MembershipGossip(
+                        node.name(),
                         membership,
                         transport,
                         exchange::getStatus,
                         Lists.transform(config.nodes(), NodeConfig::name))
                     ::tick,
             "replica-reconciler",
-                new ReplicaReconciler(membership, client, shards, dependencies)::tick,
+                new ReplicaReconciler(node.region(), membership, client, shards, dependencies)
+                    ::tick,
             "move-coordinator",
                 new MoveCoordinator(membership, client, shards, exchange::getStatus)::tick,
             "move-executor", new MoveExecutor(node.name(), membership, client, shards)::tick);
@@ -213,6 +223,7 @@ public final class BatonServer implements Closeable {
     controlTasks.scheduleTask(ClusterRouter.TICK_INTERVAL, router::tick);
     controlTasks.scheduleTask(NodeMonitor.TICK_INTERVAL, monitor::tick);
     controlTasks.scheduleTask(PeerSampleExchange.TICK_INTERVAL, samples::tick);
+    controlTasks.scheduleTask(MEMBERSHIP_INTERVAL, this::updateServerUrls);
     controlTasks.scheduleTask(LeaderBalancer.TICK_INTERVAL, balancer::tick);
     controlTasks.scheduleTask(
         PROBE_INTERVAL, () -> gateway.probeProviders(directory.listUnreachableProviders()));
@@ -252,9 +263,21 @@ public final class BatonServer implements Closeable {
             .addAllUnreachableProviders(
                 gateway.getUnreachableProviders().stream().sorted().toList())
             .addAllRespondingProviders(gateway.getRespondingProviders().stream().sorted().toList())
+            .setRegion(node.region())
+            .setAddress(node.address().toString())
+            .setIncompleteReplicaCount(countIncompleteReplicas(journal))
             .setSlowDisk(journal.isDiskSlow())
             .setCallCounters(callCounters.get())
             .build();
+  }
+
+  private int countIncompleteReplicas(Journal journal) {
+    Placement placement = membership.getPlacement();
+    return (int)
+        placement.listShards(node.name()).stream()
+            .filter(shard -> placement.getReplicaNames(shard).contains(node.name()))
+            .filter(shard -> !journal.hasCompleteCopy(shard))
+            .count();
   }
 
   private JournalOptions createJournalOptions(ServerOptions options) {
@@ -271,6 +294,10 @@ public final class BatonServer implements Closeable {
   private void updateAddresses(Membership current) {
     var addresses = new NodeAddresses(config, current);
     transport.setPeers(addresses.listPeerAddresses());
-    workers.setServerUrls(addresses.listServerUrls());
+  }
+
+  private void updateServerUrls() {
+    var addresses = new NodeAddresses(config, membership.getMembership());
+    workers.setServerUrls(addresses.listServerUrls(exchange::findReportedAddress));
   }
 }

@@ -52,20 +52,27 @@ final class InProcessCluster implements AutoCloseable {
 
   /** Starts {@code nodeNames} with a configuration that lists no other node. */
   void startMembers(List<String> nodeNames) throws IOException {
-    var memberConfig =
-        new ClusterConfig(
-            config.clusterName(),
-            SHARD_COUNT,
-            null,
-            null,
-            null,
-            Lists.transform(nodeNames, config::getNode),
-            config.security(),
-            config.providers());
-    for (String nodeName : nodeNames) {
-      startServer(nodeName, memberConfig);
-    }
+    startServers(nodeNames);
     nodeNames.forEach(this::waitUntilReady);
+  }
+
+  /** As {@link #startMembers}, but does not wait for readiness. */
+  void startServers(List<String> nodeNames) throws IOException {
+    for (String nodeName : nodeNames) {
+      startServer(nodeName, createConfig(nodeNames));
+    }
+  }
+
+  ClusterConfig createConfig(List<String> nodeNames) {
+    return new ClusterConfig(
+        config.clusterName(),
+        SHARD_COUNT,
+        null,
+        null,
+        null,
+        Lists.transform(nodeNames, config::getNode),
+        config.security(),
+        config.providers());
   }
 
   void startServer(String nodeName) throws IOException {

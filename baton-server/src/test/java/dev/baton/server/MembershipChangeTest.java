@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.baton.journal.file.FileOperations;
 import dev.baton.sdk.BatonClient;
 import dev.baton.server.config.NodeConfig;
 import java.nio.file.Files;
@@ -122,11 +123,105 @@ class MembershipChangeTest extends ServerTestBase {
     assertTasksComplete(client, "later");
   }
 
+  @Test
+  void givesNoReplicaToServerThatWasAddedWithAnotherRegion() throws Exception {
+    cluster.startServer("b2");
+    addNode("b2", "a");
+    submitChange("b1", "POST", "a1/drain", "{\"reason\":\"test\"}");
+
+    await()
+        .atMost(TIMEOUT)
+        .failFast(() -> fetchCluster("b1").at("/nodes/3/replica_count").asInt() > 0)
+        .during(Duration.ofSeconds(1))
+        .until(() -> fetchCluster("b1").at("/nodes/3/configured_region").asText().equals("b"));
+    assertThat(cluster.fetchPath("b2", "/readyz").body()).contains("region=a", "region=b");
+
+    addNode("a1");
+    addNode("b2");
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> fetchCluster("b1").at("/nodes/3/replica_count").asInt() > 0);
+  }
+
+  @Test
+  void joinsExistingClusterWithEmptyDisksAndOriginalConfiguration() throws Exception {
+    replyPermits.release(TASK_COUNT);
+    assertTasksComplete(createClient(cluster, "b1", TIMEOUT), "task");
+    for (String name : NEW_NAMES) {
+      cluster.startServer(name);
+      addNode(name);
+    }
+    OLD_NAMES.forEach(name -> submitChange("b1", "POST", name + "/drain", "{\"reason\":\"test\"}"));
+    await().atMost(TIMEOUT).until(() -> !fetchCluster("b1").path("rebalancing").asBoolean());
+    for (String name : OLD_NAMES) {
+      cluster.stopServer(name);
+      FileOperations.deleteDirectory(cluster.getDataDirectory(name));
+    }
+
+    cluster.startMembers(OLD_NAMES);
+
+    assertThat(fetchCluster("a1").path("nodes")).hasSize(6);
+    assertTasksComplete(createClient(cluster, "a1", TIMEOUT), "task");
+  }
+
+  @Test
+  void formsMajorityWithServerWhoseAdditionItMissed() throws Exception {
+    replyPermits.release(TASK_COUNT);
+    assertTasksComplete(createClient(cluster, "b1", TIMEOUT), "task");
+    cluster.stopServer("c1");
+    cluster.startServer("a2");
+    addNode("a2");
+    removeNode("b1", "a1");
+    waitForMembers("a2", List.of("a2", "b1", "c1"));
+    cluster.stopServer("a1");
+    cluster.stopServer("b1");
+
+    cluster.startServer("c1", cluster.createConfig(OLD_NAMES));
+
+    assertTasksComplete(createClient(cluster, "c1", TIMEOUT), "task");
+  }
+
+  @Test
+  void keepsDataOfSourceUntilEveryVoterHasConfirmedItsCopy() throws Exception {
+    replyPermits.release(TASK_COUNT);
+    Path shardDirectory = cluster.getDataDirectory("a1").resolve("shards/0");
+    cluster.stopServer("c1");
+    cluster.startServer("a2");
+    addNode("a2");
+    submitChange("b1", "POST", "a1/drain", "{\"reason\":\"test\"}");
+
+    await()
+        .atMost(TIMEOUT)
+        .failFast(() -> Files.notExists(shardDirectory))
+        .during(Duration.ofSeconds(2))
+        .until(() -> !fetchCluster("b1").path("rebalancing").asBoolean());
+
+    cluster.startServer("c1");
+    await().atMost(TIMEOUT).until(() -> Files.notExists(shardDirectory));
+  }
+
+  @Test
+  void removesServerThatCannotSaveMembershipAndDisconnectsIt() throws Exception {
+    replyPermits.release(TASK_COUNT);
+    Files.createDirectory(cluster.getDataDirectory("c1").resolve("membership.tmp"));
+    cluster.startServer("c2");
+    addNode("c2");
+
+    removeNode("b1", "c1");
+
+    waitForMembers("b1", List.of("a1", "b1", "c2"));
+    await().atMost(TIMEOUT).until(() -> !cluster.isReady("c1"));
+  }
+
   private void addNode(String name) {
+    addNode(name, cluster.getNode(name).region());
+  }
+
+  private void addNode(String name, String region) {
     NodeConfig node = cluster.getNode(name);
     String body =
         "{\"region\":\"%s\",\"address\":\"%s\",\"reason\":\"test\"}"
-            .formatted(node.region(), node.address());
+            .formatted(region, node.address());
     submitChange("b1", "PUT", name, body);
   }
 

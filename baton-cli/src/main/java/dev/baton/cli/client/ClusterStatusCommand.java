@@ -84,9 +84,18 @@ final class ClusterStatusCommand implements Callable<Integer> {
     if (nodes.stream().noneMatch(node -> node.path("reachable").asBoolean())) {
       return List.of("region " + region + " is unreachable");
     }
-    return nodes.stream()
-        .filter(node -> !node.path("ready").asBoolean())
-        .map(node -> "server " + node.path("name").asText() + " is not ready")
-        .toList();
+    List<String> problems = new ArrayList<>();
+    for (JsonNode node : nodes) {
+      String name = node.path("name").asText();
+      int incompleteCount = node.path("incomplete_replica_count").asInt();
+      if (!node.path("ready").asBoolean()) {
+        problems.add("server " + name + " is not ready");
+      } else if (incompleteCount > 0) {
+        problems.add(
+            "server %s is still copying the histories of %d shards"
+                .formatted(name, incompleteCount));
+      }
+    }
+    return problems;
   }
 }

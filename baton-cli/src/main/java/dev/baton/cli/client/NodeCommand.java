@@ -1,5 +1,7 @@
 package dev.baton.cli.client;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -117,6 +119,12 @@ abstract class NodeCommand implements Callable<Integer> {
 
     @Override
     boolean isComplete(JsonNode cluster, JsonNode node) {
+      checkArgument(
+          !node.has("configured_region"),
+          "node=%s was added with region=%s, but its configuration has region=%s, so it gets no replica. Repeat add-node with the right --region, or correct the configuration.",
+          nodeName,
+          region,
+          node.path("configured_region").asText());
       return node.path("ready").asBoolean() && !cluster.path("rebalancing").asBoolean();
     }
   }

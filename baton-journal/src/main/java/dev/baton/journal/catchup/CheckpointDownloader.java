@@ -18,16 +18,12 @@ import dev.baton.journal.store.RocksStateStore;
 import dev.baton.journal.store.StoreDirectory;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -73,15 +69,9 @@ public final class CheckpointDownloader {
   }
 
   private boolean tryPeers() throws IOException {
-    // The source of a move is no longer a voter, but keeps its store until the move has ended.
-    var peerNames =
-        Stream.concat(context.getPeerNames().stream(), context.voterNames().stream())
-            .distinct()
-            .filter(name -> !name.equals(context.nodeName()))
-            .collect(Collectors.toCollection(ArrayList::new));
+    List<String> peerNames = CopySources.listNodeNames(context);
     checkState(
         !peerNames.isEmpty(), "shard=%s has no peer to repair its store from", log.getShard());
-    Collections.shuffle(peerNames);
     retention.setSuspended(false);
     for (String peerName : peerNames) {
       client.acquirePermit(downloadPermits);

@@ -17,7 +17,6 @@ import dev.baton.journal.store.StoreView;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -137,17 +136,18 @@ public final class HistoryBackfill {
   }
 
   private CopyResult copyFromPeers(List<HistoryReference> histories) {
-    var peerNames = new ArrayList<>(context.getPeerNames());
-    Collections.shuffle(peerNames);
     var missingHistories = new LinkedHashSet<>(histories);
     CopyResult failure = CopyResult.MISSING_ON_ALL_PEERS;
-    for (String peerName : peerNames) {
+    for (String peerName : CopySources.listNodeNames(context)) {
       try {
         copyFromPeer(peerName, missingHistories);
       } catch (CatchUpException e) {
         logger.debug(
             "Cannot copy histories of shard={} from node={}", context.getShard(), peerName, e);
-        failure = CopyResult.PEER_UNAVAILABLE;
+        // A former voter may be gone for good.
+        if (context.getPeerNames().contains(peerName)) {
+          failure = CopyResult.PEER_UNAVAILABLE;
+        }
       }
     }
     return missingHistories.isEmpty() ? CopyResult.COMPLETE : failure;

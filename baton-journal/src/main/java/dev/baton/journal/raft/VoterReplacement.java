@@ -7,10 +7,17 @@ import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.conf.Configuration;
 import dev.baton.core.rejoin.LogPosition;
 import dev.baton.journal.format.PositionResponse;
+import dev.baton.journal.format.SnapshotDescriptor;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt of a leader to replace a voter. The new replica has copied the log by itself, so it
@@ -22,6 +29,7 @@ record VoterReplacement(
     Predicate<String> isFollowerCurrent,
     String oldName,
     String newName) {
+  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(2);
 
   CompletableFuture<LogPosition> startChange() {
     // A change that is already in the log must be able to finish even if the new node has failed.
@@ -29,69 +37,85 @@ record VoterReplacement(
     CompletableFuture<Void> start = CompletableFuture.completedFuture(null);
     return (hasStarted ? start : start.thenCompose(_ -> checkPreconditions()))
         .thenComposeAsync(_ -> changeVoters(), context.blockingExecutor())
-        .thenCompose(_ -> checkOldVoterRemovable())
-        // This leader is one of the voters that have a snapshot after the change.
-        .thenApply(_ -> context.log().getSnapshot())
-        .thenApply(snapshot -> new LogPosition(snapshot.getTerm(), snapshot.getIndex()));
+        .thenCompose(_ -> queryRemainingVoters())
+        .thenApply(this::checkOldVoterRemovable);
+  }
+
+  /** Yields the answers of the reachable voters. A failed query yields an empty answer. */
+  private CompletableFuture<Map<String, PositionResponse>> queryRemainingVoters() {
+    var answers = new ConcurrentHashMap<String, PositionResponse>();
+    return CompletableFuture.allOf(
+            listRemainingVoters().stream()
+                .filter(this::isReachable)
+                .map(
+                    name ->
+                        queryPosition(name)
+                            .exceptionally(_ -> PositionResponse.getDefaultInstance())
+                            .thenAccept(answer -> answers.put(name, answer)))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> answers);
   }
 
   /**
    * After a power loss, the voters wait for the old one unless one of their disks records its
    * removal as committed. A majority keeps that record through the loss of a disk. The same holds
-   * for the state.
+   * for the state and the finished histories.
    */
-  private CompletableFuture<Void> checkOldVoterRemovable() {
-    var reachableNames = new ArrayList<>(listReachableVoters());
-    // The other shards of a dead server must not wait until this one's state is copied.
-    if (!isReachable(oldName)
-        && reachableNames.containsAll(listRemainingVoters())
-        && !newName.equals(context.nodeName())) {
-      reachableNames.remove(newName);
+  private LogPosition checkOldVoterRemovable(Map<String, PositionResponse> answers) {
+    List<String> voterNames = listRemainingVoters();
+    var problems = new TreeMap<String, String>();
+    for (String name : voterNames) {
+      String problem = findProblem(answers.get(name));
+      if (problem != null) {
+        problems.put(name, "node=%s %s".formatted(name, problem));
+      }
     }
-    checkState(
-        2 * reachableNames.size() > listRemainingVoters().size(),
-        "The reachable voters %s are no majority of shard=%s",
-        reachableNames,
-        context.getShard());
-    return checkVoters(
-        reachableNames,
-        answer ->
-            answer.hasStateIndex()
-                && answer.containsLastIndexByVoter(newName)
-                && !answer.containsLastIndexByVoter(oldName),
-        "is still copying the state, or has no snapshot after the change");
+    String message =
+        "In shard=%d, %s".formatted(context.getShard(), String.join("; ", problems.values()));
+    // The other shards of a dead server must not wait until the new voter has copied this one.
+    boolean haveSnapshots =
+        answers.keySet().stream()
+            .filter(name -> !name.equals(newName) || name.equals(context.nodeName()))
+            .map(answers::get)
+            .allMatch(this::hasStateAfterChange);
+    checkState(haveSnapshots && 2 * problems.size() < voterNames.size(), "%s", message);
+
+    // This leader is one of the voters that have a snapshot after the change.
+    SnapshotDescriptor snapshot = context.log().getSnapshot();
+    var position = new LogPosition(snapshot.getTerm(), snapshot.getIndex());
+    if (problems.containsKey(newName) && isReachable(oldName)) {
+      throw new IncompleteTargetException(message, position);
+    }
+    return position;
   }
 
+  /** Returns why {@code answer} confirms no complete copy, or null if it does. */
+  private @Nullable String findProblem(@Nullable PositionResponse answer) {
+    if (answer == null) {
+      return "is unreachable";
+    }
+    if (!hasStateAfterChange(answer)) {
+      return "is still copying the state, or has no snapshot after the change";
+    }
+    return answer.getHistoryComplete() ? null : "is still copying the history";
+  }
+
+  private boolean hasStateAfterChange(PositionResponse answer) {
+    return answer.hasStateIndex()
+        && answer.containsLastIndexByVoter(newName)
+        && !answer.containsLastIndexByVoter(oldName);
+  }
+
+  /** The followers can commit the change before this leader's synced log names the new voter. */
   private List<String> listRemainingVoters() {
-    return context.getCurrentVoterNames().stream().filter(name -> !name.equals(oldName)).toList();
-  }
-
-  private List<String> listReachableVoters() {
-    return listRemainingVoters().stream().filter(this::isReachable).toList();
+    return Stream.concat(context.getCurrentVoterNames().stream(), Stream.of(newName))
+        .distinct()
+        .filter(name -> !name.equals(oldName))
+        .toList();
   }
 
   private boolean isReachable(String nodeName) {
-    return context.channel().getSilenceDuration(nodeName).compareTo(ReplicaContext.POSITION_TIMEOUT)
-        < 0;
-  }
-
-  /** Fails unless the answer of each of {@code voterNames} satisfies {@code condition}. */
-  private CompletableFuture<Void> checkVoters(
-      List<String> voterNames, Predicate<PositionResponse> condition, String problem) {
-    var checks = new ArrayList<CompletableFuture<?>>();
-    for (String name : voterNames) {
-      checks.add(
-          queryPosition(name)
-              .thenAccept(
-                  answer ->
-                      checkState(
-                          condition.test(answer),
-                          "node=%s %s of shard=%s",
-                          name,
-                          problem,
-                          context.getShard())));
-    }
-    return CompletableFuture.allOf(checks.toArray(CompletableFuture[]::new));
+    return context.channel().getSilenceDuration(nodeName).compareTo(SILENCE_TIMEOUT) < 0;
   }
 
   private CompletableFuture<Void> checkPreconditions() {
@@ -100,20 +124,14 @@ record VoterReplacement(
         context.getPeerNames().stream().anyMatch(isFollowerCurrent),
         "No follower of shard=%s is current",
         context.getShard());
-    return CompletableFuture.allOf(
-        queryPosition(newName)
-            .thenAccept(
-                answer ->
-                    checkState(
-                        answer.getJoined(),
-                        "node=%s is still copying shard=%s",
-                        newName,
-                        context.getShard())),
-        // The old voter may hold the only copy of a history that the others have yet to copy.
-        checkVoters(
-            listReachableVoters(),
-            PositionResponse::getHistoryComplete,
-            "is still copying the history"));
+    return queryPosition(newName)
+        .thenAccept(
+            answer ->
+                checkState(
+                    answer.getJoined(),
+                    "node=%s is still copying shard=%s",
+                    newName,
+                    context.getShard()));
   }
 
   private CompletableFuture<PositionResponse> queryPosition(String nodeName) {

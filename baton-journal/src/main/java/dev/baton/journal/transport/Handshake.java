@@ -17,10 +17,14 @@ final class Handshake {
         .setShardCount(config.shardCount())
         .setSenderName(config.nodeName())
         .setTargetName(targetName)
+        .setMembership(config.membershipHolder().getMembership())
         .build();
   }
 
-  /** Returns why the server with {@code config} refuses {@code hello}, or null if it accepts. */
+  /**
+   * Returns why the server with {@code config} refuses {@code hello}, or null if it accepts. The
+   * membership in {@code hello} can extend {@code peerNames}.
+   */
   static @Nullable String findMismatch(
       TransportConfig config, Set<String> peerNames, PeerHello hello) {
     if (hello.getFormatVersion() != FORMAT_VERSION) {
@@ -35,6 +39,7 @@ final class Handshake {
     if (!hello.getTargetName().equals(config.nodeName())) {
       return formatMismatch("target node", hello.getTargetName(), config.nodeName());
     }
+    config.membershipHolder().offerMembership(hello.getMembership());
     if (!peerNames.contains(hello.getSenderName())) {
       return formatMismatch(
           "sender node",

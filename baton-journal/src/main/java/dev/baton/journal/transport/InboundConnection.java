@@ -38,6 +38,9 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     if (!context.channel().isActive()) {
       return;
     }
+    if (senderName != null && !peerNames.contains(senderName)) {
+      throw new IOException("node=%s is no longer a peer".formatted(senderName));
+    }
     Frame frame = Frame.decode(buffer);
     if (senderName == null && frame.type() == Frame.HELLO) {
       handleHello(context, PeerHello.parseFrom(frame.payload()));

@@ -16,7 +16,8 @@ public record TransportConfig(
     int shardCount,
     String nodeName,
     InetSocketAddress address,
-    @Nullable Tls tls) {
+    @Nullable Tls tls,
+    MembershipHolder membershipHolder) {
 
   /** Mutual TLS. The suppliers are called for each connection, so certificates can be reloaded. */
   public record Tls(Supplier<SslContext> serverContext, Supplier<SslContext> clientContext) {}

@@ -18,7 +18,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class HandshakeTest {
   private static final InetSocketAddress ADDRESS =
       InetSocketAddress.createUnresolved("localhost", 0);
-  private static final TransportConfig CONFIG = new TransportConfig("test", 4, "a", ADDRESS, null);
+  private static final TransportConfig CONFIG =
+      new TransportConfig("test", 4, "a", ADDRESS, null, new EmptyMembershipHolder());
 
   private final EmbeddedChannel channel =
       new EmbeddedChannel(new InboundConnection(CONFIG, Set.of("b"), new ServiceRegistry()));

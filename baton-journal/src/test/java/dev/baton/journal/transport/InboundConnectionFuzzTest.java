@@ -24,9 +24,15 @@ import net.jqwik.api.constraints.IntRange;
 
 class InboundConnectionFuzzTest {
   private static final TransportConfig CONFIG =
-      new TransportConfig("test", 4, "a", InetSocketAddress.createUnresolved("localhost", 0), null);
+      new TransportConfig(
+          "test",
+          4,
+          "a",
+          InetSocketAddress.createUnresolved("localhost", 0),
+          null,
+          new EmptyMembershipHolder());
   private static final PeerHello HELLO =
-      Handshake.createHello(CONFIG, "a").toBuilder().setSenderName("b").build();
+      Handshake.createHello(CONFIG, "a").toBuilder().setSenderName("b").clearMembership().build();
   private static final int SERVICE_ID = 1;
   private static final ByteString REQUEST = ByteString.copyFromUtf8("request");
   private static final byte[] STREAM =

@@ -220,7 +220,9 @@ class NettyPeerTransportTest {
         }
       }
       var transport =
-          new NettyPeerTransport(new TransportConfig("test", 4, name, addresses.get(name), null));
+          new NettyPeerTransport(
+              new TransportConfig(
+                  "test", 4, name, addresses.get(name), null, new EmptyMembershipHolder()));
       transport.setPeers(addresses);
       transport.registerHandler(ECHO_SERVICE_ID, (_, request) -> completedFuture(request));
       transports.put(name, transport);

@@ -41,6 +41,10 @@ public final class ClusterDirectory implements ShardLocator {
     return localNode.name();
   }
 
+  String getLocalRegion() {
+    return localNode.region();
+  }
+
   Placement getPlacement() {
     return placement.get();
   }
@@ -61,10 +65,15 @@ public final class ClusterDirectory implements ShardLocator {
   public List<String> listReachableReplicas(int shard) {
     Placement current = getPlacement();
     List<String> names = new ArrayList<>();
-    for (String name : current.getReplicaNames(shard)) {
+    for (String name : current.listLeaderCandidates(shard)) {
       if (exchange.isReachable(name)) {
         names.add(current.getRegion(name).equals(localNode.region()) ? 0 : names.size(), name);
       }
+    }
+    // The source of a move receives no entries once its target is a voter.
+    String sourceName = current.membership().getShards(shard).getMove().getSourceName();
+    if (!sourceName.isEmpty() && exchange.isReachable(sourceName)) {
+      names.add(sourceName);
     }
     return names;
   }
@@ -114,7 +123,9 @@ public final class ClusterDirectory implements ShardLocator {
         getPlacement().listShards(node.getName()).size(),
         (int) shards.stream().filter(shard -> node.getName().equals(shard.leaderName())).count(),
         status.getUnreachableProvidersList(),
-        status.getCallCounters());
+        status.getCallCounters(),
+        status.getRegion(),
+        status.getIncompleteReplicaCount());
   }
 
   private List<ClusterStatus.WorkerInfo> describeWorkers() {

@@ -15,7 +15,10 @@ public record ClusterStatus(
     List<WorkerInfo> workers,
     Membership membership) {
 
-  /** A member. One that is not reachable is not ready and leads no shard. */
+  /**
+   * A member. One that is not reachable is not ready, leads no shard, and has an empty {@code
+   * configuredRegion}.
+   */
   public record NodeInfo(
       String name,
       String region,
@@ -27,7 +30,9 @@ public record ClusterStatus(
       int replicaCount,
       int leaderCount,
       List<String> unreachableProviders,
-      CallCounters callCounters) {}
+      CallCounters callCounters,
+      String configuredRegion,
+      int incompleteReplicaCount) {}
 
   /** A shard. {@code leaderName} is null, and {@code term} 0, if no reachable server leads it. */
   public record ShardInfo(

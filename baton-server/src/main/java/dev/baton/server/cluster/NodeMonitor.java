@@ -24,6 +24,7 @@ public final class NodeMonitor implements ClusterMonitor {
   private final ClusterDirectory directory;
   private final NodeStatusExchange exchange;
   private final Supplier<NodeStatus> baseStatus;
+  private final Supplier<@Nullable String> clusterConflict;
   private final WarmUpDetector warmUp = new WarmUpDetector(System.nanoTime());
 
   /** A replica has caught up once it has applied a read index that it obtained after joining. */
@@ -37,7 +38,9 @@ public final class NodeMonitor implements ClusterMonitor {
       LocalShards localShards,
       ClusterDirectory directory,
       NodeStatusExchange exchange,
-      Supplier<NodeStatus> baseStatus) {
+      Supplier<NodeStatus> baseStatus,
+      Supplier<@Nullable String> clusterConflict) {
+    this.clusterConflict = clusterConflict;
     this.localShards = localShards;
     this.directory = directory;
     this.exchange = exchange;
@@ -78,10 +81,20 @@ public final class NodeMonitor implements ClusterMonitor {
         Lists.transform(placement.listMembers(), Member::getName),
         status
             .setMembershipVersion(placement.membership().getVersion())
-            .setRunningReplicaCount(localShards.getHosts().size())
+            .setRunningReplicaCount(countRunningReplicas(placement))
             .setReady(findNotReadyReason() == null)
             .setDraining(draining)
             .build());
+  }
+
+  /** A replica that has moved away and only awaits its deletion does not delay a removal. */
+  private int countRunningReplicas(Placement placement) {
+    List<Integer> assignedShards = placement.listShards(directory.getLocalNodeName());
+    return (int)
+        localShards.getHosts().stream()
+            .filter(
+                host -> assignedShards.contains(host.getIndex()) || !host.wasDrainedAtLastTick())
+            .count();
   }
 
   private List<Integer> listCaughtUpShards(Placement placement) {
@@ -100,6 +113,14 @@ public final class NodeMonitor implements ClusterMonitor {
     }
     if (placement.findMember(nodeName) == null) {
       return "The server is not a member of the cluster.";
+    }
+    if (!placement.getRegion(nodeName).equals(directory.getLocalRegion())) {
+      return "The server was added with region=%s, but its configuration has region=%s."
+          .formatted(placement.getRegion(nodeName), directory.getLocalRegion());
+    }
+    String conflict = clusterConflict.get();
+    if (conflict != null) {
+      return conflict;
     }
     List<Integer> shards = placement.listShards(nodeName);
     String reason =

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
@@ -57,6 +58,13 @@ public final class NodeStatusExchange {
             || clock.getNanos() - receipt.receivedAtNanos() > MAX_STATUS_AGE.toNanos()
         ? NodeStatus.getDefaultInstance()
         : receipt.status();
+  }
+
+  /** Returns the address that {@code nodeName} last reported, even if it is unreachable now. */
+  public Optional<String> findReportedAddress(String nodeName) {
+    return Optional.ofNullable(receipts.get(nodeName))
+        .map(receipt -> receipt.status().getAddress())
+        .filter(address -> !address.isEmpty());
   }
 
   /**

@@ -1,17 +1,26 @@
 package dev.baton.server.membership;
 
+import com.google.common.collect.Lists;
+import dev.baton.journal.transport.MembershipHolder;
+import dev.baton.protocol.Member;
 import dev.baton.protocol.Membership;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The latest version of the membership that this server knows. Thread-safe. */
-public final class LocalMembership {
+public final class LocalMembership implements MembershipHolder {
+  private static final Logger logger = LoggerFactory.getLogger(LocalMembership.class);
+
   private final MembershipFile file;
   private final Consumer<Membership> listener;
   private volatile Placement placement;
   private volatile long savedVersion;
+  private volatile @Nullable String clusterConflict;
 
   /** {@code listener} receives each adopted version, in order, and must not block. */
   public LocalMembership(Membership proposal, Path dataDirectory, Consumer<Membership> listener) {
@@ -33,6 +42,29 @@ public final class LocalMembership {
 
   public Placement getPlacement() {
     return placement;
+  }
+
+  @Override
+  public Membership getMembership() {
+    return placement.membership();
+  }
+
+  /** Adopts a peer's version if it is newer, unless it belongs to another cluster. */
+  @Override
+  public synchronized void offerMembership(Membership membership) {
+    if (!placement.isEstablished() || membership.getClusterId() == getMembership().getClusterId()) {
+      adoptIfNewer(membership);
+    } else if (membership.getVersion() > getMembership().getVersion() && clusterConflict == null) {
+      clusterConflict =
+          "Another cluster of the same name, with nodes=%s, counts this server as its peer."
+              .formatted(Lists.transform(membership.getMembersList(), Member::getName));
+      logger.error("{} See docs/scaling.md.", clusterConflict);
+    }
+  }
+
+  /** Describes the other cluster that has contacted this server, or returns null. */
+  public @Nullable String findClusterConflict() {
+    return clusterConflict;
   }
 
   synchronized void adoptIfNewer(Membership membership) {

@@ -9,6 +9,8 @@ import dev.baton.protocol.Member;
 import dev.baton.protocol.MemberState;
 import dev.baton.protocol.Membership;
 import dev.baton.server.config.NodeConfig;
+import java.net.URI;
+import java.net.URISyntaxException;
 
 /**
  * An operator's changes. Each is idempotent, and throws {@link IllegalArgumentException} with the
@@ -26,12 +28,21 @@ public final class MembershipChanges {
         .build();
   }
 
-  /** Adds {@code node}. If it is a member, makes it active again and updates its address. */
+  /**
+   * Adds {@code node}. If it is a member, makes it active again and updates its address. The region
+   * of a member without replicas can be corrected.
+   */
   public static Membership addNode(
       Membership membership, NodeConfig node, boolean allowsNewRegion) {
     var placement = new Placement(membership);
     checkArgument(
-        !membership.getRemovedNamesList().contains(node.name()),
+        isUrlAuthority(node.address()),
+        "address=%s is not a valid host name or IP address with a port.",
+        node.address());
+    Member existing = placement.findMember(node.name());
+    checkArgument(
+        !membership.getRemovedNamesList().contains(node.name())
+            && (existing == null || existing.getState() != MemberState.MEMBER_STATE_REMOVING),
         "node=%s was removed, and a name is never used again. Choose another name.",
         node.name());
     for (Member other : placement.listMembers()) {
@@ -47,14 +58,7 @@ public final class MembershipChanges {
           other.getName(),
           other.getAddress());
     }
-    Member existing = placement.findMember(node.name());
-    if (existing != null) {
-      checkArgument(
-          existing.getRegion().equals(node.region()),
-          "node=%s is in region=%s, and cannot move to region=%s.",
-          node.name(),
-          existing.getRegion(),
-          node.region());
+    if (existing != null && existing.getRegion().equals(node.region())) {
       return replaceMember(membership, existing, createMember(node));
     }
     checkArgument(
@@ -62,7 +66,30 @@ public final class MembershipChanges {
         "region=%s is not one of %s. To replace a region, pass --new-region (new_region=true in the API).",
         node.region(),
         placement.listActiveRegions());
-    return membership.toBuilder().addMembers(createMember(node)).build();
+    if (existing == null) {
+      return membership.toBuilder().addMembers(createMember(node)).build();
+    }
+    Membership changed = replaceMember(membership, existing, createMember(node));
+    checkArgument(
+        placement.listShards(node.name()).isEmpty()
+            && new Placement(changed).listActiveRegions().size() >= Limits.REGION_COUNT,
+        "node=%s has replicas in region=%s or is its last active server, and cannot move to region=%s.",
+        node.name(),
+        existing.getRegion(),
+        node.region());
+    return changed;
+  }
+
+  /** Returns whether workers can build a URL from {@code address}. */
+  public static boolean isUrlAuthority(HostAndPort address) {
+    try {
+      var url = new URI("http://" + address);
+      return url.getHost() != null
+          && url.getUserInfo() == null
+          && url.getPort() == address.getPort();
+    } catch (URISyntaxException _) {
+      return false;
+    }
   }
 
   public static Membership drainNode(Membership membership, String nodeName) {

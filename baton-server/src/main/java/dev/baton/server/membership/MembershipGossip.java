@@ -2,6 +2,7 @@ package dev.baton.server.membership;
 
 import static dev.baton.journal.transport.PeerMessages.parseMessage;
 
+import com.google.common.base.Stopwatch;
 import com.google.protobuf.ByteString;
 import dev.baton.journal.transport.Lane;
 import dev.baton.journal.transport.PeerTransport;
@@ -9,6 +10,7 @@ import dev.baton.protocol.Member;
 import dev.baton.protocol.Membership;
 import dev.baton.protocol.NodeStatus;
 import dev.baton.server.routing.ServiceIds;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -25,11 +27,17 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Invariant: a proposal is established only if every node in it makes the same proposal. Servers
  * that are being added to an existing cluster therefore never create empty shards among themselves.
+ * Only the first member establishes it, so that the cluster has one ID.
  */
 public final class MembershipGossip {
   private static final Logger logger = LoggerFactory.getLogger(MembershipGossip.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
+  /** Lets the members of an existing cluster reconnect, and pass its membership in a handshake. */
+  private static final Duration MIN_AGREEMENT_DURATION = Duration.ofSeconds(3);
+
+  private final String nodeName;
+  private final Stopwatch agreement = Stopwatch.createUnstarted();
   private final LocalMembership local;
   private final PeerTransport transport;
   private final Function<String, NodeStatus> statuses;
@@ -38,10 +46,12 @@ public final class MembershipGossip {
 
   /** {@code seedNames} are the nodes in the configuration file, this server included. */
   public MembershipGossip(
+      String nodeName,
       LocalMembership local,
       PeerTransport transport,
       Function<String, NodeStatus> statuses,
       List<String> seedNames) {
+    this.nodeName = nodeName;
     this.local = local;
     this.transport = transport;
     this.statuses = statuses;
@@ -65,7 +75,7 @@ public final class MembershipGossip {
                 statuses.apply(name).getMembershipVersion() > placement.membership().getVersion())
         .findFirst()
         .flatMap(this::fetchMembership)
-        .ifPresent(local::adoptIfNewer);
+        .ifPresent(local::offerMembership);
   }
 
   private void establishMembership(Membership proposal) {
@@ -78,15 +88,22 @@ public final class MembershipGossip {
       if (proposal.equals(answer)) {
         agreeingCount++;
       } else if (answer.getVersion() > 0) {
-        local.adoptIfNewer(answer);
+        local.offerMembership(answer);
       } else if (disagreeingNames.add(name)) {
         logger.warn(
             "Cannot create the cluster: the key nodes differs in the configuration of node={}",
             name);
       }
     }
-    if (agreeingCount == proposal.getMembersCount()) {
-      local.adoptIfNewer(proposal.toBuilder().setVersion(1).build());
+    if (agreeingCount < proposal.getMembersCount()) {
+      agreement.reset();
+    } else if (!agreement.isRunning()) {
+      agreement.start();
+    } else if (agreement.elapsed().compareTo(MIN_AGREEMENT_DURATION) >= 0
+        && proposal.getMembers(0).getName().equals(nodeName)) {
+      logger.info("Creating a new cluster, because no node in {} knows an existing one", seedNames);
+      local.adoptIfNewer(
+          proposal.toBuilder().setVersion(1).setClusterId(new SecureRandom().nextLong()).build());
     }
   }
 

@@ -40,9 +40,15 @@ public final class MoveCoordinator {
   }
 
   private Membership planSteps(Membership membership) {
+    var placement = new Placement(membership);
     return MovePlanner.planSteps(
         membership,
-        name -> statuses.apply(name).getMembershipVersion() > 0,
+        // A server gets no replica until its own configuration has confirmed its region.
+        name -> {
+          NodeStatus status = statuses.apply(name);
+          return status.getMembershipVersion() > 0
+              && status.getRegion().equals(placement.getRegion(name));
+        },
         name -> statuses.apply(name).getRunningReplicaCount() > 0);
   }
 }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Throwables;
 import dev.baton.journal.Replica;
+import dev.baton.journal.raft.IncompleteTargetException;
 import dev.baton.protocol.Membership;
 import dev.baton.protocol.ReplicaMove;
 import dev.baton.protocol.ShardAssignment;
@@ -105,6 +106,13 @@ public final class MoveExecutor {
       return CompletableFuture.completedFuture(null);
     }
     return host.replaceVoter(term, move)
+        // A target that is leaving may never finish its copy. The next move replaces it.
+        .exceptionallyCompose(
+            failure ->
+                Throwables.getRootCause(failure) instanceof IncompleteTargetException incomplete
+                        && !placement.isActive(move.getTargetName())
+                    ? CompletableFuture.completedFuture(incomplete.getPosition())
+                    : CompletableFuture.failedFuture(failure))
         .thenCompose(
             position ->
                 client.updateMembership(

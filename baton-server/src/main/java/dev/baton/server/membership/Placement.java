@@ -82,6 +82,16 @@ public record Placement(Membership membership) {
     return getReplicaNames(shard).stream().filter(name -> !name.equals(sourceName)).toList();
   }
 
+  /** Does not count the source of a move as another voter than its target. */
+  boolean hasOtherVoterInRegion(int shard, String nodeName, String region) {
+    List<String> voterNames =
+        getReplicaNames(shard).contains(nodeName)
+            ? getReplicaNames(shard)
+            : listLeaderCandidates(shard);
+    return voterNames.stream()
+        .anyMatch(name -> !name.equals(nodeName) && getRegion(name).equals(region));
+  }
+
   public String getPreferredLeader(int shard) {
     return getReplicaNames(shard).getFirst();
   }

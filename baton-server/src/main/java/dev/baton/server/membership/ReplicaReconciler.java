@@ -11,6 +11,7 @@ import java.util.Set;
 
 /** Starts the replicas that the membership assigns to this server, and deletes the others. */
 public final class ReplicaReconciler {
+  private final String region;
   private final LocalMembership local;
   private final MembershipClient client;
   private final LocalShards shards;
@@ -19,11 +20,14 @@ public final class ReplicaReconciler {
   /** The shards of which the data directory may hold state. At the start, that is any of them. */
   private final Set<Integer> storedShards;
 
+  /** {@code region} is the one in this server's own configuration. */
   public ReplicaReconciler(
+      String region,
       LocalMembership local,
       MembershipClient client,
       LocalShards shards,
       LocalShards.ReplicaDependencies dependencies) {
+    this.region = region;
     this.local = local;
     this.client = client;
     this.shards = shards;
@@ -41,6 +45,8 @@ public final class ReplicaReconciler {
     storedShards.addAll(assignedShards);
     assignedShards.stream()
         .filter(shard -> shards.findHost(shard) == null)
+        // With two voters, one region would acknowledge writes alone.
+        .filter(shard -> !placement.hasOtherVoterInRegion(shard, dependencies.nodeName(), region))
         // In order of preferred leader, so that each thread gets an equal share of the leaders.
         .sorted(Comparator.comparing(placement::getPreferredLeader))
         .forEach(shard -> shards.startReplica(shard, placement.getAssignment(shard), dependencies));
@@ -56,14 +62,15 @@ public final class ReplicaReconciler {
       storedShards.removeIf(
           shard ->
               !current.listHolders(shard).contains(dependencies.nodeName())
-                  && tryDeleteReplica(shard));
+                  && tryDeleteReplica(shard, current));
     }
   }
 
   /** A former leader first delivers the results of its open calls. */
-  private boolean tryDeleteReplica(int shard) {
+  private boolean tryDeleteReplica(int shard, Placement placement) {
     ShardHost host = shards.findHost(shard);
-    if (host != null && !host.checkDrained().join()) {
+    if ((host != null && !host.checkDrained().join())
+        || !dependencies.journal().canRemoveReplica(shard, placement.getAssignment(shard))) {
       return false;
     }
     try {

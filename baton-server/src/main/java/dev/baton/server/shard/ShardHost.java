@@ -49,6 +49,7 @@ public final class ShardHost {
   private final Replica replica;
   private volatile long leaderTerm;
   private volatile boolean handingOver;
+  private volatile boolean drained;
 
   /** Confined to the shard's thread. It must not overlap a handover. */
   private CompletableFuture<LogPosition> voterChange =
@@ -67,7 +68,11 @@ public final class ShardHost {
     this.nodeName = nodeName;
     this.leadershipListener = leadershipListener;
     replica = startReplica.apply(new Listener());
-    tickListener = () -> runGuarded(shard::tick);
+    tickListener =
+        () -> {
+          runGuarded(shard::tick);
+          drained = shard.isDrained();
+        };
     thread.addTickListener(tickListener);
   }
 
@@ -120,6 +125,11 @@ public final class ShardHost {
   /** See {@link Shard#isDrained}. */
   public CompletableFuture<Boolean> checkDrained() {
     return inspectShard(Shard::isDrained);
+  }
+
+  /** As {@link #checkDrained}, without waiting for the shard's thread. */
+  public boolean wasDrainedAtLastTick() {
+    return drained;
   }
 
   ShardThread getThread() {

@@ -108,6 +108,8 @@ final class Samples {
         1,
         0,
         List.of(),
-        counters.build());
+        counters.build(),
+        region,
+        0);
   }
 }

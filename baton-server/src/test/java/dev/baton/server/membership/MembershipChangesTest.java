@@ -34,6 +34,8 @@ class MembershipChangesTest {
     "d1, d, d1:7100, region=d is not one of",
     "a1, b, a1:7100, cannot move to region=b",
     "a3, a, a1:7101, overlap those of node=a1",
+    "a3, a, 127.0.1:7100, is not a valid host",
+    "a3, a, a_3:7100, is not a valid host",
     "a0, a, a0:7100, node=a0 was removed"
   })
   void refusesInvalidAddition(String name, String region, String address, String expectedReason) {
@@ -59,5 +61,14 @@ class MembershipChangesTest {
     assertThat(MembershipChanges.removeNode(membership, "a0")).isEqualTo(membership);
     assertThatThrownBy(() -> MembershipChanges.removeNode(membership, "x"))
         .hasMessageContaining("node=x is not one of");
+  }
+
+  @Test
+  void refusesToAddMemberThatIsBeingRemoved() {
+    Membership removing = MembershipChanges.removeNode(INITIAL, "a1");
+    NodeConfig node = TestNodes.createNodes(1).getFirst();
+
+    assertThatThrownBy(() -> MembershipChanges.addNode(removing, node, false))
+        .hasMessageContaining("node=a1 was removed");
   }
 }

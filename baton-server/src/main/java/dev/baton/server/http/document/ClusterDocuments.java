@@ -51,7 +51,11 @@ public final class ClusterDocuments {
     json.writeNumberField("replica_count", node.replicaCount());
     json.writeNumberField("leader_count", node.leaderCount());
     json.writeScalars("unreachable_providers", node.unreachableProviders());
+    if (!node.configuredRegion().isEmpty() && !node.configuredRegion().equals(node.region())) {
+      json.writeStringField("configured_region", node.configuredRegion());
+    }
     if (node.reachable()) {
+      json.writeNumberField("incomplete_replica_count", node.incompleteReplicaCount());
       writeCallCounters(json, node.callCounters());
     }
   }
