@@ -5,5 +5,5 @@
 - **Cause:** apply took any retry of a resumed task for a repetition, and recognized none once the task had stopped again.
 - **Fix:** a retry moves a resumed task whose version has no worker, and gets 409 if a worker runs another version. The router gives a request one random ID for all its attempts, and a task remembers the last 16.
 - **Test:** `RetryTest`.
-- **Cost:** 8 bytes in the task's record for each remembered ID. A client's own repetition is a new request.
+- **Cost:** 8 bytes in the task's record for each remembered ID. A client's repetition is a new request unless it has the same `Baton-Request-Id` header.
 - **Rejected:** a command that names the expected retry count, because it needs a quorum read first.

@@ -10,9 +10,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.Mutation;
+import dev.baton.core.port.SendPermit;
 import dev.baton.core.port.StatusQueryResult;
 import dev.baton.core.state.StateKeys;
 import dev.baton.protocol.Command;
+import dev.baton.protocol.SetProviderPaused;
 import dev.baton.protocol.StartTask;
 import dev.baton.protocol.StepDefinition;
 import java.time.Duration;
@@ -71,6 +73,32 @@ final class CallDispatchTest extends ShardFixture {
 
     assertThat(gateway.calls.getFirst().call().request().getBody().toStringUtf8())
         .isEqualTo("19.90");
+  }
+
+  @Test
+  void dropsQueuedCallOfAPausedProvider() {
+    RecordingGateway.Call call = startEffect(PLAIN);
+
+    executeCommand(buildPause(true));
+
+    assertThat(call.permit().tryConsume()).isEqualTo(SendPermit.Decision.DROP);
+  }
+
+  @Test
+  void ignoresResumeThatIsDeliveredAgainAfterALaterPause() {
+    Command.Builder resume = buildPause(false).setRequestId(7);
+    executeCommand(resume);
+    executeCommand(buildPause(true).setRequestId(8));
+
+    executeCommand(resume);
+
+    assertThat(shard.buildSummary().getPausedProvidersMap()).containsKey(PLAIN);
+  }
+
+  private static Command.Builder buildPause(boolean isPaused) {
+    return Command.newBuilder()
+        .setSetProviderPaused(
+            SetProviderPaused.newBuilder().setProvider(PLAIN).setPaused(isPaused));
   }
 
   @Test

@@ -17,17 +17,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.baton.core.port.Keyspace;
+import dev.baton.core.port.SendPermit;
 import dev.baton.core.query.Resolutions;
 import dev.baton.protocol.AttemptResult;
+import dev.baton.protocol.AttemptStatus;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.EffectSummary;
+import dev.baton.protocol.GatewayReport;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.Outcome;
 import dev.baton.protocol.ProviderResponse;
+import dev.baton.protocol.ReportAttempt;
 import dev.baton.protocol.ResolveEffect;
 import dev.baton.protocol.ResultCode;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.StepResult;
+import dev.baton.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,11 +100,7 @@ final class EffectListingTest extends ShardFixture {
     runFor(ID_RETENTION);
 
     assertThat(listReasons(true)).containsExactly("late_success");
-    StepId step = findEffects(List.of(call.call().effectKey())).getFirst().getStep();
-    executeCommand(
-        Command.newBuilder()
-            .setResolveEffect(
-                ResolveEffect.newBuilder().setStep(step).setAcknowledgeConflict(true)));
+    acknowledgeConflict(call);
     assertThat(listEffects(true)).isEmpty();
   }
 
@@ -180,6 +181,73 @@ final class EffectListingTest extends ShardFixture {
 
     assertThat(getSnapshot(TASK_ID).getEventsList().getLast().getEffectProgressed().getResponse())
         .isEqualTo(response);
+  }
+
+  @Test
+  void listsProvidersSuccessOnceAfterAnAcknowledgedConflict() {
+    RecordingGateway.Call call = startEffect(PLAIN);
+    resolveEffect(0, OUTCOME_NOT_APPLIED);
+    resolveEffect(0, OUTCOME_SUCCEEDED);
+    acknowledgeConflict(call);
+
+    call.completeWith(ATTEMPT_STATUS_SUCCEEDED);
+    settle();
+
+    assertThat(listReasons(true)).containsExactly("late_success");
+    ReportAttempt report = committedEntries.getLast().getCommands(0).getReportAttempt();
+    acknowledgeConflict(call);
+    executeCommand(
+        Command.newBuilder().setGatewayReport(GatewayReport.newBuilder().addAttempts(report)));
+    assertThat(listEffects(true)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ATTEMPT_STATUS_DECLINED, ATTEMPT_STATUS_DECLINED",
+    "ATTEMPT_STATUS_DECLINED, ATTEMPT_STATUS_NOT_SENT",
+    "ATTEMPT_STATUS_NOT_SENT, ATTEMPT_STATUS_DECLINED"
+  })
+  void listsDeclineOnceNoOpenAttemptCanHaveApplied(
+      AttemptStatus resendStatus, AttemptStatus firstStatus) {
+    Shard formerLeader = shard;
+    startEffect(RecordingGateway.DEDUPLICATING);
+    takeOver();
+    resolveEffect(0, OUTCOME_SUCCEEDED);
+    gateway.calls.get(1).completeWith(resendStatus);
+    settle();
+    assertThat(listEffects(true)).isEmpty();
+
+    formerLeader.stopLeading();
+    gateway.calls.getFirst().completeWith(firstStatus);
+    settle();
+    formerLeader.tick();
+    executeCommand(forwardedCommands.getFirst().toBuilder());
+
+    assertThat(listReasons(true)).containsExactly("late_decline");
+  }
+
+  @Test
+  void refusesAcknowledgementOfAnEffectWithoutAConflict() {
+    assertThat(acknowledgeConflict(startEffect(PLAIN))).isEqualTo(RESULT_CODE_OUTCOME_CONFLICT);
+  }
+
+  @Test
+  @ExpectedFailure("K46")
+  void savesNoNotAppliedWhileAnAttemptCanStillArrive() {
+    assertThat(startEffect(PLAIN).permit().tryConsume()).isEqualTo(SendPermit.Decision.SEND);
+    takeOver();
+
+    resolveEffect(0, OUTCOME_NOT_APPLIED);
+
+    assertThat(getOutcomes()).isEmpty();
+  }
+
+  private ResultCode acknowledgeConflict(RecordingGateway.Call call) {
+    StepId step = findEffects(List.of(call.call().effectKey())).getFirst().getStep();
+    return executeCommand(
+        Command.newBuilder()
+            .setResolveEffect(
+                ResolveEffect.newBuilder().setAcknowledgeConflict(true).setStep(step)));
   }
 
   private RecordingGateway.Call expireTaskWithOpenAttempt() {

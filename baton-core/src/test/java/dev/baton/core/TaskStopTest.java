@@ -152,6 +152,29 @@ final class TaskStopTest extends ShardFixture {
     assertThat(cancelTask()).isEqualTo(RESULT_CODE_INVALID_TASK_STATE);
   }
 
+  @Test
+  void appliesOverdueTimeoutBeforeTheNextUpdate() {
+    startTaskWithTimeout(TIMEOUT);
+    scheduleStep(TASK_ID, 0, buildSleep(Duration.ZERO));
+    advanceClock(TIMEOUT);
+
+    submitStateChange(
+        buildUpdate(TASK_ID, 1, buildEffect(PLAIN)).toBuilder(), TASK_STATE_COMPLETED);
+
+    assertThat(gateway.calls).isEmpty();
+    assertThat(getState()).isEqualTo(TASK_STATE_COMPENSATING);
+  }
+
+  @Test
+  void dropsCallAtTheTaskTimeoutBeforeItsTimerIsProposed() {
+    startTaskWithTimeout(TIMEOUT);
+    scheduleStep(TASK_ID, 0, buildEffect(PLAIN));
+
+    advanceClock(TIMEOUT);
+
+    assertThat(gateway.calls.getFirst().permit().tryConsume()).isEqualTo(SendPermit.Decision.DROP);
+  }
+
   private void submitStateChange(TaskUpdate.Builder update, TaskState state) {
     submitUpdate(
         update

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,7 @@ public final class FailoverHttpClient implements AutoCloseable {
         HttpRequest.newBuilder()
             .method(method, HttpRequest.BodyPublishers.ofByteArray(body.toByteArray()))
             .header("Content-Type", "application/json")
+            .header("Baton-Request-Id", UUID.randomUUID().toString())
             .timeout(ATTEMPT_TIMEOUT);
     endpoint.getHeaders().forEach(request::header);
     try (var attempts = new RequestAttempts(httpClient)) {

@@ -140,7 +140,7 @@ final class ExpiryApplier {
     }
     EffectSummary saved = StoredValues.parseValue(EffectSummary.parser(), value);
     return saved.getIsResolvedExternally()
-        && saved.getUncertainAttemptsCount() > 0
+        && saved.getAttemptCount() > 0
         && saved.getReason().isEmpty();
   }
 

@@ -1,8 +1,6 @@
 package dev.baton.core.apply;
 
-import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_ACCEPTED;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
-import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_UNKNOWN;
 import static dev.baton.protocol.Outcome.OUTCOME_DECLINED;
 import static dev.baton.protocol.Outcome.OUTCOME_NOT_APPLIED;
 import static dev.baton.protocol.Outcome.OUTCOME_SUCCEEDED;
@@ -18,7 +16,6 @@ import dev.baton.core.state.StateKeys;
 import dev.baton.core.state.StateTransaction;
 import dev.baton.core.state.StoredValues;
 import dev.baton.core.state.Task;
-import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.EffectConflicted;
 import dev.baton.protocol.EffectDescription;
@@ -75,7 +72,11 @@ final class OutcomeApplier {
           stepId.getStepIndex());
     }
     if (command.getAcknowledgeConflict()) {
-      return CommandResults.DUPLICATE;
+      EffectSummary saved = findSavedOutcome(stepId);
+      return saved == null || saved.getReason().isEmpty()
+          ? CommandResults.buildRejection(
+              RESULT_CODE_OUTCOME_CONFLICT, "The effect has no conflict to acknowledge.")
+          : CommandResults.DUPLICATE;
     }
     OpenStep step = task.findOpenStep(stepId.getStepIndex());
     if (step == null) {
@@ -101,27 +102,33 @@ final class OutcomeApplier {
   /** Applies a gateway's report for a step that has completed. */
   void applyLateReport(ReportAttempt report) {
     EffectSummary saved = findSavedOutcome(report.getStep());
+    if (saved == null) {
+      return;
+    }
     var event = EffectConflicted.newBuilder().setResponse(report.getResult().getResponse());
-    if (indicatesSuccess(report.getResult())) {
-      recordConflict(saved, OUTCOME_SUCCEEDED, event);
-    } else if (report.getResult().getStatus() == ATTEMPT_STATUS_ACCEPTED) {
-      // A webhook's success or decline can overtake the acceptance that announces it.
-      if (saved != null && saved.getSavedOutcome() == OUTCOME_NOT_APPLIED && !state.isFormat3()) {
-        listConflict(saved, "late_acceptance", event);
+    if (!state.isFormat3()) {
+      EffectSummary updated = recordLateAttempt(saved, report);
+      String reason = LateReports.findConflictReason(updated, report);
+      if (reason != null) {
+        // An attempt's first report is new evidence, even if an earlier conflict was acknowledged.
+        boolean isFirstReport =
+            updated.getUncertainAttemptsCount() < saved.getUncertainAttemptsCount();
+        listConflict(
+            isFirstReport ? updated.toBuilder().clearReason().build() : updated, reason, event);
       }
-    } else if (saved != null && OpenStep.isFinalDecline(report, saved.getUncertainAttemptsList())) {
+    } else if (report.getResult().getStatus() == ATTEMPT_STATUS_SUCCEEDED) {
+      recordConflict(saved, OUTCOME_SUCCEEDED, event);
+    } else if (OpenStep.isFinalDecline(report, saved.getUncertainAttemptsList())) {
       recordConflict(saved, OUTCOME_DECLINED, event);
     }
   }
 
-  /**
-   * A completed step's reply is not fetched again, so one that is unreadable counts by its code.
-   */
-  private boolean indicatesSuccess(AttemptResult result) {
-    return result.getStatus() == ATTEMPT_STATUS_SUCCEEDED
-        || (result.getStatus() == ATTEMPT_STATUS_UNKNOWN
-            && result.getResponse().getStatusCode() / 100 == 2
-            && !state.isFormat3());
+  private EffectSummary recordLateAttempt(EffectSummary saved, ReportAttempt report) {
+    EffectSummary updated = LateReports.removeSettledAttempt(saved, report);
+    state
+        .getTransaction()
+        .putValue(Keyspace.INDEX, encodeOutcomeKey(report.getStep()), updated.toByteArray());
+    return updated;
   }
 
   /** Lists a completed effect as conflicted if exactly one of the two outcomes is a success. */
@@ -133,7 +140,7 @@ final class OutcomeApplier {
     }
   }
 
-  /** An effect is listed only once. */
+  /** Does nothing if {@code saved} has the reason of an earlier conflict. */
   private void listConflict(EffectSummary saved, String reason, EffectConflicted.Builder event) {
     if (!saved.getReason().isEmpty()) {
       return;
@@ -147,9 +154,9 @@ final class OutcomeApplier {
             .toByteArray();
     StepId stepId = saved.getStep();
     StateTransaction transaction = state.getTransaction();
+    boolean isListed = transaction.getIndexValue(encodeConflictKey(stepId)) != null;
     transaction.putValue(Keyspace.INDEX, encodeConflictKey(stepId), conflict);
-    byte[] outcomeKey =
-        StateKeys.encodeSavedOutcomeKey(stepId.getInstance(), stepId.getStepIndex());
+    byte[] outcomeKey = encodeOutcomeKey(stepId);
     Task task = findTask(stepId);
     if (task == null) {
       transaction.deleteValue(Keyspace.INDEX, outcomeKey);
@@ -158,7 +165,7 @@ final class OutcomeApplier {
       if (!state.isFormat3()) {
         event.setResponse(steps.fitToHistory(task, event.getResponse()));
       }
-      appendConflictEvent(task, event.setStepIndex(stepId.getStepIndex()));
+      appendConflictEvent(task, event.setStepIndex(stepId.getStepIndex()), isListed ? 0 : 1);
     }
   }
 
@@ -214,7 +221,8 @@ final class OutcomeApplier {
           EffectConflicted.newBuilder()
               .setStepIndex(command.getStep().getStepIndex())
               .setAttribution(command.getAttribution())
-              .setAcknowledged(true));
+              .setAcknowledged(true),
+          -1);
     }
     return true;
   }
@@ -225,22 +233,22 @@ final class OutcomeApplier {
     return task != null && task.getInstance() == stepId.getInstance() ? task : null;
   }
 
+  private static byte[] encodeOutcomeKey(StepId stepId) {
+    return StateKeys.encodeSavedOutcomeKey(stepId.getInstance(), stepId.getStepIndex());
+  }
+
   private static byte[] encodeConflictKey(StepId stepId) {
     return StateKeys.encodeConflictKey(stepId.getInstance(), stepId.getStepIndex());
   }
 
-  private void appendConflictEvent(Task task, EffectConflicted.Builder event) {
+  private void appendConflictEvent(Task task, EffectConflicted.Builder event, int countChange) {
     TaskProgress.Builder progress = state.getTasks().editProgress(task);
-    progress.setConflictCount(progress.getConflictCount() + (event.getAcknowledged() ? -1 : 1));
+    progress.setConflictCount(progress.getConflictCount() + countChange);
     state.appendEvent(task, HistoryEvent.newBuilder().setEffectConflicted(event));
   }
 
   private @Nullable EffectSummary findSavedOutcome(StepId stepId) {
-    byte[] value =
-        state
-            .getTransaction()
-            .getIndexValue(
-                StateKeys.encodeSavedOutcomeKey(stepId.getInstance(), stepId.getStepIndex()));
+    byte[] value = state.getTransaction().getIndexValue(encodeOutcomeKey(stepId));
     return value == null ? null : StoredValues.parseValue(EffectSummary.parser(), value);
   }
 }

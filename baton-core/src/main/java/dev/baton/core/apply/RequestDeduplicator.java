@@ -7,21 +7,27 @@ import dev.baton.core.state.Task;
 import dev.baton.core.state.TaskTable;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
+import dev.baton.protocol.ShardRecord;
 import dev.baton.protocol.TaskProgress;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Gives a request that a router has delivered again the result of its first delivery. */
+/** Applies a request once, although a router or a client delivers it again. */
 record RequestDeduplicator(ShardState state) {
-  /** A router repeats a request for under two seconds, in which a task gets few others. */
+  /** For each task, and for all pauses of the shard. Few others arrive between two deliveries. */
   private static final int MAX_REQUEST_ID_COUNT = 16;
 
   CommandResult applyOnce(Command command, Function<Command, CommandResult> applier) {
     long requestId = command.getRequestId();
     String taskId = findTaskId(command);
-    if (requestId == 0 || taskId == null || state.isFormat3()) {
+    if (requestId == 0 || state.isFormat3()) {
       return applier.apply(command);
+    }
+    if (taskId == null) {
+      return command.hasSetProviderPaused()
+          ? applyPauseOnce(command, applier)
+          : applier.apply(command);
     }
     TaskTable tasks = state.getTasks();
     if (hasRequestId(tasks.findLiveTask(taskId), requestId)) {
@@ -33,13 +39,30 @@ record RequestDeduplicator(ShardState state) {
       return hasRequestId(tasks.findTask(taskId), requestId) ? CommandResults.OK : result;
     }
     TaskProgress.Builder progress = tasks.editProgress(requireNonNull(tasks.findLiveTask(taskId)));
-    List<Long> earlierIds =
-        progress.getRecentRequestIdsList().stream().limit(MAX_REQUEST_ID_COUNT - 1).toList();
+    List<Long> earlierIds = listRetainedIds(progress.getRecentRequestIdsList());
     progress
         .clearRecentRequestIds()
         .addRecentRequestIds(requestId)
         .addAllRecentRequestIds(earlierIds);
     return result;
+  }
+
+  /** A request that changed nothing is remembered too, because it could undo a later one. */
+  private CommandResult applyPauseOnce(Command command, Function<Command, CommandResult> applier) {
+    ShardRecord.Builder record = state.editRecord();
+    if (record.getRecentRequestIdsList().contains(command.getRequestId())) {
+      return CommandResults.DUPLICATE;
+    }
+    List<Long> earlierIds = listRetainedIds(record.getRecentRequestIdsList());
+    record
+        .clearRecentRequestIds()
+        .addRecentRequestIds(command.getRequestId())
+        .addAllRecentRequestIds(earlierIds);
+    return applier.apply(command);
+  }
+
+  private static List<Long> listRetainedIds(List<Long> requestIds) {
+    return requestIds.stream().limit(MAX_REQUEST_ID_COUNT - 1).toList();
   }
 
   private static @Nullable String findTaskId(Command command) {

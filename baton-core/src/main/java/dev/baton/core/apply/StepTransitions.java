@@ -154,6 +154,7 @@ public final class StepTransitions {
               step.buildSummary().toBuilder()
                   .clearReason()
                   .setSavedOutcome(outcome)
+                  .setHasProvisionalDecline(record.getHasProvisionalDecline() && !state.isFormat3())
                   .setIsResolvedExternally(completion.hasAttribution() && !state.isFormat3())
                   .addAllUncertainAttempts(step.listUncertainAttempts())
                   .build()

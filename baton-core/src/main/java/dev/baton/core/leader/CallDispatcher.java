@@ -55,6 +55,7 @@ final class CallDispatcher {
   private final Map<OpenStep, OneUsePermit> issuedPermits = new HashMap<>();
   private final Multiset<StepId> stepsBeingResolved = HashMultiset.create();
   private final Multiset<String> tasksBeingRevoked = HashMultiset.create();
+  private final Multiset<String> providersBeingPaused = HashMultiset.create();
   private final LeaderContext context;
   private final OwnerNotifier owners;
   private final ResultOutbox outbox;
@@ -142,6 +143,26 @@ final class CallDispatcher {
             });
   }
 
+  /** Proposes a pause after revoking the provider's unsent permits. */
+  void proposePause(Command command, Consumer<CommandResult> callback) {
+    String provider = command.getSetProviderPaused().getProvider();
+    issuedPermits.forEach(
+        (step, permit) -> {
+          if (step.getRecord().getProvider().equals(provider)) {
+            permit.revoke();
+          }
+        });
+    providersBeingPaused.add(provider);
+    context
+        .proposals()
+        .addCommand(
+            command,
+            result -> {
+              providersBeingPaused.remove(provider);
+              callback.accept(result);
+            });
+  }
+
   void revokePermit(OpenStep step) {
     OneUsePermit permit = issuedPermits.remove(step);
     if (permit != null) {
@@ -173,6 +194,7 @@ final class CallDispatcher {
     issuedPermits.put(step, permit);
     if ((!stepsBeingResolved.isEmpty() && stepsBeingResolved.contains(proposed.stepId()))
         || tasksBeingRevoked.contains(step.getTask().getId())
+        || providersBeingPaused.contains(step.getRecord().getProvider())
         || step.getTask().getProgress().getTerminated()) {
       revokePermit(step);
     }
@@ -197,6 +219,7 @@ final class CallDispatcher {
 
   /**
    * A resend must stay within the key's retention, and any other attempt within the step's timeout.
+   * No permit outlives the task's timeout.
    */
   private long computeLifetimeMillis(OpenStep step, SendPolicy policy) {
     OpenStepRecord record = step.getRecord();
@@ -207,7 +230,9 @@ final class CallDispatcher {
     } else if (record.hasDueAtMillis()) {
       remainingMillis = record.getDueAtMillis() - context.clock().getMillis();
     }
-    return Math.clamp(remainingMillis, 0, PERMIT_LIFETIME_MILLIS);
+    long taskRemainingMillis =
+        step.getTask().getPendingTimeoutMillis() - context.clock().getMillis();
+    return Math.clamp(Math.min(remainingMillis, taskRemainingMillis), 0, PERMIT_LIFETIME_MILLIS);
   }
 
   /** A result is never dropped: the outbox delivers one that this leader cannot propose. */

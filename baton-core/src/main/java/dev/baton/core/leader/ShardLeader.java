@@ -134,6 +134,7 @@ public final class ShardLeader implements ApplyObserver {
 
   public void submitUpdate(WorkerSession session, TaskUpdate update) {
     if (!context.lease().isReleased()) {
+      timers.proposeOverdueTimeout(update.getExecution().getTaskId());
       updates.proposeUpdate(session, update);
     }
   }
@@ -145,7 +146,8 @@ public final class ShardLeader implements ApplyObserver {
         changesVersion
             || command.hasResolveEffect()
             || command.hasCancelTask()
-            || command.hasTerminateTask();
+            || command.hasTerminateTask()
+            || command.getSetProviderPaused().getPaused();
     if (context.lease().isReleased() || (revokesPermits && !mayChangeEpochs())) {
       callback.accept(NOT_LEADER);
       return;
@@ -168,6 +170,8 @@ public final class ShardLeader implements ApplyObserver {
       dispatcher.proposeCancellation(command, callback);
     } else if (command.hasTerminateTask()) {
       dispatcher.proposeRevocation(command.getTerminateTask().getTaskId(), command, callback);
+    } else if (command.getSetProviderPaused().getPaused()) {
+      dispatcher.proposePause(command, callback);
     } else if (changesVersion) {
       assigner.proposeVersionChange(command, callback);
     } else {

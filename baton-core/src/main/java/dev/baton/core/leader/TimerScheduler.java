@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.baton.core.apply.CommandResults;
 import dev.baton.core.apply.StepTransitions;
 import dev.baton.core.state.OpenStep;
+import dev.baton.core.state.Task;
 import dev.baton.core.state.TimerQueue;
 import dev.baton.protocol.CancelRequested;
 import dev.baton.protocol.CancelTask;
@@ -67,6 +68,18 @@ final class TimerScheduler {
     }
     if (context.getNanos() - nextExpiryNanos >= 0) {
       proposeExpiry();
+    }
+  }
+
+  /**
+   * Lets a timeout that has passed precede the task's next command, whatever the timers' backlog.
+   */
+  void proposeOverdueTimeout(String taskId) {
+    Task task = context.state().getTasks().findLiveTask(taskId);
+    if (task != null && task.getPendingTimeoutMillis() <= context.clock().getMillis()) {
+      proposeTaskTimeout(
+          new TimerQueue.Timer(
+              task.getPendingTimeoutMillis(), task, TimerQueue.TASK_TIMEOUT_INDEX));
     }
   }
 

@@ -43,6 +43,7 @@ final class EffectSearch {
   }
 
   private final StateReader store;
+  private final boolean needsHistory;
 
   private final SetMultimap<Integer, String> missingKeysBySlot = LinkedHashMultimap.create();
   private final ListMultimap<Integer, Candidate> candidatesBySlot = ArrayListMultimap.create();
@@ -50,6 +51,7 @@ final class EffectSearch {
 
   EffectSearch(ShardState state, FindEffects query) {
     store = state.getStore();
+    needsHistory = query.getIncludeRequestContentType();
 
     query.getEffectKeysList().stream()
         .filter(EffectKeys::isWellFormed)
@@ -73,7 +75,7 @@ final class EffectSearch {
     for (Task task :
         tasks.getLiveTasks().subMap(prefix, StateKeys.computePrefixEnd(prefix)).values()) {
       for (OpenStep step : task.getOpenSteps()) {
-        if (missingKeys.remove(step.getRecord().getEffectKey())) {
+        if (!needsHistory && missingKeys.remove(step.getRecord().getEffectKey())) {
           effects.addEffects(step.buildSummary());
         }
       }
@@ -109,6 +111,7 @@ final class EffectSearch {
                 .setEffectKey(step.getEffectKey())
                 .setStep(task.firstStep().toBuilder().setStepIndex(step.getStepIndex()))
                 .setStepName(step.getDefinition().getName())
+                .setRequestContentType(step.getDefinition().getRequest().getContentType())
                 .setProvider(step.getDefinition().getRequest().getProvider()));
       }
       StepCompleted completion = event.getStepCompleted();

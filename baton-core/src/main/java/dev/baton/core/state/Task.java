@@ -160,6 +160,13 @@ public final class Task extends IntrusiveSet.Element {
     return progress.getCancelRequested() || progress.getCompensating();
   }
 
+  /** Returns the log time at which the task times out, or {@link Long#MAX_VALUE} for never. */
+  public long getPendingTimeoutMillis() {
+    return header.getTimeoutAtMillis() == 0 || isStopping() || isFinished()
+        ? Long.MAX_VALUE
+        : header.getTimeoutAtMillis();
+  }
+
   public boolean hasHistoryCapacity(long additionalBytes) {
     return progress.getHistoryBytes() + additionalBytes <= Limits.MAX_HISTORY_BYTES;
   }

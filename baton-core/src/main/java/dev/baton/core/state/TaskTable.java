@@ -198,7 +198,7 @@ public final class TaskTable {
     liveTasksByArchiveKey.put(StateKeys.encodeArchiveKey(task.getId()), task);
     task.group.taskCount++;
     updateRunnableIndex(task);
-    if (header.getTimeoutAtMillis() != 0 && !task.isStopping() && !task.isFinished()) {
+    if (task.getPendingTimeoutMillis() != Long.MAX_VALUE) {
       timers.setScheduled(buildTimeoutTimer(task), true);
     }
     return task;

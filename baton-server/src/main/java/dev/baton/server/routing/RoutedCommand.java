@@ -9,9 +9,10 @@ import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.ResultCode;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
-/** Follows a shard's leader. Repeating an attempt is safe, because every command is idempotent. */
+/** Follows a shard's leader. Repeating an attempt is safe, because all have one request ID. */
 final class RoutedCommand extends RoutedRequest<CommandResult> {
   private final ReplicaClient client;
   private final Command command;
@@ -20,7 +21,10 @@ final class RoutedCommand extends RoutedRequest<CommandResult> {
       int shard, Command command, ShardLocator locator, ReplicaClient client, long nowNanos) {
     super(shard, locator, nowNanos);
     this.client = client;
-    this.command = command;
+    this.command =
+        command.getRequestId() != 0
+            ? command
+            : command.toBuilder().setRequestId(ThreadLocalRandom.current().nextLong()).build();
   }
 
   @Override

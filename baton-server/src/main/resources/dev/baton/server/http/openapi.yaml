@@ -624,7 +624,7 @@ components:
       required: [effect_key, saved]
       properties:
         effect_key: {type: string}
-        saved: {type: boolean}
+        saved: {type: boolean, nullable: true, description: Null if the commit is unknown.}
         task_id: {type: string}
         code: {type: string}
         detail: {type: string}

@@ -97,6 +97,7 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
           shard == 0
               ? result.setTasks(TaskPage.newBuilder().addTasks(snapshot.getSummary()))
               : result;
+      case FIND_START -> result.setCode(ResultCode.RESULT_CODE_TASK_NOT_FOUND);
       case LIST_EFFECTS -> result.setEffects(listEffects(shard, query.getListEffects()));
       default -> {
         var summary = ShardSummary.newBuilder().setLiveTaskCount(1000);

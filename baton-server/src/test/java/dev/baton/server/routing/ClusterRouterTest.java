@@ -42,6 +42,7 @@ class ClusterRouterTest {
   private final List<ResultCode> results = new ArrayList<>();
   private String leaderName = "b1";
   private List<String> reachableReplicaNames = List.of("a1", "b1", "c1");
+  private final List<Long> localRequestIds = new ArrayList<>();
   private long nowNanos;
   private final ScriptedCluster cluster = new ScriptedCluster();
   private final ClusterRouter router =
@@ -69,6 +70,21 @@ class ClusterRouterTest {
 
     assertThat(attempts).map(Attempt::nodeName).containsExactly("b1", "a1");
     assertThat(results).containsExactly(RESULT_CODE_OK);
+  }
+
+  @Test
+  void givesAllAttemptsOfOneCommandTheSameRequestId() {
+    leaderName = "a1";
+    submitCommand(START);
+    attempts.getLast().reply().accept(RESULT_CODE_NOT_LEADER);
+    runForMillis(25);
+
+    submitCommand(START);
+
+    assertThat(localRequestIds).hasSize(3);
+    assertThat(localRequestIds.get(1))
+        .isEqualTo(localRequestIds.getFirst())
+        .isNotEqualTo(localRequestIds.getLast());
   }
 
   @Test
@@ -185,6 +201,7 @@ class ClusterRouterTest {
   private final class ScriptedCluster implements ShardRouter, PeerTransport, ShardLocator {
     @Override
     public void submitCommand(int shard, Command command, Consumer<CommandResult> callback) {
+      localRequestIds.add(command.getRequestId());
       var _ =
           recordAttempt("a1").thenApply(ScriptedCluster::buildCommandResult).thenAccept(callback);
     }

@@ -3,12 +3,14 @@ package dev.baton.server.http.document;
 import com.google.common.base.Ascii;
 import dev.baton.protocol.EffectConflicted;
 import dev.baton.protocol.EffectProgressed;
+import dev.baton.protocol.Header;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.ProviderRequest;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepScheduled;
 import dev.baton.protocol.TaskSpecification;
 import java.io.IOException;
+import java.util.stream.Collectors;
 
 /** The events of a task's history. */
 public final class EventDocuments {
@@ -30,7 +32,7 @@ public final class EventDocuments {
       case STEP_SCHEDULED -> writeSchedule(json, event.getStepScheduled(), includePayloads);
       case STEP_COMPLETED ->
           StepFields.writeCompletion(json, event.getStepCompleted(), includePayloads);
-      case EFFECT_PROGRESSED -> writeProgress(json, event.getEffectProgressed());
+      case EFFECT_PROGRESSED -> writeProgress(json, event.getEffectProgressed(), includePayloads);
       case SIGNAL_RECEIVED -> {
         json.writeStringField("signal", event.getSignalReceived().getName());
         json.writeOptionalText("signal_id", event.getSignalReceived().getSignalId());
@@ -73,15 +75,28 @@ public final class EventDocuments {
     StepFields.writeDefinition(json, step);
     json.writeOptionalText("content_type", request.getContentType());
     if (includePayloads) {
+      if (request.getHeadersCount() > 0) {
+        json.writeTextMap(
+            "headers",
+            request.getHeadersList().stream()
+                .collect(
+                    Collectors.groupingBy(
+                        Header::getName,
+                        Collectors.mapping(Header::getValue, Collectors.joining(", ")))));
+      }
       json.writePayload("body", request.getBody());
     }
   }
 
-  private static void writeProgress(JsonOutput json, EffectProgressed progress) throws IOException {
+  private static void writeProgress(
+      JsonOutput json, EffectProgressed progress, boolean includePayloads) throws IOException {
     json.writeStringField("state", EnumNames.STEP_STATES.getName(progress.getState()));
     json.writeNumberField("attempt", progress.getAttempt());
     json.writeOptionalText("reason", progress.getReason());
-    json.writeOptionalNumber("status_code", progress.getStatusCode());
+    StepFields.writeResponse(
+        json,
+        progress.getResponse().toBuilder().setStatusCode(progress.getStatusCode()).build(),
+        includePayloads);
   }
 
   private static void writeStateChange(

@@ -1,6 +1,5 @@
 package dev.baton.server.http.endpoint;
 
-import dev.baton.protocol.Command;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.Limits;
 import dev.baton.protocol.ListEffects;
@@ -83,10 +82,13 @@ public final class EffectEndpoints {
     String effectKey = request.getPathParameter("effect_key");
     JsonBody body = request.parseFields(List.of("outcome", "status_code", "body", "reason"));
     ResolveEffect resolution = parseResolution(request, body, body.getOptionalText("reason"));
-    return findEffect(effectKey)
+    var resolver = new EffectResolver(shards, resolution);
+    return resolver
+        .findEffects(List.of(effectKey))
+        .getEffect(effectKey)
         .map(effect -> authorizeResolution(request.getPrincipal(), effect))
-        .compose(step -> submitResolution(step, resolution))
-        .map(step -> renderResolved(effectKey, step));
+        .compose(resolver::resolveEffect)
+        .map(result -> renderResolved(effectKey, result));
   }
 
   public Future<ApiResponse> acknowledgeConflict(ApiRequest request) {
@@ -98,9 +100,8 @@ public final class EffectEndpoints {
             .setAttribution(request.createAttribution(reason))
             .build();
     return findEffect(effectKey)
-        .map(EffectSummary::getStep)
-        .compose(step -> submitResolution(step, acknowledgement))
-        .map(step -> renderResolved(effectKey, step));
+        .compose(new EffectResolver(shards, acknowledgement)::resolveEffect)
+        .map(result -> renderResolved(effectKey, result));
   }
 
   /** Gives many effects the same outcome. Each succeeds or fails by itself. */
@@ -116,15 +117,12 @@ public final class EffectEndpoints {
           "The copies of body for all effect_keys have %d bytes, and the limit is %d bytes"
               .formatted(totalBytes, Limits.MAX_PAYLOAD_BYTES));
     }
-    var finder = new EffectFinder(shards, effectKeys);
-    Map<String, Future<StepId>> results = new LinkedHashMap<>();
+    var resolver = new EffectResolver(shards, resolution);
+    EffectFinder finder = resolver.findEffects(effectKeys);
+    Map<String, Future<EffectResolver.Result>> results = new LinkedHashMap<>();
     for (String effectKey : effectKeys) {
       results.computeIfAbsent(
-          effectKey,
-          key ->
-              finder
-                  .getEffect(key)
-                  .compose(effect -> submitResolution(effect.getStep(), resolution)));
+          effectKey, key -> finder.getEffect(key).compose(resolver::resolveEffect));
     }
     return Future.join(List.copyOf(results.values()))
         .otherwiseEmpty()
@@ -141,18 +139,13 @@ public final class EffectEndpoints {
     return new EffectFinder(shards, List.of(effectKey)).getEffect(effectKey);
   }
 
-  private static StepId authorizeResolution(Principal principal, EffectSummary effect) {
+  private static EffectSummary authorizeResolution(Principal principal, EffectSummary effect) {
     if (principal.provider() != null && !principal.provider().equals(effect.getProvider())) {
       throw new ApiException(
           ErrorCode.FORBIDDEN,
           "The token may only resolve effects of provider=" + principal.provider());
     }
-    return effect.getStep();
-  }
-
-  private Future<StepId> submitResolution(StepId step, ResolveEffect resolution) {
-    var command = Command.newBuilder().setResolveEffect(resolution.toBuilder().setStep(step));
-    return shards.submitCommand(step.getTaskId(), command).map(step);
+    return effect;
   }
 
   private static ResolveEffect parseResolution(ApiRequest request, JsonBody body, String reason) {
@@ -178,27 +171,38 @@ public final class EffectEndpoints {
                 200, json -> EffectDocuments.writeEvidence(json, task, step.getStepIndex())));
   }
 
-  private static ApiResponse renderResolved(String effectKey, StepId step) {
-    return ApiResponse.createJson(200, json -> writeResolved(json, effectKey, step));
+  private static ApiResponse renderResolved(String effectKey, EffectResolver.Result result) {
+    return ApiResponse.createJson(200, json -> writeResolved(json, effectKey, result));
   }
 
-  private static void writeResolved(JsonOutput json, String effectKey, StepId step)
+  private static void writeResolved(JsonOutput json, String effectKey, EffectResolver.Result result)
       throws IOException {
     json.writeStringField("effect_key", effectKey);
-    json.writeBooleanField("saved", true);
-    json.writeStringField("task_id", step.getTaskId());
+    json.writeBooleanField("saved", result.isSaved());
+    json.writeStringField("task_id", result.step().getTaskId());
+    if (!result.isSaved()) {
+      writeRefusal(json, EffectResolver.rejectResponse());
+    }
   }
 
-  private static void writeBulkResult(JsonOutput json, Map.Entry<String, Future<StepId>> entry)
-      throws IOException {
-    Future<StepId> result = entry.getValue();
+  private static void writeRefusal(JsonOutput json, ApiException refusal) throws IOException {
+    json.writeStringField("code", refusal.getCode().name());
+    json.writeStringField("detail", refusal.getMessage());
+  }
+
+  private static void writeBulkResult(
+      JsonOutput json, Map.Entry<String, Future<EffectResolver.Result>> entry) throws IOException {
+    Future<EffectResolver.Result> result = entry.getValue();
     if (result.succeeded()) {
       writeResolved(json, entry.getKey(), result.result());
     } else if (result.cause() instanceof ApiException refusal) {
       json.writeStringField("effect_key", entry.getKey());
-      json.writeBooleanField("saved", false);
-      json.writeStringField("code", refusal.getCode().name());
-      json.writeStringField("detail", refusal.getMessage());
+      if (refusal.getCode() == ErrorCode.COMMIT_UNKNOWN) {
+        json.writeNullField("saved");
+      } else {
+        json.writeBooleanField("saved", false);
+      }
+      writeRefusal(json, refusal);
     } else {
       throw new IllegalStateException("Cannot resolve effectKey=" + entry.getKey(), result.cause());
     }

@@ -21,9 +21,15 @@ import java.util.Map;
 /** Looks up the effect keys of one request, with one query for each shard. */
 final class EffectFinder {
   private final ShardClient shards;
+  private final boolean includesContentType;
   private final Map<Integer, Future<Map<String, EffectSummary>>> repliesByShard = new HashMap<>();
 
   EffectFinder(ShardClient shards, List<String> effectKeys) {
+    this(shards, effectKeys, /* includesContentType= */ false);
+  }
+
+  EffectFinder(ShardClient shards, List<String> effectKeys, boolean includesContentType) {
+    this.includesContentType = includesContentType;
     this.shards = shards;
     ListMultimap<Integer, String> keysByShard = ArrayListMultimap.create();
     effectKeys.stream()
@@ -55,7 +61,12 @@ final class EffectFinder {
   }
 
   private Future<Map<String, EffectSummary>> queryShard(int shard, Collection<String> keys) {
-    var query = Query.newBuilder().setFindEffects(FindEffects.newBuilder().addAllEffectKeys(keys));
+    var query =
+        Query.newBuilder()
+            .setFindEffects(
+                FindEffects.newBuilder()
+                    .addAllEffectKeys(keys)
+                    .setIncludeRequestContentType(includesContentType));
     return shards
         .submitQuery(shard, query)
         .map(

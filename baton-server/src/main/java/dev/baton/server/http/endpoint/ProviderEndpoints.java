@@ -46,11 +46,11 @@ public final class ProviderEndpoints {
   }
 
   public Future<ApiResponse> pauseProvider(ApiRequest request) {
-    return submitToAllShards(parseChange(request).setPaused(true).build());
+    return submitToAllShards(request, parseChange(request).setPaused(true).build());
   }
 
   public Future<ApiResponse> resumeProvider(ApiRequest request) {
-    return submitToAllShards(parseChange(request).setPaused(false).build());
+    return submitToAllShards(request, parseChange(request).setPaused(false).build());
   }
 
   void checkProviderName(String name) {
@@ -70,13 +70,14 @@ public final class ProviderEndpoints {
         .setAttribution(request.createAttribution(reason));
   }
 
-  private Future<ApiResponse> submitToAllShards(SetProviderPaused change) {
+  private Future<ApiResponse> submitToAllShards(ApiRequest request, SetProviderPaused change) {
     // No task's history records this action. The text format escapes the operator's reason.
     logger.info(
         "Provider {} requested: {}",
         change.getPaused() ? "pause" : "resume",
         TextFormat.shortDebugString(change));
-    Command command = Command.newBuilder().setSetProviderPaused(change).build();
+    Command command =
+        request.addRequestId(Command.newBuilder().setSetProviderPaused(change)).build();
     List<Future<Boolean>> replies =
         IntStream.range(0, shards.getShardCount())
             .mapToObj(shard -> shards.submitCommand(shard, command))

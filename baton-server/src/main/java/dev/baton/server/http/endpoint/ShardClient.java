@@ -21,6 +21,7 @@ import dev.baton.protocol.GetTask;
 import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.ResultCode;
+import dev.baton.protocol.StartTask;
 import dev.baton.protocol.TaskHash;
 import dev.baton.protocol.TaskSnapshot;
 import dev.baton.server.http.exchange.ApiException;
@@ -86,6 +87,15 @@ public final class ShardClient {
   Future<TaskSnapshot> readTask(GetTask.Builder read, boolean allowStale) {
     var query = Query.newBuilder().setAllowStale(allowStale).setGetTask(read);
     return submitQuery(getShard(read.getTaskId()), query).map(QueryResult::getTask);
+  }
+
+  /**
+   * Fails with TASK_NOT_FOUND unless a task with the ID and digest of {@code start} is remembered.
+   */
+  Future<QueryResult> checkStartIsSaved(StartTask start) {
+    return submitQuery(
+        getShard(start.getTaskId()),
+        Query.newBuilder().setFindStart(start.toBuilder().clearSpecification()));
   }
 
   private int getShard(String taskId) {

@@ -18,9 +18,11 @@ import dev.baton.server.http.exchange.ErrorCode;
 import dev.baton.server.http.exchange.JsonBody;
 import dev.baton.server.http.exchange.JsonPayload;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Validates a start request, so that a task that can never run is not saved. */
 final class StartRequestParser {
@@ -30,13 +32,18 @@ final class StartRequestParser {
   private static final Pattern TRACE_PARENT =
       Pattern.compile("00-(?!0{32})[0-9a-f]{32}-(?!0{16})[0-9a-f]{16}-[0-9a-f]{2}");
 
+  /**
+   * {@code providerRefusal} is set if this server's providers cannot send a request of the plan.
+   */
+  record ParsedStart(StartTask command, @Nullable ApiException providerRefusal) {}
+
   private final EffectGateway gateway;
 
   StartRequestParser(EffectGateway gateway) {
     this.gateway = gateway;
   }
 
-  StartTask parseRequest(String taskId, ApiRequest request) {
+  ParsedStart parseRequest(String taskId, ApiRequest request) {
     JsonBody body = request.parseFields(FIELD_NAMES);
     String type = body.getName("type");
     JsonPayload input = body.getPayload("input");
@@ -54,32 +61,38 @@ final class StartRequestParser {
     if (TRACE_PARENT.matcher(traceParent).matches()) {
       specification.setTraceParent(traceParent);
     }
-    Plan.annotateSpecification(specification, this::parsePlan);
-    return StartTask.newBuilder()
-        .setTaskId(taskId)
-        .setSpecification(specification)
-        .setDigest(computeDigest(type, input))
-        .build();
+    List<Plan.PlannedRequest> requests = new ArrayList<>();
+    Plan.annotateSpecification(specification, planInput -> parsePlan(planInput, requests));
+    return new ParsedStart(
+        StartTask.newBuilder()
+            .setTaskId(taskId)
+            .setSpecification(specification)
+            .setDigest(computeDigest(type, input))
+            .build(),
+        findProviderRefusal(requests));
   }
 
-  private Plan parsePlan(ByteString input) {
-    Plan plan;
-    List<Plan.PlannedRequest> requests;
+  /** Adds the plan's requests to {@code requests}. */
+  private static Plan parsePlan(ByteString input, List<Plan.PlannedRequest> requests) {
     try {
-      plan = PlanParser.parsePlan(input);
-      requests = plan.listRequests();
+      Plan plan = PlanParser.parsePlan(input);
+      requests.addAll(plan.listRequests());
+      return plan;
     } catch (IllegalArgumentException e) {
       throw new ApiException(ErrorCode.INVALID_PLAN, String.valueOf(e.getMessage()));
     }
+  }
+
+  private @Nullable ApiException findProviderRefusal(List<Plan.PlannedRequest> requests) {
     for (Plan.PlannedRequest planned : requests) {
       String error = gateway.findRequestError(planned.request(), planned.isEffect());
       if (error != null) {
-        throw new ApiException(
+        return new ApiException(
             ErrorCode.INVALID_PLAN,
             "Invalid plan at step \"%s\": %s".formatted(planned.stepName(), error));
       }
     }
-    return plan;
+    return null;
   }
 
   private static Map<String, String> parseLabels(JsonBody body) {

@@ -7,8 +7,10 @@ import dev.baton.protocol.Command;
 import dev.baton.protocol.RetryTask;
 import dev.baton.protocol.SignalTask;
 import dev.baton.protocol.TerminateTask;
+import dev.baton.server.http.exchange.ApiException;
 import dev.baton.server.http.exchange.ApiRequest;
 import dev.baton.server.http.exchange.ApiResponse;
+import dev.baton.server.http.exchange.ErrorCode;
 import dev.baton.server.http.exchange.JsonBody;
 import dev.baton.server.http.exchange.JsonPayload;
 import io.vertx.core.Future;
@@ -28,8 +30,21 @@ public final class TaskCommandEndpoints {
   public Future<ApiResponse> startTask(ApiRequest request) {
     String taskId = request.getPathParameter("id");
     startThrottle.checkAdmission();
-    return submitCreation(
-            taskId, Command.newBuilder().setStartTask(startParser.parseRequest(taskId, request)))
+    StartRequestParser.ParsedStart start = startParser.parseRequest(taskId, request);
+    ApiException refusal = start.providerRefusal();
+    if (refusal != null) {
+      // The providers may have changed since this start was saved.
+      return shards
+          .checkStartIsSaved(start.command())
+          .map(_ -> createAcknowledgement(200, taskId))
+          .recover(
+              failure ->
+                  Future.failedFuture(
+                      failure instanceof ApiException e && e.getCode() == ErrorCode.TASK_NOT_FOUND
+                          ? refusal
+                          : failure));
+    }
+    return submitCreation(taskId, Command.newBuilder().setStartTask(start.command()))
         .andThen(result -> startThrottle.recordResult(result.cause()));
   }
 
@@ -65,7 +80,7 @@ public final class TaskCommandEndpoints {
             .setTaskId(taskId)
             .setAttribution(request.createAttribution(body.getText("reason")))
             .setTypeVersion(body.getOptionalInteger("type_version", 1, Integer.MAX_VALUE));
-    return submitAction(taskId, Command.newBuilder().setRetryTask(retry));
+    return submitAction(taskId, request.addRequestId(Command.newBuilder().setRetryTask(retry)));
   }
 
   public Future<ApiResponse> terminateTask(ApiRequest request) {

@@ -1,9 +1,12 @@
 package dev.baton.server.http.exchange;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
 import dev.baton.protocol.Attribution;
+import dev.baton.protocol.Command;
 import dev.baton.server.http.document.EnumNames;
 import dev.baton.server.security.Principal;
 import io.vertx.ext.web.RoutingContext;
@@ -38,6 +41,20 @@ public final class ApiRequest {
   /** Returns the empty string for an absent header. */
   public String getHeader(String name) {
     return requireNonNullElse(context.request().getHeader(name), "");
+  }
+
+  /** Gives equal commands the same request ID if their requests have the same Baton-Request-Id. */
+  public Command.Builder addRequestId(Command.Builder command) {
+    String header = getHeader("Baton-Request-Id");
+    return header.isEmpty()
+        ? command
+        : command.setRequestId(
+            Hashing.sha256()
+                .newHasher()
+                .putBytes(command.build().toByteArray())
+                .putString(header, UTF_8)
+                .hash()
+                .asLong());
   }
 
   /** Refuses other query parameters, because a misspelled filter would match everything. */

@@ -141,7 +141,8 @@ class EffectList {
     if (this.#state !== "unresolved") {
       return;
     }
-    const matches = this.#findMatches();
+    // A query has no key, and cannot be resolved.
+    const matches = this.#findMatches().filter((effect) => effect.effect_key);
     const selectEffects = (effects) => {
       this.#selectedKeys = new Set(effects.map((effect) => effect.effect_key));
       this.#renderRows();
@@ -162,7 +163,8 @@ class EffectList {
 
   #createColumns() {
     const sharedColumns = {
-      "Effect key and evidence": (effect) => createEffectLink(effect.effect_key),
+      "Effect key and evidence": (effect) =>
+        effect.effect_key && createEffectLink(effect.effect_key),
       Provider: (effect) => effect.provider,
       Task: (effect) => createTaskLink(effect.task_id),
       Step: (effect) => effect.step_name,
@@ -181,9 +183,9 @@ class EffectList {
       };
     }
     return {
-      "": (effect) => this.#createCheckbox(effect.effect_key),
+      "": (effect) => effect.effect_key && this.#createCheckbox(effect.effect_key),
       ...sharedColumns,
-      Actions: (effect) => createResolveButton("Resolve", [effect]),
+      Actions: (effect) => effect.effect_key && createResolveButton("Resolve", [effect]),
     };
   }
 

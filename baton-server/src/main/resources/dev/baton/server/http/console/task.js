@@ -40,7 +40,7 @@ const createStepColumns = (taskId) => ({
   Action: formatRequest,
   State: renderStepState,
   Outcome: (step) =>
-    step.state === "unresolved"
+    step.state === "unresolved" && step.effect_key
       ? createResolveButton("Resolve", [describeStep(taskId, step)])
       : renderResult(step.result),
   Attempts: (step) => step.attempt_count,

@@ -1,0 +1,49 @@
+package dev.baton.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.protocol.ResultCode;
+import dev.baton.server.config.SecurityConfig.Mode;
+import dev.baton.server.http.exchange.HttpLimits;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+class RepeatedRequestTest {
+  @AutoClose private ApiFixture api;
+
+  @BeforeEach
+  void startApi(@TempDir Path directory) throws Exception {
+    api = new ApiFixture(directory, Mode.INSECURE, HttpLimits.DEFAULT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/v1/providers/card/resume", "/v1/tasks/trip/retry"})
+  void derivesRequestIdFromTheHeader(String path) throws Exception {
+    assertThat(sendWithRequestId(path, "first"))
+        .isEqualTo(sendWithRequestId(path, "first"))
+        .isNotEqualTo(sendWithRequestId(path, "second"));
+  }
+
+  @Test
+  void reportsUnknownCommitOfABulkResolutionAsNull() throws Exception {
+    api.cluster.commandCode = ResultCode.RESULT_CODE_COMMIT_UNKNOWN;
+    String body =
+        "{\"effect_keys\":[\"%s\"],\"outcome\":\"declined\",\"reason\":\"report\"}"
+            .formatted(Samples.CAPTURE_KEY);
+
+    assertThat(api.sendRequest("POST", "/v1/effects/outcomes", body).body())
+        .contains("\"saved\":null");
+  }
+
+  private long sendWithRequestId(String path, String header) throws Exception {
+    api.sendRequest("POST", path, "{\"reason\":\"test\"}", "Baton-Request-Id", header);
+    return api.cluster.commands.getLast().getRequestId();
+  }
+}
