@@ -1,5 +1,6 @@
 package dev.baton.core;
 
+import dev.baton.protocol.ProviderResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.port.EffectGateway;
@@ -41,7 +42,10 @@ final class RecordingGateway implements EffectGateway {
   ReconciliationStrategy strategy = ReconciliationStrategy.QUERY;
   long endpointFingerprint = 1;
   int statusQueryBudget = Integer.MAX_VALUE;
-  boolean hasCapacity = true;
+  int reservationBudget = Integer.MAX_VALUE;
+int releasedResponseCount;
+String throttledTaskId = "";
+boolean hasCapacity = true;
   boolean hasProviders = true;
   int openReservationCount;
 
@@ -67,10 +71,9 @@ final class RecordingGateway implements EffectGateway {
   }
 
   @Override
-  public Reservation tryReserve(String provider, int requestBytes) {
-    if (!hasCapacity) {
-      return null;
-    }
+  public Reservation tryReserve(String provider, String taskId, int requestBytes) {
+    if (!hasCapacity || reservationBudget == 0 || isTaskThrottled(provider, taskId)) { return null; }
+reservationBudget--;
     openReservationCount++;
     return new Reservation() {
       @Override
@@ -87,8 +90,13 @@ final class RecordingGateway implements EffectGateway {
   }
 
   @Override
-  public boolean tryQueryStatus(
-      String provider, String effectKey, Consumer<StatusQueryResult> callback) {
+  public boolean tryQueryStatus(String provider, String taskId, String effectKey, Consumer<StatusQueryResult> callback) {
     return statusQueries.size() < statusQueryBudget && statusQueries.add(callback);
   }
+
+@Override
+public boolean isTaskThrottled(String provider, String taskId) { return taskId.equals(throttledTaskId); }
+
+@Override
+public void releaseResponse(ProviderResponse response) { releasedResponseCount++; }
 }

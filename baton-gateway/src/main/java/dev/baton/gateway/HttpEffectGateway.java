@@ -1,5 +1,7 @@
 package dev.baton.gateway;
 
+import dev.baton.protocol.ProviderResponse;
+import dev.baton.gateway.limit.ReplyMemory;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.ImmutableMap;
@@ -38,7 +40,8 @@ public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
 
   private final EventLoopGroup eventLoops;
-  private final ClusterRateLimits rateLimits;
+  private final ReplyMemory replyMemory;
+private final ClusterRateLimits rateLimits;
   private volatile ImmutableMap<String, ProviderAdmission> providers = ImmutableMap.of();
   // Their open calls still count for a drain.
   private final List<ProviderAdmission> removedProviders = new CopyOnWriteArrayList<>();
@@ -47,6 +50,11 @@ public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
   /** Throws IllegalArgumentException if a file or class that a provider names cannot be used. */
   public HttpEffectGateway(
       Map<String, ProviderConfig> configs, RateCoordinatorClient coordinatorClient) {
+this(configs, coordinatorClient, Runtime.getRuntime().maxMemory() / 4);
+}
+
+HttpEffectGateway(Map<String, ProviderConfig> configs, RateCoordinatorClient coordinatorClient, long maxReplyBytes) {
+replyMemory = new ReplyMemory(maxReplyBytes);
     int threadCount =
         Math.clamp(
             Runtime.getRuntime().availableProcessors() / PROCESSORS_PER_THREAD,
@@ -78,7 +86,7 @@ public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
     configs.forEach(
         (name, config) -> {
           try {
-            clients.put(name, new ProviderClient(config, eventLoops.next()));
+            clients.put(name, new ProviderClient(config, eventLoops.next(), replyMemory));
           } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException("providers." + name + ": " + e.getMessage(), e);
           }
@@ -117,17 +125,27 @@ public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
   }
 
   @Override
-  public @Nullable Reservation tryReserve(String provider, int requestBytes) {
+  public @Nullable Reservation tryReserve(String provider, String taskId, int requestBytes) {
     ProviderAdmission admission = providers.get(provider);
-    return admission == null || admissionStopped ? null : admission.tryReserve(requestBytes);
+    return admission == null || admissionStopped ? null : admission.tryReserve(taskId, requestBytes);
   }
 
   @Override
-  public boolean tryQueryStatus(
-      String provider, String effectKey, Consumer<StatusQueryResult> callback) {
+  public boolean tryQueryStatus(String provider, String taskId, String effectKey, Consumer<StatusQueryResult> callback) {
     ProviderAdmission admission = providers.get(provider);
-    return admission != null && admission.tryQueryStatus(effectKey, callback);
-  }
+    return admission != null && admission.tryQueryStatus(taskId, effectKey, callback);
+}
+
+@Override
+public boolean isTaskThrottled(String provider, String taskId) {
+ProviderAdmission admission = providers.get(provider);
+return admission != null && admission.isTaskThrottled(taskId);
+}
+
+@Override
+public void releaseResponse(ProviderResponse response) {
+replyMemory.releaseBody(response.getBody());
+}
 
   /** Refuses further reservations, for a drain. Reserved and open calls finish normally. */
   public void stopAdmission() {

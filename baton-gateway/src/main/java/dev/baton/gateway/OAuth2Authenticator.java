@@ -1,5 +1,6 @@
 package dev.baton.gateway;
 
+import dev.baton.gateway.limit.ReplyMemory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -46,6 +47,7 @@ final class OAuth2Authenticator implements RequestAuthenticator {
 
   private final URI tokenUrl;
   private final HttpSender sender;
+private final ReplyMemory.Quota quota;
   private final OutboundRequest tokenRequest;
   private @Nullable Token token;
   // The token request in progress, or the latest one if it failed.
@@ -54,7 +56,8 @@ final class OAuth2Authenticator implements RequestAuthenticator {
   private boolean tokenRejected;
   private long nextRejectionAtNanos = System.nanoTime();
 
-  OAuth2Authenticator(OAuth2Config config, HttpSender sender) {
+  OAuth2Authenticator(OAuth2Config config, HttpSender sender, ReplyMemory.Quota quota) {
+this.quota = quota;
     this.sender = sender;
     tokenUrl = config.tokenUrl();
     tokenRequest = createTokenRequest(config);
@@ -110,7 +113,7 @@ final class OAuth2Authenticator implements RequestAuthenticator {
     refreshStartedAtNanos = nowNanos;
     sender.sendRequest(
         tokenRequest,
-        () -> SendPermit.Decision.SEND,
+        () -> SendPermit.Decision.SEND, quota,
         result -> {
           try {
             Token newToken = parseToken(result, nowNanos);

@@ -1,7 +1,7 @@
 package dev.baton.gateway;
 
-import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Maps;
@@ -11,9 +11,9 @@ import dev.baton.core.port.ReconciliationStrategy;
 import dev.baton.core.port.SendPermit;
 import dev.baton.core.port.StatusQueryResult;
 import dev.baton.gateway.config.StatusQueryConfig;
-import dev.baton.gateway.limit.CircuitBreaker;
 import dev.baton.gateway.limit.ClusterRateLimits;
 import dev.baton.gateway.limit.RateShare;
+import dev.baton.gateway.limit.RequestLimiter;
 import dev.baton.gateway.spi.ProviderReply;
 import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.AttemptStatus;
@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Admits the calls and status queries of one provider. Its limits and counters outlive reloads. */
 final class ProviderAdmission {
-  private static final int MAX_OPEN_REQUEST_BYTES = 256 << 20;
   private static final int TOO_MANY_REQUESTS = 429;
   private static final Duration POLICY_CHANGE_DELAY = Duration.ofMillis(500);
   private static final long OPTIONAL_QUERY_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
@@ -34,12 +33,10 @@ final class ProviderAdmission {
   private final String name;
   private final RateShare callShare;
   private final RateShare queryShare;
-  private final CircuitBreaker callBreaker = new CircuitBreaker(System::nanoTime);
-  private final CircuitBreaker queryBreaker = new CircuitBreaker(System::nanoTime);
+  private final RequestLimiter callLimiter = new RequestLimiter(System::nanoTime);
+  private final RequestLimiter queryLimiter = new RequestLimiter(System::nanoTime);
   private final Map<AttemptStatus, Long> attemptCounts = new EnumMap<>(AttemptStatus.class);
   private final LongAdder statusQueryCount = new LongAdder();
-  private int openCallCount;
-  private long openRequestBytes;
   private volatile ProviderClient client;
 
   ProviderAdmission(String name, ProviderClient client, ClusterRateLimits rateLimits) {
@@ -56,7 +53,7 @@ final class ProviderAdmission {
   void replaceClient(ProviderClient newClient) {
     // A shard reads the policy and reserves in two steps, which must not straddle the change.
     if (!newClient.getPolicy().equals(client.getPolicy())) {
-      callBreaker.suspendRequests(POLICY_CHANGE_DELAY);
+      callLimiter.suspendRequests(POLICY_CHANGE_DELAY);
     }
     client.stopProbing();
     client = newClient;
@@ -66,38 +63,56 @@ final class ProviderAdmission {
     return new ProviderStatus(
         name,
         client.isReachable(),
-        callBreaker.isOpen(),
-        openCallCount,
+        callLimiter.isCircuitOpen(),
+        callLimiter.getOpenCount(),
         Maps.immutableEnumMap(attemptCounts),
         statusQueryCount.sum());
   }
 
-  EffectGateway.@Nullable Reservation tryReserve(int requestBytes) {
+  EffectGateway.@Nullable Reservation tryReserve(String taskId, int requestBytes) {
     ProviderClient current = client;
-    if (!current.canSendCall()
-        || !tryAcquireCapacity(current.getMaxOpenCallCount(), requestBytes)) {
+    RequestLimiter.Slot slot =
+        current.canSendCall()
+            ? callLimiter.tryAcquireSlot(taskId, requestBytes, current.getMaxOpenCallCount())
+            : null;
+    if (slot == null) {
       return null;
     }
     Integer maxPerSecond = current.getConfig().maxCallsPerSecond();
-    RateShare.Ticket ticket = maxPerSecond == null ? null : callShare.tryIssueTicket(maxPerSecond);
+    RateShare.Ticket ticket =
+        maxPerSecond == null ? null : callShare.tryIssueTicket(taskId, maxPerSecond);
     if (maxPerSecond != null && ticket == null) {
-      releaseCapacity(requestBytes);
+      slot.releaseSlot();
       return null;
     }
-    return new CallReservation(current, requestBytes, ticket);
+    return new CallReservation(current, slot, ticket);
   }
 
-  boolean tryQueryStatus(String effectKey, Consumer<StatusQueryResult> callback) {
+  boolean isTaskThrottled(String taskId) {
+    return callLimiter.isTaskThrottled(taskId)
+        || queryLimiter.isTaskThrottled(taskId)
+        || callShare.isTaskThrottled(taskId)
+        || queryShare.isTaskThrottled(taskId);
+  }
+
+  boolean tryQueryStatus(String taskId, String effectKey, Consumer<StatusQueryResult> callback) {
     ProviderClient current = client;
     StatusQueryConfig config = current.getConfig().statusQuery();
-    if (config == null || !current.canQueryStatus() || !queryBreaker.tryAdmitRequest()) {
+    if (config == null || !current.canQueryStatus()) {
       return false;
     }
-    RateShare.Ticket ticket = queryShare.tryIssueTicket(config.maxPerSecond());
+    RequestLimiter.Slot slot =
+        queryLimiter.tryAcquireSlot(taskId, 0, current.getMaxOpenQueryCount());
+    if (slot == null) {
+      return false;
+    }
+    RateShare.Ticket ticket = queryShare.tryIssueTicket(taskId, config.maxPerSecond());
     if (ticket == null) {
+      slot.releaseSlot();
       return false;
     }
-    long startedAtNanos = queryBreaker.recordStart();
+    slot.recordStart();
+    long startedAtNanos = System.nanoTime();
     // No share is granted for seconds after a takeover, which must not delay a possible resend.
     boolean isOptional =
         current.getConfig().deduplication() != null
@@ -115,86 +130,71 @@ final class ProviderAdmission {
         (result, reply) -> {
           ticket.finishRequest();
           if (ticket.wasSent()) {
-            recordQueryResult(result, reply, startedAtNanos);
+            recordQueryResult(result, reply, slot);
           }
+          slot.releaseSlot();
           callback.accept(result);
         });
     return true;
   }
 
   private void recordQueryResult(
-      StatusQueryResult result, @Nullable ProviderReply reply, long startedAtNanos) {
+      StatusQueryResult result, @Nullable ProviderReply reply, RequestLimiter.Slot slot) {
     statusQueryCount.increment();
     if (result instanceof StatusQueryResult.Inconclusive) {
-      queryBreaker.recordFailure(startedAtNanos);
+      slot.recordFailure();
     } else {
-      queryBreaker.recordSuccess(startedAtNanos);
+      slot.recordSuccess();
     }
     if (reply != null && reply.statusCode() == TOO_MANY_REQUESTS) {
-      queryBreaker.suspendRequests(AttemptResults.getRetryAfter(reply));
+      slot.recordRateLimit(AttemptResults.getRetryAfter(reply));
     }
   }
 
-  private synchronized boolean tryAcquireCapacity(long maxOpenCallCount, int requestBytes) {
-    if (openCallCount >= maxOpenCallCount
-        || openRequestBytes + requestBytes > MAX_OPEN_REQUEST_BYTES
-        || !callBreaker.tryAdmitRequest()) {
-      return false;
-    }
-    openCallCount++;
-    openRequestBytes += requestBytes;
-    return true;
-  }
-
-  private synchronized void releaseCapacity(int requestBytes) {
-    openCallCount--;
-    openRequestBytes -= requestBytes;
-  }
-
-  private synchronized void recordResult(AttemptResult result, long startedAtNanos) {
+  private synchronized void recordResult(AttemptResult result, RequestLimiter.Slot slot) {
     attemptCounts.merge(result.getStatus(), 1L, Long::sum);
     switch (result.getStatus()) {
-      case ATTEMPT_STATUS_UNKNOWN, ATTEMPT_STATUS_NOT_APPLIED ->
-          callBreaker.recordFailure(startedAtNanos);
+      case ATTEMPT_STATUS_UNKNOWN, ATTEMPT_STATUS_NOT_APPLIED -> slot.recordFailure();
       case ATTEMPT_STATUS_NOT_SENT -> {
         // The other causes are either local or handled by the reachability probe.
         if (result.getReason().equals(RequestSubmitter.AUTHENTICATION_FAILED)) {
-          callBreaker.recordFailure(startedAtNanos);
+          slot.recordFailure();
         }
       }
-      default -> callBreaker.recordSuccess(startedAtNanos);
+      default -> slot.recordSuccess();
     }
-    // A 429 concerns all calls. Any other Retry-After delays only the effect that received it.
+    // With another status code, Retry-After delays only the effect that received it.
     if (result.getResponse().getStatusCode() == TOO_MANY_REQUESTS) {
-      callBreaker.suspendRequests(Duration.ofMillis(result.getRetryAfterMillis()));
+      slot.recordRateLimit(Duration.ofMillis(result.getRetryAfterMillis()));
     }
   }
 
   private final class CallReservation implements EffectGateway.Reservation {
     // The call goes to the endpoint whose policy its permit records, also after a reload.
     private final ProviderClient reservedClient;
-    private final int requestBytes;
+    private final RequestLimiter.Slot slot;
     private final RateShare.@Nullable Ticket ticket;
     private boolean used;
 
     CallReservation(
-        ProviderClient reservedClient, int requestBytes, RateShare.@Nullable Ticket ticket) {
+        ProviderClient reservedClient,
+        RequestLimiter.Slot slot,
+        RateShare.@Nullable Ticket ticket) {
       this.reservedClient = reservedClient;
-      this.requestBytes = requestBytes;
+      this.slot = slot;
       this.ticket = ticket;
     }
 
     @Override
     public void sendCall(ProviderCall call, SendPermit permit, Consumer<AttemptResult> callback) {
       markUsed();
-      long startedAtNanos = callBreaker.recordStart();
-      SendPermit limitedPermit =
-          ticket == null ? permit : () -> requireNonNull(ticket).tryConsume(permit);
+      slot.recordStart();
+      SendPermit limitedPermit = ticket == null ? permit : () -> requireNonNull(ticket).tryConsume(permit);
       reservedClient.sendCall(
           call,
           limitedPermit,
           result -> {
-            recordResult(result, startedAtNanos);
+            recordResult(result, slot);
             releaseResources();
             callback.accept(result);
           });
@@ -212,7 +212,7 @@ final class ProviderAdmission {
     }
 
     private void releaseResources() {
-      releaseCapacity(requestBytes);
+      slot.releaseSlot();
       if (ticket != null) {
         ticket.finishRequest();
       }

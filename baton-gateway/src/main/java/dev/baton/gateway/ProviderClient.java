@@ -1,5 +1,6 @@
 package dev.baton.gateway;
 
+import dev.baton.gateway.limit.ReplyMemory;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -43,7 +44,8 @@ final class ProviderClient {
   private static final Logger logger = LoggerFactory.getLogger(ProviderClient.class);
 
   private final ProviderConfig config;
-  private final ProviderPolicy policy;
+  private final ReplyMemory replyMemory;
+private final ProviderPolicy policy;
   private final RequestFactory requestFactory;
   private final ReplyClassifier classifier;
   private final StatusQuery statusQuery;
@@ -58,7 +60,8 @@ final class ProviderClient {
   /**
    * Throws IllegalArgumentException if a file or class that {@code config} names cannot be used.
    */
-  ProviderClient(ProviderConfig config, EventLoop eventLoop) {
+  ProviderClient(ProviderConfig config, EventLoop eventLoop, ReplyMemory replyMemory) {
+this.replyMemory = replyMemory;
     this.config = config;
     policy = ProviderPolicies.createPolicy(config);
     requestFactory = new RequestFactory(config);
@@ -95,7 +98,7 @@ final class ProviderClient {
               Endpoint.createEndpoint(
                   config.oauth2().tokenUrl(), null, config, HostResolver.SYSTEM));
       senders.add(tokenSender);
-      oauth2 = new OAuth2Authenticator(config.oauth2(), tokenSender);
+      oauth2 = new OAuth2Authenticator(config.oauth2(), tokenSender, replyMemory.createQuota(/* isEffect= */ false));
       authenticator = oauth2;
     }
     submitter = new RequestSubmitter(config, eventLoop, authenticator);
@@ -131,7 +134,12 @@ final class ProviderClient {
     return Math.min(config.maxConcurrentCallsPerServer(), connectionCapacity);
   }
 
-  boolean canSendCall() {
+  long getMaxOpenQueryCount() {
+// The excess covers the queries that wait for the rate limit.
+return Math.ceilDiv(querySender.getMaxRequestCount() * 9, 8);
+}
+
+boolean canSendCall() {
     return callSender.isReachable() && !callSender.isSaturated();
   }
 
@@ -151,8 +159,7 @@ final class ProviderClient {
   void sendCall(ProviderCall call, SendPermit permit, Consumer<AttemptResult> callback) {
     submitter.submitRequest(
         callSender,
-        () -> requestFactory.createCallRequest(call),
-        permit,
+        () -> requestFactory.createCallRequest(call), permit, replyMemory.createQuota(!call.effectKey().isEmpty()),
         result ->
             callback.accept(
                 switch (result) {
@@ -174,8 +181,7 @@ final class ProviderClient {
       BiConsumer<StatusQueryResult, @Nullable ProviderReply> callback) {
     submitter.submitRequest(
         querySender,
-        () -> createStatusRequest(effectKey),
-        permit,
+        () -> createStatusRequest(effectKey), permit, replyMemory.createQuota(/* isEffect= */ true),
         result -> {
           if (result instanceof ExchangeResult.Replied(ProviderReply reply, boolean truncated)
               && !truncated
@@ -220,11 +226,13 @@ final class ProviderClient {
           case DECLINED_STORED -> config.deduplication() != null;
           case DECLINED, NOT_APPLIED -> false;
         };
-    return truncated && needsWholeReply
+    AttemptResult result = truncated && needsWholeReply
         ? AttemptResults.createResult(Classification.UNKNOWN, reply).toBuilder()
             .setReason("response_truncated")
             .build()
         : AttemptResults.createResult(outcome, reply);
+replyMemory.retainBody(result.getResponse().getBody());
+return result;
   }
 
   /** Does not throw, because the attempt would then never end. */
@@ -257,7 +265,11 @@ final class ProviderClient {
 
   private StatusQueryResult parseStatusReply(String effectKey, ProviderReply reply) {
     try {
-      return requireNonNull(statusQuery.parseReply(effectKey, reply));
+      StatusQueryResult result = requireNonNull(statusQuery.parseReply(effectKey, reply));
+if (result instanceof StatusQueryResult.Completed completed) {
+replyMemory.retainBody(completed.result().getResponse().getBody());
+}
+return result;
     } catch (Throwable e) {
       logger.warn("The StatusQuery for {} failed", config.baseUrl(), new RedactedException(e));
       return new StatusQueryResult.Inconclusive();

@@ -1,5 +1,6 @@
 package dev.baton.gateway;
 
+import dev.baton.gateway.limit.ReplyMemory;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.baton.core.port.SendPermit;
@@ -50,7 +51,7 @@ final class RequestSubmitter {
   void submitRequest(
       HttpSender sender,
       Supplier<OutboundRequest> factory,
-      SendPermit permit,
+      SendPermit permit, ReplyMemory.Quota quota,
       Consumer<ExchangeResult> callback) {
     try {
       eventLoop.execute(
@@ -65,11 +66,10 @@ final class RequestSubmitter {
             }
             if (authenticator == null) {
               sender.sendRequest(
-                  request,
-                  permit,
+                  request, permit, quota,
                   CredentialRedactor.wrapCallback(callback, redactor::redactReply));
             } else {
-              sendAuthenticatedRequest(authenticator, sender, request, permit, callback);
+              sendAuthenticatedRequest(authenticator, sender, request, permit, quota, callback);
             }
           });
     } catch (RejectedExecutionException _) {
@@ -81,7 +81,7 @@ final class RequestSubmitter {
       RequestAuthenticator authenticator,
       HttpSender sender,
       OutboundRequest request,
-      SendPermit permit,
+      SendPermit permit, ReplyMemory.Quota quota,
       Consumer<ExchangeResult> callback) {
     var _ =
         CompletableFuture.completedFuture(request)
@@ -103,8 +103,7 @@ final class RequestSubmitter {
                       CredentialRedactor.wrapCallback(
                           callback, reply -> redactor.redactReply(reply, request, authenticated));
                   sender.sendRequest(
-                      authenticated,
-                      permit,
+                      authenticated, permit, quota,
                       result -> {
                         try {
                           if (result instanceof ExchangeResult.Replied(ProviderReply reply, _)

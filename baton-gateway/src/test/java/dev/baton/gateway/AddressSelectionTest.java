@@ -1,5 +1,6 @@
 package dev.baton.gateway;
 
+import dev.baton.gateway.limit.ReplyMemory;
 import static dev.baton.gateway.GatewayFixture.VALID_PERMIT;
 import static dev.baton.gateway.GatewayFixture.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -164,8 +165,7 @@ class AddressSelectionTest {
     var result = new CompletableFuture<ExchangeResult>();
     sender.sendRequest(
         new OutboundRequest("GET", path, Map.of(), ByteString.EMPTY),
-        VALID_PERMIT,
-        result::complete);
+        VALID_PERMIT, new ReplyMemory(1 << 20).createQuota(/* isEffect= */ true), result::complete);
     return result.orTimeout(30, SECONDS);
   }
 }

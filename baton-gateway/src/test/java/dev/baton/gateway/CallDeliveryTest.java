@@ -270,7 +270,7 @@ class CallDeliveryTest {
     var inFlight = fixture.startCall("/sent", VALID_PERMIT);
     waitUntil(() -> provider.arrivals.size() == 1);
 
-    var reservation = fixture.gateway.tryReserve(PROVIDER, 0);
+    var reservation = fixture.gateway.tryReserve(PROVIDER, fixture.createTaskId(), 0);
     var late = new CompletableFuture<AttemptResult>();
 
     fixture.close();

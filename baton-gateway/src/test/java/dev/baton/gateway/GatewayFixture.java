@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
@@ -41,9 +42,16 @@ final class GatewayFixture implements AutoCloseable {
           .addModule(new SimpleModule().addDeserializer(Duration.class, new DurationDeserializer()))
           .build();
 
-  final HttpEffectGateway gateway = new HttpEffectGateway(Map.of(), this::handleRateRequest);
+  final HttpEffectGateway gateway;
+
+  private final AtomicInteger taskCount = new AtomicInteger();
 
   GatewayFixture() {
+this(256 << 20);
+}
+
+GatewayFixture(long maxReplyBytes) {
+gateway = new HttpEffectGateway(Map.of(), this::handleRateRequest, maxReplyBytes);
     gateway.startRateCoordination();
   }
 
@@ -78,21 +86,31 @@ final class GatewayFixture implements AutoCloseable {
     gateway.reloadProviders(Map.of(PROVIDER, parseConfig(yaml)));
   }
 
+  String createTaskId() {
+    return "task-" + taskCount.incrementAndGet();
+  }
+
   boolean canReserve() {
-    var reservation = gateway.tryReserve(PROVIDER, 0);
+    var reservation = gateway.tryReserve(PROVIDER, createTaskId(), 0);
     if (reservation != null) {
       reservation.release();
     }
     return reservation != null;
   }
 
-  /** Waits for a reservation, then starts the call. */
+  /** Starts the call for a new task. */
   CompletableFuture<AttemptResult> startCall(ProviderCall call, SendPermit permit) {
+    return startCall(createTaskId(), call, permit);
+  }
+
+  /** Waits for a reservation, then starts the call. */
+  CompletableFuture<AttemptResult> startCall(String taskId, ProviderCall call, SendPermit permit) {
     var result = new CompletableFuture<AttemptResult>();
     BooleanSupplier attempt =
         () -> {
           var reservation =
-              gateway.tryReserve(call.request().getProvider(), call.request().getSerializedSize());
+              gateway.tryReserve(
+                  call.request().getProvider(), taskId, call.request().getSerializedSize());
           if (reservation != null) {
             reservation.sendCall(call, permit, result::complete);
           }
@@ -124,7 +142,7 @@ final class GatewayFixture implements AutoCloseable {
 
   StatusQueryResult queryStatus(String effectKey) {
     var result = new CompletableFuture<StatusQueryResult>();
-    waitUntil(() -> gateway.tryQueryStatus(PROVIDER, effectKey, result::complete));
+    waitUntil(() -> gateway.tryQueryStatus(PROVIDER, createTaskId(), effectKey, result::complete));
     return result.orTimeout(TIMEOUT.toSeconds(), SECONDS).join();
   }
 

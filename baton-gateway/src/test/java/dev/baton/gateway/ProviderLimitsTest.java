@@ -36,11 +36,11 @@ class ProviderLimitsTest {
         GatewayFixture.parseConfig(
             "{base_url: '%s', max_concurrent_calls_per_server: 2}".formatted(provider.getUrl()));
     fixture.gateway.reloadProviders(Map.of(PROVIDER, config, "hotel", config));
-    var first = fixture.gateway.tryReserve(PROVIDER, 1);
+    var first = fixture.gateway.tryReserve(PROVIDER, fixture.createTaskId(), 1);
 
-    assertThat(fixture.gateway.tryReserve(PROVIDER, 1)).isNotNull();
+    assertThat(fixture.gateway.tryReserve(PROVIDER, fixture.createTaskId(), 1)).isNotNull();
     assertThat(fixture.canReserve()).isFalse();
-    assertThat(fixture.gateway.tryReserve("hotel", 1)).isNotNull();
+    assertThat(fixture.gateway.tryReserve("hotel", fixture.createTaskId(), 1)).isNotNull();
     first.release();
     assertThat(fixture.canReserve()).isTrue();
   }
@@ -76,12 +76,13 @@ class ProviderLimitsTest {
 
   @ParameterizedTest
   @CsvSource({"429, false", "503, true"})
-  void appliesRetryAfterToAllCallsOnlyFor429(int statusCode, boolean expectedAdmission) {
+  void appliesRetryAfterOfTwoTasksToAllCallsOnlyFor429(int statusCode, boolean expectedAdmission) {
     fixture.configureProvider(provider.getUrl(), "not_applied_status_codes: [429, 503]");
     provider.setHandler(
         arrival -> arrival.addReplyHeader("Retry-After", "50").sendReply(statusCode, "{}"));
 
-    AttemptResult result = fixture.sendCall("/holds");
+fixture.sendCall("/first-task");
+AttemptResult result = fixture.sendCall("/second-task");
 
     assertThat(result.getStatus()).isEqualTo(ATTEMPT_STATUS_NOT_APPLIED);
     assertThat(result.getRetryAfterMillis()).isEqualTo(50_000);
@@ -172,7 +173,7 @@ class ProviderLimitsTest {
   }
 
   private long countAvailableReservations(int requestBytes) {
-    return Stream.generate(() -> fixture.gateway.tryReserve(PROVIDER, requestBytes))
+    return Stream.generate(() -> fixture.gateway.tryReserve(PROVIDER, fixture.createTaskId(), requestBytes))
         .takeWhile(Objects::nonNull)
         .count();
   }

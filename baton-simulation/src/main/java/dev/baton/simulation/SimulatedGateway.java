@@ -43,7 +43,7 @@ final class SimulatedGateway implements EffectGateway {
   }
 
   @Override
-  public @Nullable Reservation tryReserve(String provider, int requestBytes) {
+  public @Nullable Reservation tryReserve(String provider, String taskId, int requestBytes) {
     if (reservedCount == CAPACITY) {
       return null;
     }
@@ -52,8 +52,7 @@ final class SimulatedGateway implements EffectGateway {
   }
 
   @Override
-  public boolean tryQueryStatus(
-      String provider, String effectKey, Consumer<StatusQueryResult> callback) {
+  public boolean tryQueryStatus(String provider, String taskId, String effectKey, Consumer<StatusQueryResult> callback) {
     if (scheduler.drawBoolean(0.5)) {
       return false;
     }

@@ -76,7 +76,7 @@ final class StubGateway implements EffectGateway {
   }
 
   @Override
-  public Reservation tryReserve(String provider, int requestBytes) {
+  public Reservation tryReserve(String provider, String taskId, int requestBytes) {
     return new Reservation() {
       @Override
       public void sendCall(ProviderCall call, SendPermit permit, Consumer<AttemptResult> callback) {
@@ -89,8 +89,7 @@ final class StubGateway implements EffectGateway {
   }
 
   @Override
-  public boolean tryQueryStatus(
-      String provider, String effectKey, Consumer<StatusQueryResult> callback) {
+  public boolean tryQueryStatus(String provider, String taskId, String effectKey, Consumer<StatusQueryResult> callback) {
     StubReply stored = requireNonNull(providersByName.get(provider)).findStoredReply(effectKey);
     callback.accept(
         stored == null

@@ -1,5 +1,8 @@
 package dev.baton.core.leader;
 
+import com.google.common.collect.ImmutableList;
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.baton.core.apply.CommandResults;
@@ -29,7 +32,14 @@ final class ReconciliationScheduler {
   private static final int MAX_ACTIONS_PER_QUEUE_AND_TICK = 64;
   private static final long MAX_QUERY_ROUND_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
-  private final WaitingCalls waitingCalls = new WaitingCalls();
+  /** The order in half of the rounds, so that first attempts cannot delay a resend past its key's retention. */
+private static final ImmutableList<Action> RESENDS_FIRST = ImmutableList.of(Action.QUERY, Action.QUERY_OR_RESEND, Action.RESEND, Action.SEND);
+
+private static final ImmutableList<Action> SENDS_FIRST = ImmutableList.copyOf(Action.values());
+
+// The providers that have refused a call in this round.
+private final Set<String> saturatedProviders = new HashSet<>();
+private final WaitingCalls waitingCalls = new WaitingCalls();
   private final LeaderContext context;
   private final OwnerNotifier owners;
   private final CallDispatcher dispatcher;
@@ -80,12 +90,14 @@ final class ReconciliationScheduler {
     boolean isQueryRoundDue = nowNanos - nextQueryRoundNanos >= 0;
     if (isQueryRoundDue) {
       nextQueryRoundNanos = nowNanos + jitter.nextLong(MAX_QUERY_ROUND_INTERVAL_NANOS);
+waitingCalls.restoreSkippedTasks();
     }
     double inheritedQuota = isQueryRoundDue ? inheritedCalls.computeQuota(nowNanos) : 0;
     for (String provider : waitingCalls.getProviders()) {
       ProviderPolicy policy = context.getGateway().getPolicy(provider);
-      if (policy != null && !context.state().isProviderPaused(provider)) {
-        for (Action action : Action.values()) {
+      boolean wasSaturated = isQueryRoundDue && saturatedProviders.remove(provider);
+if (policy != null && !context.state().isProviderPaused(provider) && !saturatedProviders.contains(provider)) {
+for (Action action : wasSaturated && jitter.nextBoolean() ? RESENDS_FIRST : SENDS_FIRST) {
           if (action != Action.QUERY || isQueryRoundDue) {
             drainQueue(provider, policy, action, inheritedQuota);
           }
@@ -113,7 +125,8 @@ final class ReconciliationScheduler {
 
   private void drainQueue(
       String provider, ProviderPolicy policy, Action action, double inheritedQuota) {
-    for (int count = 0; count < MAX_ACTIONS_PER_QUEUE_AND_TICK; count++) {
+    int count = 0;
+while (count < MAX_ACTIONS_PER_QUEUE_AND_TICK) {
       Ticket ticket = waitingCalls.findFirstTicket(provider, action);
       if (ticket == null
           || (action != Action.QUERY
@@ -128,11 +141,13 @@ final class ReconciliationScheduler {
             case QUERY_OR_RESEND ->
                 tryQueryStatus(ticket, policy) || tryProposePermit(ticket, policy);
           };
-      if (!hasLeftQueue) {
-        return;
-      }
-    }
-  }
+      if (hasLeftQueue) { count++; } else if (isTaskThrottled(ticket.step)) { waitingCalls.skipTask(ticket); } else {
+if (action != Action.QUERY) { saturatedProviders.add(provider); }
+return; } } }
+
+private boolean isTaskThrottled(OpenStep step) {
+return context.getGateway().isTaskThrottled(step.getRecord().getProvider(), step.getTask().getId());
+}
 
   /** Returns false, and leaves the ticket in its queue, if the gateway has no capacity. */
   private boolean tryProposePermit(Ticket ticket, ProviderPolicy policy) {
@@ -144,7 +159,7 @@ final class ReconciliationScheduler {
       return true;
     }
     EffectGateway.Reservation reservation =
-        context.getGateway().tryReserve(record.getProvider(), record.getRequestBytes());
+        context.getGateway().tryReserve(record.getProvider(), step.getTask().getId(), record.getRequestBytes());
     if (reservation == null) {
       return false;
     }
@@ -190,7 +205,7 @@ final class ReconciliationScheduler {
             .getGateway()
             .tryQueryStatus(
                 record.getProvider(),
-                record.getEffectKey(),
+                ticket.step.getTask().getId(), record.getEffectKey(),
                 result ->
                     executor.execute(
                         () -> handleStatus(ticket, record.getAttemptCount(), policy, result)))) {
@@ -215,7 +230,7 @@ final class ReconciliationScheduler {
       context
           .proposals()
           .addCommand(
-              Command.newBuilder().setReportStatusQuery(report).build(), unused -> backOff(ticket));
+              Command.newBuilder().setReportStatusQuery(report).build(), unused -> { context.getGateway().releaseResponse(stored.getResponse()); backOff(ticket); });
     } else if (ActionSelector.needsResend(result, policy)
         && waitingCalls.isCurrent(ticket)
         && selector.allowsAttempt(ticket.step, policy)) {

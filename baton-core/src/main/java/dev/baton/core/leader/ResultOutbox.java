@@ -92,7 +92,7 @@ public final class ResultOutbox {
   /** Ends a call whose result is saved, or else must be delivered to a later leader. */
   void closeCall(ReportAttempt report, boolean isSaved) {
     openTerms.remove(report.getPermitTerm());
-    if (!isSaved) {
+    if (isSaved) { environment.gateway().releaseResponse(report.getResult().getResponse()); } else {
       addReport(report);
     }
   }
@@ -105,7 +105,7 @@ public final class ResultOutbox {
   private void completeReport(GatewayReport report, CommandResult result) {
     inFlightReportCount -= report.getAttemptsCount() > 0 ? 1 : 0;
     if (CommandResults.isOk(result)) {
-      report.getAttemptsList().forEach(attempt -> openTerms.remove(attempt.getPermitTerm()));
+      report.getAttemptsList().forEach(attempt -> closeCall(attempt, /* isSaved= */ true));
     } else {
       reports.addAll(report.getAttemptsList());
     }

@@ -1,5 +1,7 @@
 package dev.baton.core.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.core.state.OpenStep;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -31,23 +33,23 @@ final class WaitingCalls {
     final OpenStep step;
     int queryCount;
     // The due time in nanoseconds while the ticket is delayed, and otherwise its rank in a queue.
-    private long sortKey;
-    private @Nullable Set<Ticket> queue;
+    long sortKey;
+    private boolean delayed;
+    private @Nullable TicketQueue queue;
 
     private Ticket(OpenStep step) {
       this.step = step;
     }
   }
 
-  private static final Comparator<Ticket> TICKET_ORDER =
+  static final Comparator<Ticket> TICKET_ORDER =
       Comparator.<Ticket>comparingLong(ticket -> ticket.sortKey)
           .thenComparingLong(ticket -> ticket.step.getTask().getInstance())
           .thenComparingInt(ticket -> ticket.step.getIndex());
 
   private final Map<OpenStep, Ticket> tickets = new HashMap<>();
   private final NavigableSet<Ticket> delayedTickets = new TreeSet<>(TICKET_ORDER);
-  private final Map<String, Map<Action, Set<Ticket>>> queuesByProvider = new LinkedHashMap<>();
-  private long lastRank;
+  private final Map<String, Map<Action, TicketQueue>> queuesByProvider = new LinkedHashMap<>();
 
   /** Replaces the step's ticket with one that has no position yet. */
   Ticket createTicket(OpenStep step) {
@@ -75,12 +77,12 @@ final class WaitingCalls {
   void delayTicket(Ticket ticket, long dueAtNanos) {
     dequeueTicket(ticket);
     ticket.sortKey = dueAtNanos;
-    ticket.queue = delayedTickets;
+    ticket.delayed = true;
     delayedTickets.add(ticket);
   }
 
   void enqueueTicket(Ticket ticket, Action action) {
-    insertTicket(ticket, action, ++lastRank);
+    insertTicket(ticket, action, getQueue(ticket, action).createLastRank());
   }
 
   /**
@@ -93,19 +95,37 @@ final class WaitingCalls {
   private void insertTicket(Ticket ticket, Action action, long rank) {
     dequeueTicket(ticket);
     ticket.sortKey = rank;
-    ticket.queue =
-        queuesByProvider
-            .computeIfAbsent(
-                ticket.step.getRecord().getProvider(), unused -> new EnumMap<>(Action.class))
-            .computeIfAbsent(action, unused -> new TreeSet<>(TICKET_ORDER));
-    ticket.queue.add(ticket);
+    ticket.queue = getQueue(ticket, action);
+    ticket.queue.addTicket(ticket);
+  }
+
+  private TicketQueue getQueue(Ticket ticket, Action action) {
+    String provider = ticket.step.getRecord().getProvider();
+    if (!queuesByProvider.containsKey(provider)) {
+      queuesByProvider.put(provider, new EnumMap<>(Action.class));
+    }
+    return queuesByProvider.get(provider).computeIfAbsent(action, TicketQueue::new);
   }
 
   void dequeueTicket(Ticket ticket) {
     if (ticket.queue != null) {
-      ticket.queue.remove(ticket);
-      ticket.queue = null;
+      ticket.queue.removeTicket(ticket);
+    } else if (ticket.delayed) {
+      delayedTickets.remove(ticket);
     }
+    ticket.queue = null;
+    ticket.delayed = false;
+  }
+
+  /** Lets other tasks overtake the task of a queued ticket until {@link #restoreSkippedTasks}. */
+  void skipTask(Ticket ticket) {
+    requireNonNull(ticket.queue).skipTask(ticket);
+  }
+
+  void restoreSkippedTasks() {
+    queuesByProvider
+        .values()
+        .forEach(queues -> queues.values().forEach(TicketQueue::restoreSkippedTasks));
   }
 
   @Nullable Ticket findDueTicket(long nowNanos) {
@@ -119,7 +139,7 @@ final class WaitingCalls {
   }
 
   @Nullable Ticket findFirstTicket(String provider, Action action) {
-    Set<Ticket> queue = queuesByProvider.getOrDefault(provider, Map.of()).get(action);
-    return queue == null || queue.isEmpty() ? null : queue.iterator().next();
+    TicketQueue queue = queuesByProvider.getOrDefault(provider, Map.of()).get(action);
+    return queue == null ? null : queue.findFirstTicket();
   }
 }

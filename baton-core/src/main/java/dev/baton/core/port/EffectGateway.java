@@ -1,5 +1,6 @@
 package dev.baton.core.port;
 
+import dev.baton.protocol.ProviderResponse;
 import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.ProviderRequest;
 import java.util.function.Consumer;
@@ -24,13 +25,27 @@ public interface EffectGateway {
   /** Returns why {@code request} can never be sent, or null if it is valid. */
   @Nullable String findRequestError(ProviderRequest request, boolean isEffect);
 
-  /** Returns null if the provider's limits or circuit breaker allow no further call now. */
-  @Nullable Reservation tryReserve(String provider, int requestBytes);
+  /**
+   * Returns null if the provider's limits or circuit breaker allow the task no further call now.
+   */
+  @Nullable Reservation tryReserve(String provider, String taskId, int requestBytes);
 
   /**
    * Starts a status query if the cluster-wide budget allows one now. Otherwise returns false, never
    * calls {@code callback}, and counts the refusal as demand for a share of the budget. A shard
    * with a backlog calls this every few milliseconds until it is refused.
    */
-  boolean tryQueryStatus(String provider, String effectKey, Consumer<StatusQueryResult> callback);
+  boolean tryQueryStatus(
+      String provider, String taskId, String effectKey, Consumer<StatusQueryResult> callback);
+
+  /**
+   * Returns whether the task's latest call or status query was refused by a limit on that task
+   * alone, so that the requests of other tasks may still be admitted.
+   */
+  default boolean isTaskThrottled(String provider, String taskId) {
+    return false;
+  }
+
+/** Frees the memory that is reserved for a reported response, once it needs no more saving. */
+default void releaseResponse(ProviderResponse response) {}
 }

@@ -1,5 +1,6 @@
 package dev.baton.gateway.http;
 
+import dev.baton.gateway.limit.ReplyMemory;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -36,7 +37,7 @@ final class Exchange {
 
   private final SendPermit permit;
   private final Consumer<ExchangeResult> callback;
-  private final Semaphore replyBufferBytes;
+  private final ReplyMemory.Quota quota;
   private final boolean isHeadRequest;
   // Null after the write, so that a call in flight does not retain its headers.
   private @Nullable OutboundRequest request;
@@ -46,17 +47,18 @@ final class Exchange {
   private ByteString body = ByteString.EMPTY;
   private boolean requestComplete;
   private boolean replyComplete;
-  private boolean finished;
+  private int reservedBytes;
+private boolean finished;
 
   Exchange(
       OutboundRequest request,
       SendPermit permit,
       Consumer<ExchangeResult> callback,
-      Semaphore replyBufferBytes) {
+      ReplyMemory.Quota quota) {
     this.request = request;
     this.permit = permit;
     this.callback = callback;
-    this.replyBufferBytes = replyBufferBytes;
+    this.quota = quota;
     isHeadRequest = request.method().equals("HEAD");
   }
 
@@ -133,7 +135,7 @@ final class Exchange {
   boolean appendBody(ByteBuf chunk) {
     if (body.size() + chunk.readableBytes() > Limits.MAX_PAYLOAD_BYTES) {
       finishWithoutBody();
-    } else if (!replyBufferBytes.tryAcquire(chunk.readableBytes())) {
+    } else if (!tryReserveMemory(body.size() + chunk.readableBytes())) {
       finishTruncated();
     } else {
       body = body.concat(UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(chunk)));
@@ -156,7 +158,13 @@ final class Exchange {
     finishBody(/* isEndMarked= */ !canHaveBody(), hasClosureAlert);
   }
 
-  private boolean canHaveBody() {
+  private boolean tryReserveMemory(int bodyBytes) {
+boolean isReserved = quota.tryResize(reservedBytes, bodyBytes);
+if (isReserved) { reservedBytes = bodyBytes; }
+return isReserved;
+}
+
+private boolean canHaveBody() {
     return !isHeadRequest && statusCode != 204 && statusCode != 304;
   }
 
@@ -189,8 +197,7 @@ final class Exchange {
     }
     if (content.length > Limits.MAX_PAYLOAD_BYTES) {
       finishWithoutBody();
-    } else {
-      finishWithBody(UnsafeByteOperations.unsafeWrap(content));
+    } else if (!tryReserveMemory(content.length)) { finishTruncated(); } else { finishWithBody(UnsafeByteOperations.unsafeWrap(content));
     }
   }
 
@@ -206,7 +213,7 @@ final class Exchange {
   void finishWith(ExchangeResult result) {
     checkState(!finished, "The exchange has already finished");
     finished = true;
-    replyBufferBytes.release(body.size());
+    quota.releaseReservation(reservedBytes);
     try {
       callback.accept(result);
     } catch (Throwable e) {

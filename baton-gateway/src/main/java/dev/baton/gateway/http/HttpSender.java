@@ -1,5 +1,6 @@
 package dev.baton.gateway.http;
 
+import dev.baton.gateway.limit.ReplyMemory;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -21,7 +22,7 @@ public final class HttpSender {
   private static final long QUEUE_TIMEOUT_NANOS = SECONDS.toNanos(10);
   private static final long SATURATED_WAIT_NANOS = SECONDS.toNanos(1);
   private static final long PAUSE_THRESHOLD_NANOS = MILLISECONDS.toNanos(500);
-  private static final int MAX_REPLY_BUFFER_BYTES = 256 << 20;
+  
 
   /** Bounds the time between the permit check of a request and its socket write. */
   private static final int MAX_REQUESTS_PER_FLUSH = 16;
@@ -29,7 +30,6 @@ public final class HttpSender {
   private final EventLoop eventLoop;
   private final ConnectionPool pool;
   private final Deque<Exchange> queue = new ArrayDeque<>();
-  private final Semaphore replyBufferBytes = new Semaphore(MAX_REPLY_BUFFER_BYTES);
   private boolean dispatchScheduled;
   private boolean tickScheduled;
   private volatile boolean saturated;
@@ -42,12 +42,12 @@ public final class HttpSender {
 
   /** Writes {@code request} at most once, directly after {@code permit} has allowed it. */
   public void sendRequest(
-      OutboundRequest request, SendPermit permit, Consumer<ExchangeResult> callback) {
+      OutboundRequest request, SendPermit permit, ReplyMemory.Quota quota, Consumer<ExchangeResult> callback) {
     if (!eventLoop.inEventLoop()) {
-      eventLoop.execute(() -> sendRequest(request, permit, callback));
+      eventLoop.execute(() -> sendRequest(request, permit, quota, callback));
       return;
     }
-    queue.add(new Exchange(request, permit, callback, replyBufferBytes));
+    queue.add(new Exchange(request, permit, callback, quota));
     scheduleDispatch();
     scheduleTick();
   }

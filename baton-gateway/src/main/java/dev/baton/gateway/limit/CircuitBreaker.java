@@ -46,30 +46,39 @@ public final class CircuitBreaker {
   }
 
   public synchronized boolean isOpen() {
-    long nowNanos = clock.getNanos();
-    closeIfIdle(nowNanos);
-    return open || nowNanos - suspendedUntilNanos < 0;
+    closeIfIdle(clock.getNanos());
+    return open || isSuspended();
   }
 
   public synchronized boolean tryAdmitRequest() {
+    boolean isAdmitted = canAdmitRequest();
+    if (isAdmitted) {
+      recordAdmission();
+    }
+    return isAdmitted;
+  }
+
+  synchronized boolean isSuspended() {
+    return clock.getNanos() - suspendedUntilNanos < 0;
+  }
+
+  /** Counts as demand, but consumes no probe. */
+  synchronized boolean canAdmitRequest() {
     long nowNanos = clock.getNanos();
     closeIfIdle(nowNanos);
     lastDemandAtNanos = nowNanos;
-    if (nowNanos - suspendedUntilNanos < 0) {
-      return false;
-    }
+    return !isSuspended() && (!open || probeCreditCount > 0 || nowNanos - nextProbeAtNanos >= 0);
+  }
+
+  synchronized void recordAdmission() {
     if (!open) {
-      return true;
+      return;
     }
     if (probeCreditCount > 0) {
       probeCreditCount--;
-      return true;
+    } else {
+      nextProbeAtNanos = clock.getNanos() + SECONDS.toNanos(1) / PROBES_PER_SECOND;
     }
-    if (nowNanos - nextProbeAtNanos < 0) {
-      return false;
-    }
-    nextProbeAtNanos = nowNanos + SECONDS.toNanos(1) / PROBES_PER_SECOND;
-    return true;
   }
 
   /** Returns the start time to pass to {@link #recordSuccess} or {@link #recordFailure}. */

@@ -3,6 +3,8 @@ package dev.baton.gateway.limit;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.baton.core.port.MonotonicClock;
 import dev.baton.core.port.SendPermit;
 import dev.baton.protocol.RateShareGrant;
@@ -36,8 +38,9 @@ public final class RateShare {
   private final MonotonicClock clock;
   private final BiConsumer<RateShareRequest, Consumer<RateShareGrant>> coordinator;
   private final SendWindow window = new SendWindow();
+  // The task ID of each ticket that has not been sent.
+  private final Multiset<String> waitingTaskIds = HashMultiset.create();
   private int maxPerSecond;
-  private int waitingCount;
   private int share;
   private long sequence;
   private boolean awaitingGrant;
@@ -66,7 +69,12 @@ public final class RateShare {
 
   /** One request, which counts as demand until it is sent and then as part of the window. */
   public final class Ticket {
+    private final String taskId;
     private SendWindow.@Nullable Entry windowEntry;
+
+    private Ticket(String taskId) {
+      this.taskId = taskId;
+    }
 
     /**
      * Consults {@code permit} only if the share allows a request now, and counts the request if it
@@ -82,7 +90,7 @@ public final class RateShare {
         if (decision == SendPermit.Decision.SEND) {
           windowEntry = window.addRequest(nowNanos);
           pacingTokens--;
-          waitingCount--;
+          waitingTaskIds.remove(taskId);
         }
         return decision;
       }
@@ -98,7 +106,7 @@ public final class RateShare {
     public void finishRequest() {
       synchronized (RateShare.this) {
         if (windowEntry == null) {
-          waitingCount--;
+          waitingTaskIds.remove(taskId);
         } else {
           window.recordReply(windowEntry, clock.getNanos(), maxPerSecond);
         }
@@ -107,23 +115,34 @@ public final class RateShare {
   }
 
   /** Returns null if enough requests are waiting already. The refusal counts as a backlog. */
-  public @Nullable Ticket tryIssueTicket(int maxPerSecond) {
+  public @Nullable Ticket tryIssueTicket(String taskId, int maxPerSecond) {
     boolean needsLargerShare;
     synchronized (this) {
       this.maxPerSecond = maxPerSecond;
       long nowNanos = clock.getNanos();
-      if (waitingCount >= MIN_QUEUE_LENGTH + maxPerSecond * QUEUE_SECONDS) {
+      if (getFreeQueueLength() < 1 || isTaskThrottled(taskId)) {
         backlogDeadlineNanos = nowNanos + BACKLOG_TIMEOUT_NANOS;
         return null;
       }
-      waitingCount++;
+      waitingTaskIds.add(taskId);
       removeExpiredState(nowNanos);
-      needsLargerShare = window.getRequestCount() + waitingCount > share;
+      needsLargerShare = window.getRequestCount() + waitingTaskIds.size() > share;
     }
     if (needsLargerShare) {
       renewLease();
     }
-    return new Ticket();
+    return new Ticket(taskId);
+  }
+
+  /** Returns whether the task's waiting requests have reached its part of the queue. */
+  public synchronized boolean isTaskThrottled(String taskId) {
+    return !TaskShare.allowsRequest(waitingTaskIds.count(taskId), 1, getFreeQueueLength());
+  }
+
+  private long getFreeQueueLength() {
+    return MIN_QUEUE_LENGTH
+        + (long) Math.ceil(maxPerSecond * QUEUE_SECONDS)
+        - waitingTaskIds.size();
   }
 
   /** Reports the demand to the coordinator, unless there is none or a report was sent just now. */
@@ -144,7 +163,7 @@ public final class RateShare {
     int demand =
         nowNanos - backlogDeadlineNanos < 0
             ? maxPerSecond
-            : Math.min(maxPerSecond, window.getRequestCount() + waitingCount);
+            : Math.min(maxPerSecond, window.getRequestCount() + waitingTaskIds.size());
     if (demand == 0) {
       if (!registered) {
         return null;

@@ -1,5 +1,6 @@
 package dev.baton.gateway.limit;
 
+import dev.baton.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Random;
@@ -89,7 +90,20 @@ class ClusterRateLimitTest {
   }
 
   @Test
-  void startsLoneRequestAfterOneRoundTrip() {
+@ExpectedFailure("K53")
+void holdsLimitAtSlowProviderThatPauses() {
+var cluster = new SimulatedRateCluster(20, 1);
+cluster.medianLatencyMillis = 700;
+cluster.getServer(1).backlogCount = BACKLOG_COUNT;
+cluster.advanceTime(10_000);
+
+cluster.providerPausedUntilMillis = cluster.nowMillis + 500;
+cluster.advanceTime(5_000);
+
+assertThat(cluster.getMaxCountInOneSecond()).isLessThanOrEqualTo(20);
+}
+
+@Test void startsLoneRequestAfterOneRoundTrip() {
     var cluster = new SimulatedRateCluster(LIMIT, 1);
     cluster.maxJitterMillis = 0;
     cluster.getServer(2).backlogCount = 1;

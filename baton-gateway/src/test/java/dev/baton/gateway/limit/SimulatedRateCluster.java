@@ -68,7 +68,7 @@ final class SimulatedRateCluster {
         share.renewLease();
       }
       while (backlogCount > 0) {
-        RateShare.Ticket ticket = share.tryIssueTicket(limit);
+        RateShare.Ticket ticket = share.tryIssueTicket(nowMillis + "/" + backlogCount, limit);
         if (ticket == null) {
           break;
         }
