@@ -79,7 +79,12 @@ this.quota = quota;
     }
   }
 
-  HttpSender getSender() {
+  /** Must be called before this authenticator's first request. */
+synchronized void copyTokenFrom(OAuth2Authenticator previous) {
+synchronized (previous) { token = previous.token; }
+}
+
+HttpSender getSender() {
     return sender;
   }
 

@@ -55,7 +55,8 @@ final class ProviderAdmission {
     if (!newClient.getPolicy().equals(client.getPolicy())) {
       callLimiter.suspendRequests(POLICY_CHANGE_DELAY);
     }
-    client.stopProbing();
+    newClient.inheritToken(client);
+client.stopProbing();
     client = newClient;
   }
 

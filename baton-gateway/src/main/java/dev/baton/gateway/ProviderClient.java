@@ -1,5 +1,6 @@
 package dev.baton.gateway;
 
+import java.util.Objects;
 import dev.baton.gateway.limit.ReplyMemory;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
@@ -104,7 +105,14 @@ this.replyMemory = replyMemory;
     submitter = new RequestSubmitter(config, eventLoop, authenticator);
   }
 
-  ProviderConfig getConfig() {
+  /** Keeps a reload from depending on the token endpoint. */
+void inheritToken(ProviderClient previous) {
+if (oauth2 != null && Objects.equals(config.oauth2(), previous.config.oauth2())) {
+oauth2.copyTokenFrom(requireNonNull(previous.oauth2));
+}
+}
+
+ProviderConfig getConfig() {
     return config;
   }
 

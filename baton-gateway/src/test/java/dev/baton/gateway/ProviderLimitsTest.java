@@ -1,5 +1,10 @@
 package dev.baton.gateway;
 
+import static dev.baton.gateway.GatewayFixture.VALID_PERMIT;
+import static dev.baton.gateway.GatewayFixture.createPost;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_DECLINED;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_SENT;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.baton.gateway.GatewayFixture.KEY;
 import static dev.baton.gateway.GatewayFixture.PROVIDER;
 import static dev.baton.gateway.GatewayFixture.waitUntil;
@@ -171,6 +176,15 @@ AttemptResult result = fixture.sendCall("/second-task");
     assertThat(provider.arrivals).hasSize(maxConnectionCount + 1);
     assertThat(provider.countConnections()).isLessThanOrEqualTo(maxConnectionCount);
   }
+
+
+  @ParameterizedTest
+  @ValueSource(strings = {"request_timeout", "connect_timeout", "idle_timeout"})
+  void refusesTimeoutThatOverflowsNanoseconds(String key) {
+    assertThatThrownBy(() -> GatewayFixture.parseConfig("{base_url: 'https://provider.test', %s: 9999999h}".formatted(key)))
+        .hasMessageContaining(key + " must not exceed 36500d");
+  }
+
 
   private long countAvailableReservations(int requestBytes) {
     return Stream.generate(() -> fixture.gateway.tryReserve(PROVIDER, fixture.createTaskId(), requestBytes))

@@ -63,9 +63,9 @@ public record ProviderConfig(
         tls == null || baseUrl.getScheme().equals("https"),
         "tls requires https, but base_url=%s",
         baseUrl);
-    ConfigChecks.checkPositive("request_timeout", requestTimeout);
-    ConfigChecks.checkPositive("connect_timeout", connectTimeout);
-    ConfigChecks.checkPositive("idle_timeout", idleTimeout);
+    ConfigChecks.checkTimeout("request_timeout", requestTimeout);
+    ConfigChecks.checkTimeout("connect_timeout", connectTimeout);
+    ConfigChecks.checkTimeout("idle_timeout", idleTimeout);
     ConfigChecks.checkPositive("max_calls_per_second", maxCallsPerSecond);
     ConfigChecks.checkPositive("max_concurrent_calls_per_server", maxConcurrentCallsPerServer);
     ConfigChecks.checkPositive("max_connections_per_server", maxConnectionsPerServer);
