@@ -1,17 +1,10 @@
 package dev.baton.core;
 
 import static dev.baton.core.RecordingGateway.DEDUPLICATING;
-import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_DECLINED;
-import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_SENT;
-import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_UNKNOWN;
-import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.baton.core.RecordingGateway.PLAIN;
 import static dev.baton.core.RecordingGateway.QUERYABLE;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_UNKNOWN;
 import static dev.baton.protocol.Outcome.OUTCOME_SUCCEEDED;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -73,7 +66,6 @@ class CallFairnessTest extends ShardFixture {
     assertThat(getOutcomes()).containsExactly(OUTCOME_SUCCEEDED);
   }
 
-
   @Test
   void resendsWhileFirstAttemptsUseAllCapacity() {
     RecordingGateway.Call call = startEffect(DEDUPLICATING);
@@ -114,7 +106,6 @@ class CallFairnessTest extends ShardFixture {
 
     assertThat(gateway.releasedResponseCount).isOne();
   }
-
 
   /** Starts a task with parallel effects, whose path is the task's ID. */
   private void scheduleCalls(String taskId, String provider, int callCount) {

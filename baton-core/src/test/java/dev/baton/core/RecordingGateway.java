@@ -1,6 +1,5 @@
 package dev.baton.core;
 
-import dev.baton.protocol.ProviderResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.port.EffectGateway;
@@ -12,6 +11,7 @@ import dev.baton.core.port.StatusQueryResult;
 import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.AttemptStatus;
 import dev.baton.protocol.ProviderRequest;
+import dev.baton.protocol.ProviderResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,9 +43,9 @@ final class RecordingGateway implements EffectGateway {
   long endpointFingerprint = 1;
   int statusQueryBudget = Integer.MAX_VALUE;
   int reservationBudget = Integer.MAX_VALUE;
-int releasedResponseCount;
-String throttledTaskId = "";
-boolean hasCapacity = true;
+  int releasedResponseCount;
+  String throttledTaskId = "";
+  boolean hasCapacity = true;
   boolean hasProviders = true;
   int openReservationCount;
 
@@ -72,8 +72,10 @@ boolean hasCapacity = true;
 
   @Override
   public Reservation tryReserve(String provider, String taskId, int requestBytes) {
-    if (!hasCapacity || reservationBudget == 0 || isTaskThrottled(provider, taskId)) { return null; }
-reservationBudget--;
+    if (!hasCapacity || reservationBudget == 0 || isTaskThrottled(provider, taskId)) {
+      return null;
+    }
+    reservationBudget--;
     openReservationCount++;
     return new Reservation() {
       @Override
@@ -90,13 +92,18 @@ reservationBudget--;
   }
 
   @Override
-  public boolean tryQueryStatus(String provider, String taskId, String effectKey, Consumer<StatusQueryResult> callback) {
+  public boolean tryQueryStatus(
+      String provider, String taskId, String effectKey, Consumer<StatusQueryResult> callback) {
     return statusQueries.size() < statusQueryBudget && statusQueries.add(callback);
   }
 
-@Override
-public boolean isTaskThrottled(String provider, String taskId) { return taskId.equals(throttledTaskId); }
+  @Override
+  public boolean isTaskThrottled(String provider, String taskId) {
+    return taskId.equals(throttledTaskId);
+  }
 
-@Override
-public void releaseResponse(ProviderResponse response) { releasedResponseCount++; }
+  @Override
+  public void releaseResponse(ProviderResponse response) {
+    releasedResponseCount++;
+  }
 }

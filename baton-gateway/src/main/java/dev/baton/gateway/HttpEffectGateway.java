@@ -1,7 +1,5 @@
 package dev.baton.gateway;
 
-import dev.baton.protocol.ProviderResponse;
-import dev.baton.gateway.limit.ReplyMemory;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.ImmutableMap;
@@ -14,7 +12,9 @@ import dev.baton.gateway.config.ProviderConfig;
 import dev.baton.gateway.http.BatchingSelectStrategy;
 import dev.baton.gateway.limit.ClusterRateLimits;
 import dev.baton.gateway.limit.RateCoordinatorClient;
+import dev.baton.gateway.limit.ReplyMemory;
 import dev.baton.protocol.ProviderRequest;
+import dev.baton.protocol.ProviderResponse;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -41,7 +41,7 @@ public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
 
   private final EventLoopGroup eventLoops;
   private final ReplyMemory replyMemory;
-private final ClusterRateLimits rateLimits;
+  private final ClusterRateLimits rateLimits;
   private volatile ImmutableMap<String, ProviderAdmission> providers = ImmutableMap.of();
   // Their open calls still count for a drain.
   private final List<ProviderAdmission> removedProviders = new CopyOnWriteArrayList<>();
@@ -50,11 +50,14 @@ private final ClusterRateLimits rateLimits;
   /** Throws IllegalArgumentException if a file or class that a provider names cannot be used. */
   public HttpEffectGateway(
       Map<String, ProviderConfig> configs, RateCoordinatorClient coordinatorClient) {
-this(configs, coordinatorClient, Runtime.getRuntime().maxMemory() / 4);
-}
+    this(configs, coordinatorClient, Runtime.getRuntime().maxMemory() / 4);
+  }
 
-HttpEffectGateway(Map<String, ProviderConfig> configs, RateCoordinatorClient coordinatorClient, long maxReplyBytes) {
-replyMemory = new ReplyMemory(maxReplyBytes);
+  HttpEffectGateway(
+      Map<String, ProviderConfig> configs,
+      RateCoordinatorClient coordinatorClient,
+      long maxReplyBytes) {
+    replyMemory = new ReplyMemory(maxReplyBytes);
     int threadCount =
         Math.clamp(
             Runtime.getRuntime().availableProcessors() / PROCESSORS_PER_THREAD,
@@ -74,6 +77,13 @@ replyMemory = new ReplyMemory(maxReplyBytes);
       close();
       throw e;
     }
+  }
+
+  /**
+   * Throws as the constructor does. It loads TLS files and plug-ins, but connects to no provider.
+   */
+  public static void checkProviders(Map<String, ProviderConfig> configs) {
+    new HttpEffectGateway(configs, _ -> new CompletableFuture<>()).close();
   }
 
   /**
@@ -127,25 +137,28 @@ replyMemory = new ReplyMemory(maxReplyBytes);
   @Override
   public @Nullable Reservation tryReserve(String provider, String taskId, int requestBytes) {
     ProviderAdmission admission = providers.get(provider);
-    return admission == null || admissionStopped ? null : admission.tryReserve(taskId, requestBytes);
+    return admission == null || admissionStopped
+        ? null
+        : admission.tryReserve(taskId, requestBytes);
   }
 
   @Override
-  public boolean tryQueryStatus(String provider, String taskId, String effectKey, Consumer<StatusQueryResult> callback) {
+  public boolean tryQueryStatus(
+      String provider, String taskId, String effectKey, Consumer<StatusQueryResult> callback) {
     ProviderAdmission admission = providers.get(provider);
     return admission != null && admission.tryQueryStatus(taskId, effectKey, callback);
-}
+  }
 
-@Override
-public boolean isTaskThrottled(String provider, String taskId) {
-ProviderAdmission admission = providers.get(provider);
-return admission != null && admission.isTaskThrottled(taskId);
-}
+  @Override
+  public boolean isTaskThrottled(String provider, String taskId) {
+    ProviderAdmission admission = providers.get(provider);
+    return admission != null && admission.isTaskThrottled(taskId);
+  }
 
-@Override
-public void releaseResponse(ProviderResponse response) {
-replyMemory.releaseBody(response.getBody());
-}
+  @Override
+  public void releaseResponse(ProviderResponse response) {
+    replyMemory.releaseBody(response.getBody());
+  }
 
   /** Refuses further reservations, for a drain. Reserved and open calls finish normally. */
   public void stopAdmission() {

@@ -1,6 +1,5 @@
 package dev.baton.gateway;
 
-import dev.baton.gateway.limit.ReplyMemory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -11,6 +10,7 @@ import dev.baton.gateway.config.HttpSyntax;
 import dev.baton.gateway.config.OAuth2Config;
 import dev.baton.gateway.http.ExchangeResult;
 import dev.baton.gateway.http.HttpSender;
+import dev.baton.gateway.limit.ReplyMemory;
 import dev.baton.gateway.spi.OutboundRequest;
 import dev.baton.gateway.spi.ProviderReply;
 import dev.baton.gateway.spi.RequestAuthenticator;
@@ -47,7 +47,7 @@ final class OAuth2Authenticator implements RequestAuthenticator {
 
   private final URI tokenUrl;
   private final HttpSender sender;
-private final ReplyMemory.Quota quota;
+  private final ReplyMemory.Quota quota;
   private final OutboundRequest tokenRequest;
   private @Nullable Token token;
   // The token request in progress, or the latest one if it failed.
@@ -57,7 +57,7 @@ private final ReplyMemory.Quota quota;
   private long nextRejectionAtNanos = System.nanoTime();
 
   OAuth2Authenticator(OAuth2Config config, HttpSender sender, ReplyMemory.Quota quota) {
-this.quota = quota;
+    this.quota = quota;
     this.sender = sender;
     tokenUrl = config.tokenUrl();
     tokenRequest = createTokenRequest(config);
@@ -80,11 +80,13 @@ this.quota = quota;
   }
 
   /** Must be called before this authenticator's first request. */
-synchronized void copyTokenFrom(OAuth2Authenticator previous) {
-synchronized (previous) { token = previous.token; }
-}
+  synchronized void copyTokenFrom(OAuth2Authenticator previous) {
+    synchronized (previous) {
+      token = previous.token;
+    }
+  }
 
-HttpSender getSender() {
+  HttpSender getSender() {
     return sender;
   }
 
@@ -118,7 +120,8 @@ HttpSender getSender() {
     refreshStartedAtNanos = nowNanos;
     sender.sendRequest(
         tokenRequest,
-        () -> SendPermit.Decision.SEND, quota,
+        () -> SendPermit.Decision.SEND,
+        quota,
         result -> {
           try {
             Token newToken = parseToken(result, nowNanos);

@@ -1,7 +1,7 @@
 package dev.baton.gateway;
 
-import static java.util.Objects.requireNonNull;
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Maps;
@@ -56,7 +56,7 @@ final class ProviderAdmission {
       callLimiter.suspendRequests(POLICY_CHANGE_DELAY);
     }
     newClient.inheritToken(client);
-client.stopProbing();
+    client.stopProbing();
     client = newClient;
   }
 
@@ -190,7 +190,8 @@ client.stopProbing();
     public void sendCall(ProviderCall call, SendPermit permit, Consumer<AttemptResult> callback) {
       markUsed();
       slot.recordStart();
-      SendPermit limitedPermit = ticket == null ? permit : () -> requireNonNull(ticket).tryConsume(permit);
+      SendPermit limitedPermit =
+          ticket == null ? permit : () -> requireNonNull(ticket).tryConsume(permit);
       reservedClient.sendCall(
           call,
           limitedPermit,

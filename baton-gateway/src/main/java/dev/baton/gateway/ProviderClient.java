@@ -1,7 +1,5 @@
 package dev.baton.gateway;
 
-import java.util.Objects;
-import dev.baton.gateway.limit.ReplyMemory;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -17,6 +15,7 @@ import dev.baton.gateway.http.ExchangeResult;
 import dev.baton.gateway.http.GrpcStatus;
 import dev.baton.gateway.http.HostResolver;
 import dev.baton.gateway.http.HttpSender;
+import dev.baton.gateway.limit.ReplyMemory;
 import dev.baton.gateway.spi.Classification;
 import dev.baton.gateway.spi.OutboundRequest;
 import dev.baton.gateway.spi.ProviderReply;
@@ -30,6 +29,7 @@ import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +46,7 @@ final class ProviderClient {
 
   private final ProviderConfig config;
   private final ReplyMemory replyMemory;
-private final ProviderPolicy policy;
+  private final ProviderPolicy policy;
   private final RequestFactory requestFactory;
   private final ReplyClassifier classifier;
   private final StatusQuery statusQuery;
@@ -62,7 +62,7 @@ private final ProviderPolicy policy;
    * Throws IllegalArgumentException if a file or class that {@code config} names cannot be used.
    */
   ProviderClient(ProviderConfig config, EventLoop eventLoop, ReplyMemory replyMemory) {
-this.replyMemory = replyMemory;
+    this.replyMemory = replyMemory;
     this.config = config;
     policy = ProviderPolicies.createPolicy(config);
     requestFactory = new RequestFactory(config);
@@ -99,20 +99,22 @@ this.replyMemory = replyMemory;
               Endpoint.createEndpoint(
                   config.oauth2().tokenUrl(), null, config, HostResolver.SYSTEM));
       senders.add(tokenSender);
-      oauth2 = new OAuth2Authenticator(config.oauth2(), tokenSender, replyMemory.createQuota(/* isEffect= */ false));
+      oauth2 =
+          new OAuth2Authenticator(
+              config.oauth2(), tokenSender, replyMemory.createQuota(/* isEffect= */ false));
       authenticator = oauth2;
     }
     submitter = new RequestSubmitter(config, eventLoop, authenticator);
   }
 
   /** Keeps a reload from depending on the token endpoint. */
-void inheritToken(ProviderClient previous) {
-if (oauth2 != null && Objects.equals(config.oauth2(), previous.config.oauth2())) {
-oauth2.copyTokenFrom(requireNonNull(previous.oauth2));
-}
-}
+  void inheritToken(ProviderClient previous) {
+    if (oauth2 != null && Objects.equals(config.oauth2(), previous.config.oauth2())) {
+      oauth2.copyTokenFrom(requireNonNull(previous.oauth2));
+    }
+  }
 
-ProviderConfig getConfig() {
+  ProviderConfig getConfig() {
     return config;
   }
 
@@ -143,11 +145,11 @@ ProviderConfig getConfig() {
   }
 
   long getMaxOpenQueryCount() {
-// The excess covers the queries that wait for the rate limit.
-return Math.ceilDiv(querySender.getMaxRequestCount() * 9, 8);
-}
+    // The excess covers the queries that wait for the rate limit.
+    return Math.ceilDiv(querySender.getMaxRequestCount() * 9, 8);
+  }
 
-boolean canSendCall() {
+  boolean canSendCall() {
     return callSender.isReachable() && !callSender.isSaturated();
   }
 
@@ -167,7 +169,9 @@ boolean canSendCall() {
   void sendCall(ProviderCall call, SendPermit permit, Consumer<AttemptResult> callback) {
     submitter.submitRequest(
         callSender,
-        () -> requestFactory.createCallRequest(call), permit, replyMemory.createQuota(!call.effectKey().isEmpty()),
+        () -> requestFactory.createCallRequest(call),
+        permit,
+        replyMemory.createQuota(!call.effectKey().isEmpty()),
         result ->
             callback.accept(
                 switch (result) {
@@ -189,7 +193,9 @@ boolean canSendCall() {
       BiConsumer<StatusQueryResult, @Nullable ProviderReply> callback) {
     submitter.submitRequest(
         querySender,
-        () -> createStatusRequest(effectKey), permit, replyMemory.createQuota(/* isEffect= */ true),
+        () -> createStatusRequest(effectKey),
+        permit,
+        replyMemory.createQuota(/* isEffect= */ true),
         result -> {
           if (result instanceof ExchangeResult.Replied(ProviderReply reply, boolean truncated)
               && !truncated
@@ -234,13 +240,14 @@ boolean canSendCall() {
           case DECLINED_STORED -> config.deduplication() != null;
           case DECLINED, NOT_APPLIED -> false;
         };
-    AttemptResult result = truncated && needsWholeReply
-        ? AttemptResults.createResult(Classification.UNKNOWN, reply).toBuilder()
-            .setReason("response_truncated")
-            .build()
-        : AttemptResults.createResult(outcome, reply);
-replyMemory.retainBody(result.getResponse().getBody());
-return result;
+    AttemptResult result =
+        truncated && needsWholeReply
+            ? AttemptResults.createResult(Classification.UNKNOWN, reply).toBuilder()
+                .setReason("response_truncated")
+                .build()
+            : AttemptResults.createResult(outcome, reply);
+    replyMemory.retainBody(result.getResponse().getBody());
+    return result;
   }
 
   /** Does not throw, because the attempt would then never end. */
@@ -274,10 +281,10 @@ return result;
   private StatusQueryResult parseStatusReply(String effectKey, ProviderReply reply) {
     try {
       StatusQueryResult result = requireNonNull(statusQuery.parseReply(effectKey, reply));
-if (result instanceof StatusQueryResult.Completed completed) {
-replyMemory.retainBody(completed.result().getResponse().getBody());
-}
-return result;
+      if (result instanceof StatusQueryResult.Completed completed) {
+        replyMemory.retainBody(completed.result().getResponse().getBody());
+      }
+      return result;
     } catch (Throwable e) {
       logger.warn("The StatusQuery for {} failed", config.baseUrl(), new RedactedException(e));
       return new StatusQueryResult.Inconclusive();

@@ -1,12 +1,12 @@
 package dev.baton.gateway;
 
-import dev.baton.gateway.limit.ReplyMemory;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.baton.core.port.SendPermit;
 import dev.baton.gateway.config.ProviderConfig;
 import dev.baton.gateway.http.ExchangeResult;
 import dev.baton.gateway.http.HttpSender;
+import dev.baton.gateway.limit.ReplyMemory;
 import dev.baton.gateway.spi.OutboundRequest;
 import dev.baton.gateway.spi.ProviderReply;
 import dev.baton.gateway.spi.RequestAuthenticator;
@@ -51,7 +51,8 @@ final class RequestSubmitter {
   void submitRequest(
       HttpSender sender,
       Supplier<OutboundRequest> factory,
-      SendPermit permit, ReplyMemory.Quota quota,
+      SendPermit permit,
+      ReplyMemory.Quota quota,
       Consumer<ExchangeResult> callback) {
     try {
       eventLoop.execute(
@@ -66,7 +67,9 @@ final class RequestSubmitter {
             }
             if (authenticator == null) {
               sender.sendRequest(
-                  request, permit, quota,
+                  request,
+                  permit,
+                  quota,
                   CredentialRedactor.wrapCallback(callback, redactor::redactReply));
             } else {
               sendAuthenticatedRequest(authenticator, sender, request, permit, quota, callback);
@@ -81,7 +84,8 @@ final class RequestSubmitter {
       RequestAuthenticator authenticator,
       HttpSender sender,
       OutboundRequest request,
-      SendPermit permit, ReplyMemory.Quota quota,
+      SendPermit permit,
+      ReplyMemory.Quota quota,
       Consumer<ExchangeResult> callback) {
     var _ =
         CompletableFuture.completedFuture(request)
@@ -103,7 +107,9 @@ final class RequestSubmitter {
                       CredentialRedactor.wrapCallback(
                           callback, reply -> redactor.redactReply(reply, request, authenticated));
                   sender.sendRequest(
-                      authenticated, permit, quota,
+                      authenticated,
+                      permit,
+                      quota,
                       result -> {
                         try {
                           if (result instanceof ExchangeResult.Replied(ProviderReply reply, _)

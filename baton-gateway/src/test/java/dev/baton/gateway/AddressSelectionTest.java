@@ -1,6 +1,5 @@
 package dev.baton.gateway;
 
-import dev.baton.gateway.limit.ReplyMemory;
 import static dev.baton.gateway.GatewayFixture.VALID_PERMIT;
 import static dev.baton.gateway.GatewayFixture.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -12,6 +11,7 @@ import dev.baton.gateway.config.ProviderConfig;
 import dev.baton.gateway.http.Endpoint;
 import dev.baton.gateway.http.ExchangeResult;
 import dev.baton.gateway.http.HttpSender;
+import dev.baton.gateway.limit.ReplyMemory;
 import dev.baton.gateway.spi.OutboundRequest;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -165,7 +165,9 @@ class AddressSelectionTest {
     var result = new CompletableFuture<ExchangeResult>();
     sender.sendRequest(
         new OutboundRequest("GET", path, Map.of(), ByteString.EMPTY),
-        VALID_PERMIT, new ReplyMemory(1 << 20).createQuota(/* isEffect= */ true), result::complete);
+        VALID_PERMIT,
+        new ReplyMemory(1 << 20).createQuota(/* isEffect= */ true),
+        result::complete);
     return result.orTimeout(30, SECONDS);
   }
 }

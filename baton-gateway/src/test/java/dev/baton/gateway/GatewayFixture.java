@@ -47,11 +47,11 @@ final class GatewayFixture implements AutoCloseable {
   private final AtomicInteger taskCount = new AtomicInteger();
 
   GatewayFixture() {
-this(256 << 20);
-}
+    this(256 << 20);
+  }
 
-GatewayFixture(long maxReplyBytes) {
-gateway = new HttpEffectGateway(Map.of(), this::handleRateRequest, maxReplyBytes);
+  GatewayFixture(long maxReplyBytes) {
+    gateway = new HttpEffectGateway(Map.of(), this::handleRateRequest, maxReplyBytes);
     gateway.startRateCoordination();
   }
 

@@ -133,7 +133,6 @@ class OAuth2Test {
         .isEqualTo(AttemptResults.createResult(ATTEMPT_STATUS_NOT_SENT, "authentication_failed"));
   }
 
-
   @Test
   void keepsTokenAcrossReloadUnlessItsSettingsChange() {
     for (String clientAuthentication : List.of("basic", "basic", "body")) {
@@ -141,9 +140,9 @@ class OAuth2Test {
       fixture.sendCall("/holds");
     }
 
-    assertThat(getAuthorizations(provider)).containsExactly("Bearer token-1", "Bearer token-1", "Bearer token-2");
+    assertThat(getAuthorizations(provider))
+        .containsExactly("Bearer token-1", "Bearer token-1", "Bearer token-2");
   }
-
 
   private void configureOAuth2(String clientAuthentication, int lifetimeSeconds) {
     issueTokens(lifetimeSeconds);

@@ -1,10 +1,5 @@
 package dev.baton.gateway;
 
-import static dev.baton.gateway.GatewayFixture.VALID_PERMIT;
-import static dev.baton.gateway.GatewayFixture.createPost;
-import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_DECLINED;
-import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_SENT;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.baton.gateway.GatewayFixture.KEY;
 import static dev.baton.gateway.GatewayFixture.PROVIDER;
 import static dev.baton.gateway.GatewayFixture.waitUntil;
@@ -13,6 +8,7 @@ import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_UNKNOWN;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.core.port.SendPermit;
 import dev.baton.core.port.StatusQueryResult;
@@ -86,8 +82,8 @@ class ProviderLimitsTest {
     provider.setHandler(
         arrival -> arrival.addReplyHeader("Retry-After", "50").sendReply(statusCode, "{}"));
 
-fixture.sendCall("/first-task");
-AttemptResult result = fixture.sendCall("/second-task");
+    fixture.sendCall("/first-task");
+    AttemptResult result = fixture.sendCall("/second-task");
 
     assertThat(result.getStatus()).isEqualTo(ATTEMPT_STATUS_NOT_APPLIED);
     assertThat(result.getRetryAfterMillis()).isEqualTo(50_000);
@@ -177,17 +173,19 @@ AttemptResult result = fixture.sendCall("/second-task");
     assertThat(provider.countConnections()).isLessThanOrEqualTo(maxConnectionCount);
   }
 
-
   @ParameterizedTest
   @ValueSource(strings = {"request_timeout", "connect_timeout", "idle_timeout"})
   void refusesTimeoutThatOverflowsNanoseconds(String key) {
-    assertThatThrownBy(() -> GatewayFixture.parseConfig("{base_url: 'https://provider.test', %s: 9999999h}".formatted(key)))
+    assertThatThrownBy(
+            () ->
+                GatewayFixture.parseConfig(
+                    "{base_url: 'https://provider.test', %s: 9999999h}".formatted(key)))
         .hasMessageContaining(key + " must not exceed 36500d");
   }
 
-
   private long countAvailableReservations(int requestBytes) {
-    return Stream.generate(() -> fixture.gateway.tryReserve(PROVIDER, fixture.createTaskId(), requestBytes))
+    return Stream.generate(
+            () -> fixture.gateway.tryReserve(PROVIDER, fixture.createTaskId(), requestBytes))
         .takeWhile(Objects::nonNull)
         .count();
   }

@@ -1,30 +1,27 @@
 package dev.baton.gateway;
 
-import java.util.stream.Stream;
+import static dev.baton.gateway.GatewayFixture.VALID_PERMIT;
+import static dev.baton.gateway.GatewayFixture.createPost;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.baton.core.port.ProviderCall;
 import dev.baton.protocol.AttemptResult;
 import io.vertx.core.http.HttpServerOptions;
-import static dev.baton.gateway.GatewayFixture.KEY;
-import static dev.baton.gateway.GatewayFixture.VALID_PERMIT;
-import static dev.baton.gateway.GatewayFixture.PROVIDER;
-import static dev.baton.gateway.GatewayFixture.createPost;
-import static dev.baton.gateway.GatewayFixture.waitUntil;
-import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_DECLINED;
-import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_SENT;
-import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_UNKNOWN;
-import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 class ReplyMemoryTest {
   private static final int BODY_BYTES = 1 << 20;
 
   @AutoClose final GatewayFixture fixture = new GatewayFixture(4L * BODY_BYTES);
-  @AutoClose final StubProvider provider = new StubProvider(new HttpServerOptions().setCompressionSupported(true));
+
+  @AutoClose
+  final StubProvider provider =
+      new StubProvider(new HttpServerOptions().setCompressionSupported(true));
 
   @ParameterizedTest
   @ValueSource(strings = {"gzip", "identity"})
@@ -43,11 +40,16 @@ class ReplyMemoryTest {
   @Test
   void acceptsSmallReplyWhileLargeRepliesAreRefused() {
     fixture.configureProvider(provider.getUrl());
-    provider.setHandler(arrival -> arrival.sendReply(200, "1".repeat(arrival.request().path().equals("/small") ? 1 : BODY_BYTES)));
+    provider.setHandler(
+        arrival ->
+            arrival.sendReply(
+                200, "1".repeat(arrival.request().path().equals("/small") ? 1 : BODY_BYTES)));
 
     var results = Stream.of("/1", "/2", "/3", "/4", "/small").map(fixture::sendCall).toList();
 
-    assertThat(results).extracting(AttemptResult::getReason).containsExactly("", "", "", "response_truncated", "");
+    assertThat(results)
+        .extracting(AttemptResult::getReason)
+        .containsExactly("", "", "", "response_truncated", "");
   }
 
   private AttemptResult sendQuery() {

@@ -37,6 +37,7 @@ import dev.baton.server.metrics.LeaderMetrics;
 import dev.baton.server.metrics.MetricsEndpoint;
 import dev.baton.server.metrics.StateCollector;
 import dev.baton.server.routing.ClusterRouter;
+import dev.baton.server.security.ProviderCertificates;
 import dev.baton.server.security.ServerSecurity;
 import dev.baton.server.shard.LocalShards;
 import dev.baton.server.shard.OverloadDetector;
@@ -105,6 +106,7 @@ public final class BatonServer implements Closeable {
             options.dataDirectory(),
             this::updateAddresses);
     security = new ServerSecurity(config, node.name());
+    ProviderCertificates.checkKeys(config);
     var metrics = new MetricsEndpoint(options.dataDirectory());
     resources.register(metrics::close);
     leaderMetrics = new LeaderMetrics(metrics.getRegistry());
@@ -176,7 +178,13 @@ public final class BatonServer implements Closeable {
     // Credentials come first, so that an unusable provider cannot prevent a revocation.
     security.loadCredentials(newConfig.security());
     api.reloadCertificate();
-    gateway.reloadProviders(newConfig.providers());
+    try {
+      ProviderCertificates.checkKeys(newConfig);
+      gateway.reloadProviders(newConfig.providers());
+    } catch (RuntimeException e) {
+      throw new IllegalArgumentException(
+          "certificates and tokens were applied, but no provider: " + e.getMessage(), e);
+    }
     api.setProviderNames(newConfig.providers().keySet());
   }
 

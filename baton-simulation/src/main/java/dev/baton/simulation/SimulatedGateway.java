@@ -52,7 +52,8 @@ final class SimulatedGateway implements EffectGateway {
   }
 
   @Override
-  public boolean tryQueryStatus(String provider, String taskId, String effectKey, Consumer<StatusQueryResult> callback) {
+  public boolean tryQueryStatus(
+      String provider, String taskId, String effectKey, Consumer<StatusQueryResult> callback) {
     if (scheduler.drawBoolean(0.5)) {
       return false;
     }

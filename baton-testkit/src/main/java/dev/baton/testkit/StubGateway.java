@@ -89,7 +89,8 @@ final class StubGateway implements EffectGateway {
   }
 
   @Override
-  public boolean tryQueryStatus(String provider, String taskId, String effectKey, Consumer<StatusQueryResult> callback) {
+  public boolean tryQueryStatus(
+      String provider, String taskId, String effectKey, Consumer<StatusQueryResult> callback) {
     StubReply stored = requireNonNull(providersByName.get(provider)).findStoredReply(effectKey);
     callback.accept(
         stored == null

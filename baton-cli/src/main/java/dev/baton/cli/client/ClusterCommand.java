@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
+import dev.baton.gateway.HttpEffectGateway;
 import dev.baton.server.config.ClusterConfig;
 import dev.baton.server.config.ConfigLoader;
 import dev.baton.server.config.NodeConfig;
@@ -12,6 +13,7 @@ import dev.baton.server.config.TlsConfig;
 import dev.baton.server.config.TokenConfig;
 import dev.baton.server.security.CertificateAuthority;
 import dev.baton.server.security.ClusterInitializer;
+import dev.baton.server.security.ProviderCertificates;
 import dev.baton.server.security.SecretFiles;
 import dev.baton.server.security.ServerSecurity;
 import dev.baton.server.security.Tokens;
@@ -55,6 +57,8 @@ public final class ClusterCommand {
     if (nodeName != null) {
       var _ = new ServerSecurity(config, config.getNode(nodeName).name());
     }
+    ProviderCertificates.checkKeys(config);
+    HttpEffectGateway.checkProviders(config.providers());
     printLine(
         "The configuration is valid: cluster_name=%s nodes=%s providers=%s"
             .formatted(

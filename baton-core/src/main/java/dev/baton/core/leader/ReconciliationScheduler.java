@@ -1,10 +1,8 @@
 package dev.baton.core.leader;
 
-import com.google.common.collect.ImmutableList;
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.ImmutableList;
 import dev.baton.core.apply.CommandResults;
 import dev.baton.core.leader.CallDispatcher.ProposedPermit;
 import dev.baton.core.leader.WaitingCalls.Action;
@@ -18,6 +16,8 @@ import dev.baton.protocol.GrantPermit;
 import dev.baton.protocol.OpenStepRecord;
 import dev.baton.protocol.ReportStatusQuery;
 import dev.baton.protocol.StepResult;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 
@@ -32,14 +32,18 @@ final class ReconciliationScheduler {
   private static final int MAX_ACTIONS_PER_QUEUE_AND_TICK = 64;
   private static final long MAX_QUERY_ROUND_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
-  /** The order in half of the rounds, so that first attempts cannot delay a resend past its key's retention. */
-private static final ImmutableList<Action> RESENDS_FIRST = ImmutableList.of(Action.QUERY, Action.QUERY_OR_RESEND, Action.RESEND, Action.SEND);
+  /**
+   * The order in half of the rounds, so that first attempts cannot delay a resend past its key's
+   * retention.
+   */
+  private static final ImmutableList<Action> RESENDS_FIRST =
+      ImmutableList.of(Action.QUERY, Action.QUERY_OR_RESEND, Action.RESEND, Action.SEND);
 
-private static final ImmutableList<Action> SENDS_FIRST = ImmutableList.copyOf(Action.values());
+  private static final ImmutableList<Action> SENDS_FIRST = ImmutableList.copyOf(Action.values());
 
-// The providers that have refused a call in this round.
-private final Set<String> saturatedProviders = new HashSet<>();
-private final WaitingCalls waitingCalls = new WaitingCalls();
+  // The providers that have refused a call in this round.
+  private final Set<String> saturatedProviders = new HashSet<>();
+  private final WaitingCalls waitingCalls = new WaitingCalls();
   private final LeaderContext context;
   private final OwnerNotifier owners;
   private final CallDispatcher dispatcher;
@@ -90,14 +94,16 @@ private final WaitingCalls waitingCalls = new WaitingCalls();
     boolean isQueryRoundDue = nowNanos - nextQueryRoundNanos >= 0;
     if (isQueryRoundDue) {
       nextQueryRoundNanos = nowNanos + jitter.nextLong(MAX_QUERY_ROUND_INTERVAL_NANOS);
-waitingCalls.restoreSkippedTasks();
+      waitingCalls.restoreSkippedTasks();
     }
     double inheritedQuota = isQueryRoundDue ? inheritedCalls.computeQuota(nowNanos) : 0;
     for (String provider : waitingCalls.getProviders()) {
       ProviderPolicy policy = context.getGateway().getPolicy(provider);
       boolean wasSaturated = isQueryRoundDue && saturatedProviders.remove(provider);
-if (policy != null && !context.state().isProviderPaused(provider) && !saturatedProviders.contains(provider)) {
-for (Action action : wasSaturated && jitter.nextBoolean() ? RESENDS_FIRST : SENDS_FIRST) {
+      if (policy != null
+          && !context.state().isProviderPaused(provider)
+          && !saturatedProviders.contains(provider)) {
+        for (Action action : wasSaturated && jitter.nextBoolean() ? RESENDS_FIRST : SENDS_FIRST) {
           if (action != Action.QUERY || isQueryRoundDue) {
             drainQueue(provider, policy, action, inheritedQuota);
           }
@@ -126,7 +132,7 @@ for (Action action : wasSaturated && jitter.nextBoolean() ? RESENDS_FIRST : SEND
   private void drainQueue(
       String provider, ProviderPolicy policy, Action action, double inheritedQuota) {
     int count = 0;
-while (count < MAX_ACTIONS_PER_QUEUE_AND_TICK) {
+    while (count < MAX_ACTIONS_PER_QUEUE_AND_TICK) {
       Ticket ticket = waitingCalls.findFirstTicket(provider, action);
       if (ticket == null
           || (action != Action.QUERY
@@ -141,13 +147,24 @@ while (count < MAX_ACTIONS_PER_QUEUE_AND_TICK) {
             case QUERY_OR_RESEND ->
                 tryQueryStatus(ticket, policy) || tryProposePermit(ticket, policy);
           };
-      if (hasLeftQueue) { count++; } else if (isTaskThrottled(ticket.step)) { waitingCalls.skipTask(ticket); } else {
-if (action != Action.QUERY) { saturatedProviders.add(provider); }
-return; } } }
+      if (hasLeftQueue) {
+        count++;
+      } else if (isTaskThrottled(ticket.step)) {
+        waitingCalls.skipTask(ticket);
+      } else {
+        if (action != Action.QUERY) {
+          saturatedProviders.add(provider);
+        }
+        return;
+      }
+    }
+  }
 
-private boolean isTaskThrottled(OpenStep step) {
-return context.getGateway().isTaskThrottled(step.getRecord().getProvider(), step.getTask().getId());
-}
+  private boolean isTaskThrottled(OpenStep step) {
+    return context
+        .getGateway()
+        .isTaskThrottled(step.getRecord().getProvider(), step.getTask().getId());
+  }
 
   /** Returns false, and leaves the ticket in its queue, if the gateway has no capacity. */
   private boolean tryProposePermit(Ticket ticket, ProviderPolicy policy) {
@@ -159,7 +176,9 @@ return context.getGateway().isTaskThrottled(step.getRecord().getProvider(), step
       return true;
     }
     EffectGateway.Reservation reservation =
-        context.getGateway().tryReserve(record.getProvider(), step.getTask().getId(), record.getRequestBytes());
+        context
+            .getGateway()
+            .tryReserve(record.getProvider(), step.getTask().getId(), record.getRequestBytes());
     if (reservation == null) {
       return false;
     }
@@ -205,7 +224,8 @@ return context.getGateway().isTaskThrottled(step.getRecord().getProvider(), step
             .getGateway()
             .tryQueryStatus(
                 record.getProvider(),
-                ticket.step.getTask().getId(), record.getEffectKey(),
+                ticket.step.getTask().getId(),
+                record.getEffectKey(),
                 result ->
                     executor.execute(
                         () -> handleStatus(ticket, record.getAttemptCount(), policy, result)))) {
@@ -230,7 +250,11 @@ return context.getGateway().isTaskThrottled(step.getRecord().getProvider(), step
       context
           .proposals()
           .addCommand(
-              Command.newBuilder().setReportStatusQuery(report).build(), unused -> { context.getGateway().releaseResponse(stored.getResponse()); backOff(ticket); });
+              Command.newBuilder().setReportStatusQuery(report).build(),
+              unused -> {
+                context.getGateway().releaseResponse(stored.getResponse());
+                backOff(ticket);
+              });
     } else if (ActionSelector.needsResend(result, policy)
         && waitingCalls.isCurrent(ticket)
         && selector.allowsAttempt(ticket.step, policy)) {

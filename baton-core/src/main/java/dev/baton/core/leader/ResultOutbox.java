@@ -92,7 +92,9 @@ public final class ResultOutbox {
   /** Ends a call whose result is saved, or else must be delivered to a later leader. */
   void closeCall(ReportAttempt report, boolean isSaved) {
     openTerms.remove(report.getPermitTerm());
-    if (isSaved) { environment.gateway().releaseResponse(report.getResult().getResponse()); } else {
+    if (isSaved) {
+      environment.gateway().releaseResponse(report.getResult().getResponse());
+    } else {
       addReport(report);
     }
   }

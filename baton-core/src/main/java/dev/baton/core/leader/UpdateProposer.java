@@ -103,7 +103,9 @@ final class UpdateProposer {
       return null;
     }
     EffectGateway.Reservation reservation =
-        context.getGateway().tryReserve(provider, task.getId(), step.getRequest().getSerializedSize());
+        context
+            .getGateway()
+            .tryReserve(provider, task.getId(), step.getRequest().getSerializedSize());
     if (reservation == null) {
       return null;
     }

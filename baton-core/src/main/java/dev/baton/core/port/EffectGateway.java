@@ -1,8 +1,8 @@
 package dev.baton.core.port;
 
-import dev.baton.protocol.ProviderResponse;
 import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.ProviderRequest;
+import dev.baton.protocol.ProviderResponse;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +46,6 @@ public interface EffectGateway {
     return false;
   }
 
-/** Frees the memory that is reserved for a reported response, once it needs no more saving. */
-default void releaseResponse(ProviderResponse response) {}
+  /** Frees the memory that is reserved for a reported response, once it needs no more saving. */
+  default void releaseResponse(ProviderResponse response) {}
 }

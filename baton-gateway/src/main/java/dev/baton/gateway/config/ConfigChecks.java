@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 /** Validation that the configuration records share. Every message names the key. */
 final class ConfigChecks {
   /** Timeouts are compared in nanoseconds, which overflow after 292 years. */
-private static final Duration MAX_TIMEOUT = Duration.ofDays(36_500);
+  private static final Duration MAX_TIMEOUT = Duration.ofDays(36_500);
 
-private ConfigChecks() {}
+  private ConfigChecks() {}
 
   static void checkPresent(String key, @Nullable Object value) {
     checkArgument(value != null, "%s is required", key);
@@ -31,11 +31,12 @@ private ConfigChecks() {}
   }
 
   static void checkTimeout(String key, Duration value) {
-checkPositive(key, value);
-checkArgument(value.compareTo(MAX_TIMEOUT) <= 0, "%s must not exceed %sd", key, MAX_TIMEOUT.toDays());
-}
+    checkPositive(key, value);
+    checkArgument(
+        value.compareTo(MAX_TIMEOUT) <= 0, "%s must not exceed %sd", key, MAX_TIMEOUT.toDays());
+  }
 
-static void checkStatusCodes(String key, Set<Integer> statusCodes, int minimum) {
+  static void checkStatusCodes(String key, Set<Integer> statusCodes, int minimum) {
     for (Integer statusCode : statusCodes) {
       checkArgument(
           statusCode != null && statusCode >= minimum && statusCode <= 599,

@@ -1,6 +1,5 @@
 package dev.baton.gateway.http;
 
-import dev.baton.gateway.limit.ReplyMemory;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -10,6 +9,7 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.core.port.SendPermit;
+import dev.baton.gateway.limit.ReplyMemory;
 import dev.baton.gateway.spi.OutboundRequest;
 import dev.baton.gateway.spi.ProviderReply;
 import dev.baton.protocol.Limits;
@@ -19,7 +19,6 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +47,7 @@ final class Exchange {
   private boolean requestComplete;
   private boolean replyComplete;
   private int reservedBytes;
-private boolean finished;
+  private boolean finished;
 
   Exchange(
       OutboundRequest request,
@@ -159,12 +158,14 @@ private boolean finished;
   }
 
   private boolean tryReserveMemory(int bodyBytes) {
-boolean isReserved = quota.tryResize(reservedBytes, bodyBytes);
-if (isReserved) { reservedBytes = bodyBytes; }
-return isReserved;
-}
+    boolean isReserved = quota.tryResize(reservedBytes, bodyBytes);
+    if (isReserved) {
+      reservedBytes = bodyBytes;
+    }
+    return isReserved;
+  }
 
-private boolean canHaveBody() {
+  private boolean canHaveBody() {
     return !isHeadRequest && statusCode != 204 && statusCode != 304;
   }
 
@@ -197,7 +198,10 @@ private boolean canHaveBody() {
     }
     if (content.length > Limits.MAX_PAYLOAD_BYTES) {
       finishWithoutBody();
-    } else if (!tryReserveMemory(content.length)) { finishTruncated(); } else { finishWithBody(UnsafeByteOperations.unsafeWrap(content));
+    } else if (!tryReserveMemory(content.length)) {
+      finishTruncated();
+    } else {
+      finishWithBody(UnsafeByteOperations.unsafeWrap(content));
     }
   }
 

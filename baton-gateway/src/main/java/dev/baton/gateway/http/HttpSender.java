@@ -1,15 +1,14 @@
 package dev.baton.gateway.http;
 
-import dev.baton.gateway.limit.ReplyMemory;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.baton.core.port.SendPermit;
+import dev.baton.gateway.limit.ReplyMemory;
 import dev.baton.gateway.spi.OutboundRequest;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
 /**
@@ -22,7 +21,6 @@ public final class HttpSender {
   private static final long QUEUE_TIMEOUT_NANOS = SECONDS.toNanos(10);
   private static final long SATURATED_WAIT_NANOS = SECONDS.toNanos(1);
   private static final long PAUSE_THRESHOLD_NANOS = MILLISECONDS.toNanos(500);
-  
 
   /** Bounds the time between the permit check of a request and its socket write. */
   private static final int MAX_REQUESTS_PER_FLUSH = 16;
@@ -42,7 +40,10 @@ public final class HttpSender {
 
   /** Writes {@code request} at most once, directly after {@code permit} has allowed it. */
   public void sendRequest(
-      OutboundRequest request, SendPermit permit, ReplyMemory.Quota quota, Consumer<ExchangeResult> callback) {
+      OutboundRequest request,
+      SendPermit permit,
+      ReplyMemory.Quota quota,
+      Consumer<ExchangeResult> callback) {
     if (!eventLoop.inEventLoop()) {
       eventLoop.execute(() -> sendRequest(request, permit, quota, callback));
       return;

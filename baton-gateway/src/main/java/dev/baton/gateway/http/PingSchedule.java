@@ -8,7 +8,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  *
  * <p>Invariant: each PING follows a request, and at most two lie between two replies. Tomcat closes
  * a connection whose PINGs outweigh its requests, and a gRPC server closes it at the third PING
- * without a reply. See journal/provider-http-client.md.
+ * without a reply. See journal/K28.md.
  */
 final class PingSchedule {
   private static final int MAX_PINGS_BETWEEN_REPLIES = 2;

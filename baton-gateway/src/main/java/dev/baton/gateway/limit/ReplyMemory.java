@@ -1,11 +1,16 @@
 package dev.baton.gateway.limit;
 
-import java.util.concurrent.atomic.AtomicLong;
-import com.google.protobuf.ByteString;
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.Cache;
 import static java.util.Objects.requireNonNull;
-/** Bounds the reply bodies of all providers, from their first byte until they are saved. It is thread-safe. */
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.protobuf.ByteString;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Bounds the reply bodies of all providers, from their first byte until they are saved. It is
+ * thread-safe.
+ */
 public final class ReplyMemory {
   private static final int MAX_SMALL_BODY_BYTES = 64 << 10;
 
@@ -15,8 +20,12 @@ public final class ReplyMemory {
   private final long maxBytes;
   private final AtomicLong usedBytes = new AtomicLong();
   // Weak keys compare by identity, and release the bodies that a stopped replica has dropped.
-  private final Cache<ByteString, Integer> unsavedBodies = CacheBuilder.newBuilder().weakKeys()
-      .<ByteString, Integer>removalListener(entry -> releaseBytes(requireNonNull(entry.getValue()))).build();
+  private final Cache<ByteString, Integer> unsavedBodies =
+      CacheBuilder.newBuilder()
+          .weakKeys()
+          .<ByteString, Integer>removalListener(
+              entry -> releaseBytes(requireNonNull(entry.getValue())))
+          .build();
 
   /** The part of the memory that one kind of request may use. Small bodies may use all of it. */
   public final class Quota {
@@ -26,7 +35,10 @@ public final class ReplyMemory {
       this.maxBytesForLargeBodies = maxBytesForLargeBodies;
     }
 
-    /** Returns whether a body's reservation was changed from {@code reservedBytes} to {@code bodyBytes}. */
+    /**
+     * Returns whether a body's reservation was changed from {@code reservedBytes} to {@code
+     * bodyBytes}.
+     */
     public boolean tryResize(int reservedBytes, int bodyBytes) {
       int addedBytes = bodyBytes - reservedBytes;
       long limitBytes = bodyBytes > MAX_SMALL_BODY_BYTES ? maxBytesForLargeBodies : maxBytes;

@@ -1,8 +1,8 @@
 package dev.baton.gateway.limit;
 
-import dev.baton.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.testsupport.ExpectedFailure;
 import java.util.Random;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
@@ -90,20 +90,21 @@ class ClusterRateLimitTest {
   }
 
   @Test
-@ExpectedFailure("K53")
-void holdsLimitAtSlowProviderThatPauses() {
-var cluster = new SimulatedRateCluster(20, 1);
-cluster.medianLatencyMillis = 700;
-cluster.getServer(1).backlogCount = BACKLOG_COUNT;
-cluster.advanceTime(10_000);
+  @ExpectedFailure("K53")
+  void holdsLimitAtSlowProviderThatPauses() {
+    var cluster = new SimulatedRateCluster(20, 1);
+    cluster.medianLatencyMillis = 700;
+    cluster.getServer(1).backlogCount = BACKLOG_COUNT;
+    cluster.advanceTime(10_000);
 
-cluster.providerPausedUntilMillis = cluster.nowMillis + 500;
-cluster.advanceTime(5_000);
+    cluster.providerPausedUntilMillis = cluster.nowMillis + 500;
+    cluster.advanceTime(5_000);
 
-assertThat(cluster.getMaxCountInOneSecond()).isLessThanOrEqualTo(20);
-}
+    assertThat(cluster.getMaxCountInOneSecond()).isLessThanOrEqualTo(20);
+  }
 
-@Test void startsLoneRequestAfterOneRoundTrip() {
+  @Test
+  void startsLoneRequestAfterOneRoundTrip() {
     var cluster = new SimulatedRateCluster(LIMIT, 1);
     cluster.maxJitterMillis = 0;
     cluster.getServer(2).backlogCount = 1;

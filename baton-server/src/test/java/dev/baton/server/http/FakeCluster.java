@@ -146,13 +146,13 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
   }
 
   @Override
-  public Reservation tryReserve(String provider, int requestBytes) {
+  public Reservation tryReserve(String provider, String taskId, int requestBytes) {
     throw new UnsupportedOperationException();
   }
 
   @Override
   public boolean tryQueryStatus(
-      String provider, String effectKey, Consumer<StatusQueryResult> callback) {
+      String provider, String taskId, String effectKey, Consumer<StatusQueryResult> callback) {
     throw new UnsupportedOperationException();
   }
 }

@@ -1,0 +1,54 @@
+package dev.baton.server.security;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.gateway.config.ProviderConfig;
+import dev.baton.gateway.config.ProviderTlsConfig;
+import dev.baton.server.config.ClusterConfig;
+import dev.baton.server.config.ConfigException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+
+/** Checks the client certificates that the gateway presents to providers. */
+public final class ProviderCertificates {
+  private ProviderCertificates() {}
+
+  /** Throws {@link ConfigException} for a private key with which every handshake would fail. */
+  public static void checkKeys(ClusterConfig config) {
+    for (ProviderConfig provider : config.providers().values()) {
+      ProviderTlsConfig tls = provider.tls();
+      if (tls != null && tls.certificateFile() != null) {
+        checkKey(tls.certificateFile(), requireNonNull(tls.privateKeyFile()));
+      }
+    }
+  }
+
+  private static void checkKey(Path certificateFile, Path keyFile) {
+    try {
+      if (!Signatures.isKeyOfCertificate(
+          PemFiles.readPrivateKey(keyFile), readLeafCertificate(certificateFile))) {
+        throw new ConfigException(keyFile, "the key does not match " + certificateFile);
+      }
+    } catch (GeneralSecurityException | IOException e) {
+      throw new ConfigException(
+          keyFile, "the key cannot be used with " + certificateFile + ": " + e);
+    }
+  }
+
+  /** The gateway accepts a file that also holds the key, which {@link PemFiles} does not. */
+  private static X509Certificate readLeafCertificate(Path file)
+      throws GeneralSecurityException, IOException {
+    String text = Files.readString(file, ISO_8859_1);
+    byte[] chain =
+        text.substring(Math.max(0, text.indexOf("-----BEGIN CERTIFICATE"))).getBytes(ISO_8859_1);
+    return (X509Certificate)
+        CertificateFactory.getInstance("X.509")
+            .generateCertificate(new ByteArrayInputStream(chain));
+  }
+}
