@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
-/** Request paths with {@code {name}} placeholders. */
+/** Request paths with {@code {name}} placeholders. A path is a payload, so no error quotes it. */
 public final class PathTemplate {
   private static final Pattern PLACEHOLDER = Pattern.compile("\\{([^{}]*)}");
   private static final Escaper ESCAPER = new PercentEscaper("-._~", /* plusForSpace= */ false);
@@ -28,15 +28,10 @@ public final class PathTemplate {
             template,
             name -> {
               Object value = iterator.hasNext() ? iterator.next() : null;
-              checkArgument(
-                  value != null,
-                  "The value for {%s} in path %s is missing or null",
-                  name,
-                  template);
+              checkArgument(value != null, "The path value for {%s} is missing or null", name);
               return value.toString();
             });
-    checkArgument(
-        !iterator.hasNext(), "Path %s has fewer than %s placeholders", template, values.size());
+    checkArgument(!iterator.hasNext(), "The path has fewer than %s placeholders", values.size());
     return path;
   }
 
@@ -52,10 +47,9 @@ public final class PathTemplate {
               String value = valueByName.apply(match.group(1));
               checkArgument(
                   !REFUSED_VALUES.contains(value),
-                  "\"%s\" is not a valid value for %s in path %s",
+                  "\"%s\" is not a valid value for %s in a path",
                   value,
-                  match.group(),
-                  template);
+                  match.group());
               return ESCAPER.escape(value);
             });
   }

@@ -54,7 +54,7 @@ class PathTemplateFuzzTest {
       assertThat(PathTemplate.expandPath(template, List.of("{FIRST}", "$2")))
           .containsSubsequence("%7BFIRST%7D", "%242");
     } catch (IllegalArgumentException e) {
-      assertThat(e.getMessage()).contains(template).containsAnyOf("is missing", "has fewer than");
+      assertThat(e.getMessage()).containsAnyOf("is missing", "has fewer than");
     }
   }
 }

@@ -72,7 +72,10 @@ public final class BatonClient implements AutoCloseable {
     httpClient.sendRequest("PUT", createTaskPath(taskId) + path, Payloads.encodeValue(value));
   }
 
-  /** Returns once the request is saved. The task then runs its compensations. */
+  /**
+   * Returns once the request is saved. The task then runs its compensations, unless no step is left
+   * to stop.
+   */
   public void cancelTask(String taskId) throws InterruptedException {
     httpClient.sendRequest("POST", createTaskPath(taskId) + "/cancel", ByteString.EMPTY);
   }

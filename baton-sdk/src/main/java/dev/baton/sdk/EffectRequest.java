@@ -27,13 +27,13 @@ public final class EffectRequest<T> {
   private final ProviderRequest request;
   private final Class<T> replyType;
   private final @Nullable Duration timeout;
-  private final @Nullable Function<? super T, EffectRequest<?>> compensation;
+  private final @Nullable Function<? super T, @Nullable EffectRequest<?>> compensation;
 
   private EffectRequest(
       ProviderRequest request,
       Class<T> replyType,
       @Nullable Duration timeout,
-      @Nullable Function<? super T, EffectRequest<?>> compensation) {
+      @Nullable Function<? super T, @Nullable EffectRequest<?>> compensation) {
     Payloads.checkSize(request.getBody());
     this.request = request;
     this.replyType = replyType;
@@ -78,7 +78,8 @@ public final class EffectRequest<T> {
   }
 
   public EffectRequest<T> withJsonBody(Object value) {
-    return withRequest(request.toBuilder().clearContentType().setBody(Payloads.encodeValue(value)));
+    return withRequest(
+        request.toBuilder().clearContentType().setBody(Payloads.encodeRequestBody(value)));
   }
 
   /** Encodes {@code fields} in the order of their names, which is the same on every replay. */
@@ -114,9 +115,11 @@ public final class EffectRequest<T> {
 
   /**
    * Declares the effect that reverses this one. If this one succeeds and the task then fails, is
-   * cancelled or times out, {@code compensation} is called with the reply.
+   * cancelled or times out, {@code compensation} is called with the reply. It returns null if there
+   * is nothing to reverse.
    */
-  public EffectRequest<T> withCompensation(Function<? super T, EffectRequest<?>> compensation) {
+  public EffectRequest<T> withCompensation(
+      Function<? super T, @Nullable EffectRequest<?>> compensation) {
     return new EffectRequest<>(request, replyType, timeout, compensation);
   }
 
@@ -132,7 +135,7 @@ public final class EffectRequest<T> {
     return timeout;
   }
 
-  public @Nullable Function<? super T, EffectRequest<?>> getCompensation() {
+  public @Nullable Function<? super T, @Nullable EffectRequest<?>> getCompensation() {
     return compensation;
   }
 

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The optional parts of a start request.
  *
- * @param timeout after which the task is compensated and fails
+ * @param timeout after which the task is compensated and fails, unless no step is left to stop
  * @param typeVersion 0 selects the highest version that a worker offers
  */
 public record StartOptions(

@@ -18,7 +18,8 @@ public interface StepFuture<T> {
 
   /**
    * Lets the task fail or be cancelled without this effect's outcome, as suits an email. An unknown
-   * outcome stays listed. An effect with a compensation is still awaited before that is decided.
+   * outcome stays listed. It has no effect on an effect with a compensation, which is awaited
+   * before any compensation runs.
    */
   void detach();
 }

@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
 public interface TaskDefinition<I, O extends @Nullable Object> {
   /**
    * Runs one task and returns its result. A {@link TaskFailedException} fails the task after its
-   * compensations have run. Any other exception is taken as a defect, and suspends the task until
-   * an operator retries or terminates it.
+   * compensations have run, and a {@link TaskCancelledException} cancels it likewise. Any other
+   * exception is taken as a defect, and suspends the task until an operator retries or terminates
+   * it.
    */
   O run(TaskContext context, I input);
 }

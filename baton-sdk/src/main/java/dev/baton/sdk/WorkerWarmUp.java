@@ -95,7 +95,7 @@ final class WorkerWarmUp {
     hasRun = true;
     runSamples(1);
     // Unlike a plan, other tasks also map JSON to their own types.
-    JsonCodec.PAYLOAD.readValue(SPECIFICATION.getInput(), PlanTask.Result.class);
+    JsonCodec.TYPED_VALUE.readValue(SPECIFICATION.getInput(), PlanTask.Result.class);
     if (Runtime.getRuntime().availableProcessors() >= MIN_COMPILATION_CORE_COUNT) {
       Thread.ofPlatform()
           .daemon()

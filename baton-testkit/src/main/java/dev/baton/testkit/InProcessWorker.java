@@ -24,7 +24,7 @@ final class InProcessWorker implements WorkerSession, AutoCloseable {
   private static final long POLL_INTERVAL_NANOS = 20_000;
   private static final RuntimeSettings SETTINGS =
       new RuntimeSettings(
-          RuntimeSettings.DEFAULT.cacheLimitBytes(),
+          /* cacheLimitBytes= */ 0,
           RuntimeSettings.DEFAULT.codeTimeout(),
           /* deploymentTimeout= */ Duration.ZERO);
 
@@ -53,6 +53,11 @@ final class InProcessWorker implements WorkerSession, AutoCloseable {
           !Thread.currentThread().isInterrupted(), "Interrupted while task code was running");
       LockSupport.parkNanos(POLL_INTERVAL_NANOS);
     }
+  }
+
+  /** Evicts every waiting task. The cache limit has no effect otherwise. */
+  void evictTasks() {
+    runtime.runMaintenance(System.nanoTime() + Duration.ofHours(1).toNanos());
   }
 
   @Nullable WorkerMessage pollMessage() {

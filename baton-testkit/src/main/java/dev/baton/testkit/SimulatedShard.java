@@ -80,6 +80,10 @@ final class SimulatedShard implements AutoCloseable {
     runUntilQuiescent();
   }
 
+  void evictTasks() {
+    worker.evictTasks();
+  }
+
   void replaceWorkerAfterEveryUpdate() {
     replacesWorkerAfterUpdates = true;
   }

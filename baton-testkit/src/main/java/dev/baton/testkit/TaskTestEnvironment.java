@@ -104,6 +104,10 @@ public final class TaskTestEnvironment implements AutoCloseable {
     shard.deployWorker(shard.getRegistry());
   }
 
+  void evictTasks() {
+    shard.evictTasks();
+  }
+
   /** From now on, forces a takeover whenever a task has scheduled steps and waits. */
   public void forceTakeoverAtEveryStep() {
     shard.replaceWorkerAfterEveryUpdate();

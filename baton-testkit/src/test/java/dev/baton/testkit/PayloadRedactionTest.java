@@ -47,7 +47,11 @@ class PayloadRedactionTest extends EnvironmentFixture {
               } catch (NumberFormatException e) {
                 throw new TaskFailedException("Invalid card: " + e.getMessage(), e);
               }
-            }));
+            }),
+        new Failure(
+            "{id}",
+            (context, input) ->
+                context.runEffect("x", EffectRequest.delete("shop", "/" + input + "/{id}", ""))));
   }
 
   @ParameterizedTest

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.baton.sdk.JsonPayload;
 import dev.baton.sdk.plan.PlanTask;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -140,5 +141,23 @@ class PlanTaskTest extends EnvironmentFixture {
     assertThat(task.awaitStop()).isEqualTo(TASK_STATE_FAILED);
     assertThat(task.getReason()).isEqualTo("Step \"confirmation\" timed out");
     assertThat(task.getUnresolvedStepNames()).containsExactly("mail");
+  }
+
+  @Test
+  void parallelStageWaitsForAllItsStepsAfterADecline() {
+    provider.stubReply("POST /capture", DECLINE).stubReply("POST /room", StubReply.refuseWith(429));
+    TestTask task =
+        startPlan(
+            """
+        {"steps": [{"parallel": [
+          {"name": "pay", "effect": {"provider": "shop", "path": "/capture"}},
+          {"name": "room", "effect": {"provider": "shop", "path": "/room"}}]}]}
+        """);
+    environment.advanceTime(Duration.ofSeconds(10));
+    provider.stubReply("POST /room", createReply("room"));
+
+    assertThat(task.awaitStop()).isEqualTo(TASK_STATE_FAILED);
+    assertThat(task.getReason()).contains("pay");
+    assertThat(listAppliedEffects()).containsExactly("POST /room");
   }
 }

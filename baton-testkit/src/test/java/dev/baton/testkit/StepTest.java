@@ -262,4 +262,25 @@ class StepTest extends EnvironmentFixture {
     assertThat(task.awaitStop()).isEqualTo(TASK_STATE_SUSPENDED);
     assertThat(task.getReason()).contains("\"excess\" exceeds the limit of 10000 steps");
   }
+
+  @ParameterizedTest
+  @EnumSource
+  void awaitAnySelectsTheSignalThatWasQueuedFirst(Faults faults) {
+    injectFaults(faults);
+    TestTask task =
+        startTask(
+            (context, input) -> {
+              context.runEffect("seat", createRequest("seat"));
+              var approval = context.startSignalWait("approve", "approve", String.class, null);
+              var rejection = context.startSignalWait("reject", "reject", String.class, null);
+              return context.awaitAny(List.of(approval, rejection)).get()
+                  + approval.get()
+                  + context.startSignalWait("later", "reject", String.class, null).get();
+            });
+    task.sendSignal("reject", "1");
+    task.sendSignal("approve", "2");
+    task.sendSignal("reject", "3");
+
+    assertThat(task.awaitResult(String.class)).isEqualTo("123");
+  }
 }

@@ -18,8 +18,12 @@ import dev.baton.protocol.Limits;
 import dev.baton.protocol.QueuedSignal;
 import dev.baton.protocol.SignalReceived;
 import dev.baton.protocol.SignalTask;
+import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.TaskProgress;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Saves signals and hands them, in order of arrival, to the steps that wait for them. */
@@ -81,6 +85,23 @@ final class SignalApplier {
       steps.completeStep(waitingStep, StepTransitions.buildValueResult(signal.getValue()));
     }
     return CommandResults.OK;
+  }
+
+  /** Completes the waits among {@code newSteps} in the order in which their signals were saved. */
+  void deliverQueuedSignals(Task task, List<StepDefinition> newSteps) {
+    if (task.getProgress().getQueuedSignalsCount() == 0) {
+      return;
+    }
+    Set<String> awaitedNames =
+        newSteps.stream().map(StepDefinition::getSignalName).collect(Collectors.toSet());
+    for (QueuedSignal signal : List.copyOf(task.getProgress().getQueuedSignalsList())) {
+      OpenStep step =
+          awaitedNames.contains(signal.getName()) ? findWaitingStep(task, signal.getName()) : null;
+      if (step != null) {
+        ByteString value = requireNonNull(takeQueuedSignal(task, signal.getName()));
+        steps.completeStep(step, StepTransitions.buildValueResult(value));
+      }
+    }
   }
 
   /** Removes the oldest queued signal with this name and returns its value. */

@@ -98,6 +98,9 @@ final class UpdateApplier {
           hasPermit ? command.getPermits(permitIndex++).getPolicy() : null,
           timerStartMillis);
     }
+    if (!state.isFormat3()) {
+      signals.deliverQueuedSignals(task, update.getStepsList());
+    }
     if (update.hasStateChange()) {
       tasks.applyReportedState(task, update);
     }
@@ -234,7 +237,7 @@ final class UpdateApplier {
       return StepTransitions.buildInterruptedResult(INTERRUPTION_TASK_STOPPING);
     }
     ByteString value =
-        definition.getKind() == STEP_KIND_SIGNAL
+        definition.getKind() == STEP_KIND_SIGNAL && state.isFormat3()
             ? signals.takeQueuedSignal(task, definition.getSignalName())
             : null;
     return value == null ? null : StepTransitions.buildValueResult(value);

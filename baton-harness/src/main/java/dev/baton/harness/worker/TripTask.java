@@ -1,5 +1,7 @@
 package dev.baton.harness.worker;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.baton.sdk.EffectDeclinedException;
 import dev.baton.sdk.EffectNotAppliedException;
@@ -26,7 +28,7 @@ public final class TripTask implements TaskDefinition<TripTask.Trip, TripTask.It
       String name,
       @Nullable Effect effect,
       @Nullable String signal,
-      @JsonProperty("sleep_ms") long sleepMillis,
+      @JsonProperty("sleep_ms") @Nullable Long sleepMillis,
       @Nullable List<Step> parallel) {}
 
   record Effect(String provider, String path, Order body) {}
@@ -67,7 +69,7 @@ public final class TripTask implements TaskDefinition<TripTask.Trip, TripTask.It
                       EffectRequest.delete(effect.provider(), "/orders/{id}", reply.reference())));
     }
     return step.signal() == null
-        ? context.startSleep(step.name(), Duration.ofMillis(step.sleepMillis()))
+        ? context.startSleep(step.name(), Duration.ofMillis(requireNonNull(step.sleepMillis())))
         : context.startSignalWait(step.name(), step.signal(), Approval.class, null);
   }
 }

@@ -9,7 +9,6 @@ import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.core.util.JsonRecyclerPools;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -36,8 +35,28 @@ public final class JsonCodec {
   public static final JsonCodec ENVELOPE =
       new JsonCodec(Limits.MAX_JSON_DEPTH + MAX_ENVELOPE_DEPTH);
 
+  /**
+   * For the values of task code. A missing or null primitive is an error, sets and maps keep the
+   * order of the document, and a {@code ZonedDateTime} is written with its zone.
+   */
+  public static final JsonCodec TYPED_VALUE =
+      new JsonCodec(
+          PAYLOAD.parsers,
+          PAYLOAD
+              .mapper
+              .rebuild()
+              .addModule(new OrderedCollectionsModule())
+              .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+              .enable(SerializationFeature.WRITE_DATES_WITH_ZONE_ID)
+              .build());
+
   private final JsonParserFactory parsers;
-  private final ObjectMapper mapper;
+  private final JsonMapper mapper;
+
+  private JsonCodec(JsonParserFactory parsers, JsonMapper mapper) {
+    this.parsers = parsers;
+    this.mapper = mapper;
+  }
 
   private JsonCodec(int maxDepth) {
     var settings =

@@ -15,6 +15,7 @@ import dev.baton.sdk.EffectRequest;
 import dev.baton.sdk.JsonPayload;
 import dev.baton.sdk.ProviderReply;
 import dev.baton.sdk.StepFuture;
+import dev.baton.sdk.TaskCancelledException;
 import dev.baton.sdk.TaskContext;
 import dev.baton.sdk.TaskFailedException;
 import dev.baton.sdk.runtime.ResumableCode;
@@ -46,6 +47,9 @@ final class PlanRun implements ResumableCode {
 
   private long retainedBytes;
 
+  /** The first failure of the current stage, which is thrown once all its steps have completed. */
+  private @Nullable RuntimeException stageFailure;
+
   /** A scheduled step; {@code isRetained} if a reference keeps its result. */
   private record StartedStep(StepFuture<?> future, boolean isRetained) {}
 
@@ -63,9 +67,18 @@ final class PlanRun implements ResumableCode {
   @Override
   public @Nullable StepFuture<?> runUntilWait() {
     if (!awaitedSteps.isEmpty()) {
-      handleResult(awaitedSteps.remove());
+      try {
+        handleResult(awaitedSteps.remove());
+      } catch (TaskFailedException | TaskCancelledException e) {
+        if (stageFailure == null) {
+          stageFailure = e;
+        }
+      }
     }
     while (awaitedSteps.isEmpty()) {
+      if (stageFailure != null) {
+        throw stageFailure;
+      }
       if (remainingStages.isEmpty()) {
         return null;
       }

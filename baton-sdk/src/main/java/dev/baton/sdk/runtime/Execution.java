@@ -200,9 +200,15 @@ final class Execution {
     return steps.addNewStep(definition);
   }
 
-  synchronized void changeState(StateChanged change) {
+  synchronized void reportCompensating(String reason) {
     checkNotEnded();
-    updates.flushWithStateChange(steps.getStepCount(), change);
+    updates.addDetachedIndexes(steps.getStepCount(), steps.listDetachedIndexes());
+    updates.flushWithStateChange(
+        steps.getStepCount(), StateChanges.createChange(TaskState.TASK_STATE_COMPENSATING, reason));
+  }
+
+  synchronized void setMaxStepCount(int maxStepCount) {
+    updates.setMaxStepCount(maxStepCount);
   }
 
   synchronized List<Step> listStepsWithRequiredOutcome() {

@@ -14,13 +14,33 @@ public final class Payloads {
   /** Records of short strings measured 1.8 times the size of their JSON. */
   private static final long MAPPED_SIZE_FACTOR = 2;
 
+  /** Thread-local, because task code also maps values without its context, in a reply's body. */
+  private static final ThreadLocal<JsonCodec> threadCodec =
+      ThreadLocal.withInitial(() -> JsonCodec.TYPED_VALUE);
+
   private Payloads() {}
 
+  /** For the thread of a task whose history was recorded without the strict mapping. */
+  static void useLenientMapping() {
+    threadCodec.set(JsonCodec.PAYLOAD);
+  }
+
+  static boolean usesStrictMapping() {
+    return threadCodec.get().equals(JsonCodec.TYPED_VALUE);
+  }
+
   public static ByteString encodeValue(@Nullable Object value) {
+    return encodeValue(value, threadCodec.get());
+  }
+
+  /** Writes times as RFC 3339, which providers expect and which has no zone IDs. */
+  public static ByteString encodeRequestBody(@Nullable Object value) {
+    return encodeValue(value, JsonCodec.PAYLOAD);
+  }
+
+  private static ByteString encodeValue(@Nullable Object value, JsonCodec codec) {
     ByteString json =
-        value instanceof JsonPayload payload
-            ? payload.bytes()
-            : JsonCodec.PAYLOAD.writeValue(value);
+        value instanceof JsonPayload payload ? payload.bytes() : codec.writeValue(value);
     checkSize(json);
     return json;
   }
@@ -30,7 +50,7 @@ public final class Payloads {
     if (type == JsonPayload.class) {
       return type.cast(new JsonPayload(json));
     }
-    return type == Void.class ? type.cast(null) : JsonCodec.PAYLOAD.readValue(json, type);
+    return type == Void.class ? type.cast(null) : threadCodec.get().readValue(json, type);
   }
 
   /** Estimates the heap that the result of {@link #decodeValue} retains. */

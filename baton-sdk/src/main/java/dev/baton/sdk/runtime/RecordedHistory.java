@@ -15,15 +15,21 @@ import org.jspecify.annotations.Nullable;
 
 /** The part of a loaded history that the task's code has not yet replayed. */
 final class RecordedHistory {
-  /** A step of the history, with the definition under which it was scheduled. */
-  record RecordedStep(StepDefinition definition, Step step) {}
+  /**
+   * A step of the history, with the definition under which it was scheduled.
+   *
+   * @param isRequired it precedes the decision to compensate, so the replay must request it
+   */
+  record RecordedStep(StepDefinition definition, Step step, boolean isRequired) {}
 
   private final TaskType taskType;
   private final Map<String, RecordedStep> stepsByName = new LinkedHashMap<>();
   private ByteString input;
   private long lastStepAtMillis;
   private @Nullable String compensationReason;
-  private int compensationFailureCount;
+  private @Nullable RecordedCompensations compensations;
+  private TaskState stateAfterCompensations = TaskState.TASK_STATE_FAILED;
+  private boolean usesStrictMapping = true;
 
   /** Also adds the history's steps and results to {@code steps}. */
   RecordedHistory(int typeVersion, List<HistoryEvent> events, StepTable steps) {
@@ -38,13 +44,19 @@ final class RecordedHistory {
           StepDefinition definition =
               InputBodies.restoreBody(
                   event.getStepScheduled().getDefinition(), specification::getInput);
-          stepsByName.put(
-              definition.getName(),
-              new RecordedStep(definition, steps.addRecordedStep(definition)));
+          if (steps.getStepCount() == 0) {
+            usesStrictMapping = definition.getUsesStrictMapping();
+          }
+          addStep(definition, steps.addRecordedStep(definition));
         }
         case STEP_COMPLETED ->
             steps.completeStep(
                 event.getStepCompleted().getStepIndex(), event.getStepCompleted().getResult());
+        case CANCEL_REQUESTED -> {
+          if (compensationReason == null) {
+            stateAfterCompensations = TaskState.TASK_STATE_CANCELLED;
+          }
+        }
         case STATE_CHANGED -> applyStateChange(event.getStateChanged());
         default -> {}
       }
@@ -79,9 +91,10 @@ final class RecordedHistory {
     return stepsByName.remove(stepName);
   }
 
-  /** Returns null when the replay is complete. */
+  /** Returns the first unmatched step that is required, or null when the replay is complete. */
   @Nullable String getNextStepName() {
-    return stepsByName.isEmpty() ? null : stepsByName.keySet().iterator().next();
+    RecordedStep next = stepsByName.isEmpty() ? null : stepsByName.values().iterator().next();
+    return next != null && next.isRequired() ? next.step().getName() : null;
   }
 
   /** Returns null unless the task has started to compensate. */
@@ -89,16 +102,38 @@ final class RecordedHistory {
     return compensationReason;
   }
 
-  /** The task is running again, so an operator has retried each of these failures. */
-  int getCompensationFailureCount() {
-    return compensationFailureCount;
+  /**
+   * Depends on whether a cancellation or the task's timeout preceded the decision to compensate.
+   */
+  TaskState getStateAfterCompensations() {
+    return stateAfterCompensations;
+  }
+
+  boolean usesStrictMapping() {
+    return usesStrictMapping;
+  }
+
+  RecordedCompensations getCompensations() {
+    if (compensations == null) {
+      compensations = new RecordedCompensations();
+    }
+    return compensations;
+  }
+
+  private void addStep(StepDefinition definition, Step step) {
+    if (definition.getCompensation()) {
+      getCompensations().addAttempt(definition, step, stepsByName.keySet());
+    } else {
+      stepsByName.put(
+          definition.getName(), new RecordedStep(definition, step, compensationReason == null));
+    }
   }
 
   private void applyStateChange(StateChanged change) {
     if (change.getState() == TaskState.TASK_STATE_COMPENSATING && compensationReason == null) {
       compensationReason = change.getReason();
     } else if (change.getState() == TaskState.TASK_STATE_COMPENSATION_FAILED) {
-      compensationFailureCount++;
+      getCompensations().markFailuresReported();
     }
   }
 }

@@ -28,7 +28,7 @@ final class ReplayingContext implements TaskContext {
   private final RecordedHistory history;
   private final CompensationStack compensations;
   private final InstantSource clock;
-  private final Map<String, Integer> occurrenceCountsByName = new HashMap<>();
+  private final Map<List<String>, Integer> occurrenceCountsByName = new HashMap<>();
   private final Map<String, Integer> versionsByChangeId = new HashMap<>();
 
   ReplayingContext(
@@ -178,10 +178,24 @@ final class ReplayingContext implements TaskContext {
     return new ScheduledStep<>(scheduler, scheduler.scheduleStep(definition.build()), valueType);
   }
 
+  /**
+   * A compensation function has names of its own, so that it never gets the values of another one,
+   * whichever of them have failed or been corrected. A history that has the plain name keeps it.
+   */
   private String generateStepName(String prefix, String baseName) {
     scheduler.checkCaller();
+    String name = numberStepName("", prefix, baseName);
+    String effectName = scheduler.getCompensatedStepName();
+    return effectName == null || prefix.isEmpty() || history.hasStep(name)
+        ? name
+        : StepRules.deriveName(numberStepName(effectName, prefix, baseName) + ":", effectName, 1);
+  }
+
+  private String numberStepName(String scope, String prefix, String baseName) {
     return StepRules.deriveName(
-        prefix, baseName, occurrenceCountsByName.merge(prefix + baseName, 1, Integer::sum));
+        prefix,
+        baseName,
+        occurrenceCountsByName.merge(List.of(scope, prefix + baseName), 1, Integer::sum));
   }
 
   private List<Step> listSteps(List<? extends StepFuture<?>> futures) {

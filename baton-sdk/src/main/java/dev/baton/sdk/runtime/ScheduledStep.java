@@ -8,14 +8,18 @@ import dev.baton.protocol.StepResult;
 import dev.baton.protocol.json.InvalidJsonException;
 import dev.baton.sdk.EffectDeclinedException;
 import dev.baton.sdk.EffectNotAppliedException;
+import dev.baton.sdk.JsonPayload;
 import dev.baton.sdk.ProviderReply;
 import dev.baton.sdk.StepFuture;
 import dev.baton.sdk.StepTimeoutException;
 import dev.baton.sdk.TaskCancelledException;
+import org.jspecify.annotations.Nullable;
 
 /** Converts a step's result to the value or the exception that task code sees. */
 record ScheduledStep<T>(StepScheduler scheduler, Step step, Class<T> valueType)
     implements StepFuture<T> {
+  private static final String OMISSION_CAUSE = "the reply body was too large or truncated";
+
   @Override
   public String getStepName() {
     return step.getName();
@@ -29,17 +33,15 @@ record ScheduledStep<T>(StepScheduler scheduler, Step step, Class<T> valueType)
     if (valueType == ProviderReply.class) {
       return valueType.cast(convertReply(result));
     }
+    boolean isOmitted = result.getResponse().getBodyOmitted();
+    if (isOmitted && valueType == JsonPayload.class && Payloads.usesStrictMapping()) {
+      throw new IllegalStateException(describeUnreadableValue(OMISSION_CAUSE));
+    }
     try {
       return Payloads.decodeValue(payload, valueType);
     } catch (InvalidJsonException e) {
-      String cause =
-          result.getResponse().getBodyOmitted()
-              ? "the reply body was too large or truncated"
-              : e.getMessage();
       throw new IllegalStateException(
-          "Step \"%s\" succeeded, but its value is not a %s: %s"
-              .formatted(step.getName(), valueType.getName(), cause),
-          e);
+          describeUnreadableValue(isOmitted ? OMISSION_CAUSE : e.getMessage()), e);
     }
   }
 
@@ -68,6 +70,11 @@ record ScheduledStep<T>(StepScheduler scheduler, Step step, Class<T> valueType)
       case INTERRUPTION_STEP_TIMEOUT -> new StepTimeoutException(step.getName());
       default -> new EffectNotAppliedException(step.getName());
     };
+  }
+
+  private String describeUnreadableValue(@Nullable String cause) {
+    return "Step \"%s\" succeeded, but its value is not a %s: %s"
+        .formatted(step.getName(), valueType.getName(), cause);
   }
 
   private static ProviderReply convertReply(StepResult result) {

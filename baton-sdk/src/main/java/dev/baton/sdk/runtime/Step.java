@@ -3,6 +3,7 @@ package dev.baton.sdk.runtime;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.baton.protocol.Outcome;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepResult;
@@ -14,14 +15,16 @@ final class Step {
   private final long earliestEndNanos;
   private volatile @Nullable StepResult result;
   private volatile int commitOrder = Integer.MAX_VALUE;
-  private volatile boolean outcomeRequired;
+  private final boolean isForwardEffect;
+  private boolean isCompensable;
+  private volatile boolean isDetached;
 
   Step(StepDefinition definition) {
     name = definition.getName();
     long sleepMillis =
         definition.getKind() == StepKind.STEP_KIND_SLEEP ? definition.getDurationMillis() : 0;
     earliestEndNanos = System.nanoTime() + MILLISECONDS.toNanos(sleepMillis);
-    outcomeRequired =
+    isForwardEffect =
         definition.getKind() == StepKind.STEP_KIND_EFFECT && !definition.getCompensation();
   }
 
@@ -36,6 +39,10 @@ final class Step {
 
   boolean isCompleted() {
     return result != null;
+  }
+
+  boolean hasSucceeded() {
+    return isCompleted() && getResult().getOutcome() == Outcome.OUTCOME_SUCCEEDED;
   }
 
   StepResult getResult() {
@@ -57,10 +64,19 @@ final class Step {
 
   /** Returns whether a failing task must wait for this step before it compensates. */
   boolean isOutcomeRequired() {
-    return outcomeRequired;
+    return isForwardEffect && !isDetachedEffect();
+  }
+
+  /** An effect that has a compensation is awaited even after {@link #detach}. */
+  boolean isDetachedEffect() {
+    return isForwardEffect && isDetached && !isCompensable;
+  }
+
+  void markCompensable() {
+    isCompensable = true;
   }
 
   void detach() {
-    outcomeRequired = false;
+    isDetached = true;
   }
 }

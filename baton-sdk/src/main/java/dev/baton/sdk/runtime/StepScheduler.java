@@ -3,6 +3,7 @@ package dev.baton.sdk.runtime;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepResult;
@@ -12,7 +13,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,11 +31,14 @@ final class StepScheduler {
   private final StepNameSet usedStepNames = new StepNameSet();
   private @Nullable String runningLocalStepName;
   private Runnable waitListener = () -> {};
+  private boolean isLimitedToRecordedSteps;
+  private @Nullable String compensatedStepName;
 
   StepScheduler(Execution execution, RecordedHistory history, ReplayFailures failures) {
     this.execution = execution;
     this.history = history;
     this.failures = failures;
+    isLimitedToRecordedSteps = history.getCompensationReason() != null;
   }
 
   Execution getExecution() {
@@ -52,16 +55,24 @@ final class StepScheduler {
     return recordedStep != null ? recordedStep : execution.addStep(definition);
   }
 
-  /** A recorded compensation is not compared, so that a fix of a declined request can deploy. */
-  Step scheduleCompensation(String stepName, Supplier<EffectRequest<?>> requestSupplier) {
-    RecordedHistory.RecordedStep recorded = history.takeStep(stepName);
-    if (recorded != null) {
-      return recorded.step();
-    }
-    return scheduleStep(
-        StepDefinitions.createCall(stepName, StepKind.STEP_KIND_EFFECT, requestSupplier.get())
-            .setCompensation(true)
-            .build());
+  /** Returns false if the task already has a step of this name. */
+  @CanIgnoreReturnValue
+  boolean reserveStepName(String stepName) {
+    return !history.hasStep(stepName) && usedStepNames.addName(stepName);
+  }
+
+  /** Calls a compensation function. Unless {@code isRequestNeeded}, it can only replay steps. */
+  @Nullable EffectRequest<?> buildCompensation(
+      CompensationStack.Compensation compensation, boolean isRequestNeeded) {
+    compensatedStepName = compensation.effect().getName();
+    isLimitedToRecordedSteps = !isRequestNeeded;
+    execution.restartCodeTimeout();
+    return compensation.requestSupplier().get();
+  }
+
+  /** Returns the effect whose compensation function is running, or null in the task's main code. */
+  @Nullable String getCompensatedStepName() {
+    return compensatedStepName;
   }
 
   /** Returns the recorded value of a local step, or records the one that is supplied. */
@@ -163,10 +174,13 @@ final class StepScheduler {
     checkCaller();
     String name = definition.getName();
     checkArgument(usedStepNames.addName(name), "Step name \"%s\" is used twice in this task", name);
-    if (history.getNextStepName() == null) {
+    RecordedHistory.RecordedStep recorded = history.takeStep(name);
+    if (recorded == null && history.getNextStepName() == null) {
+      if (isLimitedToRecordedSteps) {
+        throw new UnrecordedStepError();
+      }
       return null;
     }
-    RecordedHistory.RecordedStep recorded = history.takeStep(name);
     if (recorded == null) {
       throw suspendAfterMismatch(
           "the code requested step \"%s\" instead of recorded step \"%s\""

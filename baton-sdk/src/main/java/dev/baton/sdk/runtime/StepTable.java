@@ -1,5 +1,6 @@
 package dev.baton.sdk.runtime;
 
+import com.google.common.collect.Maps;
 import dev.baton.protocol.Outcome;
 import dev.baton.protocol.StepCompleted;
 import dev.baton.protocol.StepDefinition;
@@ -85,6 +86,10 @@ final class StepTable {
 
   List<Step> listStepsWithRequiredOutcome() {
     return openStepsByIndex.values().stream().filter(Step::isOutcomeRequired).toList();
+  }
+
+  List<Integer> listDetachedIndexes() {
+    return List.copyOf(Maps.filterValues(openStepsByIndex, Step::isDetachedEffect).keySet());
   }
 
   private void completeUncommitted(int index, StepResult result) {

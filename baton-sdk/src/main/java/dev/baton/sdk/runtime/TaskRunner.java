@@ -1,5 +1,6 @@
 package dev.baton.sdk.runtime;
 
+import dev.baton.protocol.Limits;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.TaskState;
 import dev.baton.sdk.StepFuture;
@@ -23,8 +24,10 @@ final class TaskRunner {
     this.execution = execution;
     this.history = history;
     scheduler = new StepScheduler(execution, history, replayFailures);
-    compensations = new CompensationStack(scheduler, history.getCompensationFailureCount());
-    scheduler.setWaitListener(compensations::dropCompletedEffects);
+    compensations = new CompensationStack();
+    if (history.getCompensationReason() == null) {
+      scheduler.setWaitListener(compensations::dropCompletedEffects);
+    }
   }
 
   void runTask(TaskRegistry registry, InstantSource clock) {
@@ -39,6 +42,9 @@ final class TaskRunner {
   }
 
   private void runAndReport(Supplier<?> code) {
+    if (!history.usesStrictMapping()) {
+      Payloads.useLenientMapping();
+    }
     try {
       StateChanged ending = runCode(code);
       if (ending != null) {
@@ -56,7 +62,7 @@ final class TaskRunner {
 
   /** Returns null if the task continues on another thread. */
   private @Nullable StateChanged runCode(Supplier<?> code) {
-    Object result;
+    Object result = null;
     try {
       result = code.get();
       if (result instanceof ResumableCode resumable) {
@@ -69,11 +75,16 @@ final class TaskRunner {
       return compensateTask(TaskState.TASK_STATE_FAILED, RedactedException.redactMessage(e));
     } catch (TaskCancelledException e) {
       return compensateTask(TaskState.TASK_STATE_CANCELLED, RedactedException.redactMessage(e));
+    } catch (Throwable e) {
+      // After a defect, too, a complete replay has registered every compensation.
+      if (history.getCompensationReason() == null || history.getNextStepName() != null) {
+        throw e;
+      }
     }
     String recordedReason = history.getCompensationReason();
     if (recordedReason != null) {
-      // Changed code no longer fails, but the journaled decision to compensate stands.
-      return compensateTask(TaskState.TASK_STATE_FAILED, recordedReason);
+      // The journaled decision to compensate stands, however the code ends now.
+      return compensateTask(history.getStateAfterCompensations(), recordedReason);
     }
     return StateChanged.newBuilder()
         .setState(TaskState.TASK_STATE_COMPLETED)
@@ -93,6 +104,8 @@ final class TaskRunner {
   }
 
   private @Nullable StateChanged compensateTask(TaskState finalState, String reason) {
+    scheduler.checkCaller();
+    scheduler.requireReplayComplete("failed");
     if (compensations.needsReplay()) {
       // The history then holds every result that the code has seen, so the replay does not wait.
       execution.awaitCommit();
@@ -103,17 +116,19 @@ final class TaskRunner {
     List<Step> openEffects = execution.listStepsWithRequiredOutcome();
     if (history.getCompensationReason() == null
         && !(openEffects.isEmpty() && compensations.isEmpty())) {
-      scheduler.requireReplayComplete("failed");
-      execution.changeState(StateChanges.createChange(TaskState.TASK_STATE_COMPENSATING, reason));
+      execution.reportCompensating(reason);
     }
     scheduler.awaitAll(openEffects);
-    Step failedStep = compensations.runCompensations();
-    if (failedStep == null) {
+    execution.setMaxStepCount(Limits.MAX_COMPENSATING_STEP_COUNT);
+    List<String> failures =
+        new CompensationRunner(
+                scheduler, history.getCompensations(), compensations.listCompensations())
+            .runCompensations();
+    if (failures.isEmpty()) {
       return StateChanges.createChange(finalState, reason);
     }
     return StateChanges.createChange(
         TaskState.TASK_STATE_COMPENSATION_FAILED,
-        "%s. Cause of the compensation: %s"
-            .formatted(ScheduledStep.createFailure(failedStep).getMessage(), reason));
+        "%s. Cause of the compensation: %s".formatted(String.join("; ", failures), reason));
   }
 }

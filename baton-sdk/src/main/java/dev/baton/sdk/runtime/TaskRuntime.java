@@ -66,7 +66,7 @@ public final class TaskRuntime {
     }
   }
 
-  void runMaintenance(long nowNanos) {
+  public void runMaintenance(long nowNanos) {
     cache.evictExecutions(nowNanos);
     watchdog.checkExecutions();
     activity.isolationQueue.tick();

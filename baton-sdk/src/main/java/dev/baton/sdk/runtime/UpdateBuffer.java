@@ -9,6 +9,7 @@ import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.TaskUpdate;
 import dev.baton.protocol.WorkerMessage;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,11 +19,20 @@ final class UpdateBuffer {
   private final Consumer<WorkerMessage> sender;
   private TaskUpdate.@Nullable Builder update;
   private int byteCount;
+  private int maxStepCount = Limits.MAX_STEP_COUNT;
   private boolean hasSentUpdate;
 
   UpdateBuffer(ExecutionId executionId, Consumer<WorkerMessage> sender) {
     this.executionId = executionId;
     this.sender = sender;
+  }
+
+  void setMaxStepCount(int maxStepCount) {
+    this.maxStepCount = maxStepCount;
+  }
+
+  void addDetachedIndexes(int stepCount, List<Integer> stepIndexes) {
+    openUpdate(stepCount).addAllDetachedStepIndexes(stepIndexes);
   }
 
   void addStep(int stepIndex, StepDefinition definition) {
@@ -33,14 +43,19 @@ final class UpdateBuffer {
         definition.getName(),
         Limits.MAX_UPDATE_BYTES);
     checkState(
-        stepIndex < Limits.MAX_STEP_COUNT,
+        stepIndex < maxStepCount,
         "Step \"%s\" exceeds the limit of %s steps",
         definition.getName(),
-        Limits.MAX_STEP_COUNT);
-    if (byteCount + stepBytes > Limits.MAX_UPDATE_BYTES) {
+        maxStepCount);
+    // The server can refuse a compensation without suspending the task only if it is sent alone.
+    if (definition.getCompensation() || byteCount + stepBytes > Limits.MAX_UPDATE_BYTES) {
       flush();
     }
-    openUpdate(stepIndex).addSteps(definition);
+    openUpdate(stepIndex)
+        .addSteps(
+            stepIndex == 0
+                ? definition.toBuilder().setUsesStrictMapping(true).build()
+                : definition);
     byteCount += stepBytes;
   }
 

@@ -1,0 +1,125 @@
+package dev.baton.testkit;
+
+import static dev.baton.protocol.TaskState.TASK_STATE_FAILED;
+import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.baton.protocol.TaskSnapshot;
+import dev.baton.sdk.EffectRequest;
+import dev.baton.sdk.JsonPayload;
+import dev.baton.sdk.ProviderReply;
+import dev.baton.sdk.TaskDefinition;
+import java.time.DayOfWeek;
+import java.time.ZonedDateTime;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ValueMappingTest extends EnvironmentFixture {
+  record Schedule(Set<DayOfWeek> days, HashSet<String> rooms, HashMap<DayOfWeek, Integer> rates) {}
+
+  record Payment(long amount) {}
+
+  private static JsonPayload createPayload(String json) {
+    return new JsonPayload(ByteString.copyFromUtf8(json));
+  }
+
+  @Test
+  void setsAndMapsKeepTheOrderOfTheirJson() {
+    JsonPayload schedule =
+        createPayload(
+            """
+        {"days":["SUNDAY","MONDAY","FRIDAY","TUESDAY","SATURDAY"],"rooms":["c","a","b"],\
+        "rates":{"SUNDAY":1,"MONDAY":2,"FRIDAY":3,"TUESDAY":4,"SATURDAY":5}}""");
+    TestTask task = startTask((context, input) -> context.awaitSignal("schedule", Schedule.class));
+    task.sendSignal("schedule", schedule);
+
+    assertThat(task.awaitResult(JsonPayload.class)).isEqualTo(schedule);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{}", "{\"amount\":null}", "{\"amount\":\"\"}"})
+  void missingAmountSuspendsTheTask(String json) {
+    TestTask task = startTask((context, input) -> context.awaitSignal("payment", Payment.class));
+    task.sendSignal("payment", createPayload(json));
+
+    assertThat(task.awaitStop()).isEqualTo(TASK_STATE_SUSPENDED);
+    assertThat(task.getReason()).contains("/amount");
+  }
+
+  @Test
+  void zonedDateTimeKeepsItsZoneExceptInARequestBody() {
+    var departure = ZonedDateTime.parse("2030-03-30T12:00:00+01:00[Europe/Zurich]");
+    TestTask task =
+        startTask(
+            (context, input) -> {
+              ZonedDateTime arrival =
+                  context
+                      .runLocalStep("departure", ZonedDateTime.class, () -> departure)
+                      .plusDays(1);
+              context.runEffect("seat", createRequest("seat").withJsonBody(arrival));
+              return arrival;
+            });
+
+    assertThat(task.awaitResult(ZonedDateTime.class))
+        .hasToString("2030-03-31T12:00+02:00[Europe/Zurich]");
+    assertThat(provider.getReceivedCalls().getFirst().readBody(String.class))
+        .isEqualTo("2030-03-31T12:00:00+02:00");
+  }
+
+  @Test
+  void omittedReplyIsNotAnEmptyPayload() {
+    provider.stubReply(
+        "GET /file",
+        StubReply.succeedWith(new ProviderReply(200, "text/xml", ByteString.EMPTY, true)));
+    TestTask task =
+        startTask(
+            (context, input) ->
+                context.runQuery("file", EffectRequest.get("shop", "/file", JsonPayload.class)));
+
+    assertThat(task.awaitStop()).isEqualTo(TASK_STATE_SUSPENDED);
+    assertThat(task.getReason()).contains("\"file\"", "too large");
+  }
+
+  @Test
+  void declineWithoutAStatusCodeNamesNone() {
+    provider.stubReply("POST /seat", StubReply.declineWith(0, Map.of()));
+    TestTask task = startTask((context, input) -> context.runEffect("seat", createRequest("seat")));
+
+    assertThat(task.awaitStop()).isEqualTo(TASK_STATE_FAILED);
+    assertThat(task.getReason()).isEqualTo("Step \"seat\" was declined");
+  }
+
+  @Test
+  void historyWithoutTheStrictMappingReplaysWithTheLenientOne() throws Exception {
+    record Stay(Set<String> rooms, long amount) {}
+    var recordedRequest =
+        createRequest("seat").withJsonBody(createPayload("{\"rooms\":[\"a\",\"b\"],\"amount\":0}"));
+    environment.deployTaskType(
+        "test",
+        1,
+        JsonPayload.class,
+        (context, input) -> context.runEffect("seat", recordedRequest));
+    TestTask task =
+        environment.startTask("task-1", "test", createPayload("{\"rooms\":[\"b\",\"a\"]}"));
+    TaskSnapshot.Builder snapshot = TaskSnapshot.parseFrom(task.exportHistory()).toBuilder();
+    snapshot
+        .getEventsBuilder(1)
+        .getStepScheduledBuilder()
+        .getDefinitionBuilder()
+        .clearUsesStrictMapping();
+    TaskDefinition<Stay, ?> code =
+        (context, stay) -> context.runEffect("seat", createRequest("seat").withJsonBody(stay));
+
+    HistoryReplayer.replayHistory(snapshot.build().toByteArray(), Stay.class, code);
+
+    assertThatThrownBy(() -> HistoryReplayer.replayHistory(task.exportHistory(), Stay.class, code))
+        .hasMessageContaining("/amount");
+  }
+}

@@ -1,0 +1,11 @@
+# K44: a missing amount became 0, and a time lost its zone
+
+- **Found by** a review of the code's assumptions about Jackson.
+- **Symptom.** A missing or null primitive became 0 or false. A `ZonedDateTime` kept only its offset, so adding a day across a
+  clock change gave a wrong time. An omitted reply body was an empty `JsonPayload`.
+- **Cause.** Jackson's defaults, and a check for omitted bodies that ran only after a mapping failure.
+- **Fix.** A null primitive, a missing primitive of a record or constructor, and an omitted body are errors. Values keep their
+  zone, except in request bodies, where providers expect RFC 3339. Tasks in flight keep their mapping, as [N10](N10.md) describes.
+- **Test.** `ValueMappingTest`.
+- **Cost.** An optional property needs a boxed type.
+- **Limits.** In a class with fields or setters, a missing property keeps its initial value.
