@@ -11,4 +11,4 @@ An older server refuses such entries and such state, so it stops instead of dive
 **Rejected.** A format in the membership record would need a commit in shard 0 and a coordinator. Asking only a shard's three replicas would let
 a move bring the shard to an older server.
 
-**Cost.** Fixes of apply rules take effect only after the last server's upgrade, and wait for a member that is down. There is no rollback afterward.
+**Cost.** Fixes of apply rules take effect only after the last server's upgrade, and wait for a member that is down.

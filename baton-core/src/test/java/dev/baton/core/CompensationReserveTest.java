@@ -20,6 +20,9 @@ import dev.baton.protocol.RetryTask;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.StepResult;
+import dev.baton.protocol.TaskUpdate;
+import dev.baton.testsupport.ExpectedFailure;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +56,25 @@ final class CompensationReserveTest extends ShardFixture {
     scheduleStep(TASK_ID, FULL_STEP_COUNT + 1, buildEffect(PLAIN).setCompensation(true));
 
     assertThat(gateway.calls).hasSize(2);
+  }
+
+  @Test
+  void sendsCompensationBeyondTheStepLimit() {
+    startTask(TASK_ID);
+    StepDefinition step =
+        StepDefinition.newBuilder().setName("poll").setKind(STEP_KIND_LOCAL).build();
+    submitUpdate(
+        TaskUpdate.newBuilder()
+            .setExecution(worker.getExecution(TASK_ID))
+            .addAllSteps(Collections.nCopies(Limits.MAX_STEP_COUNT, step))
+            .build());
+    cancelTask();
+    scheduleStep(TASK_ID, Limits.MAX_STEP_COUNT, buildEffect(PLAIN));
+
+    scheduleStep(TASK_ID, Limits.MAX_STEP_COUNT, buildEffect(PLAIN).setCompensation(true));
+
+    assertThat(getState()).isEqualTo(TASK_STATE_COMPENSATING);
+    assertThat(gateway.calls).hasSize(1);
   }
 
   @Test
@@ -107,6 +129,26 @@ final class CompensationReserveTest extends ShardFixture {
     assertThat(getState()).isEqualTo(TASK_STATE_COMPENSATING);
     assertThat(getOutcomes()).containsExactly(OUTCOME_NOT_APPLIED);
     assertThat(getResults(TASK_ID).getFirst().getRefusal()).contains("slash");
+  }
+
+  @Test
+  @ExpectedFailure("K45")
+  void savesEveryReplyOfParallelEffectsAtTheHistoryLimit() {
+    fillHistory();
+    int effectCount = 10;
+    for (int offset = 0; offset < effectCount; offset++) {
+      scheduleStep(TASK_ID, FULL_STEP_COUNT + offset, buildEffect(PLAIN));
+    }
+
+    AttemptResult result =
+        AttemptResult.newBuilder()
+            .setStatus(ATTEMPT_STATUS_SUCCEEDED)
+            .setResponse(ProviderResponse.newBuilder().setBody(PAYLOAD))
+            .build();
+    gateway.calls.forEach(call -> call.callback().accept(result));
+    settle();
+
+    assertThat(getResults(TASK_ID).getLast().getResponse().getBodyOmitted()).isFalse();
   }
 
   private void fillHistory() {
