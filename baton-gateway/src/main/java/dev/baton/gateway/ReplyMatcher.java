@@ -27,6 +27,10 @@ final class ReplyMatcher {
   private static final Pattern WORD = Pattern.compile("[A-Za-z_]{2,}");
   private static final Pattern PHRASE = Pattern.compile("[A-Za-z_]{2}[\\w ]*(?<! )");
 
+  // The configuration keeps the text of each scalar.
+  private static final Pattern YAML_TRUE = Pattern.compile("(?i)true|yes|y|on");
+  private static final Pattern YAML_FALSE = Pattern.compile("(?i)false|no|n|off");
+
   private final ProviderReply reply;
   private final Source source;
   private @Nullable JsonNode tree;
@@ -129,6 +133,9 @@ final class ReplyMatcher {
     }
     if (expectedValue.equals(ResponseCondition.ANY_VALUE)) {
       return true;
+    }
+    if (node.isBoolean()) {
+      return (node.booleanValue() ? YAML_TRUE : YAML_FALSE).matcher(expectedValue).matches();
     }
     if (!node.isNumber()) {
       return expectedValue.equals(node.isValueNode() ? node.asText() : node.toString());

@@ -331,6 +331,23 @@ class ReplyClassificationTest {
     assertThat(completed.result().getResponse().getBody().toStringUtf8()).isEqualTo("{\"id\":7}");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "False, false, DECLINED",
+    "NO, false, DECLINED",
+    "TRUE, true, DECLINED",
+    "False, true, SUCCEEDED"
+  })
+  void matchesEverySpellingOfYamlBoolean(String spelling, String value, Classification expected) {
+    var classifier =
+        createClassifier(
+            "response_rules: [{when: {status_codes: [200], json: {/flag: '%s'}}, outcome: declined}]"
+                .formatted(spelling));
+
+    assertThat(classifier.classifyReply("POST", "/", createReply(200, "{\"flag\": " + value + "}")))
+        .isEqualTo(expected);
+  }
+
   private static Duration getRetryAfter(String value) {
     return AttemptResults.getRetryAfter(
         new ProviderReply(429, Map.of("retry-after", value), ByteString.EMPTY, false));
