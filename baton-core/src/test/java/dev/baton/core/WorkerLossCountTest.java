@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.protocol.TaskHistory;
 import dev.baton.protocol.WorkerMessage;
+import dev.baton.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -85,5 +86,16 @@ class WorkerLossCountTest extends ShardFixture {
     replaceWorker("worker-0");
 
     assertGranted(loadTask(), 0);
+  }
+
+  @Test
+  @ExpectedFailure("K51")
+  void countSurvivesAChangeOfLeader() {
+    replaceWorker("worker-1");
+    assertGranted(loadTaskInIsolation(), 1);
+
+    takeOver();
+
+    assertDeferred(loadTask(), 2);
   }
 }

@@ -50,7 +50,7 @@ public final class BatonClient implements AutoCloseable {
     body.put("input", new RawValue(inputJson.toStringUtf8()));
     body.put("labels", options.labels());
     if (options.timeout() != null) {
-      body.put("timeout", options.timeout().toMillis() + "ms");
+      body.put("timeout", formatDuration(options.timeout()));
     }
     if (options.typeVersion() != 0) {
       body.put("type_version", options.typeVersion());
@@ -127,6 +127,12 @@ public final class BatonClient implements AutoCloseable {
   private TaskStatus fetchStatus(String path) throws InterruptedException {
     byte[] body = httpClient.sendRequest("GET", path, ByteString.EMPTY).body();
     return JsonCodec.ENVELOPE.readValue(UnsafeByteOperations.unsafeWrap(body), TaskStatus.class);
+  }
+
+  /** A number in a duration has at most ten digits, which is 115 days in milliseconds. */
+  private static String formatDuration(Duration duration) {
+    long dayCount = duration.toDays();
+    return (dayCount == 0 ? "" : dayCount + "d") + duration.minusDays(dayCount).toMillis() + "ms";
   }
 
   private static String createTaskPath(String taskId) {

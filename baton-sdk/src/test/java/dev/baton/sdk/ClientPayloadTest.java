@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.google.protobuf.ByteString;
+import dev.baton.protocol.Durations;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A {@link JsonPayload} passes through {@link BatonClient} unchanged. */
 class ClientPayloadTest extends ServerFixture {
@@ -67,5 +69,37 @@ class ClientPayloadTest extends ServerFixture {
     }
 
     assertThat(receivedBody.get()).contains("\"input\":" + JSON + ",");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1e9999999999", "-1e-9999999999"})
+  void readsAStatusWithANumberBeyondTheRangeOfBigDecimal(String number) throws Exception {
+    String status = "{\"state\":\"completed\",\"result\":[" + number + "]}";
+    try (var client =
+        new BatonClient(
+            ClusterEndpoint.of(startServer(request -> request.response().end(status))))) {
+      assertThat(client.getStatus("task-1").result()).hasToString("[" + number + "]");
+    }
+  }
+
+  @Test
+  void sendsALongTimeoutInAFormThatServersParse() throws Exception {
+    Duration timeout = Duration.ofDays(116).plusMillis(1);
+    var receivedTimeout = new CompletableFuture<String>();
+    String url =
+        startServer(
+            request ->
+                request
+                    .body()
+                    .onSuccess(
+                        body -> {
+                          receivedTimeout.complete(body.toJsonObject().getString("timeout"));
+                          request.response().end("{}");
+                        }));
+    try (var client = new BatonClient(ClusterEndpoint.of(url))) {
+      client.startTask("task-1", "test", 1, StartOptions.DEFAULT.withTimeout(timeout));
+    }
+
+    assertThat(Durations.parseDuration(receivedTimeout.get())).isEqualTo(timeout);
   }
 }

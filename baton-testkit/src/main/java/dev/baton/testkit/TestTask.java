@@ -78,7 +78,10 @@ public final class TestTask {
                     .setAttribution(ATTRIBUTION)));
   }
 
-  /** Advances time, by at most 7 days, until the task has finished or needs an operator. */
+  /**
+   * Advances time, by at most 7 days, until the task has finished, is suspended or has a failed
+   * compensation. An unresolved effect does not stop a task.
+   */
   @CanIgnoreReturnValue
   public TaskState awaitStop() {
     shard.runUntil(this::isStopped, DEFAULT_TIMEOUT);

@@ -25,15 +25,27 @@ final class ExactNumberParser extends JsonParserDelegate {
         }
       };
 
-  ExactNumberParser(JsonParser parser) {
+  private final boolean acceptsAnyExponent;
+
+  /**
+   * With {@code acceptsAnyExponent}, a number beyond BigDecimal keeps its text and an approximate
+   * value.
+   */
+  ExactNumberParser(JsonParser parser, boolean acceptsAnyExponent) {
     super(parser);
+    this.acceptsAnyExponent = acceptsAnyExponent;
   }
 
   @Override
   public BigDecimal getDecimalValue() throws IOException {
     try {
-      return new LiteralDecimal(getText());
+      return new LiteralDecimal(getText(), getText());
     } catch (NumberFormatException e) {
+      if (acceptsAnyExponent) {
+        double nearest =
+            Math.clamp(Double.parseDouble(getText()), -Double.MAX_VALUE, Double.MAX_VALUE);
+        return new LiteralDecimal(Double.toString(nearest), getText());
+      }
       throw new JsonParseException(this, EXPONENT_ERROR, e);
     }
   }
@@ -68,8 +80,8 @@ final class ExactNumberParser extends JsonParserDelegate {
     /** Null if it equals {@link #toPlainString}, which saves two objects for most amounts. */
     private final @Nullable String literal;
 
-    LiteralDecimal(String literal) {
-      super(literal);
+    LiteralDecimal(String value, String literal) {
+      super(value);
       boolean hasExponent = literal.indexOf('e') >= 0 || literal.indexOf('E') >= 0;
       boolean isNegativeZero = signum() == 0 && literal.startsWith("-");
       this.literal = hasExponent || isNegativeZero ? literal : null;

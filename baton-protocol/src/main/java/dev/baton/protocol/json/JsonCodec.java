@@ -31,7 +31,10 @@ public final class JsonCodec {
   /** For one payload: an input, a body, a signal value or a result. */
   public static final JsonCodec PAYLOAD = new JsonCodec(Limits.MAX_JSON_DEPTH);
 
-  /** For a document that embeds payloads, such as a task status, and so may be deeper. */
+  /**
+   * For a document that embeds payloads, such as a task status, and so may be deeper. No number in
+   * a payload makes the document unreadable.
+   */
   public static final JsonCodec ENVELOPE =
       new JsonCodec(Limits.MAX_JSON_DEPTH + MAX_ENVELOPE_DEPTH);
 
@@ -46,6 +49,9 @@ public final class JsonCodec {
               .mapper
               .rebuild()
               .addModule(new OrderedCollectionsModule())
+              .addModule(
+                  new SimpleModule("required-primitives")
+                      .setDeserializerModifier(new RequiredPrimitivesModifier()))
               .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
               .enable(SerializationFeature.WRITE_DATES_WITH_ZONE_ID)
               .build());
@@ -93,7 +99,9 @@ public final class JsonCodec {
 
   /** Maps exactly one JSON value to {@code type}, ignoring properties that the type lacks. */
   public <T> T readValue(ByteString json, Class<T> type) {
-    try (JsonParser parser = new ExactNumberParser(createParser(json.toByteArray()))) {
+    try (JsonParser parser =
+        new ExactNumberParser(
+            createParser(json.toByteArray()), /* acceptsAnyExponent= */ equals(ENVELOPE))) {
       return mapper.readValue(parser, type);
     } catch (IOException | RuntimeException e) {
       // Jackson does not wrap the exception of a root value's deserializer.
