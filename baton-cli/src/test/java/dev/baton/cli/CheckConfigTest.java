@@ -7,6 +7,8 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -45,6 +47,19 @@ class CheckConfigTest {
 
     assertThat(exitCode).as(errors.toString()).isEqualTo(expectedExitCode);
     assertThat(errors.toString()).contains(expectedError);
+  }
+
+  @Test
+  void issuesCertificateWithoutVariablesOfProviders() throws IOException {
+    assertThat(runCommand("cluster", "init", "--output-dir", directory.toString())).isZero();
+    Path file = directory.resolve("cluster.yaml");
+    Files.writeString(
+        file, "  hotel: {base_url: '${BATON_UNSET_TEST_URL}'}\n", StandardOpenOption.APPEND);
+
+    assertThat(runCommand("cluster", "check-config", "--config", file.toString())).isOne();
+    assertThat(
+            runCommand("cluster", "issue-certificate", "--config", file.toString(), "--node", "a1"))
+        .isZero();
   }
 
   private int runCommand(String... arguments) {

@@ -18,6 +18,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -28,12 +29,12 @@ public final class ClusterEndpoint {
 
   private final List<URI> serverUrls;
   private final Map<String, String> headers;
-  private final @Nullable TrustManagerFactory trustManagers;
+  private final @Nullable ReloadingTrustManager trustManagers;
 
   private ClusterEndpoint(
       List<URI> serverUrls,
       Map<String, String> headers,
-      @Nullable TrustManagerFactory trustManagers) {
+      @Nullable ReloadingTrustManager trustManagers) {
     this.serverUrls = serverUrls;
     this.headers = headers;
     this.trustManagers = trustManagers;
@@ -73,8 +74,16 @@ public final class ClusterEndpoint {
         serverUrls, Map.of("Authorization", "Bearer " + token), trustManagers);
   }
 
-  /** Trusts the PEM certificates in {@code caFile} instead of the JVM's default ones. */
+  /**
+   * Trusts the PEM certificates in {@code caFile} instead of the JVM's default ones. New
+   * connections read the file again.
+   */
   public ClusterEndpoint withCaFile(Path caFile) {
+    return new ClusterEndpoint(
+        serverUrls, headers, new ReloadingTrustManager(() -> readCaFile(caFile)));
+  }
+
+  private static TrustManagerFactory readCaFile(Path caFile) {
     try (InputStream input = Files.newInputStream(caFile)) {
       KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
       trustStore.load(null, null);
@@ -86,7 +95,7 @@ public final class ClusterEndpoint {
       var trustManagers =
           TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
       trustManagers.init(trustStore);
-      return new ClusterEndpoint(serverUrls, headers, trustManagers);
+      return trustManagers;
     } catch (IOException | GeneralSecurityException e) {
       throw new IllegalArgumentException("Cannot read CA file " + caFile + ": " + e, e);
     }
@@ -103,7 +112,7 @@ public final class ClusterEndpoint {
 
   /** Returns the trusted certificates, or null for the JVM's default ones. */
   public @Nullable TrustManagerFactory getTrustManagers() {
-    return trustManagers;
+    return trustManagers == null ? null : trustManagers.getLatestFactory();
   }
 
   public HttpClient.Builder createHttpClientBuilder() {
@@ -114,10 +123,10 @@ public final class ClusterEndpoint {
     return trustManagers == null ? builder : builder.sslContext(createSslContext(trustManagers));
   }
 
-  private static SSLContext createSslContext(TrustManagerFactory trustManagers) {
+  private static SSLContext createSslContext(TrustManager trustManager) {
     try {
       SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, trustManagers.getTrustManagers(), null);
+      context.init(null, new TrustManager[] {trustManager}, null);
       return context;
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("Cannot create a TLS context", e);

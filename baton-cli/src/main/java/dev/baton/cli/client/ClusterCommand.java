@@ -111,7 +111,7 @@ public final class ClusterCommand {
               description = "A further name under which clients reach the server. Repeatable.")
           @Nullable List<String> extraHosts)
       throws IOException, GeneralSecurityException {
-    ClusterConfig config = ConfigLoader.loadConfig(configFile);
+    ClusterConfig config = ConfigLoader.loadConfigWithoutProviders(configFile);
     TlsConfig tls = config.security().tls();
     checkArgument(tls != null, "%s has security.mode=insecure", configFile);
     Path defaultKeyFile = configFile.resolveSibling(ClusterInitializer.CA_KEY_FILE);

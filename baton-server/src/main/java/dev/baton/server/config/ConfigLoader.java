@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 
 /** Reads a cluster configuration file. */
@@ -34,7 +35,15 @@ public final class ConfigLoader {
   }
 
   static ClusterConfig loadConfig(Path file, Map<String, String> environment) {
-    var document = new YamlDocument(file, environment);
+    return bindDocument(file, new YamlDocument(file, environment, Set.of()));
+  }
+
+  /** Reads {@code file} on a machine that lacks the providers' secrets. */
+  public static ClusterConfig loadConfigWithoutProviders(Path file) {
+    return bindDocument(file, new YamlDocument(file, System.getenv(), Set.of("providers")));
+  }
+
+  private static ClusterConfig bindDocument(Path file, YamlDocument document) {
     try {
       return createMapper(file).treeToValue(document.getRoot(), ClusterConfig.class);
     } catch (JsonMappingException e) {

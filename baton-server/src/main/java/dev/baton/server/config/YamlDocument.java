@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -40,9 +41,12 @@ final class YamlDocument {
   private final Path file;
   private final Map<String, String> environment;
   private final Map<List<String>, Integer> lineNumbers = new HashMap<>();
+  private final Set<String> skippedKeys;
   private final JsonNode root;
 
-  YamlDocument(Path file, Map<String, String> environment) {
+  /** Leaves out the top-level keys in {@code skippedKeys}. */
+  YamlDocument(Path file, Map<String, String> environment, Set<String> skippedKeys) {
+    this.skippedKeys = skippedKeys;
     this.file = file;
     this.environment = environment;
     this.root = convertNode(parseFile(file), List.of());
@@ -114,6 +118,9 @@ final class YamlDocument {
     for (NodeTuple entry : mapping.getValue()) {
       if (!(entry.getKeyNode() instanceof ScalarNode key)) {
         throw createError(keyPath, "a key must be text; put quotes around values with braces");
+      }
+      if (keyPath.isEmpty() && skippedKeys.contains(key.getValue())) {
+        continue;
       }
       List<String> entryPath = recordLine(keyPath, key.getValue(), key);
       if (object.replace(key.getValue(), convertNode(entry.getValueNode(), entryPath)) != null) {

@@ -1,7 +1,9 @@
 package dev.baton.server.security;
 
+import com.google.common.base.Throwables;
 import dev.baton.server.config.ConfigException;
 import dev.baton.server.config.TlsConfig;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -55,6 +57,18 @@ record NodeCertificates(
           files.certificateFile(),
           "the certificate cannot be used with %s and %s: %s"
               .formatted(files.caFile(), files.privateKeyFile(), e.getMessage()));
+    }
+  }
+
+  /** Throws {@link ConfigException} unless a server at {@code host} could connect to itself. */
+  void checkHandshake(TlsConfig files, String host) {
+    try {
+      var _ = InMemoryHandshake.runHandshake(peerClientContext, peerServerContext, host);
+    } catch (DecoderException e) {
+      throw new ConfigException(
+          files.certificateFile(),
+          "peers would refuse the certificate, which must name host=%s and allow server and client authentication: %s"
+              .formatted(host, Throwables.getRootCause(e).getMessage()));
     }
   }
 

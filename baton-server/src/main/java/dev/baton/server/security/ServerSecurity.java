@@ -16,12 +16,14 @@ import org.jspecify.annotations.Nullable;
 /** The current certificates and tokens of one server. Methods are thread-safe. */
 public final class ServerSecurity {
   private final String nodeName;
+  private final String host;
   private final boolean isSecure;
   private volatile Map<String, Principal> principalsByDigest = Map.of();
   private volatile @Nullable NodeCertificates certificates;
 
   public ServerSecurity(ClusterConfig config, String nodeName) {
     this.nodeName = nodeName;
+    this.host = config.getNode(nodeName).address().getHost();
     this.isSecure = config.security().mode() == SecurityConfig.Mode.SECURE;
     loadCredentials(config.security());
   }
@@ -30,7 +32,10 @@ public final class ServerSecurity {
   public void loadCredentials(SecurityConfig config) {
     TlsConfig tls = config.tls();
     if (tls != null) {
-      certificates = NodeCertificates.loadCertificates(tls.resolveForNode(nodeName));
+      TlsConfig files = tls.resolveForNode(nodeName);
+      NodeCertificates loaded = NodeCertificates.loadCertificates(files);
+      loaded.checkHandshake(files, host);
+      certificates = loaded;
     }
     principalsByDigest =
         config.tokens().stream()

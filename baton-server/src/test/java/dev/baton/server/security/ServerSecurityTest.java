@@ -1,20 +1,30 @@
 package dev.baton.server.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.net.HostAndPort;
+import dev.baton.sdk.ClusterEndpoint;
 import dev.baton.server.config.ClusterConfig;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.channel.embedded.EmbeddedChannel;
+import dev.baton.server.config.NodeConfig;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.IdentityCipherSuiteFilter;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslHandler;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import javax.net.ssl.SSLHandshakeException;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -85,6 +95,72 @@ class ServerSecurityTest {
     }
   }
 
+  @Test
+  void refusesCertificateForAnotherHost() throws Exception {
+    var movedNode = new NodeConfig("a1", "a", HostAndPort.fromParts("other.test", 7100));
+    CertificateAuthority.loadAuthority(directory.resolve("tls/ca.crt"), directory.resolve("ca.key"))
+        .issueCertificate(movedNode, List.of(), config.security().tls());
+
+    assertThatThrownBy(() -> security.loadCredentials(config.security()))
+        .hasMessageContaining("peers would refuse the certificate");
+  }
+
+  @Test
+  void refusesCertificateWithoutClientAuthentication() throws Exception {
+    Path file = directory.resolve("tls/a1/node.crt");
+    var signer =
+        new JcaContentSignerBuilder("SHA256withECDSA")
+            .build(PemFiles.readPrivateKey(directory.resolve("ca.key")));
+    PemFiles.writeCertificate(
+        file,
+        new JcaX509v3CertificateBuilder(PemFiles.readCertificates(file).getFirst())
+            .replaceExtension(
+                Extension.extendedKeyUsage,
+                false,
+                new ExtendedKeyUsage(KeyPurposeId.id_kp_serverAuth))
+            .build(signer)
+            .getEncoded());
+
+    assertThatThrownBy(() -> security.loadCredentials(config.security()))
+        .hasMessageContaining("peers would refuse the certificate");
+  }
+
+  @Test
+  void clientTrustsAuthorityThatIsAppendedToItsCaFile() throws Exception {
+    Path caFile = otherDirectory.resolve("tls/ca.crt");
+    try (var client =
+        ClusterEndpoint.of("https://127.0.0.1:7100")
+            .withCaFile(caFile)
+            .createHttpClientBuilder()
+            .build()) {
+      SslContext clientContext =
+          new JdkSslContext(
+              client.sslContext(),
+              true,
+              null,
+              IdentityCipherSuiteFilter.INSTANCE,
+              null,
+              ClientAuth.NONE,
+              null,
+              false);
+      SslContext serverContext =
+          SslContextBuilder.forServer(
+                  directory.resolve("tls/a1/node.crt").toFile(),
+                  directory.resolve("tls/a1/node.key").toFile())
+              .build();
+      assertThatThrownBy(
+              () -> InMemoryHandshake.runHandshake(clientContext, serverContext, "127.0.0.1"))
+          .hasCauseInstanceOf(SSLHandshakeException.class);
+
+      Files.writeString(
+          caFile, Files.readString(directory.resolve("tls/ca.crt")), StandardOpenOption.APPEND);
+
+      assertThatCode(
+              () -> InMemoryHandshake.runHandshake(clientContext, serverContext, "127.0.0.1"))
+          .doesNotThrowAnyException();
+    }
+  }
+
   private void copyFromOtherCluster(String name) throws Exception {
     Files.copy(
         otherDirectory.resolve(name), directory.resolve(name), StandardCopyOption.REPLACE_EXISTING);
@@ -92,21 +168,9 @@ class ServerSecurityTest {
 
   /** Runs a handshake in memory, and returns the client's name as the server sees it. */
   private String runHandshake(SslContext clientContext, String host) throws Exception {
-    SslHandler serverHandler =
-        security.getPeerTls().serverContext().get().newHandler(ByteBufAllocator.DEFAULT);
-    var server = new EmbeddedChannel(serverHandler);
-    var client =
-        new EmbeddedChannel(clientContext.newHandler(ByteBufAllocator.DEFAULT, host, 7101));
-    while (!client.outboundMessages().isEmpty() || !server.outboundMessages().isEmpty()) {
-      deliverMessages(client, server);
-      deliverMessages(server, client);
-    }
-    return serverHandler.engine().getSession().getPeerPrincipal().getName();
-  }
-
-  private static void deliverMessages(EmbeddedChannel sender, EmbeddedChannel receiver) {
-    for (Object message = sender.readOutbound(); message != null; message = sender.readOutbound()) {
-      receiver.writeInbound(message);
-    }
+    return InMemoryHandshake.runHandshake(
+            clientContext, security.getPeerTls().serverContext().get(), host)
+        .getPeerPrincipal()
+        .getName();
   }
 }
