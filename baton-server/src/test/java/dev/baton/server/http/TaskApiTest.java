@@ -1,5 +1,8 @@
 package dev.baton.server.http;
 
+import static org.awaitility.Awaitility.await;
+import java.time.Duration;
+import java.lang.ref.WeakReference;
 import static dev.baton.server.http.ApiFixture.assertProblem;
 import static dev.baton.server.http.ApiFixture.parseJson;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -247,6 +250,22 @@ class TaskApiTest {
         .containsExactly("id: 3", "id: 4", "id: 5");
     assertThat(api.sendRequest("GET", "/v1/tasks/trip/events?after_sequence=5", "").statusCode())
         .isEqualTo(204);
+  }
+
+  @Test
+  void retainsNoEventThatAnOpenStreamHasWritten() throws Exception {
+    var event = new WeakReference<>(api.cluster.task.getEvents(2));
+    var request = HttpRequest.newBuilder(api.resolvePath("/v1/tasks/trip/events")).build();
+
+    try (Stream<String> lines = api.client.send(request, HttpResponse.BodyHandlers.ofLines()).body()) {
+      assertThat(lines.iterator().next()).isEqualTo("id: 0");
+      api.cluster.task = TaskSnapshot.parseFrom(api.cluster.task.toByteString());
+
+      await().atMost(Duration.ofSeconds(30)).until(() -> {
+        System.gc();
+        return event.refersTo(null);
+      });
+    }
   }
 
   @Test

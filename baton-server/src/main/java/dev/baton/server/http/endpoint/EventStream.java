@@ -1,5 +1,8 @@
 package dev.baton.server.http.endpoint;
 
+import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.baton.protocol.GetTask;
@@ -63,10 +66,12 @@ final class EventStream {
       return new ApiResponse.Complete(204, CONTENT_TYPE, Buffer.buffer());
     }
     instance = task.getSummary().getInstance();
+    // The producer is retained for as long as the stream, but its first events must not be.
+    Queue<TaskSnapshot> firstRead = new ArrayDeque<>(List.of(task));
     return new ApiResponse.Streamed(
         CONTENT_TYPE,
         sink -> {
-          continueStream(sink, task);
+          continueStream(sink, firstRead.remove());
           return completion.future();
         });
   }
