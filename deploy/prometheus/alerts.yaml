@@ -43,6 +43,24 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} effects at {{ $labels.provider }} are unresolved."
+      - alert: BatonConflictedEffects
+        expr: sum by (provider) (baton_conflicted_effects) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.provider }} contradicts the saved outcome of {{ $value }} effects."
+      - alert: BatonCompensationFailed
+        expr: sum(baton_compensation_failed_tasks) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} tasks could not reverse their effects."
+      - alert: BatonSuspendedTasks
+        expr: sum(baton_suspended_tasks) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} tasks are suspended until an operator retries or terminates them."
       - alert: BatonProviderUnreachable
         expr: baton_provider_reachable == 0
         for: 1m

@@ -120,6 +120,18 @@ class AotCacheTest {
     assertThat(readInvocations()).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {5_000, 5_000_000})
+  void savesLoadedClassesOnlyIfTheDiskHasSpace(int availableKibibytes) throws Exception {
+    String script =
+        "#!/bin/sh\necho heading\necho disk 9000000 1 %d 1%% /\n".formatted(availableKibibytes);
+    Files.setPosixFilePermissions(
+        writeFile("programs/df", script), PosixFilePermissions.fromString("rwx------"));
+
+    assertThat(runCommand("task list").contains("AutoCreateSharedArchive"))
+        .isEqualTo(availableKibibytes > 5_000);
+  }
+
   /** Checks that the command succeeds without output, and returns the last JVM's arguments. */
   private String runCommand(String command) throws IOException, InterruptedException {
     Process process = startCommand(command);
@@ -129,7 +141,9 @@ class AotCacheTest {
   }
 
   private Process startCommand(String command) throws IOException {
-    var builder = new ProcessBuilder(directory.resolve("bin/baton").toString(), command);
+    var builder = new ProcessBuilder(directory.resolve("bin/baton").toString());
+    builder.command().addAll(List.of(command.split(" ", -1)));
+    builder.environment().put("PATH", directory.resolve("programs") + ":" + System.getenv("PATH"));
     builder.environment().put("JAVA_HOME", directory.resolve("jdk").toString());
     return builder.directory(directory.toFile()).redirectErrorStream(true).start();
   }

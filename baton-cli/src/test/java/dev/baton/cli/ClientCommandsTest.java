@@ -215,6 +215,27 @@ class ClientCommandsTest {
   }
 
   @Test
+  void clusterStatusNamesWhatNeedsAnOperator() {
+    addReply(200, "{'nodes':[{'region':'a','reachable':true,'ready':true}]}");
+    addReply(200, "{'suspended_task_count':2,'providers':[{'name':'card','conflicted_count':1}]}");
+
+    Result result = runClient("cluster status");
+
+    assertThat(result.output()).contains(": suspended tasks: 2; conflicted effects of card: 1\n");
+    assertThat(result.exitCode()).isZero();
+  }
+
+  @Test
+  void resolveRefusesAFileWithoutKeys() throws IOException {
+    Files.writeString(directory.resolve("keys"), "\n");
+
+    Result result = runClient("effect resolve @DIR/keys --outcome declined --reason report --json");
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.errors()).contains("no effect key");
+  }
+
+  @Test
   void removeNodeCompletesWhenItPollsTheRemovedServer() {
     addReply(202, "{'membership_version':2}");
     String status =

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.baton.sdk.BatonException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +43,10 @@ final class ClusterStatusCommand implements Callable<Integer> {
     try (ApiClient client = options.openClient()) {
       JsonNode cluster = client.getJson(ApiPath.of("/v1/cluster"));
       List<String> problems = findProblems(cluster);
-      output.printDocument(cluster, () -> printCluster(output, cluster, problems));
+      // The counts need a quorum. A rolling restart waits for the exit code, so they do not set it.
+      List<String> findings =
+          problems.isEmpty() && !output.printsJson() ? fetchTaskWarnings(client) : problems;
+      output.printDocument(cluster, () -> printCluster(output, cluster, findings));
       return problems.isEmpty() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
     }
   }
@@ -61,6 +65,34 @@ final class ClusterStatusCommand implements Callable<Integer> {
     }
     if (listsShards) {
       output.printSection(cluster.path("shards"), List.of("index", "leader", "term", "replicas"));
+    }
+  }
+
+  private static List<String> fetchTaskWarnings(ApiClient client) throws InterruptedException {
+    JsonNode counts;
+    try {
+      counts = client.getJson(ApiPath.of("/v1/providers"));
+    } catch (BatonException e) {
+      return List.of("the task counts are unavailable (" + e.getCode() + ")");
+    }
+    List<String> warnings = new ArrayList<>();
+    addCount(warnings, "suspended tasks", counts.path("suspended_task_count"));
+    addCount(warnings, "failed compensations", counts.path("compensation_failed_task_count"));
+    for (JsonNode provider : counts.path("providers")) {
+      addCount(
+          warnings,
+          "conflicted effects of " + provider.path("name").asText(),
+          provider.path("conflicted_count"));
+    }
+    if (counts.path("incomplete").asBoolean()) {
+      warnings.add("the task counts lack shards " + counts.path("unreachable_shards"));
+    }
+    return warnings;
+  }
+
+  private static void addCount(List<String> warnings, String description, JsonNode count) {
+    if (count.asLong() > 0) {
+      warnings.add(description + ": " + count.asLong());
     }
   }
 

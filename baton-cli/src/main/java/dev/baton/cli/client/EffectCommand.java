@@ -1,5 +1,7 @@
 package dev.baton.cli.client;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -172,6 +174,7 @@ public final class EffectCommand {
         keys.add(argument);
       }
     }
+    checkArgument(!keys.isEmpty(), "%s has no effect key", String.join(" ", arguments));
     return keys;
   }
 }

@@ -4,6 +4,8 @@ import static dev.baton.protocol.ResultCode.RESULT_CODE_NO_QUORUM;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_OK;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_UNSPECIFIED;
 
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Multiset;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.StateReader;
 import dev.baton.core.state.ShardState;
@@ -13,6 +15,7 @@ import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.ResultCode;
 import dev.baton.protocol.ShardSummary;
+import dev.baton.protocol.TaskState;
 import java.util.function.Supplier;
 
 /** Splits a query into what it reads from the heap, now, and from the store, later. */
@@ -84,6 +87,21 @@ public final class QueryPlanner {
   }
 
   private static Supplier<QueryResult> prepareSummary(ShardState state) {
-    return startResult().setSummary(buildSummary(state))::build;
+    ShardSummary.Builder summary = buildSummary(state).toBuilder();
+    Multiset<TaskState> taskStates = EnumMultiset.create(TaskState.class);
+    state
+        .getTasks()
+        .getLiveTasks()
+        .values()
+        .forEach(task -> taskStates.add(task.getProgress().getState()));
+    summary
+        .setSuspendedTaskCount(taskStates.count(TaskState.TASK_STATE_SUSPENDED))
+        .setCompensationFailedTaskCount(taskStates.count(TaskState.TASK_STATE_COMPENSATION_FAILED));
+    StateReader store = state.getStore();
+    return () ->
+        startResult()
+            .setSummary(
+                summary.putAllConflictedCountsByProvider(EffectListing.countConflicts(store)))
+            .build();
   }
 }

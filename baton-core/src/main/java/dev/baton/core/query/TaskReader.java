@@ -60,7 +60,10 @@ final class TaskReader {
   }
 
   private static Supplier<QueryResult> captureTask(StateReader store, Task task, GetTask query) {
-    TaskSnapshot.Builder snapshot = TaskSnapshot.newBuilder().setSummary(task.buildSummary());
+    TaskSnapshot.Builder snapshot =
+        TaskSnapshot.newBuilder()
+            .setSummary(task.buildSummary())
+            .setOpenStepCount(task.getOpenSteps().size());
     for (OpenStep step : task.getOpenSteps()) {
       if (step.isListed()) {
         snapshot.addUnresolvedEffects(step.buildListingEntry());

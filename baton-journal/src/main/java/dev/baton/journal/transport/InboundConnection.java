@@ -20,6 +20,11 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger logger = LoggerFactory.getLogger(InboundConnection.class);
   private static final long MIN_KEEPALIVE_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
 
+  /** One read can hold thousands of requests, so pausing reads does not bound large replies. */
+  private static final int MAX_REPLY_BACKLOG_BYTES = 64 << 20;
+
+  private static final int SMALL_REPLY_BYTES = 16 << 10;
+
   private final TransportConfig config;
   private final Set<String> peerNames;
   private final ServiceRegistry services;
@@ -50,7 +55,7 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
           .dispatchRequest(senderName, frame.serviceId(), frame.payload())
           .whenComplete(
               (reply, error) ->
-                  context.writeAndFlush(createReply(requestId, reply, error).encode()));
+                  context.writeAndFlush(createReply(context, requestId, reply, error).encode()));
     } else if (senderName != null && frame.type() == Frame.KEEPALIVE) {
       sendKeepalive(context);
     } else {
@@ -69,14 +74,19 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
   }
 
-  private static Frame createReply(long requestId, ByteString reply, @Nullable Throwable error) {
-    if (error == null && reply.size() <= Frame.MAX_PAYLOAD_BYTES) {
+  private static Frame createReply(
+      ChannelHandlerContext context, long requestId, ByteString reply, @Nullable Throwable error) {
+    String cause;
+    if (error != null) {
+      cause = Throwables.getRootCause(error).toString();
+    } else if (reply.size() > Frame.MAX_PAYLOAD_BYTES) {
+      cause = "Reply has %d bytes, limit %d".formatted(reply.size(), Frame.MAX_PAYLOAD_BYTES);
+    } else if (reply.size() > SMALL_REPLY_BYTES
+        && context.channel().bytesBeforeWritable() > MAX_REPLY_BACKLOG_BYTES) {
+      cause = "Reply has %d bytes, and the queue of replies is full".formatted(reply.size());
+    } else {
       return new Frame(Frame.REPLY, 0, requestId, reply);
     }
-    String cause =
-        error == null
-            ? "Reply has %d bytes, limit %d".formatted(reply.size(), Frame.MAX_PAYLOAD_BYTES)
-            : Throwables.getRootCause(error).toString();
     return new Frame(Frame.ERROR, 0, requestId, ByteString.copyFromUtf8(cause));
   }
 

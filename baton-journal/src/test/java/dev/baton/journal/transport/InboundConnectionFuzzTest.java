@@ -9,6 +9,8 @@ import dev.baton.testsupport.Mutants;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import net.jqwik.api.Arbitrary;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
@@ -64,6 +67,32 @@ class InboundConnectionFuzzTest {
       assertThat(PeerHello.parseFrom(firstFrame.payload()).getAllFields())
           .isEqualTo(HELLO.getAllFields());
     }
+  }
+
+  @Example
+  void boundsTheQueuedRepliesToRequestsThatArrivedTogether() {
+    ByteString reply = ByteString.copyFrom(new byte[1 << 20]);
+    var services = new ServiceRegistry();
+    services.registerHandler(SERVICE_ID, (_, _) -> CompletableFuture.completedFuture(reply));
+    var channel =
+        new EmbeddedChannel(
+            new ChannelOutboundHandlerAdapter() {
+              // The peer reads nothing.
+              @Override
+              public void flush(ChannelHandlerContext context) {}
+            });
+    Frame.installFraming(channel.pipeline());
+    channel.pipeline().addLast(new InboundConnection(CONFIG, Set.of("b"), services));
+    channel.writeInbound(Unpooled.wrappedBuffer(STREAM));
+
+    for (int requestId = 10; requestId < 210; requestId++) {
+      channel.writeInbound(
+          Unpooled.wrappedBuffer(
+              encodeFrame(new Frame(Frame.REQUEST, SERVICE_ID, requestId, REQUEST))));
+    }
+
+    assertThat(channel.bytesBeforeWritable()).isBetween(1L, 70L << 20);
+    channel.finishAndReleaseAll();
   }
 
   /** Returns the requests that reached the service. Throws if an exception left the pipeline. */

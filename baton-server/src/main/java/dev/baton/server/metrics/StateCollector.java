@@ -3,9 +3,12 @@ package dev.baton.server.metrics;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
 import dev.baton.gateway.HttpEffectGateway;
 import dev.baton.gateway.ProviderStatus;
 import dev.baton.protocol.AttemptStatus;
+import dev.baton.protocol.Query;
+import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.ShardSummary;
 import dev.baton.server.cluster.ClusterMonitor;
 import dev.baton.server.cluster.ClusterStatus;
@@ -18,6 +21,7 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** Reads the state of the cluster, the gateway and the shards at each scrape. It blocks. */
 public final class StateCollector implements MultiCollector {
@@ -40,15 +44,14 @@ public final class StateCollector implements MultiCollector {
     collectCluster(samples, monitor.getStatus());
     gateway.getProviderStatuses().forEach(provider -> collectProvider(samples, provider));
     // Only leaders report tasks, so that a sum over the servers counts each task once.
-    List<ShardSummary> summaries =
-        shards
-            .inspectShards(
-                shard ->
-                    shard.isLeader() ? shard.buildSummary() : ShardSummary.getDefaultInstance())
-            .completeOnTimeout(List.of(), SHARD_TIMEOUT_SECONDS, SECONDS)
-            .join();
-    if (!summaries.isEmpty()) {
-      collectTasks(samples, summaries);
+    List<CompletableFuture<QueryResult>> replies =
+        shards.getHosts().stream()
+            .filter(ShardHost::isActiveLeader)
+            .map(this::querySummary)
+            .toList();
+    List<QueryResult> results = replies.stream().map(CompletableFuture::join).toList();
+    if (results.stream().allMatch(QueryResult::hasSummary)) {
+      collectTasks(samples, Lists.transform(results, QueryResult::getSummary));
     }
     return samples.buildSnapshots();
   }
@@ -136,19 +139,46 @@ public final class StateCollector implements MultiCollector {
         "Unfinished tasks in the shards that this server leads.",
         Labels.EMPTY,
         summaries.stream().mapToLong(ShardSummary::getLiveTaskCount).sum());
-    Map<String, Long> unresolvedCounts = new HashMap<>();
-    gateway.getProviderStatuses().forEach(provider -> unresolvedCounts.put(provider.name(), 0L));
-    for (ShardSummary summary : summaries) {
-      summary
-          .getUnresolvedCountsByProviderMap()
-          .forEach((provider, count) -> unresolvedCounts.merge(provider, count, Long::sum));
+    samples.addGauge(
+        "baton_suspended_tasks",
+        "Suspended tasks in the shards that this server leads.",
+        Labels.EMPTY,
+        summaries.stream().mapToLong(ShardSummary::getSuspendedTaskCount).sum());
+    samples.addGauge(
+        "baton_compensation_failed_tasks",
+        "Tasks whose compensation has failed, in the shards that this server leads.",
+        Labels.EMPTY,
+        summaries.stream().mapToLong(ShardSummary::getCompensationFailedTaskCount).sum());
+    collectProviderCounts(
+        samples,
+        "baton_unresolved_effects",
+        "Unresolved effects in the shards that this server leads.",
+        Lists.transform(summaries, ShardSummary::getUnresolvedCountsByProviderMap));
+    collectProviderCounts(
+        samples,
+        "baton_conflicted_effects",
+        "Conflicted effects in the shards that this server leads.",
+        Lists.transform(summaries, ShardSummary::getConflictedCountsByProviderMap));
+  }
+
+  private void collectProviderCounts(
+      Samples samples, String name, String help, List<Map<String, Long>> shardCounts) {
+    Map<String, Long> totals = new HashMap<>();
+    gateway.getProviderStatuses().forEach(provider -> totals.put(provider.name(), 0L));
+    for (Map<String, Long> counts : shardCounts) {
+      counts.forEach((provider, count) -> totals.merge(provider, count, Long::sum));
     }
-    unresolvedCounts.forEach(
-        (provider, count) ->
-            samples.addGauge(
-                "baton_unresolved_effects",
-                "Unresolved effects in the shards that this server leads.",
-                Labels.of("provider", provider),
-                count));
+    totals.forEach(
+        (provider, total) -> samples.addGauge(name, help, Labels.of("provider", provider), total));
+  }
+
+  private CompletableFuture<QueryResult> querySummary(ShardHost host) {
+    var reply = new CompletableFuture<QueryResult>();
+    shards.submitQuery(
+        host.getIndex(),
+        Query.newBuilder().setGetSummary(true).setAllowStale(true).build(),
+        reply::complete);
+    return reply.completeOnTimeout(
+        QueryResult.getDefaultInstance(), SHARD_TIMEOUT_SECONDS, SECONDS);
   }
 }

@@ -641,12 +641,15 @@ components:
         state: {type: string, enum: [active, paused, partially_paused]}
         paused_by: {$ref: "#/components/schemas/Attribution"}
         unresolved_count: {type: integer, format: int64}
+        conflicted_count: {type: integer, format: int64}
     ProviderList:
       type: object
       required: [providers, live_task_count, incomplete, unreachable_shards]
       properties:
         providers: {type: array, items: {$ref: "#/components/schemas/Provider"}}
         live_task_count: {type: integer, format: int64}
+        suspended_task_count: {type: integer, format: int64}
+        compensation_failed_task_count: {type: integer, format: int64}
         incomplete: {type: boolean}
         unreachable_shards: {type: array, items: {type: integer}}
     DecidedShards:

@@ -28,6 +28,15 @@ class EventStreamEndTest {
   }
 
   @Test
+  void continuesWhileAFinishedTaskHasAnOpenEffect() throws Exception {
+    TaskSnapshot.Builder task = api.cluster.task.toBuilder().setOpenStepCount(1);
+    task.getSummaryBuilder().setFinishedAtMillis(4000);
+    api.cluster.task = task.build();
+
+    assertStreamDeliversLastEvent();
+  }
+
+  @Test
   void continuesWhileTheLocalReplicaLacksTheTask() throws Exception {
     api.cluster.staleTask = TaskSnapshot.getDefaultInstance();
 
@@ -50,7 +59,7 @@ class EventStreamEndTest {
     assertThat(response.statusCode()).isEqualTo(200);
     await().forever().until(() -> api.cluster.queries.stream().anyMatch(Query::getAllowStale));
 
-    TaskSnapshot.Builder task = api.cluster.task.toBuilder();
+    TaskSnapshot.Builder task = api.cluster.task.toBuilder().setOpenStepCount(0);
     task.getSummaryBuilder().setFinishedAtMillis(4000);
     task.addEventsBuilder().setSequence(5).setStepCompleted(task.getEvents(2).getStepCompleted());
     api.cluster.task = task.build();

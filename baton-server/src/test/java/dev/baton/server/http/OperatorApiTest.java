@@ -9,6 +9,7 @@ import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.ListTasks;
 import dev.baton.protocol.Outcome;
 import dev.baton.protocol.ResolveEffect;
+import dev.baton.protocol.ResultCode;
 import dev.baton.protocol.TaskState;
 import dev.baton.server.config.SecurityConfig.Mode;
 import dev.baton.server.http.exchange.HttpLimits;
@@ -111,6 +112,16 @@ class OperatorApiTest {
     ResolveEffect resolution = api.cluster.commands.getLast().getResolveEffect();
     assertThat(resolution.getResult().getOutcome()).isEqualTo(Outcome.OUTCOME_DECLINED);
     assertThat(resolution.getResult().getResponse().getBody().toStringUtf8()).isEqualTo("[1.50]");
+  }
+
+  @Test
+  void refusesABulkResolutionWithoutAQuorumSoThatTheClientTriesAnotherServer() throws Exception {
+    api.cluster.commandCode = ResultCode.RESULT_CODE_NO_QUORUM;
+    String body =
+        "{\"effect_keys\":[\"%s\"],\"outcome\":\"declined\",\"reason\":\"report\"}"
+            .formatted(Samples.CAPTURE_KEY);
+
+    assertProblem(api.sendRequest("POST", "/v1/effects/outcomes", body), 503, "NO_QUORUM", "");
   }
 
   @Test

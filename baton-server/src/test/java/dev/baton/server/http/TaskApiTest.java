@@ -1,12 +1,10 @@
 package dev.baton.server.http;
 
-import static org.awaitility.Awaitility.await;
-import java.time.Duration;
-import java.lang.ref.WeakReference;
 import static dev.baton.server.http.ApiFixture.assertProblem;
 import static dev.baton.server.http.ApiFixture.parseJson;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
@@ -17,9 +15,11 @@ import dev.baton.protocol.TaskSnapshot;
 import dev.baton.protocol.TaskState;
 import dev.baton.server.config.SecurityConfig.Mode;
 import dev.baton.server.http.exchange.HttpLimits;
+import java.lang.ref.WeakReference;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -257,14 +257,18 @@ class TaskApiTest {
     var event = new WeakReference<>(api.cluster.task.getEvents(2));
     var request = HttpRequest.newBuilder(api.resolvePath("/v1/tasks/trip/events")).build();
 
-    try (Stream<String> lines = api.client.send(request, HttpResponse.BodyHandlers.ofLines()).body()) {
+    try (Stream<String> lines =
+        api.client.send(request, HttpResponse.BodyHandlers.ofLines()).body()) {
       assertThat(lines.iterator().next()).isEqualTo("id: 0");
       api.cluster.task = TaskSnapshot.parseFrom(api.cluster.task.toByteString());
 
-      await().atMost(Duration.ofSeconds(30)).until(() -> {
-        System.gc();
-        return event.refersTo(null);
-      });
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .until(
+              () -> {
+                System.gc();
+                return event.refersTo(null);
+              });
     }
   }
 

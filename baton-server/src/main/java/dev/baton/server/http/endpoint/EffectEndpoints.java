@@ -125,7 +125,12 @@ public final class EffectEndpoints {
           effectKey, key -> finder.getEffect(key).compose(resolver::resolveEffect));
     }
     return Future.join(List.copyOf(results.values()))
-        .otherwiseEmpty()
+        // A client tries another server only if the whole request is refused.
+        .recover(
+            failure ->
+                results.values().stream().allMatch(ShardClient::lacksQuorum)
+                    ? Future.failedFuture(failure)
+                    : Future.succeededFuture())
         .map(
             _ ->
                 ApiResponse.createJson(

@@ -1,8 +1,5 @@
 package dev.baton.server.http.endpoint;
 
-import java.util.List;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.baton.protocol.GetTask;
@@ -18,6 +15,9 @@ import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
 
 /**
  * One task's history as server-sent events. An event's ID is its sequence number, which is the same
@@ -157,6 +157,6 @@ final class EventStream {
   }
 
   private static boolean isFinished(TaskSnapshot task) {
-    return task.getSummary().getFinishedAtMillis() != 0;
+    return task.getSummary().getFinishedAtMillis() != 0 && task.getOpenStepCount() == 0;
   }
 }

@@ -95,11 +95,7 @@ public final class ProviderEndpoints {
 
   /** NO_QUORUM promises that nothing was saved, which holds only if every shard has said so. */
   private static Throwable describeFailure(List<Future<Boolean>> replies, Throwable firstFailure) {
-    if (replies.stream()
-        .allMatch(
-            reply ->
-                reply.cause() instanceof ApiException refusal
-                    && refusal.getCode() == ErrorCode.NO_QUORUM)) {
+    if (replies.stream().allMatch(ShardClient::lacksQuorum)) {
       return firstFailure;
     }
     return new ApiException(
@@ -114,9 +110,16 @@ public final class ProviderEndpoints {
     // A provider that was removed from the configuration may still have unresolved effects.
     Set<String> names = new TreeSet<>(configuredNames.get());
     summaries.forEach(shard -> names.addAll(shard.getUnresolvedCountsByProviderMap().keySet()));
+    summaries.forEach(shard -> names.addAll(shard.getConflictedCountsByProviderMap().keySet()));
     json.writeObjects("providers", names, (output, name) -> writeProvider(output, name, summaries));
     json.writeNumberField(
         "live_task_count", summaries.stream().mapToLong(ShardSummary::getLiveTaskCount).sum());
+    json.writeNumberField(
+        "suspended_task_count",
+        summaries.stream().mapToLong(ShardSummary::getSuspendedTaskCount).sum());
+    json.writeNumberField(
+        "compensation_failed_task_count",
+        summaries.stream().mapToLong(ShardSummary::getCompensationFailedTaskCount).sum());
     ShardResults.writeCompleteness(json, results.unreachableShards());
   }
 
@@ -139,6 +142,11 @@ public final class ProviderEndpoints {
         "unresolved_count",
         summaries.stream()
             .mapToLong(shard -> shard.getUnresolvedCountsByProviderOrDefault(name, 0))
+            .sum());
+    json.writeNumberField(
+        "conflicted_count",
+        summaries.stream()
+            .mapToLong(shard -> shard.getConflictedCountsByProviderOrDefault(name, 0))
             .sum());
   }
 }

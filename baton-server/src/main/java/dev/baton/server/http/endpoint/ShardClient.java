@@ -102,6 +102,11 @@ public final class ShardClient {
     return TaskHash.getShard(TaskHash.computeSlot(taskId), shardCount);
   }
 
+  static boolean lacksQuorum(Future<?> reply) {
+    return reply.cause() instanceof ApiException refusal
+        && refusal.getCode() == ErrorCode.NO_QUORUM;
+  }
+
   static ApiException convertRefusal(ResultCode resultCode, String message) {
     ErrorCode code =
         switch (resultCode) {
