@@ -67,14 +67,14 @@ final class ServerCommand implements Callable<Integer> {
     var configWatcher = new ConfigWatcher(configFile, nodeName);
     var options =
         new ServerOptions(nodeName, dataDirectory, selectMarkerDirectory(), diskConfirmedCurrent);
-    BatonServer server = BatonServer.start(configWatcher.getInitialConfig(), options);
-    ShutdownHook.closeOnShutdown(
-        () -> {
-          try (server) {
-            server.drain();
-          }
-        });
-    configWatcher.watchFiles(server::reloadConfig);
+    AsyncLogging.installQueue(AsyncLogging.getRootLogger());
+    try {
+      BatonServer server = BatonServer.start(configWatcher.getInitialConfig(), options);
+      ShutdownHook.closeOnShutdown(server::drainAndClose);
+      configWatcher.watchFiles(server::reloadConfig);
+    } finally {
+      AsyncLogging.stopQueue();
+    }
     return ExitCode.OK;
   }
 

@@ -20,6 +20,8 @@ final class ShutdownHook {
     } catch (Exception e) {
       LoggerFactory.getLogger(ShutdownHook.class).error("The process did not stop cleanly", e);
       return ExitCode.SOFTWARE;
+    } finally {
+      AsyncLogging.stopQueue();
     }
   }
 }

@@ -193,6 +193,10 @@ public final class Shard {
     }
   }
 
+  public long getLiveHistoryBytes() {
+    return loaded == null ? 0 : loaded.state().getTasks().getLiveHistoryBytes();
+  }
+
   /** Returns counts from the applied state, for metrics. */
   public ShardSummary buildSummary() {
     return loaded == null

@@ -78,4 +78,20 @@ class WriteBehindTest extends ShardFixture {
     assertThat(store.getAppliedIndex()).isEqualTo(committedEntries.size());
     assertThat(HistoryCatalog.listLiveInstances(store)).containsExactly(1);
   }
+
+  @Test
+  void countsTheHistoryBytesOfLiveTasksAcrossAReload() {
+    startTask("earlier");
+    long oneTaskBytes = shard.getLiveHistoryBytes();
+    assertThat(oneTaskBytes).isPositive();
+
+    startTask(TASK_ID);
+    assertThat(shard.getLiveHistoryBytes()).isGreaterThan(oneTaskBytes);
+    changeState(TASK_ID, 0, TASK_STATE_COMPLETED);
+    assertThat(shard.getLiveHistoryBytes()).isEqualTo(oneTaskBytes);
+
+    shard.saveState();
+    shard.loadState(store);
+    assertThat(shard.getLiveHistoryBytes()).isEqualTo(oneTaskBytes);
+  }
 }

@@ -22,15 +22,18 @@ public final class PeriodicTasks implements Closeable {
   }
 
   public void scheduleTask(Duration interval, Runnable task) {
-    Runnable guardedTask =
-        () -> {
-          try {
-            task.run();
-          } catch (RuntimeException e) {
-            logger.error("A periodic task failed, and runs again in {} ms", interval.toMillis(), e);
-          }
-        };
-    var _ = scheduler.scheduleWithFixedDelay(guardedTask, 0, interval.toMillis(), MILLISECONDS);
+    var _ = scheduler.scheduleWithFixedDelay(guardTask(task), 0, interval.toMillis(), MILLISECONDS);
+  }
+
+  /** A scheduler cancels a task that throws, for example after a failed thread creation. */
+  public static Runnable guardTask(Runnable task) {
+    return () -> {
+      try {
+        task.run();
+      } catch (RuntimeException | Error e) {
+        logger.error("A periodic task failed, and will run again", e);
+      }
+    };
   }
 
   @Override

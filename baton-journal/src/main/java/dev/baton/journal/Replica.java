@@ -49,8 +49,8 @@ public interface Replica extends ReplicatedLog {
    * Replaces one voter by joint consensus, and completes with a committed position at or after the
    * change. It is idempotent, and fails if this replica does not lead, {@code oldName} is the
    * leader, another change is running, the replica of {@code newName} has not joined, no follower
-   * is current, or a voter that stays is still copying history. A change that has failed may still
-   * take effect.
+   * is current, or too few voters have confirmed the state and the histories. A change that has
+   * failed may still take effect.
    */
   CompletableFuture<LogPosition> replaceVoter(String oldName, String newName);
 }

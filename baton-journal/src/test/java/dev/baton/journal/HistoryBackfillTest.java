@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.baton.journal.rpc.RpcMethod;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class HistoryBackfillTest extends ClusterTestBase {
@@ -79,5 +80,29 @@ class HistoryBackfillTest extends ClusterTestBase {
     TestNode node = cluster.getNode("c");
     awaitCondition().ignoreExceptions().until(() -> node.getLocalValues().equals(expectedValues));
     awaitCondition().until(() -> node.countStoredEvents() == expectedEventCount);
+  }
+
+  @Test
+  void copiesOldestHistoryLast() throws IOException {
+    cluster.commitValues(2 * TaskSequence.LIVE_TASK_COUNT);
+    cluster.commitUntilLogIsTruncated();
+    cluster.crashNode("c");
+    cluster.restoreDisk("c");
+    var requestCount = new AtomicInteger();
+    cluster.network.setFilter(
+        (senderName, _, _, serviceId) -> {
+          TestNode sender = cluster.getNode(senderName);
+          return serviceId != RpcMethod.READ_HISTORY.serviceId()
+              || (sender != null && sender.isCopyingRecentHistories())
+              || requestCount.incrementAndGet() == 1;
+        });
+
+    cluster.startNode("c");
+
+    TestNode node = cluster.getNode("c");
+    awaitCondition().until(() -> requestCount.get() > 1 || node.journal.hasCompleteCopy(0));
+    assertThatThrownBy(node::getLocalValues).hasMessageContaining("instance=1 is missing");
+    cluster.network.clearFilter();
+    cluster.assertNoLoss("c");
   }
 }

@@ -1,13 +1,16 @@
 package dev.baton.journal;
 
 import static dev.baton.journal.TestCluster.awaitCondition;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.rejoin.VoterAssignment;
 import dev.baton.journal.rpc.RpcMethod;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 
 class MoveRedundancyTest extends ClusterTestBase {
@@ -80,5 +83,22 @@ class MoveRedundancyTest extends ClusterTestBase {
                 },
                 result -> result.startsWith("Completed") || result.contains(expectedReason));
     assertThat(reason).contains(expectedReason);
+  }
+
+  @Test
+  void completesMoveUnderLoadWhileAnotherVoterSyncsSlowly() throws IOException {
+    List<String> followerNames = TestCluster.getOtherNames(cluster.awaitLeader().name);
+    TestNode slowVoter = cluster.getNode(followerNames.getFirst());
+    slowVoter.disk.setSyncLatency(Duration.ofMillis(1500));
+    try (var writer = Executors.newSingleThreadScheduledExecutor()) {
+      var _ =
+          writer.scheduleWithFixedDelay(() -> cluster.commitValues(1, 10), 0, 100, MILLISECONDS);
+      cluster.startNode("d");
+
+      cluster.replaceVoter(followerNames.getLast(), "d");
+    }
+
+    slowVoter.disk.setSyncLatency(Duration.ZERO);
+    cluster.assertNoLoss("d");
   }
 }

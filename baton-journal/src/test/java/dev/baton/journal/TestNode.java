@@ -41,6 +41,7 @@ final class TestNode implements ReplicaListener, AutoCloseable {
   private final Map<Long, CompletableFuture<LogEntry>> proposals = new HashMap<>();
   private volatile StateStore store;
   private volatile long leaderTerm;
+  private volatile long lastAppliedIndex;
 
   TestNode(JournalOptions options, PeerTransport transport, VoterAssignment assignment)
       throws IOException {
@@ -113,6 +114,14 @@ final class TestNode implements ReplicaListener, AutoCloseable {
     return ((ReplicaStatus) replica).findStateIndex().isEmpty();
   }
 
+  StateStore getStore() {
+    return store;
+  }
+
+  long getLastAppliedIndex() {
+    return lastAppliedIndex;
+  }
+
   long countStoredEvents() {
     return TaskSequence.countEvents(store);
   }
@@ -127,6 +136,7 @@ final class TestNode implements ReplicaListener, AutoCloseable {
   @Override
   public void onEntryCommitted(long index, long term, LogEntry entry) {
     checkState(!failNextEntry.getAndSet(false), "Injected listener failure");
+    lastAppliedIndex = index;
     store.write(
         index,
         entry.getCommands(0).hasStartTask()

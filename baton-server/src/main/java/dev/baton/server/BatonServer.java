@@ -1,6 +1,8 @@
 package dev.baton.server;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.io.Closer;
 import dev.baton.core.Shard;
@@ -50,8 +52,13 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,6 +68,8 @@ public final class BatonServer implements Closeable {
   private static final Duration MEMBERSHIP_INTERVAL = Duration.ofMillis(200);
   private static final Duration SAMPLING_INTERVAL = Duration.ofMillis(500);
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(250);
+
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(4);
 
   private final ClusterConfig config;
   private final NodeConfig node;
@@ -79,6 +88,7 @@ public final class BatonServer implements Closeable {
   private final NodeMonitor monitor;
   private final ServerSecurity security;
   private final HttpApi api;
+  private volatile Duration maxRequestTimeout = Duration.ZERO;
 
   /**
    * Starts a server, which listens when this returns and joins the cluster in the background.
@@ -99,6 +109,7 @@ public final class BatonServer implements Closeable {
       throws IOException {
     this.config = config;
     this.resources = resources;
+    recordRequestTimeouts(config);
     node = config.getNode(options.nodeName());
     membership =
         new LocalMembership(
@@ -138,6 +149,7 @@ public final class BatonServer implements Closeable {
     resources.register(journal::close);
     monitor =
         new NodeMonitor(
+            journal,
             shards,
             directory,
             exchange,
@@ -175,6 +187,7 @@ public final class BatonServer implements Closeable {
 
   /** Adopts the certificates, tokens and providers of {@code newConfig}. This call blocks. */
   public void reloadConfig(ClusterConfig newConfig) {
+    recordRequestTimeouts(newConfig);
     // Credentials come first, so that an unusable provider cannot prevent a revocation.
     security.loadCredentials(newConfig.security());
     api.reloadCertificate();
@@ -190,13 +203,44 @@ public final class BatonServer implements Closeable {
 
   /** Hands over this server's shards, and blocks until its open calls' results are saved. */
   public void drain() {
-    new ServerDrain(monitor, shards, gateway).run();
+    new ServerDrain(monitor, shards, gateway, maxRequestTimeout).run();
+  }
+
+  /**
+   * Drains and closes the server within the longest {@code request_timeout} plus 38 seconds.
+   *
+   * @throws TimeoutException if a component is blocked, for example by a stalled disk
+   */
+  public void drainAndClose() throws ExecutionException, InterruptedException, TimeoutException {
+    var stop =
+        new FutureTask<@Nullable Void>(
+            () -> {
+              try (resources) {
+                drain();
+              }
+              return null;
+            });
+    Thread.ofPlatform().name("server-stop").daemon().start(stop);
+    Duration timeout = maxRequestTimeout.plus(ServerDrain.TIMEOUT_MARGIN).plus(CLOSE_TIMEOUT);
+    stop.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  /** A call can outlive the reload that shortens its timeout or removes its provider. */
+  private synchronized void recordRequestTimeouts(ClusterConfig current) {
+    for (var provider : current.providers().values()) {
+      maxRequestTimeout = Comparators.max(maxRequestTimeout, provider.requestTimeout());
+    }
   }
 
   /** Stops at once. Without a preceding {@link #drain}, open calls become unresolved. */
   @Override
   public void close() throws IOException {
     resources.close();
+  }
+
+  @VisibleForTesting
+  LocalShards getShards() {
+    return shards;
   }
 
   // Each has its own thread, because most block. They must stop before the router's timeouts do.
@@ -240,7 +284,9 @@ public final class BatonServer implements Closeable {
         .register(new PeriodicTasks("resource-usage"))
         .scheduleTask(
             SAMPLING_INTERVAL,
-            () -> overloadDetector.recordUsage(ResourceUsage.measureUsage(fileStore)));
+            () ->
+                overloadDetector.recordUsage(
+                    ResourceUsage.measureUsage(fileStore), shards.sumLiveHistoryBytes()));
   }
 
   private Shard createShard(int index, Executor shardExecutor, Executor readExecutor) {

@@ -3,11 +3,14 @@ package dev.baton.server;
 import static dev.baton.server.InProcessCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.baton.sdk.BatonClient;
 import dev.baton.server.config.NodeConfig;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
@@ -85,5 +88,60 @@ class BatonServerTest extends ServerTestBase {
     BatonClient client = createClient(otherAuthority, "c1", Duration.ofSeconds(3));
     assertThatThrownBy(() -> client.startTask("task", TASK_TYPE, 1))
         .hasMessageContaining("NO_QUORUM");
+  }
+
+  @Test
+  void keepsMajorityUntilDrainingPeerHasSavedItsResults() throws Exception {
+    List<String> nodeNames = List.of("a1", "b1", "c1");
+    InProcessCluster cluster = startCluster(nodeNames.toArray(String[]::new));
+    BatonClient client = createClient(cluster, "a1", TIMEOUT);
+    client.startTask("task", TASK_TYPE, 7);
+    await().atMost(TIMEOUT).until(() -> !receivedKeys.isEmpty());
+
+    try (var executor = Executors.newCachedThreadPool()) {
+      var drains =
+          nodeNames.stream()
+              .map(name -> CompletableFuture.runAsync(cluster.getServer(name)::drain, executor))
+              .toList();
+      try {
+        // Exceeds the time for which a server waits for a handover.
+        await()
+            .during(Duration.ofSeconds(6))
+            .atMost(TIMEOUT)
+            .failFast(() -> drains.stream().anyMatch(CompletableFuture::isDone))
+            .until(() -> drains.stream().noneMatch(CompletableFuture::isDone));
+      } finally {
+        replyPermits.release();
+      }
+    }
+
+    assertThat(client.awaitResult("task", Integer.class, TIMEOUT)).isEqualTo(7);
+  }
+
+  @Test
+  void losesShardsAndReadinessWhileShardThreadsAreBlocked() throws Exception {
+    InProcessCluster cluster = startCluster("a1", "b1", "c1");
+    replyPermits.release(TASK_COUNT);
+    String leaderName =
+        await().atMost(TIMEOUT).until(() -> findLeader(cluster, "a1"), Objects::nonNull);
+    String peerName = leaderName.equals("a1") ? "b1" : "a1";
+    var release = new CompletableFuture<Boolean>();
+
+    var _ = cluster.getServer(leaderName).getShards().inspectShards(_ -> release.join());
+
+    try {
+      await().atMost(TIMEOUT).until(() -> !cluster.isReady(leaderName));
+      BatonClient client = createClient(cluster, peerName, TIMEOUT);
+      startTasksAndAwaitCalls(client, "task");
+      assertTasksComplete(client, "task");
+    } finally {
+      release.complete(true);
+    }
+    cluster.waitUntilReady(leaderName);
+  }
+
+  private static String findLeader(InProcessCluster cluster, String nodeName) throws Exception {
+    String status = cluster.fetchPath(nodeName, "/v1/cluster").body();
+    return new ObjectMapper().readTree(status).at("/shards/0/leader").textValue();
   }
 }

@@ -91,7 +91,11 @@ public final class HistoryCatalog {
 
   /** Returns the start of the cursor's millisecond, in which more tasks may yet finish. */
   public static byte[] roundCursorDown(byte[] cursor) {
-    return getCursorAt(ByteBuffer.wrap(cursor).getLong(1));
+    return getCursorAt(getCursorMillis(cursor));
+  }
+
+  public static long getCursorMillis(byte[] cursor) {
+    return ByteBuffer.wrap(cursor).getLong(1);
   }
 
   /**

@@ -45,6 +45,10 @@ public final class Task extends IntrusiveSet.Element {
   List<byte[]> unsavedEvents = List.of();
 
   boolean isArchived;
+
+  /** This task's part of {@link TaskTable#getLiveHistoryBytes}. */
+  long countedHistoryBytes;
+
   boolean isChangedByCommand;
   boolean isUnsaved;
 

@@ -34,11 +34,16 @@ public final class TaskTable {
   private final StateTransaction transaction;
   private final OwnershipTable ownership;
   private final TimerQueue timers;
+  private long liveHistoryBytes;
 
   TaskTable(StateTransaction transaction, OwnershipTable ownership, TimerQueue timers) {
     this.transaction = transaction;
     this.ownership = ownership;
     this.timers = timers;
+  }
+
+  public long getLiveHistoryBytes() {
+    return liveHistoryBytes;
   }
 
   public int getLiveTaskCount() {
@@ -141,6 +146,7 @@ public final class TaskTable {
       } else {
         updateRunnableIndex(task);
       }
+      countHistoryBytes(task);
     }
     tasksChangedByCommand.clear();
   }
@@ -198,10 +204,17 @@ public final class TaskTable {
     liveTasksByArchiveKey.put(StateKeys.encodeArchiveKey(task.getId()), task);
     task.group.taskCount++;
     updateRunnableIndex(task);
+    countHistoryBytes(task);
     if (task.getPendingTimeoutMillis() != Long.MAX_VALUE) {
       timers.setScheduled(buildTimeoutTimer(task), true);
     }
     return task;
+  }
+
+  private void countHistoryBytes(Task task) {
+    long historyBytes = task.isArchived ? 0 : task.progress.getHistoryBytes();
+    liveHistoryBytes += historyBytes - task.countedHistoryBytes;
+    task.countedHistoryBytes = historyBytes;
   }
 
   private void archiveTask(Task task, long nowMillis) {

@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.MoreExecutors;
-import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.core.port.Keyspace;
@@ -33,11 +32,12 @@ import dev.baton.journal.store.StoreView;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Serves peers that are catching up. It answers whether or not this replica has joined. */
 public final class CatchUpService {
@@ -202,14 +202,23 @@ public final class CatchUpService {
   }
 
   private static CopiedHistory readHistory(StoreView view, HistoryReference reference) {
-    var events = new ArrayList<ByteString>();
+    var page = CopiedHistory.newBuilder().setFirstSequence(reference.getFirstSequence());
+    long maxBytes = reference.hasFirstSequence() ? MAX_RESPONSE_BYTES : Long.MAX_VALUE;
+    var sizeBytes = new AtomicLong();
     view.scan(
         Keyspace.HISTORY,
-        StateKeys.encodeEventKey(reference.getInstance(), 0),
+        StateKeys.encodeEventKey(reference.getInstance(), reference.getFirstSequence()),
         StateKeys.encodeEventKey(reference.getInstance(), reference.getEventCount()),
-        (_, event) -> events.add(UnsafeByteOperations.unsafeWrap(event)));
-    return events.size() == reference.getEventCount()
-        ? CopiedHistory.newBuilder().addAllEvents(events).build()
+        (key, event) -> {
+          int sequence = page.getFirstSequence() + page.getEventsCount();
+          if (!Arrays.equals(key, StateKeys.encodeEventKey(reference.getInstance(), sequence))) {
+            return false;
+          }
+          page.addEvents(UnsafeByteOperations.unsafeWrap(event));
+          return sizeBytes.addAndGet(event.length) < maxBytes;
+        });
+    return reference.hasFirstSequence() || page.getEventsCount() == reference.getEventCount()
+        ? page.build()
         : CopiedHistory.getDefaultInstance();
   }
 

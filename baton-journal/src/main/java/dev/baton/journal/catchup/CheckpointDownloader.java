@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 /** Replaces a witness's state with a peer's checkpoint. {@link HistoryBackfill} copies the rest. */
 public final class CheckpointDownloader {
   private static final Logger logger = LoggerFactory.getLogger(CheckpointDownloader.class);
-  private static final int PENDING_CHUNK_COUNT = 16;
+  private static final int MAX_CHUNK_ATTEMPT_COUNT = 10;
 
   private final ReplicaContext context;
   private final ShardLog log;
@@ -144,18 +144,35 @@ public final class CheckpointDownloader {
   private long importChunks(String peerName, long checkpointId, RocksStateStore store)
       throws CatchUpException {
     var pendingChunks = new ArrayDeque<CompletableFuture<ReadChunkResponse>>();
-    long nextChunkIndex = 0;
+    long importedChunkCount = 0;
+    int windowSize = CheckpointReader.MAX_PENDING_CHUNK_COUNT;
+    int failureCount = 0;
     long sizeBytes = 0;
     while (true) {
-      while (pendingChunks.size() < PENDING_CHUNK_COUNT) {
+      while (pendingChunks.size() < windowSize) {
         ReadChunkRequest request =
             ReadChunkRequest.newBuilder()
                 .setCheckpointId(checkpointId)
-                .setChunkIndex(nextChunkIndex++)
+                .setChunkIndex(importedChunkCount + pendingChunks.size())
                 .build();
         pendingChunks.add(client.sendBulkRequest(peerName, RpcMethod.READ_CHUNK, request));
       }
-      ReadChunkResponse chunk = client.awaitResponse(pendingChunks.removeFirst());
+      ReadChunkResponse chunk;
+      try {
+        chunk = client.awaitResponse(pendingChunks.removeFirst());
+      } catch (CatchUpException e) {
+        if (++failureCount == MAX_CHUNK_ATTEMPT_COUNT) {
+          throw e;
+        }
+        // On a slow link, the last requests of a full window time out behind the first.
+        windowSize = 1;
+        pendingChunks.clear();
+        client.delayRetry();
+        continue;
+      }
+      importedChunkCount++;
+      failureCount = 0;
+      windowSize = Math.min(windowSize + 1, CheckpointReader.MAX_PENDING_CHUNK_COUNT);
       if (chunk.getKeyspace().isEmpty()) {
         return sizeBytes;
       }

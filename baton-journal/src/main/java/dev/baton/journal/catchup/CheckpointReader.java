@@ -1,6 +1,7 @@
 package dev.baton.journal.catchup;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.core.port.Keyspace;
@@ -11,6 +12,8 @@ import dev.baton.journal.store.StoreView;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 
@@ -19,11 +22,14 @@ import java.util.stream.LongStream;
  * they have had a conflict.
  */
 final class CheckpointReader implements AutoCloseable {
+  static final int MAX_PENDING_CHUNK_COUNT = 16;
   private static final int CHUNK_BYTES = 512 << 10;
 
   private final StoreView view;
   private final Deque<KeyRange> remainingRanges = new ArrayDeque<>(KeyRange.listStateRanges());
 
+  private final Map<Long, ReadChunkResponse> recentChunks = new HashMap<>();
+  private boolean isReadIncomplete;
   private long nextChunkIndex;
   private volatile long lastUseNanos = System.nanoTime();
 
@@ -36,11 +42,27 @@ final class CheckpointReader implements AutoCloseable {
     return Duration.ofNanos(System.nanoTime() - lastUseNanos);
   }
 
+  /** A lost connection makes the receiver repeat and skip indexes within its window. */
   synchronized ReadChunkResponse readChunk(long chunkIndex) {
     checkState(
-        chunkIndex == nextChunkIndex, "chunkIndex=%s, expected %s", chunkIndex, nextChunkIndex);
-    nextChunkIndex++;
+        chunkIndex >= nextChunkIndex - recentChunks.size()
+            && chunkIndex < nextChunkIndex + MAX_PENDING_CHUNK_COUNT,
+        "chunkIndex=%s is outside the window around %s",
+        chunkIndex,
+        nextChunkIndex);
     lastUseNanos = System.nanoTime();
+    for (; nextChunkIndex <= chunkIndex; nextChunkIndex++) {
+      // A failed read has consumed a range, so a later one would skip keys.
+      checkState(!isReadIncomplete, "An earlier read of this checkpoint has failed");
+      isReadIncomplete = true;
+      recentChunks.put(nextChunkIndex, readNextChunk());
+      isReadIncomplete = false;
+      recentChunks.remove(nextChunkIndex - MAX_PENDING_CHUNK_COUNT);
+    }
+    return requireNonNull(recentChunks.get(chunkIndex));
+  }
+
+  private ReadChunkResponse readNextChunk() {
     if (remainingRanges.isEmpty()) {
       return ReadChunkResponse.getDefaultInstance();
     }

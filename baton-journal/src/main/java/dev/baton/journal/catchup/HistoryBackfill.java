@@ -2,6 +2,7 @@ package dev.baton.journal.catchup;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.Mutation;
@@ -14,14 +15,18 @@ import dev.baton.journal.raft.ReplicaContext;
 import dev.baton.journal.rpc.RpcMethod;
 import dev.baton.journal.store.RocksStateStore;
 import dev.baton.journal.store.StoreView;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -35,6 +40,8 @@ import org.slf4j.LoggerFactory;
 public final class HistoryBackfill {
   private static final Logger logger = LoggerFactory.getLogger(HistoryBackfill.class);
   private static final int BATCH_TASK_COUNT = 1024;
+  private static final int COPY_WINDOW_COUNT = 32;
+  private static final Duration WARNING_INTERVAL = Duration.ofSeconds(30);
 
   /** In ascending order of precedence. */
   private enum CopyResult {
@@ -48,6 +55,9 @@ public final class HistoryBackfill {
   private final Semaphore downloadPermits;
 
   private final CatchUpClient client;
+  private final Map<Long, Integer> copiedEventCountsByInstance = new HashMap<>();
+  private final Stopwatch sinceLastWarning = Stopwatch.createStarted();
+  private String lastFailure = "";
 
   public HistoryBackfill(
       ReplicaContext context,
@@ -70,8 +80,8 @@ public final class HistoryBackfill {
     if (cursor == null) {
       return;
     }
-    while (runPass(cursor, _ -> {}) == CopyResult.PEER_UNAVAILABLE) {
-      client.delayRetry();
+    while (runPass(cursor, Long.MAX_VALUE, _ -> {}) == CopyResult.PEER_UNAVAILABLE) {
+      delayRetry();
     }
     store.finishRecentBackfill();
   }
@@ -83,9 +93,12 @@ public final class HistoryBackfill {
     if (store.getBackfillCursor() == null) {
       return;
     }
-    while (runPass(requireNonNull(store.getBackfillCursor()), store::setBackfillCursor)
+    copyNewestFirst(requireNonNull(store.getBackfillCursor()));
+    // Only an ascending pass shows that none is missing, because a history can be queued again.
+    while (runPass(
+            requireNonNull(store.getBackfillCursor()), Long.MAX_VALUE, store::setBackfillCursor)
         != CopyResult.COMPLETE) {
-      client.delayRetry();
+      delayRetry();
     }
     // Runs last, because a history can expire while its copy is on the way.
     try (StoreView view = store.openView()) {
@@ -100,8 +113,42 @@ public final class HistoryBackfill {
     logger.info("The history of shard={} is complete", context.getShard());
   }
 
-  /** {@code progressListener} receives cursors up to the first history that was not obtained. */
-  private CopyResult runPass(byte[] startCursor, Consumer<byte[]> progressListener) {
+  private void delayRetry() {
+    if (sinceLastWarning.elapsed().compareTo(WARNING_INTERVAL) >= 0) {
+      sinceLastWarning.reset().start();
+      logger.warn(
+          "No peer has supplied some histories of shard={}. {}", context.getShard(), lastFailure);
+    }
+    client.delayRetry();
+  }
+
+  /** The oldest histories may expire before their turn, and then need no copy. */
+  private void copyNewestFirst(byte[] oldestCursor) {
+    var oldestMillis = new AtomicLong(Long.MAX_VALUE);
+    long endMillis;
+    try (StoreView view = store.openView()) {
+      endMillis = HistoryCatalog.getCursorMillis(HistoryCatalog.getEndCursor(view)) + 1;
+      HistoryCatalog.scanFinishedHistories(
+          view,
+          oldestCursor,
+          (cursor, _) -> {
+            oldestMillis.set(HistoryCatalog.getCursorMillis(cursor));
+            return false;
+          });
+    }
+    long windowMillis = Math.ceilDiv(endMillis - oldestMillis.get(), COPY_WINDOW_COUNT);
+    for (; endMillis > oldestMillis.get(); endMillis -= windowMillis) {
+      long startMillis = Math.max(oldestMillis.get(), endMillis - windowMillis);
+      runPass(HistoryCatalog.getCursorAt(startMillis), endMillis, _ -> {});
+    }
+  }
+
+  /**
+   * Copies the histories after {@code startCursor} that finished before {@code endMillis}. {@code
+   * progressListener} receives cursors up to the first history that was not obtained.
+   */
+  private CopyResult runPass(
+      byte[] startCursor, long endMillis, Consumer<byte[]> progressListener) {
     byte[] cursor = startCursor;
     CopyResult result = CopyResult.COMPLETE;
     while (true) {
@@ -113,6 +160,9 @@ public final class HistoryBackfill {
             view,
             cursor,
             (historyCursor, history) -> {
+              if (HistoryCatalog.getCursorMillis(historyCursor) >= endMillis) {
+                return false;
+              }
               if (!history.complete()) {
                 missingHistories.add(
                     HistoryReference.newBuilder()
@@ -142,11 +192,10 @@ public final class HistoryBackfill {
       try {
         copyFromPeer(peerName, missingHistories);
       } catch (CatchUpException e) {
-        logger.debug(
-            "Cannot copy histories of shard={} from node={}", context.getShard(), peerName, e);
         // A former voter may be gone for good.
         if (context.getPeerNames().contains(peerName)) {
           failure = CopyResult.PEER_UNAVAILABLE;
+          lastFailure = "The last failure was at node=%s. %s".formatted(peerName, e.getMessage());
         }
       }
     }
@@ -158,13 +207,23 @@ public final class HistoryBackfill {
       throws CatchUpException {
     var unansweredHistories = new ArrayDeque<>(missingHistories);
     while (!unansweredHistories.isEmpty()) {
-      for (CopiedHistory copy : requestHistories(peerName, unansweredHistories)) {
+      var incompleteHistories = new ArrayList<HistoryReference>();
+      for (CopiedHistory page : requestHistories(peerName, unansweredHistories)) {
         HistoryReference history = unansweredHistories.removeFirst();
-        if (copy.getEventsCount() == history.getEventCount()) {
-          importHistory(history.getInstance(), copy);
+        if (page.getEventsCount() == 0) {
+          continue;
+        }
+        importHistory(history.getInstance(), page);
+        int copiedCount = page.getFirstSequence() + page.getEventsCount();
+        if (copiedCount == history.getEventCount()) {
+          copiedEventCountsByInstance.remove(history.getInstance());
           missingHistories.remove(history);
+        } else {
+          copiedEventCountsByInstance.put(history.getInstance(), copiedCount);
+          incompleteHistories.add(history);
         }
       }
+      incompleteHistories.forEach(unansweredHistories::addFirst);
     }
   }
 
@@ -172,10 +231,13 @@ public final class HistoryBackfill {
       String peerName, Collection<HistoryReference> histories) throws CatchUpException {
     client.acquirePermit(downloadPermits);
     try {
-      ReadHistoryRequest request =
-          ReadHistoryRequest.newBuilder().addAllHistories(histories).build();
+      var request = ReadHistoryRequest.newBuilder();
+      for (HistoryReference history : histories) {
+        int copiedCount = copiedEventCountsByInstance.getOrDefault(history.getInstance(), 0);
+        request.addHistories(history.toBuilder().setFirstSequence(copiedCount));
+      }
       return client
-          .awaitResponse(client.sendBulkRequest(peerName, RpcMethod.READ_HISTORY, request))
+          .awaitResponse(client.sendBulkRequest(peerName, RpcMethod.READ_HISTORY, request.build()))
           .getHistoriesList();
     } finally {
       downloadPermits.release();
@@ -189,7 +251,7 @@ public final class HistoryBackfill {
                 sequence ->
                     new Mutation(
                         Keyspace.HISTORY,
-                        StateKeys.encodeEventKey(instance, sequence),
+                        StateKeys.encodeEventKey(instance, copy.getFirstSequence() + sequence),
                         copy.getEvents(sequence).toByteArray()))
             .toList());
   }

@@ -101,6 +101,10 @@ public final class ShardLog {
     return sharedLog.isStalled();
   }
 
+  public boolean isLastWriteSlow() {
+    return sharedLog.isLastWriteSlow();
+  }
+
   public synchronized long getTerm() {
     return term;
   }

@@ -15,6 +15,8 @@ final class LibraryOptions extends NodeOptions {
   // timeout of ElectionPolicy, because two followers do not hear their leader at the same time.
   private static final int PRE_VOTE_REFUSAL_MILLIS = 400;
   private static final int TRANSFER_TIMEOUT_MILLIS = 800;
+  // The successor syncs the last entries and its own vote before the transfer ends.
+  private static final int SLOW_DISK_TRANSFER_TIMEOUT_MILLIS = 10_000;
   static final int HEARTBEAT_INTERVAL_MILLIS = 100;
   private static final int CHECK_QUORUM_TIMEOUT_MILLIS = 1000;
   // Below the restart interval of a replica whose disk fails, which answers heartbeats at each
@@ -70,6 +72,9 @@ final class LibraryOptions extends NodeOptions {
    */
   @Override
   public int getElectionTimeoutMs() {
+    if (node.getNodeState() == State.STATE_TRANSFERRING && context.log().isLastWriteSlow()) {
+      return SLOW_DISK_TRANSFER_TIMEOUT_MILLIS;
+    }
     return node.getNodeState() == State.STATE_FOLLOWER
         ? PRE_VOTE_REFUSAL_MILLIS
         : TRANSFER_TIMEOUT_MILLIS;

@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Sends and serves the requests of one shard. Methods are thread-safe and do not block. */
 public final class ShardChannel {
@@ -18,6 +20,8 @@ public final class ShardChannel {
   public interface MethodHandler<Q, R> {
     CompletableFuture<R> handleRequest(String senderName, Q request);
   }
+
+  private static final Logger logger = LoggerFactory.getLogger(ShardChannel.class);
 
   private final int shard;
   private final ByteString requestPrefix;
@@ -66,6 +70,9 @@ public final class ShardChannel {
   }
 
   void suspendLeaderRequests(Duration duration) {
+    if (System.nanoTime() - suspendedUntilNanos >= 0) {
+      logger.warn("Suspending the leadership of shard={}, whose replica makes no progress", shard);
+    }
     suspendedUntilNanos = System.nanoTime() + duration.toNanos();
   }
 

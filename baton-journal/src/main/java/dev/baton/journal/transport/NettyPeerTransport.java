@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
+import dev.baton.journal.PeriodicTasks;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -97,7 +98,9 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
 
   private static void scheduleTicks(EventExecutor eventLoop, Runnable tick) {
     long intervalMillis = OutboundConnection.TICK_INTERVAL.toMillis();
-    var _ = eventLoop.scheduleWithFixedDelay(tick, 0, intervalMillis, MILLISECONDS);
+    var _ =
+        eventLoop.scheduleWithFixedDelay(
+            PeriodicTasks.guardTask(tick), 0, intervalMillis, MILLISECONDS);
   }
 
   @Override

@@ -52,7 +52,7 @@ final class OutboundConnection {
   private final AtomicLong lastRequestId = new AtomicLong();
   private final AtomicLong queuedBytes = new AtomicLong();
 
-  private boolean resolving;
+  private CompletableFuture<Void> connectAttempt = CompletableFuture.completedFuture(null);
   private boolean closed;
   private @Nullable Channel channel;
   private volatile boolean established;
@@ -155,17 +155,16 @@ final class OutboundConnection {
   }
 
   private void resolveAndConnect() {
-    if (!resolving) {
-      resolving = true;
-      CompletableFuture.supplyAsync(
-              () -> TransportConfig.resolveAddress(peerAddress),
-              Thread.ofPlatform().name("peer-resolver").daemon()::start)
-          .thenAcceptAsync(this::connect, eventLoop);
+    if (connectAttempt.isDone()) {
+      connectAttempt =
+          CompletableFuture.supplyAsync(
+                  () -> TransportConfig.resolveAddress(peerAddress),
+                  Thread.ofPlatform().name("peer-resolver").daemon()::start)
+              .thenAcceptAsync(this::connect, eventLoop);
     }
   }
 
   private void connect(InetSocketAddress address) {
-    resolving = false;
     if (closed || eventLoop.isShuttingDown()) {
       return;
     }

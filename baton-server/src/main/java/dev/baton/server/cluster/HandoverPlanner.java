@@ -47,6 +47,9 @@ final class HandoverPlanner {
   /** Exceeds the age of a status, which may predate an outage that affects every server. */
   private static final long PROVIDER_OUTAGE_DELAY_NANOS = MILLISECONDS.toNanos(500);
 
+  /** Exceeds the time that a worker takes to connect to every server, or to reconnect to one. */
+  private static final long WORKER_OUTAGE_DELAY_NANOS = SECONDS.toNanos(5);
+
   private final String nodeName;
   private final Supplier<Placement> placement;
   private final Function<String, NodeStatus> statuses;
@@ -59,6 +62,7 @@ final class HandoverPlanner {
   private final RampUpPacer rampUp = new RampUpPacer();
   private long lastHandoverNanos;
   private long providersReachedAtNanos;
+  private long workersReachedAtNanos;
 
   HandoverPlanner(
       String nodeName,
@@ -72,6 +76,7 @@ final class HandoverPlanner {
     this.isFollowerCurrent = isFollowerCurrent;
     lastHandoverNanos = nowNanos;
     providersReachedAtNanos = nowNanos;
+    workersReachedAtNanos = nowNanos;
   }
 
   /** Called periodically with the shards that this server leads and is not yet handing over. */
@@ -83,6 +88,9 @@ final class HandoverPlanner {
     if (trackers.keySet().stream().noneMatch(this::reachesMoreProviders)) {
       providersReachedAtNanos = nowNanos;
     }
+    if (trackers.keySet().stream().noneMatch(this::reachesMoreWorkers)) {
+      workersReachedAtNanos = nowNanos;
+    }
     Predicate<Handover> filter;
     if (statuses.apply(nodeName).getDraining()) {
       filter =
@@ -92,6 +100,8 @@ final class HandoverPlanner {
     } else if (nowNanos - providersReachedAtNanos >= PROVIDER_OUTAGE_DELAY_NANOS
         && isProviderOutageLocal()) {
       filter = handover -> reachesMoreProviders(handover.successorName());
+    } else if (nowNanos - workersReachedAtNanos >= WORKER_OUTAGE_DELAY_NANOS) {
+      filter = handover -> reachesMoreWorkers(handover.successorName());
     } else if (trackers.values().stream()
         .anyMatch(tracker -> tracker.hasFailedSince(nowNanos - TAKEOVER_DURATION_NANOS))) {
       // One server cannot carry the load of three, so the successor need not be stable yet.
@@ -266,6 +276,12 @@ final class HandoverPlanner {
   /** Returns whether {@code name} has a worker for every task type that this server has one for. */
   private boolean hasWorkers(String name) {
     return collectTaskTypes(name).containsAll(collectTaskTypes(nodeName));
+  }
+
+  private boolean reachesMoreWorkers(String name) {
+    return isHealthy(name)
+        && collectTaskTypes(name).size() > collectTaskTypes(nodeName).size()
+        && hasWorkers(name);
   }
 
   private Set<TaskType> collectTaskTypes(String name) {

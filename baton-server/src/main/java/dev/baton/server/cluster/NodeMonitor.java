@@ -1,8 +1,10 @@
 package dev.baton.server.cluster;
 
 import com.google.common.collect.Lists;
+import dev.baton.journal.Journal;
 import dev.baton.protocol.Member;
 import dev.baton.protocol.NodeStatus;
+import dev.baton.protocol.ReplicaMove;
 import dev.baton.server.membership.Placement;
 import dev.baton.server.shard.LocalShards;
 import dev.baton.server.shard.ShardHost;
@@ -20,6 +22,10 @@ public final class NodeMonitor implements ClusterMonitor {
   /** Bounds the time until servers without a replica of a shard learn of its new leader. */
   public static final Duration TICK_INTERVAL = Duration.ofMillis(100);
 
+  /** Exceeds the followers' election timeout, and the leader's timeout for a quorum. */
+  private static final Duration SUSPENSION_DURATION = Duration.ofSeconds(5);
+
+  private final Journal journal;
   private final LocalShards localShards;
   private final ClusterDirectory directory;
   private final NodeStatusExchange exchange;
@@ -30,17 +36,22 @@ public final class NodeMonitor implements ClusterMonitor {
   /** A replica has caught up once it has applied a read index that it obtained after joining. */
   private final Map<Integer, CompletableFuture<Void>> catchUpReads = new HashMap<>();
 
+  private final Map<ShardHost, StallDetector> stallDetectors = new HashMap<>();
+
   private volatile @Nullable String notReadyReason = "The server is starting.";
   private volatile boolean draining;
+  private volatile boolean resultsSaved;
 
   /** {@code baseStatus} supplies the fields that describe the workers and the gateway. */
   public NodeMonitor(
+      Journal journal,
       LocalShards localShards,
       ClusterDirectory directory,
       NodeStatusExchange exchange,
       Supplier<NodeStatus> baseStatus,
       Supplier<@Nullable String> clusterConflict) {
     this.clusterConflict = clusterConflict;
+    this.journal = journal;
     this.localShards = localShards;
     this.directory = directory;
     this.exchange = exchange;
@@ -61,11 +72,24 @@ public final class NodeMonitor implements ClusterMonitor {
     draining = true;
   }
 
+  /** Tells the draining peers that this server no longer needs a majority. */
+  public void markResultsSaved() {
+    resultsSaved = true;
+  }
+
+  /** Returns whether a reachable server drains, and has calls whose results are not saved. */
+  public boolean isAnyServerAwaitingResults() {
+    return directory.getPlacement().listMembers().stream()
+        .anyMatch(member -> exchange.getStatus(member.getName()).getAwaitingResults());
+  }
+
   /** Must always be called by the same thread. */
   public void tick() {
     NodeStatus.Builder status = baseStatus.get().toBuilder();
     Placement placement = directory.getPlacement();
+    stallDetectors.keySet().retainAll(localShards.getHosts());
     for (ShardHost host : localShards.getHosts()) {
+      checkProgress(host, placement);
       long term = host.getLeaderTerm();
       if (term != 0) {
         status.putLeaderTerms(host.getIndex(), term);
@@ -84,7 +108,39 @@ public final class NodeMonitor implements ClusterMonitor {
             .setRunningReplicaCount(countRunningReplicas(placement))
             .setReady(findNotReadyReason() == null)
             .setDraining(draining)
+            .setAwaitingResults(draining && !resultsSaved)
+            .setThreadBlocked(isBlocked(localShards.getMaxThreadLag()))
             .build());
+  }
+
+  private void checkProgress(ShardHost host, Placement placement) {
+    List<NodeStatus> peerStatuses =
+        placement.getReplicaNames(host.getIndex()).stream()
+            .filter(name -> !name.equals(directory.getLocalNodeName()))
+            .filter(exchange::isReachable)
+            .map(exchange::getStatus)
+            .toList();
+    // Read first, so that the event count of a new leader includes its election.
+    boolean isLeader = host.getLeaderTerm() != 0;
+    StallDetector detector = getStallDetector(host);
+    detector.recordSample(
+        new StallDetector.Sample(
+            host.getEventCount(),
+            isLeader,
+            isBlocked(host.getThreadLag()),
+            peerStatuses.stream().filter(status -> !status.getThreadBlocked()).count(),
+            !peerStatuses.stream().allMatch(NodeStatus.getDefaultInstance()::equals)));
+    if (detector.shouldSuspendLeadership()) {
+      journal.suspendLeadership(host.getIndex(), SUSPENSION_DURATION);
+    }
+  }
+
+  private StallDetector getStallDetector(ShardHost host) {
+    return stallDetectors.computeIfAbsent(host, _ -> new StallDetector());
+  }
+
+  private static boolean isBlocked(Duration threadLag) {
+    return threadLag.compareTo(StallDetector.PROGRESS_TIMEOUT) >= 0;
   }
 
   /** A replica that has moved away and only awaits its deletion does not delay a removal. */
@@ -127,16 +183,26 @@ public final class NodeMonitor implements ClusterMonitor {
         shards.isEmpty() && !directory.isMajorityReachable(0)
             ? "The server reaches no majority."
             : null;
+    catchUpReads.keySet().retainAll(shards);
     for (int shard : shards) {
-      if (placement.getReplicaNames(shard).contains(nodeName)) {
-        String shardReason = updateReplicaReadiness(shard);
-        reason = reason == null ? shardReason : reason;
-      } else {
-        // The target of a move becomes a voter only after it has caught up.
-        catchUpReads.put(shard, CompletableFuture.completedFuture(null));
+      String shardReason = updateReplicaReadiness(shard);
+      if (reason == null && affectsReadiness(shard, placement)) {
+        reason = shardReason;
       }
     }
     return reason;
+  }
+
+  /** Excludes a move's target, and its source once the target has replaced it as a voter. */
+  private boolean affectsReadiness(int shard, Placement placement) {
+    String nodeName = directory.getLocalNodeName();
+    ReplicaMove move = placement.membership().getShards(shard).getMove();
+    ShardHost host = localShards.findHost(shard);
+    boolean isReplaced =
+        move.getSourceName().equals(nodeName)
+            && host != null
+            && host.getReplica().getVoterNames().contains(move.getTargetName());
+    return placement.getReplicaNames(shard).contains(nodeName) && !isReplaced;
   }
 
   private @Nullable String updateReplicaReadiness(int shard) {
@@ -149,12 +215,17 @@ public final class NodeMonitor implements ClusterMonitor {
       catchUpReads.remove(shard);
       return "The replica of shard=" + shard + " is rejoining, which needs both other replicas.";
     }
+    String stallCause = getStallDetector(host).findStallCause();
+    if (stallCause != null && host.getReplica().hasState()) {
+      catchUpReads.remove(shard);
+      return "The replica of shard=%d %s.".formatted(shard, stallCause);
+    }
     CompletableFuture<Void> read = catchUpReads.get(shard);
     if (read == null || read.isCompletedExceptionally()) {
       read = host.getReplica().awaitReadIndex();
       catchUpReads.put(shard, read);
     }
-    if (read.state() == Future.State.SUCCESS) {
+    if (read.state() == Future.State.SUCCESS && host.getReplica().hasState()) {
       return null;
     }
     return "The replica of shard="

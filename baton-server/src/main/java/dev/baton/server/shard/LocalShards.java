@@ -115,6 +115,10 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
     return Collections.max(Lists.transform(threads, ShardThread::getLag));
   }
 
+  public long sumLiveHistoryBytes() {
+    return hosts.values().stream().mapToLong(ShardHost::getLiveHistoryBytes).sum();
+  }
+
   public boolean isOverloaded() {
     return overloadDetector.findOverloadCause(getMaxThreadLag()) != null;
   }

@@ -8,13 +8,19 @@ public final class OverloadDetector {
   private static final Duration MAX_THREAD_LAG = Duration.ofMillis(250);
   private static final double MAX_LIVE_HEAP_RATIO = 0.8;
   private static final double RESERVED_DISK_RATIO = 0.1;
-  private static final long MAX_RESERVED_DISK_BYTES = 2L << 30;
+  private static final long BASE_DISK_RESERVE_BYTES = 2L << 30;
 
   private volatile @Nullable String exhaustedResource;
 
-  public void recordUsage(ResourceUsage usage) {
+  /**
+   * The live tasks are half done on average, so they write another {@code liveHistoryBytes}, to the
+   * log and to the store.
+   */
+  public void recordUsage(ResourceUsage usage, long liveHistoryBytes) {
     long reservedDiskBytes =
-        Math.min((long) (usage.totalDiskBytes() * RESERVED_DISK_RATIO), MAX_RESERVED_DISK_BYTES);
+        Math.min(
+            (long) (usage.totalDiskBytes() * RESERVED_DISK_RATIO),
+            BASE_DISK_RESERVE_BYTES + 2 * liveHistoryBytes);
     if (usage.freeDiskBytes() < reservedDiskBytes) {
       exhaustedResource =
           "its disk has free_bytes=%d, minimum %d"

@@ -22,6 +22,7 @@ import dev.baton.protocol.WorkerMessage;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -47,9 +48,11 @@ public final class ShardHost {
   private final Runnable tickListener;
   private final LeadershipListener leadershipListener;
   private final Replica replica;
+  private final AtomicLong eventCount = new AtomicLong();
   private volatile long leaderTerm;
   private volatile boolean handingOver;
   private volatile boolean drained;
+  private volatile long liveHistoryBytes;
 
   /** Confined to the shard's thread. It must not overlap a handover. */
   private CompletableFuture<LogPosition> voterChange =
@@ -72,6 +75,7 @@ public final class ShardHost {
         () -> {
           runGuarded(shard::tick);
           drained = shard.isDrained();
+          liveHistoryBytes = shard.getLiveHistoryBytes();
         };
     thread.addTickListener(tickListener);
   }
@@ -132,6 +136,10 @@ public final class ShardHost {
     return drained;
   }
 
+  long getLiveHistoryBytes() {
+    return liveHistoryBytes;
+  }
+
   ShardThread getThread() {
     return thread;
   }
@@ -179,7 +187,12 @@ public final class ShardHost {
         RESULT_CODE_NO_QUORUM, "The replica of shard=%d %s.".formatted(index, cause));
   }
 
-  Duration getThreadLag() {
+  /** Returns the number of applied entries and won elections. */
+  public long getEventCount() {
+    return eventCount.get();
+  }
+
+  public Duration getThreadLag() {
     return thread.getLag();
   }
 
@@ -220,6 +233,7 @@ public final class ShardHost {
     @Override
     public void onEntryCommitted(long entryIndex, long term, LogEntry entry) {
       shard.applyEntry(entryIndex, term, entry);
+      eventCount.incrementAndGet();
     }
 
     @Override
@@ -232,6 +246,7 @@ public final class ShardHost {
       // The constructor may not have assigned `replica` yet, but it has before the first tick.
       ReplicatedLog log = (entryTerm, entry) -> replica.propose(entryTerm, entry);
       shard.startLeading(log, election);
+      eventCount.incrementAndGet();
       handingOver = false;
       leaderTerm = election.term();
       leadershipListener.onLeadershipChanged(index, true);

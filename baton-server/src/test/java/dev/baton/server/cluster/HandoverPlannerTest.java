@@ -12,6 +12,7 @@ import dev.baton.server.config.NodeConfig;
 import dev.baton.server.membership.InitialMembership;
 import dev.baton.server.membership.Placement;
 import dev.baton.server.membership.TestNodes;
+import dev.baton.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -316,6 +317,46 @@ class HandoverPlannerTest {
     liveNodes.get("c1").setSlowDisk(false);
     runForSeconds(60);
     assertThat(listLeaderCounts()).containsOnly(8);
+  }
+
+  @Test
+  void evacuatesLeaderThatNoWorkerReaches() {
+    startCluster(1, "a");
+    runForSeconds(60);
+    handoverCount = 0;
+    runForSeconds(60);
+    assertThat(handoverCount).as("without any worker").isZero();
+    Hello worker = Hello.newBuilder().addTaskTypes(TaskType.newBuilder().setName("plan")).build();
+    liveNodes.get("a1").addWorkers(worker);
+    liveNodes.get("c1").addWorkers(worker);
+
+    runForSeconds(3);
+    assertThat(handoverCount).as("while the worker may still be connecting").isZero();
+
+    runForSeconds(60);
+    assertThat(listLeaderCounts()).containsExactly(12, 0, 12);
+    assertThat(handoverCount).isEqualTo(8);
+  }
+
+  @Test
+  @ExpectedFailure("K21")
+  void evacuatesServerWhoseCallsAloneAreLate() {
+    startCluster(1, "a");
+    runForSeconds(60);
+
+    for (int second = 1; second <= 30; second++) {
+      for (var node : liveNodes.entrySet()) {
+        long delayMicros = node.getKey().equals("c1") ? 20_000_000 : 80_000;
+        node.getValue()
+            .getCallCountersBuilder()
+            .setSampledAtMillis(second * 1000L)
+            .setDelaySampleCount(second * 1000L)
+            .setDelaySumMicros(second * 1000L * delayMicros);
+      }
+      runForSeconds(1);
+    }
+
+    assertThat(listShards("c1")).hasSizeLessThan(8);
   }
 
   private void startCluster(int nodesPerRegion, String leaderRegion) {
