@@ -12,14 +12,17 @@ import static dev.baton.protocol.Outcome.OUTCOME_NOT_APPLIED;
 import static dev.baton.protocol.Outcome.OUTCOME_SUCCEEDED;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_DUPLICATE;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_OK;
+import static dev.baton.protocol.StepKind.STEP_KIND_QUERY;
 import static dev.baton.protocol.StepKind.STEP_KIND_SIGNAL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.port.SendPermit;
 import dev.baton.core.port.StatusQueryResult;
 import dev.baton.core.rejoin.LossTerms;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.DecideDataLoss;
 import dev.baton.protocol.EffectSummary;
+import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.ResultCode;
 import dev.baton.protocol.StepResult;
 import java.time.Duration;
@@ -85,6 +88,18 @@ final class DataLossTest extends ShardFixture {
     decideLoss(false);
     runFor(Duration.ofMillis(200));
     assertThat(getOutcomes()).containsExactly(OUTCOME_NOT_APPLIED);
+  }
+
+  @Test
+  void holdsTaskTimeoutWhileTheSurvivingTaskContinues() {
+    startTaskWithTimeout(Duration.ofMinutes(1));
+    restartMachines(LONG_DOWNTIME);
+
+    scheduleStep(TASK_ID, 0, buildEffect(PLAIN).setKind(STEP_KIND_QUERY));
+
+    assertThat(getSnapshot(TASK_ID).getEventsList()).noneMatch(HistoryEvent::hasCancelRequested);
+    assertThat(getOnlyElement(gateway.calls).permit().tryConsume())
+        .isEqualTo(SendPermit.Decision.SEND);
   }
 
   @Test

@@ -14,6 +14,7 @@ import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.LogEntry;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
@@ -21,11 +22,7 @@ import org.junit.jupiter.api.Test;
 final class FormatUpgradeTest extends ShardFixture {
   @Test
   void writesOldFormatUntilEveryServerHasTheNewOneAndNeverAgain() {
-    shard = null;
-    store = new InMemoryStateStore();
-    committedEntries.clear();
-    commonEntryFormat = FormatVersions.OLDEST_LOG_ENTRY;
-    takeOver();
+    startShardInOldFormat();
     startTask("before");
     assertThat(committedEntries)
         .extracting(LogEntry::getFormatVersion)
@@ -56,6 +53,33 @@ final class FormatUpgradeTest extends ShardFixture {
       }
     }
     assertThat(logCount).isPositive();
+  }
+
+  @Test
+  void keepsTimerThatStartedAfterAnUncountedOutageInTheOldFormat() {
+    peerClockErrors.clear();
+    startShardInOldFormat();
+    startTask("before");
+    advanceClock(Duration.ofSeconds(40));
+    takeOver();
+    startTask(TASK_ID);
+    scheduleStep(TASK_ID, 0, buildSleep(Duration.ofSeconds(60)));
+
+    peerClockErrors.put("b", Duration.ZERO);
+    takeOver();
+
+    runFor(Duration.ofSeconds(58));
+    assertThat(getOutcomes()).isEmpty();
+    runFor(Duration.ofSeconds(2));
+    assertThat(getOutcomes()).hasSize(1);
+  }
+
+  private void startShardInOldFormat() {
+    shard = null;
+    store = new InMemoryStateStore();
+    committedEntries.clear();
+    commonEntryFormat = FormatVersions.OLDEST_LOG_ENTRY;
+    takeOver();
   }
 
   private static StateStore applyLog(InputStream log) throws IOException {

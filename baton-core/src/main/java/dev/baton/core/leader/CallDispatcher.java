@@ -231,7 +231,9 @@ final class CallDispatcher {
       remainingMillis = record.getDueAtMillis() - context.clock().getMillis();
     }
     long taskRemainingMillis =
-        step.getTask().getPendingTimeoutMillis() - context.clock().getMillis();
+        context.state().areTimeoutsHeld(step.getTask())
+            ? Long.MAX_VALUE
+            : step.getTask().getPendingTimeoutMillis() - context.clock().getMillis();
     return Math.clamp(Math.min(remainingMillis, taskRemainingMillis), 0, PERMIT_LIFETIME_MILLIS);
   }
 

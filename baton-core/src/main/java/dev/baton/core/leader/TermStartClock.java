@@ -1,5 +1,6 @@
 package dev.baton.core.leader;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.baton.core.port.Election;
@@ -14,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 public final class TermStartClock {
   /** A quorum has just answered, so a second region's sample takes about one round trip. */
   private static final long SAMPLE_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
-
-  /** Log time of format 3 followed one wall clock, and is assumed to lag it by less than this. */
-  private static final long FORMAT_3_WALL_OFFSET_MILLIS = 2_000;
 
   private final String region;
   private final ShardEnvironment environment;
@@ -57,17 +55,15 @@ public final class TermStartClock {
 
   /**
    * Counts the time that two regions' wall clocks have both advanced. Each clock is compared with
-   * its own earlier reading, so a constant error has no effect.
+   * its own earlier reading, so a constant error has no effect. Format 3 has no such readings.
    */
   private long estimateFromWallClocks(ShardState state) {
     Map<String, Long> offsets = state.getRecord().getClockOffsets().getMaxWallOffsetsMillisMap();
     long[] estimates =
         WallClocks.listSamples(region, environment).stream()
-            .filter(sample -> state.isFormat3() || offsets.containsKey(sample.region()))
+            .filter(sample -> offsets.containsKey(sample.region()))
             .mapToLong(
-                sample ->
-                    sample.earliestMillis()
-                        - offsets.getOrDefault(sample.region(), FORMAT_3_WALL_OFFSET_MILLIS))
+                sample -> sample.earliestMillis() - requireNonNull(offsets.get(sample.region())))
             .toArray();
     return estimates.length < 2
         ? Long.MIN_VALUE

@@ -76,7 +76,9 @@ final class TimerScheduler {
    */
   void proposeOverdueTimeout(String taskId) {
     Task task = context.state().getTasks().findLiveTask(taskId);
-    if (task != null && task.getPendingTimeoutMillis() <= context.clock().getMillis()) {
+    if (task != null
+        && task.getPendingTimeoutMillis() <= context.clock().getMillis()
+        && !context.state().areTimeoutsHeld(task)) {
       proposeTaskTimeout(
           new TimerQueue.Timer(
               task.getPendingTimeoutMillis(), task, TimerQueue.TASK_TIMEOUT_INDEX));
@@ -97,13 +99,8 @@ final class TimerScheduler {
     }
   }
 
-  /**
-   * What a timeout waits for may be in the lost writes, so it waits for the operator's decision.
-   */
   private boolean isHeld(TimerQueue.Timer timer) {
-    if (!context.state().isDataLossSuspected()
-        || timer.task().getInstance()
-            > context.state().getRecord().getDataLossesList().getLast().getLastInstance()) {
+    if (!context.state().areTimeoutsHeld(timer.task())) {
       return false;
     }
     OpenStep step = timer.task().findOpenStep(timer.stepIndex());

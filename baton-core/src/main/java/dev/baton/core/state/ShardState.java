@@ -119,6 +119,14 @@ public final class ShardState {
         && !record.getDataLossesList().stream().allMatch(DataLoss::getAccepted);
   }
 
+  /**
+   * What a timeout waits for may be in the lost writes, so it waits for the operator's decision.
+   */
+  public boolean areTimeoutsHeld(Task task) {
+    return isDataLossSuspected()
+        && task.getInstance() <= record.getDataLossesList().getLast().getLastInstance();
+  }
+
   public boolean isProviderPaused(String provider) {
     return record.containsPausedProviders(provider);
   }

@@ -3,6 +3,7 @@ package dev.baton.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.protocol.ResultCode;
+import dev.baton.protocol.TaskSnapshot;
 import dev.baton.server.config.SecurityConfig.Mode;
 import dev.baton.server.http.exchange.HttpLimits;
 import java.nio.file.Path;
@@ -40,6 +41,19 @@ class RepeatedRequestTest {
 
     assertThat(api.sendRequest("POST", "/v1/effects/outcomes", body).body())
         .contains("\"saved\":null");
+  }
+
+  @Test
+  void showsNoStepOfALaterTaskWithTheIdOfAnEffectsTask() throws Exception {
+    TaskSnapshot.Builder laterTask = api.cluster.task.toBuilder();
+    laterTask.getSummaryBuilder().setInstance(2);
+    api.cluster.task = laterTask.build();
+
+    ApiFixture.assertProblem(
+        api.sendRequest("GET", "/v1/effects/" + Samples.CAPTURE_KEY, ""),
+        404,
+        "TASK_NOT_FOUND",
+        "retention");
   }
 
   private long sendWithRequestId(String path, String header) throws Exception {

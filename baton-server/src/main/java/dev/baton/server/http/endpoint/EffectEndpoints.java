@@ -169,6 +169,12 @@ public final class EffectEndpoints {
   }
 
   private static Future<ApiResponse> renderEvidence(TaskSnapshot task, StepId step) {
+    if (task.getSummary().getInstance() != step.getInstance()) {
+      throw new ApiException(
+          ErrorCode.TASK_NOT_FOUND,
+          "The retention of the effect's task has passed, and id=%s names a later task."
+              .formatted(step.getTaskId()));
+    }
     return Offloading.processBytes(
         task.getSerializedSize(),
         () ->
