@@ -46,6 +46,11 @@ final class Clients {
     return Query.newBuilder().setGetTask(GetTask.newBuilder().setTaskId(taskId)).build();
   }
 
+  static boolean isTermination(HistoryEvent event) {
+    return event.getStateChanged().getState() == TASK_STATE_FAILED
+        && event.getStateChanged().hasAttribution();
+  }
+
   List<String> getTaskIds() {
     return taskIds;
   }
@@ -82,7 +87,7 @@ final class Clients {
           scheduler.drawInt(0, 10_000),
           Command.newBuilder().setTerminateTask(TerminateTask.newBuilder().setTaskId(taskId)),
           taskId,
-          event -> event.getStateChanged().getState() == TASK_STATE_FAILED);
+          Clients::isTermination);
     }
     if (scheduler.drawBoolean(0.2)) {
       submitUntilAcknowledged(

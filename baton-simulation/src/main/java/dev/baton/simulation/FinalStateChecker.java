@@ -1,7 +1,6 @@
 package dev.baton.simulation;
 
 import static dev.baton.protocol.TaskState.TASK_STATE_CANCELLED;
-import static dev.baton.protocol.TaskState.TASK_STATE_FAILED;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -48,7 +47,7 @@ final class FinalStateChecker {
         steps.isEmpty() && snapshot.getSummary().getState() == TASK_STATE_CANCELLED;
     TaskProgram.Evaluation evaluation = new TaskProgram(taskId).evaluate(results);
     boolean isTerminatedPrefix =
-        snapshot.getSummary().getState() == TASK_STATE_FAILED
+        snapshot.getEventsList().stream().anyMatch(Clients::isTermination)
             && Collections.indexOfSubList(evaluation.steps(), steps) == 0;
     Invariant.REPLAYABLE_HISTORY.check(
         isCancelledBeforeFirstStep
