@@ -10,6 +10,10 @@ import org.jspecify.annotations.Nullable;
  * @param maxTakeover the limit for the takeover time of each fault
  * @param maxMedianTakeover the limit for the median of those times
  * @param maxHealTakeover the limit for the takeover time of each heal
+ * @param maxPeakCallDelay the limit for the peak call delay of each fault
+ * @param maxMedianPeakCallDelay the limit for the median of those delays
+ * @param maxHealPeakCallDelay the limit for the peak call delay of each heal
+ * @param maxStalls how many stalls the whole measurement may have
  * @param maxCallDelayP50 the limit for each provider that had no fault of its own
  * @param maxCallDelayP99 the same for the 99th percentile
  * @param maxDelayedStaleCalls how many calls a fault may hold up until their epoch is superseded
@@ -22,6 +26,10 @@ public record Expectations(
     @Nullable Duration maxTakeover,
     @Nullable Duration maxMedianTakeover,
     @Nullable Duration maxHealTakeover,
+    @Nullable Duration maxPeakCallDelay,
+    @Nullable Duration maxMedianPeakCallDelay,
+    @Nullable Duration maxHealPeakCallDelay,
+    @Nullable Integer maxStalls,
     @Nullable Duration maxResolution,
     @Nullable Duration maxCallDelayP50,
     @Nullable Duration maxCallDelayP99,
@@ -35,9 +43,10 @@ public record Expectations(
     boolean queryCapRespected) {
   public static final Expectations NONE = Settings.createDefaults(Expectations.class);
 
-  /** Limits for each server, except that the CPU per call covers all servers and workers. */
+  /** Limits for each server, except for the CPU per call and the disk writes per payload byte. */
   public record ResourceLimits(
       @Nullable Double maxCpuMicrosPerCall,
+      @Nullable Double maxDiskBytesPerPayloadByte,
       @Nullable Double maxCores,
       @Nullable Double maxResidentMib,
       @Nullable Double maxResidentGrowthPercent,
@@ -49,6 +58,10 @@ public record Expectations(
         maxTakeover,
         maxMedianTakeover,
         maxHealTakeover,
+        maxPeakCallDelay,
+        maxMedianPeakCallDelay,
+        maxHealPeakCallDelay,
+        maxStalls,
         maxResolution,
         maxCallDelayP50,
         maxCallDelayP99,

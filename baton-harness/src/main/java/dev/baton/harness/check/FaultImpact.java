@@ -18,6 +18,11 @@ public enum FaultImpact {
   PROVIDER_FAULT,
   /** Servers have left the cluster, so their failures no longer count against a majority. */
   SERVER_REMOVAL,
-  /** No outcome may become unknown: a worker fault, a clock error or a graceful restart. */
+  /** As {@link #NO_EXPOSURE}, but short pauses or a degraded link can delay an admitted call. */
+  CALL_DELAY,
+  /**
+   * No outcome may become unknown: a worker fault, a slow host, a clock error or a graceful
+   * restart.
+   */
   NO_EXPOSURE
 }

@@ -23,7 +23,7 @@ import java.util.TreeMap;
  */
 record FencingCheck(FaultTimeline timeline, RangeSet<Long> providerStalls) implements TaskCheck {
   private static final Set<FaultImpact> IMPACTS_THAT_DELAY_CALLS =
-      EnumSet.of(FaultImpact.SERVER_PAUSE, FaultImpact.PROVIDER_CUT);
+      EnumSet.of(FaultImpact.SERVER_PAUSE, FaultImpact.PROVIDER_CUT, FaultImpact.CALL_DELAY);
 
   /** Returns the owner epoch that an event shows, or 0. */
   static long findObservedEpoch(Event event) {
@@ -90,7 +90,7 @@ record FencingCheck(FaultTimeline timeline, RangeSet<Long> providerStalls) imple
       if (IMPACTS_THAT_DELAY_CALLS.contains(fault.impact())
           && timeline.affectsRegion(fault, arrival.regionIndex())
           && fault.startNanos() < supersededNanos
-          && arrival.timeNanos() >= fault.healNanos()
+          && (fault.impact() == FaultImpact.CALL_DELAY || arrival.timeNanos() >= fault.healNanos())
           && arrival.timeNanos() - fault.healNanos() <= durationNanos + SECOND) {
         return true;
       }

@@ -1,9 +1,12 @@
 package dev.baton.harness.check;
 
+import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
 /** Latencies by the time at which they began, so that periods can be chosen afterward. */
@@ -24,6 +27,28 @@ public final class LatencySamples {
       }
     }
     return histogram;
+  }
+
+  /**
+   * Returns a histogram for each window of {@code windowNanos} in {@code period}, in steps of 100
+   * ms. A shorter period is one window.
+   */
+  public Stream<Histogram> streamWindows(Range<Long> period, long windowNanos) {
+    long firstBucket = Math.floorDiv(period.lowerEndpoint() + BUCKET_NANOS / 2, BUCKET_NANOS);
+    long endBucket = Math.floorDiv(period.upperEndpoint() + BUCKET_NANOS / 2, BUCKET_NANOS);
+    long bucketCount = Math.min(windowNanos / BUCKET_NANOS, endBucket - firstBucket);
+    return LongStream.rangeClosed(firstBucket, endBucket - bucketCount)
+        .mapToObj(
+            startBucket -> {
+              var histogram = new Histogram(3);
+              for (long bucket = startBucket; bucket < startBucket + bucketCount; bucket++) {
+                IntArrayList micros = microsByBucket.get(bucket);
+                if (micros != null) {
+                  micros.forEach(histogram::recordValue);
+                }
+              }
+              return histogram;
+            });
   }
 
   void addSample(long startNanos, long endNanos) {

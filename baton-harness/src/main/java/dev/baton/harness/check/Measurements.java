@@ -24,6 +24,13 @@ public final class Measurements {
   public final TimeSeries liveTasks;
   public final TimeSeries overdueTasks;
   public final List<OverdueCall> overdueCalls = new ArrayList<>();
+
+  /** The delays of the calls that can be overdue, at all providers. */
+  public final LatencySamples takeoverCallDelays = new LatencySamples();
+
+  /** The request and reply bytes of each applied call. */
+  public final LongSummaryStatistics payloadBytes = new LongSummaryStatistics();
+
   public final LatencySamples startLatencies = new LatencySamples();
   public final LatencySamples readLatencies = new LatencySamples();
   public final List<ProviderMeasurements> providers;
@@ -76,6 +83,8 @@ public final class Measurements {
     liveTasks.addAll(other.liveTasks);
     overdueTasks.addAll(other.overdueTasks);
     overdueCalls.addAll(other.overdueCalls);
+    takeoverCallDelays.addAll(other.takeoverCallDelays);
+    payloadBytes.combine(other.payloadBytes);
     startLatencies.addAll(other.startLatencies);
     readLatencies.addAll(other.readLatencies);
     burstRecoveryNanos.combine(other.burstRecoveryNanos);

@@ -6,6 +6,8 @@ package dev.baton.harness.check;
  * @param processName stays the same across restarts, unlike {@code processId}
  * @param cpuNanos the user and system time since the process started
  * @param diskBytes the size of a server's data directory; otherwise 0
+ * @param writtenBytes the bytes that the process has caused to be written to storage since it
+ *     started
  */
 public record ResourceSample(
     long timeNanos,
@@ -14,7 +16,8 @@ public record ResourceSample(
     long processId,
     long cpuNanos,
     long residentBytes,
-    long diskBytes) {
+    long diskBytes,
+    long writtenBytes) {
 
   /** Servers and workers count toward the CPU per call. */
   public enum Role {

@@ -46,6 +46,7 @@ record TaskMeasurer(RunDescription run, FaultTimeline timeline, ExposureRules ex
           measurements.providers.get(task.plan.getProviderIndex(call.stepIndex));
       for (CallArrived application : call.findApplications()) {
         provider.appliedCalls().addChange(call.findEndNanos(application), 1);
+        measurements.payloadBytes.accept(application.payloadBytes());
       }
       long sentNanos = findSentNanos(task, call);
       boolean countsTowardResolution = measureFaultEffects(call, measurements);
@@ -55,10 +56,12 @@ record TaskMeasurer(RunDescription run, FaultTimeline timeline, ExposureRules ex
         continue;
       }
       provider.callDelays().addSample(call.readyNanos, sentNanos);
-      long delayNanos = sentNanos - call.readyNanos;
       // Holding back the calls of a failed provider is correct, so they are never overdue.
-      if (delayNanos > OVERDUE_AFTER_NANOS
-          && timeline.findProviderOutageEnd(call.provider, sentNanos) < call.readyNanos) {
+      if (timeline.findProviderOutageEnd(call.provider, sentNanos) >= call.readyNanos) {
+        continue;
+      }
+      measurements.takeoverCallDelays.addSample(call.readyNanos, sentNanos);
+      if (sentNanos - call.readyNanos > OVERDUE_AFTER_NANOS) {
         // A task with several overdue parallel calls counts once.
         measurements.overdueTasks.addInterval(
             Math.max(overdueUntilNanos, call.readyNanos + OVERDUE_AFTER_NANOS), sentNanos);

@@ -21,29 +21,35 @@ import org.jspecify.annotations.Nullable;
 public final class BatonHttpClient implements TaskClient {
   private static final String LISTING_TARGET = "/v1/effects?state=unresolved&page_size=5000";
 
+  /** Creates the body of a start request. */
+  @FunctionalInterface
+  public interface StartFormatter {
+    Buffer formatStart(int taskIndex, TaskPlan plan, IntFunction<CallRequest> calls);
+  }
+
   @FunctionalInterface
   private interface BodyParser<T> {
     T parse(byte[] body) throws IOException;
   }
 
   private final HttpTransport transport;
-  private final String taskType;
+  private final StartFormatter startFormatter;
 
   /**
    * A request to a region goes to a random one of its servers, with the credentials of {@code
    * endpoint}.
    */
   public BatonHttpClient(
-      List<List<URI>> serversByRegion, ClusterEndpoint endpoint, String taskType) {
+      List<List<URI>> serversByRegion, ClusterEndpoint endpoint, StartFormatter startFormatter) {
     this.transport =
         new HttpTransport(serversByRegion, endpoint.getHeaders(), endpoint.getTrustManagers());
-    this.taskType = taskType;
+    this.startFormatter = startFormatter;
   }
 
   @Override
   public Request<Void> startTask(int taskIndex, TaskPlan plan, IntFunction<CallRequest> calls) {
     return createWrite(
-        formatTaskPath(taskIndex), () -> BatonJson.formatStart(taskType, taskIndex, plan, calls));
+        formatTaskPath(taskIndex), () -> startFormatter.formatStart(taskIndex, plan, calls));
   }
 
   @Override

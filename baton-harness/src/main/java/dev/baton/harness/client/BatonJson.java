@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +59,32 @@ public final class BatonJson {
       String taskType, int taskIndex, TaskPlan plan, IntFunction<CallRequest> calls) {
     Buffer json = Buffer.buffer(plan.getStepCount() * ESTIMATED_STEP_BYTES);
     json.appendString("{\"type\":" + Json.encode(taskType))
-        .appendString(",\"input\":{\"on_decline\":\"continue\",\"steps\":[");
+        .appendString(",\"input\":{\"on_decline\":\"continue\",");
+    appendSteps(
+        json,
+        plan,
+        stepIndex -> appendEffect(json, new CallId(taskIndex, stepIndex), calls.apply(stepIndex)));
+    return json.appendString("}}");
+  }
+
+  /** The input names each call's provider, and has the body of the last call as its one order. */
+  public static Buffer formatStartWithOrder(
+      String taskType, TaskPlan plan, IntFunction<CallRequest> calls) {
+    Buffer json = Buffer.buffer("{\"type\":" + Json.encode(taskType) + ",\"input\":{\"order\":");
+    json.appendBuffer(calls.apply(plan.getStepCount() - 1).body()).appendString(",");
+    appendSteps(
+        json,
+        plan,
+        stepIndex ->
+            json.appendString(
+                "\"effect\":{\"provider\":"
+                    + Json.encode(calls.apply(stepIndex).provider())
+                    + "}"));
+    return json.appendString("}}");
+  }
+
+  private static void appendSteps(Buffer json, TaskPlan plan, IntConsumer effectAppender) {
+    json.appendString("\"steps\":[");
     for (int start = 0; start < plan.getStepCount(); start = plan.findStageEnd(start)) {
       int end = plan.findStageEnd(start);
       boolean parallel = end - start > 1;
@@ -69,14 +95,13 @@ public final class BatonJson {
         switch (plan.getKind(stepIndex)) {
           case SLEEP -> json.appendString("\"sleep_ms\":" + plan.getWaitMillis(stepIndex));
           case SIGNAL -> json.appendString("\"signal\":\"" + name + "\"");
-          case CALL, PARALLEL_CALL ->
-              appendEffect(json, new CallId(taskIndex, stepIndex), calls.apply(stepIndex));
+          case CALL, PARALLEL_CALL -> effectAppender.accept(stepIndex);
         }
         json.appendString("}");
       }
       json.appendString(parallel ? "]}" : "");
     }
-    return json.appendString("]}}");
+    json.appendString("]");
   }
 
   static Buffer formatDecision(InquiryResult result) {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.google.common.base.Joiner;
 import dev.baton.harness.client.BatonHttpClient;
+import dev.baton.harness.client.BatonJson;
 import dev.baton.harness.client.TaskClient;
 import dev.baton.harness.network.HostId;
 import dev.baton.harness.network.Topology;
@@ -91,10 +92,14 @@ public final class BatonSystem implements SystemUnderTest {
 
   @Override
   public TaskClient createClient() {
+    String taskType = layout.spec().typedTasks() ? TripTask.TASK_TYPE : "plan";
     return new BatonHttpClient(
         Topology.REGIONS.stream().map(layout::listServerUrls).toList(),
         endpoint,
-        layout.spec().typedTasks() ? TripTask.TASK_TYPE : "plan");
+        (taskIndex, plan, calls) ->
+            layout.spec().derivedRequests()
+                ? BatonJson.formatStartWithOrder(taskType, plan, calls)
+                : BatonJson.formatStart(taskType, taskIndex, plan, calls));
   }
 
   @Override

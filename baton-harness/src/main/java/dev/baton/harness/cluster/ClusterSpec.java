@@ -22,6 +22,7 @@ import java.util.Map;
  * @param shiftableClocks whether processes run with the agent that clock faults need
  * @param secure whether the servers require TLS and tokens, and the providers TLS
  * @param typedTasks whether the workload runs as typed SDK task code instead of {@code plan} tasks
+ * @param derivedRequests whether the task code builds its requests, which the input otherwise holds
  * @param serverConfig further top-level keys of the servers' configuration file
  * @param providerConfig further keys for every provider in that file
  */
@@ -35,6 +36,7 @@ public record ClusterSpec(
     boolean shiftableClocks,
     boolean secure,
     boolean typedTasks,
+    boolean derivedRequests,
     Duration retention,
     Map<String, Object> serverConfig,
     Map<String, Object> providerConfig,
@@ -56,6 +58,7 @@ public record ClusterSpec(
         "pin_hosts needs cores_per_region=%s to be a multiple of servers_per_region=%s",
         coresPerRegion,
         serversPerRegion);
+    checkArgument(typedTasks || !derivedRequests, "derived_requests needs typed_tasks: true");
     spareHosts = requireNonNullElse(spareHosts, Map.of());
     disk = requireNonNullElse(disk, Disk.Kind.PLAIN);
     retention =

@@ -57,7 +57,8 @@ public final class Host implements AutoCloseable {
             id.getServerName(),
             Commands.joinWords(prefix, serverCommand),
             system.buildServerEnvironment(memoryDirectory),
-            logDirectory));
+            logDirectory,
+            disk::startProcess));
     for (int number = 1; number <= layout.spec().workersPerServer(); number++) {
       processes.add(
           new ManagedProcess(

@@ -69,7 +69,8 @@ public final class ResourceSampler {
                     handle.pid(),
                     cpuTime.toNanos(),
                     residentBytes,
-                    diskBytes))
+                    diskBytes,
+                    ProcessStatus.readWrittenBytes(handle.pid())))
         .ifPresent(recorder);
   }
 }

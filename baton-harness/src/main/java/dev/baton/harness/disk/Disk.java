@@ -11,9 +11,11 @@ import dev.baton.harness.system.Libc;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.PathMatcher;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashMap;
 import java.util.List;
@@ -24,10 +26,12 @@ import org.jspecify.annotations.Nullable;
 public final class Disk implements AutoCloseable {
   public static final Path FUSE_DEVICE = Path.of("/dev/fuse");
 
-  /** What backs a disk. Every kind but PLAIN is mounted, and so needs a sandbox. */
+  /** What backs a disk. Every kind but PLAIN needs a sandbox. */
   public enum Kind {
     /** A directory of the machine's own file system. */
     PLAIN,
+    /** As PLAIN, but its syncs can be delayed. */
+    THROTTLED,
     /** A file system that can lose its unsynced writes. */
     VOLATILE,
     /** A tmpfs that is small enough to fill. */
@@ -41,6 +45,7 @@ public final class Disk implements AutoCloseable {
   private final Path imageDirectory;
   private final Path fillerFile;
   private @Nullable HelperProcess volatileDisk;
+  private @Nullable SyncThrottle throttle;
 
   public Disk(Kind kind, Path hostDirectory) throws IOException {
     this.kind = kind;
@@ -49,6 +54,7 @@ public final class Disk implements AutoCloseable {
     fillerFile = mountDirectory.resolve("filler");
     switch (kind) {
       case PLAIN -> {}
+      case THROTTLED -> throttle = new SyncThrottle();
       case LIMITED -> Libc.mount("tmpfs", mountDirectory, "size=" + LIMITED_SIZE);
       case VOLATILE ->
           volatileDisk =
@@ -61,6 +67,16 @@ public final class Disk implements AutoCloseable {
 
   public Path getDataDirectory() {
     return mountDirectory.resolve("data");
+  }
+
+  /** Starts the process that uses the disk. */
+  public Process startProcess(ProcessBuilder builder) throws IOException {
+    return throttle == null ? builder.start() : throttle.startProcess(builder);
+  }
+
+  public SyncThrottle getThrottle() {
+    checkState(throttle != null, "Cannot throttle a disk of kind=%s", kind);
+    return throttle;
   }
 
   /** Returns the size of the data directory, counting hard links once. */
@@ -95,6 +111,9 @@ public final class Disk implements AutoCloseable {
   public void restoreImage() throws IOException {
     checkState(Files.exists(imageDirectory), "An old disk needs an earlier copy_disk fault");
     Directories.copyDirectory(imageDirectory, getDataDirectory());
+    for (File file : listFiles().toList()) {
+      syncFile(file.toPath());
+    }
   }
 
   /** Inverts one byte in the middle of the largest data file whose relative path matches. */
@@ -115,6 +134,14 @@ public final class Disk implements AutoCloseable {
     checkState(usedBytes > 0, "%s holds no data to damage", file);
     content[usedBytes / 2] = (byte) ~content[usedBytes / 2];
     Files.write(file, content);
+    syncFile(file);
+  }
+
+  /** A later power loss would otherwise undo the injected change. */
+  private static void syncFile(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      channel.force(true);
+    }
   }
 
   /** Takes up space until at most {@code freeBytes} are left. */
@@ -142,7 +169,10 @@ public final class Disk implements AutoCloseable {
     if (volatileDisk != null) {
       volatileDisk.close();
     }
-    if (kind != Kind.PLAIN) {
+    if (throttle != null) {
+      throttle.close();
+    }
+    if (kind == Kind.VOLATILE || kind == Kind.LIMITED) {
       Libc.unmount(mountDirectory);
     }
   }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.baton.harness.check.FaultImpact;
 import dev.baton.harness.cluster.ClusterSpec;
 import java.io.IOException;
+import java.time.Duration;
 
 /** One kind of fault with its parameters. {@link ScheduledFault} adds the time and the target. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "kind")
@@ -13,6 +14,10 @@ import java.io.IOException;
   @JsonSubTypes.Type(name = "kill", value = ProcessFaults.Kill.class),
   @JsonSubTypes.Type(name = "pause", value = ProcessFaults.Pause.class),
   @JsonSubTypes.Type(name = "restart", value = ProcessFaults.Restart.class),
+  @JsonSubTypes.Type(name = "limit_cores", value = CpuFaults.LimitCores.class),
+  @JsonSubTypes.Type(name = "duty_cycle", value = CpuFaults.DutyCycle.class),
+  @JsonSubTypes.Type(name = "slow_disk", value = SlowDiskFault.class),
+  @JsonSubTypes.Type(name = "slow_links", value = SlowLinksFault.class),
   @JsonSubTypes.Type(name = "add_nodes", value = MembershipFaults.AddNodes.class),
   @JsonSubTypes.Type(name = "remove_nodes", value = MembershipFaults.RemoveNodes.class),
   @JsonSubTypes.Type(name = "isolate", value = NetworkFaults.Isolate.class),
@@ -33,6 +38,18 @@ public interface Fault {
   String describeFault(FaultContext context);
 
   FaultImpact getImpact();
+
+  /**
+   * Returns how long {@link #calibrateFault} takes. It is called that long before the injection.
+   */
+  default Duration getCalibrationTime() {
+    return Duration.ZERO;
+  }
+
+  /** Returns this fault with absolute limits in place of those relative to the current load. */
+  default Fault calibrateFault(FaultContext context) throws InterruptedException {
+    return this;
+  }
 
   default boolean needsNamespaces() {
     return false;

@@ -37,6 +37,12 @@ public record FaultExecution(
 
   @Override
   public List<FaultEvent> call() throws IOException, InterruptedException {
+    sleepUntil(startNanos + fault.at().minus(fault.inject().getCalibrationTime()).toNanos());
+    ScheduledFault calibrated = fault.withInjection(fault.inject().calibrateFault(context));
+    return new FaultExecution(calibrated, context, startNanos, endNanos, listener).injectAndHeal();
+  }
+
+  private List<FaultEvent> injectAndHeal() throws IOException, InterruptedException {
     sleepUntil(startNanos + fault.at().toNanos());
     if (fault.afterLog() != null) {
       awaitLogMatch(fault.afterLog());

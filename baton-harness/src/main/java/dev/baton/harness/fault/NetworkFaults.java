@@ -9,7 +9,7 @@ import dev.baton.harness.network.Network;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Faults that drop packets. Each has taken effect only if a packet was dropped. */
+/** Faults on links. Each has taken effect only if it met a packet. */
 final class NetworkFaults {
   private NetworkFaults() {}
 

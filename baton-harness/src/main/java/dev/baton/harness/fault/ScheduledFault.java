@@ -47,6 +47,11 @@ public record ScheduledFault(
   public void checkScenario(ClusterSpec cluster, List<String> providerNames, Duration runDuration) {
     target.checkCluster(cluster);
     inject.checkCluster(cluster);
+    checkArgument(
+        at.compareTo(inject.getCalibrationTime()) >= 0,
+        "A fault with a relative cap has at=%s s, expected at least %s s in which to measure the load",
+        at.toSeconds(),
+        inject.getCalibrationTime().toSeconds());
     String provider = getProviderName();
     checkArgument(
         provider == null || providerNames.contains(provider),
@@ -76,6 +81,11 @@ public record ScheduledFault(
   ScheduledFault withTimeAndTarget(Duration newTime, HostSelector newTarget) {
     return new ScheduledFault(
         newTime, duration, newTarget, inject, afterLog, afterMetric, expectLog, stopsQuorum);
+  }
+
+  ScheduledFault withInjection(Fault newInjection) {
+    return new ScheduledFault(
+        at, duration, target, newInjection, afterLog, afterMetric, expectLog, stopsQuorum);
   }
 
   Duration getEndTime() {

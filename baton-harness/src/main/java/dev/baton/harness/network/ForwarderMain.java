@@ -19,7 +19,7 @@ import java.util.SplittableRandom;
  * <p>The arguments are a seed and one address for each namespace; the first namespace is the one in
  * which the process starts. The ready message holds the namespaces' paths. A request is either
  * {@link #RESET_PREFIX} and a namespace's index, or a {@link LinkState}, which is answered with the
- * number of packets that the link has dropped.
+ * link's {@link LinkCounters}.
  */
 public final class ForwarderMain {
   static final String RESET_PREFIX = "reset ";
@@ -71,7 +71,7 @@ public final class ForwarderMain {
                   namespaces.get(source).getTunnelDescriptor(destination),
                   namespaces.get(destination).getTunnelDescriptor(source),
                   Math.min(MAX_QUEUE_BYTES, MAX_TOTAL_QUEUE_BYTES / linkCount),
-                  new LinkState(source, destination, 0, 0, 0, false),
+                  new LinkState(source, destination, 0, 0, 0, false, null),
                   random.split());
           linksByLoop.put(linksByLoop.size() % LOOP_COUNT, links[source][destination]);
         }
@@ -94,6 +94,6 @@ public final class ForwarderMain {
     LinkState state = mapper.readValue(request, LinkState.class);
     LinkForwarder link = links[state.source()][state.destination()];
     link.setState(state);
-    return Long.toString(link.getDroppedPacketCount());
+    return mapper.writeValueAsString(link.getCounters());
   }
 }

@@ -11,19 +11,29 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 
 /**
- * Carries IP packets in one direction between two TUN interfaces, in order. One {@link
- * ForwardingLoop} moves its packets, and any thread may change its state.
+ * Carries IP packets in one direction between two TUN interfaces, in order, except that degraded
+ * packets have a queue of their own. One {@link ForwardingLoop} moves its packets, and any thread
+ * may change its state.
  */
 final class LinkForwarder {
   private static final int MAX_READS_PER_ITERATION = 64;
   private static final ValueLayout.OfShort PORT =
       ValueLayout.JAVA_SHORT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
 
+  // Holds one second of the traffic between a region and the providers at full size.
+  private static final int DEGRADED_QUEUE_BYTES = 64 << 20;
+
   private final int inputDescriptor;
   private final int outputDescriptor;
   private final RandomGenerator random;
   private final PacketQueue queue;
   private final AtomicLong droppedPacketCount = new AtomicLong();
+  private final AtomicLong degradedPacketCount = new AtomicLong();
+  private final AtomicLong degradablePacketBytes = new AtomicLong();
+  private final Bottleneck bottleneck = new Bottleneck();
+  // Only a degradation uses it, so its pages are not touched before one.
+  private final PacketQueue degradedQueue =
+      new PacketQueue(Libc.malloc(DEGRADED_QUEUE_BYTES), NetworkNamespace.MTU_BYTES);
   private volatile LinkState state;
 
   LinkForwarder(
@@ -44,8 +54,9 @@ final class LinkForwarder {
     this.state = state;
   }
 
-  long getDroppedPacketCount() {
-    return droppedPacketCount.get();
+  LinkCounters getCounters() {
+    return new LinkCounters(
+        droppedPacketCount.get(), degradedPacketCount.get(), degradablePacketBytes.get());
   }
 
   int getInputDescriptor() {
@@ -54,12 +65,21 @@ final class LinkForwarder {
 
   /** Returns the time until the next packet is due, or {@link Long#MAX_VALUE} without one. */
   long computeWaitNanos(long nowNanos) {
-    return queue.isEmpty() ? Long.MAX_VALUE : queue.getHeadDueNanos() - nowNanos;
+    return Math.min(computeWaitNanos(queue, nowNanos), computeWaitNanos(degradedQueue, nowNanos));
+  }
+
+  private static long computeWaitNanos(PacketQueue packets, long nowNanos) {
+    return packets.isEmpty() ? Long.MAX_VALUE : packets.getHeadDueNanos() - nowNanos;
   }
 
   void deliverDuePackets(long nowNanos) {
-    while (computeWaitNanos(nowNanos) <= 0) {
-      Libc.write(outputDescriptor, queue.removePacket());
+    deliverDuePackets(queue, nowNanos);
+    deliverDuePackets(degradedQueue, nowNanos);
+  }
+
+  private void deliverDuePackets(PacketQueue packets, long nowNanos) {
+    while (computeWaitNanos(packets, nowNanos) <= 0) {
+      Libc.write(outputDescriptor, packets.removePacket());
     }
   }
 
@@ -77,10 +97,40 @@ final class LinkForwarder {
       if (random.nextDouble() < link.lossProbability()
           || (link.dropsProviderPackets() && isProviderPacket(buffer))) {
         droppedPacketCount.incrementAndGet();
-      } else {
-        long delayNanos = link.delayNanos() + random.nextLong(link.jitterNanos() + 1);
-        queue.appendPacket(lengthBytes, System.nanoTime() + delayNanos);
+        continue;
       }
+      long dueNanos =
+          System.nanoTime() + link.delayNanos() + random.nextLong(link.jitterNanos() + 1);
+      boolean isDegradable =
+          (link.source() != LinkState.CLIENT_INDEX && link.destination() != LinkState.CLIENT_INDEX)
+              || isProviderPacket(buffer);
+      if (isDegradable) {
+        degradablePacketBytes.addAndGet(lengthBytes);
+      }
+      if (isDegradable && link.degradation() != null) {
+        degradePacket(buffer.asSlice(0, lengthBytes), dueNanos, link.degradation());
+      } else {
+        queue.appendPacket(lengthBytes, dueNanos);
+      }
+    }
+  }
+
+  private void degradePacket(MemorySegment packet, long dueNanos, LinkDegradation degradation) {
+    degradedPacketCount.incrementAndGet();
+    MemorySegment buffer = degradedQueue.getTailBuffer();
+    if (buffer == null || random.nextDouble() < degradation.lossProbability()) {
+      return;
+    }
+    int lengthBytes = (int) packet.byteSize();
+    long transmissionNanos =
+        degradation.bytesPerSecond() == 0
+            ? 0
+            : bottleneck.transmitPacket(
+                lengthBytes, degradation.bytesPerSecond(), System.nanoTime());
+    if (transmissionNanos != Bottleneck.DROPPED) {
+      buffer.copyFrom(packet);
+      degradedQueue.appendPacket(
+          lengthBytes, dueNanos + transmissionNanos + degradation.delayNanos());
     }
   }
 

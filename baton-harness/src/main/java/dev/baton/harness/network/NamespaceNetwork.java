@@ -1,16 +1,25 @@
 package dev.baton.harness.network;
 
+import static dev.baton.harness.network.LinkState.CLIENT_INDEX;
+
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Splitter;
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
 import dev.baton.harness.system.HelperProcess;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /**
  * One network namespace for each host, joined by a {@link ForwarderMain} process. The caller must
@@ -20,7 +29,6 @@ import java.util.function.Predicate;
 public final class NamespaceNetwork implements Network {
   public static final Path TUN_DEVICE = Path.of("/dev/net/tun");
 
-  private static final int CLIENT_INDEX = 0;
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
   private record Link(int source, int destination) {
@@ -40,6 +48,7 @@ public final class NamespaceNetwork implements Network {
   private final List<Link> links = new ArrayList<>();
   private final Multiset<Link> fullCuts = HashMultiset.create();
   private final Multiset<Link> providerCuts = HashMultiset.create();
+  private final ListMultimap<Link, LinkDegradation> degradations = ArrayListMultimap.create();
 
   public NamespaceNetwork(List<HostId> hosts, NetworkSpec spec, long seed) throws IOException {
     this.hosts = hosts;
@@ -99,6 +108,23 @@ public final class NamespaceNetwork implements Network {
   }
 
   @Override
+  public Cut degradeLinks(List<HostId> selectedHosts, LinkKind kind, LinkDegradation degradation) {
+    return changeLinks(
+        listLinks(selectedHosts, kind),
+        link -> degradations.put(link, degradation),
+        link -> degradations.remove(link, degradation),
+        LinkCounters::degradedPacketCount);
+  }
+
+  @Override
+  public double countMeanLinkBytes(List<HostId> selectedHosts, LinkKind kind) {
+    return updateLinks(listLinks(selectedHosts, kind)).stream()
+        .mapToLong(LinkCounters::degradablePacketBytes)
+        .average()
+        .orElseThrow();
+  }
+
+  @Override
   public void resetHost(HostId host) {
     forwarder.sendRequests(List.of(ForwarderMain.RESET_PREFIX + getIndex(host)));
   }
@@ -108,38 +134,70 @@ public final class NamespaceNetwork implements Network {
     forwarder.close();
   }
 
-  private synchronized Cut addCut(Multiset<Link> cuts, Predicate<Link> selector) {
-    List<Link> selectedLinks = links.stream().filter(selector).toList();
-    cuts.addAll(selectedLinks);
-    long initialDropCount = updateLinks(selectedLinks);
+  private Cut addCut(Multiset<Link> cuts, Predicate<Link> selector) {
+    return changeLinks(
+        links.stream().filter(selector).toList(),
+        cuts::add,
+        cuts::remove,
+        LinkCounters::droppedPacketCount);
+  }
+
+  private synchronized Cut changeLinks(
+      List<Link> selectedLinks,
+      Consumer<Link> change,
+      Consumer<Link> reversal,
+      ToLongFunction<LinkCounters> effectCounter) {
+    selectedLinks.forEach(change);
+    LongSupplier effectCount =
+        () -> updateLinks(selectedLinks).stream().mapToLong(effectCounter).sum();
+    long initialCount = effectCount.getAsLong();
     return new Cut() {
       @Override
       public boolean hasTakenEffect() {
-        return updateLinks(selectedLinks) > initialDropCount;
+        return effectCount.getAsLong() > initialCount;
       }
 
       @Override
       public void restoreLinks() {
         synchronized (NamespaceNetwork.this) {
-          selectedLinks.forEach(cuts::remove);
+          selectedLinks.forEach(reversal);
           updateLinks(selectedLinks);
         }
       }
     };
   }
 
-  /** Sends the links' states to the forwarder, and returns how many packets they have dropped. */
-  private synchronized long updateLinks(List<Link> selectedLinks) {
+  private List<Link> listLinks(List<HostId> selectedHosts, LinkKind kind) {
+    return links.stream()
+        .filter(link -> link.touches(getIndexes(selectedHosts)))
+        .filter(link -> kind == LinkKind.PROVIDERS ? link.isClientLink() : joinsRegions(link))
+        .toList();
+  }
+
+  private boolean joinsRegions(Link link) {
+    return !link.isClientLink() && !getRegion(link.source()).equals(getRegion(link.destination()));
+  }
+
+  /** Sends the links' states to the forwarder, and returns their counters. */
+  private synchronized List<LinkCounters> updateLinks(List<Link> selectedLinks) {
     List<String> requests =
         selectedLinks.stream().map(link -> MAPPER.valueToTree(getState(link)).toString()).toList();
-    return forwarder.sendRequests(requests).stream().mapToLong(Long::parseLong).sum();
+    var counters = new ArrayList<LinkCounters>();
+    for (String reply : forwarder.sendRequests(requests)) {
+      try {
+        counters.add(MAPPER.readValue(reply, LinkCounters.class));
+      } catch (IOException failure) {
+        throw new UncheckedIOException("The forwarder sent an invalid reply: " + reply, failure);
+      }
+    }
+    return counters;
   }
 
   private LinkState getState(Link link) {
     long delayNanos = 0;
     long jitterNanos = 0;
     double lossProbability = 0;
-    if (!link.isClientLink() && !getRegion(link.source()).equals(getRegion(link.destination()))) {
+    if (joinsRegions(link)) {
       delayNanos =
           spec.getRoundTrip(getRegion(link.source()), getRegion(link.destination())).toNanos() / 2;
       jitterNanos = spec.jitter().toNanos() / 2;
@@ -151,7 +209,8 @@ public final class NamespaceNetwork implements Network {
         delayNanos,
         jitterNanos,
         fullCuts.contains(link) ? 1 : lossProbability,
-        providerCuts.contains(link));
+        providerCuts.contains(link),
+        Iterables.getLast(degradations.get(link), null));
   }
 
   private String getRegion(int index) {

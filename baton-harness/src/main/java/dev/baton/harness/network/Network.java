@@ -33,15 +33,27 @@ public interface Network extends AutoCloseable {
   /** Drops every packet to and from the hosts, so that no TCP reset reveals their failure. */
   Cut disconnectHosts(List<HostId> hosts);
 
+  /**
+   * Degrades both directions of the hosts' links. Of overlapping degradations, the latest applies.
+   */
+  default Cut degradeLinks(List<HostId> hosts, LinkKind kind, LinkDegradation degradation) {
+    throw new UnsupportedOperationException("Degrading a link needs network namespaces.");
+  }
+
+  /** Returns the mean number of bytes that one direction of the hosts' links has carried. */
+  default double countMeanLinkBytes(List<HostId> hosts, LinkKind kind) {
+    throw new UnsupportedOperationException("Measuring a link needs network namespaces.");
+  }
+
   /** Forgets all connections of a stopped host, as a reboot does, so that none retransmits. */
   void resetHost(HostId host);
 
   @Override
   void close();
 
-  /** A set of links that drop packets. A link delivers again once all its cuts are healed. */
+  /** A set of links that drop or degrade packets. A link is whole once all its cuts are healed. */
   interface Cut {
-    /** Returns whether these links have dropped a packet since the cut began. */
+    /** Returns whether these links have dropped or degraded a packet since the cut began. */
     boolean hasTakenEffect();
 
     void restoreLinks();

@@ -103,7 +103,8 @@ final class ProviderEndpoint implements Handler<HttpServerRequest> {
             bodyChecksum,
             result.disposition(),
             result.statusCode(),
-            result.receipt());
+            result.receipt(),
+            (int) request.bytesRead() + provider.getReplyBytes());
     recorder.accept(arrival);
     var openCall = new OpenCall(request.response(), arrival);
     long delayMillis = Math.ceilDiv(result.replyNanos() - nowNanos, MILLISECONDS.toNanos(1));

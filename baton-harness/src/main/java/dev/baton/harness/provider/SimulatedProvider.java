@@ -45,6 +45,10 @@ final class SimulatedProvider {
     this.condition = condition;
   }
 
+  int getReplyBytes() {
+    return replyTemplate.getPayloadBytes();
+  }
+
   byte[] createReplyBody(long receipt) {
     return replyTemplate.createPayload(receipt);
   }

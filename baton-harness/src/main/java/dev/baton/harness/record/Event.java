@@ -27,7 +27,12 @@ public sealed interface Event {
     return Hashing.farmHashFingerprint64().hashBytes(effectKey.getBytes(UTF_8)).asLong();
   }
 
-  /** A request reached a provider. {@code receipt} is the reference in the reply's body. */
+  /**
+   * A request reached a provider.
+   *
+   * @param receipt the reference in the reply's body
+   * @param payloadBytes the size of the request's body plus that of the provider's reply bodies
+   */
   record CallArrived(
       int taskIndex,
       int stepIndex,
@@ -38,7 +43,8 @@ public sealed interface Event {
       int bodyChecksum,
       Disposition disposition,
       int statusCode,
-      long receipt)
+      long receipt,
+      int payloadBytes)
       implements Event {}
 
   /** What a provider did with an arrival. */

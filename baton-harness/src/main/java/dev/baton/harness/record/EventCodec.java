@@ -55,7 +55,7 @@ final class EventCodec {
         out.put(CALL_ARRIVED).put((byte) call.stepIndex()).putLong(call.timeNanos());
         out.put((byte) call.regionIndex()).putLong(call.ownerEpoch()).putLong(call.keyHash());
         out.putInt(call.bodyChecksum()).put(encodeEnum(call.disposition()));
-        out.putShort((short) call.statusCode()).putLong(call.receipt());
+        out.putShort((short) call.statusCode()).putLong(call.receipt()).putInt(call.payloadBytes());
       }
       case CallEnded call -> {
         out.put(CALL_ENDED).put((byte) call.stepIndex()).putLong(call.timeNanos());
@@ -118,7 +118,8 @@ final class EventCodec {
               in.getInt(),
               readEnum(Disposition.values(), in),
               in.getShort(),
-              in.getLong());
+              in.getLong(),
+              in.getInt());
       case CALL_ENDED ->
           new CallEnded(
               taskIndex,

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongToIntFunction;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
@@ -63,12 +64,10 @@ final class FigureCalculator {
     RangeSet<Long> wholeRun = ImmutableRangeSet.of(measuredPeriod);
     Histogram starts = measurements.startLatencies.createHistogram(wholeRun);
     return new Figures(
-        transitions.stream()
-            .filter(transition -> !transition.quorumLost())
-            .mapToDouble(Transition::takeoverSeconds)
-            .max()
-            .orElse(Double.NaN),
-        computeMedianTakeover(transitions),
+        findMaximum(transitions, Transition::takeoverSeconds),
+        computeMedianOfFaults(transitions, Transition::takeoverSeconds),
+        findMaximum(transitions, Transition::peakCallDelayMillis),
+        computeMedianOfFaults(transitions, Transition::peakCallDelayMillis),
         computePhase("whole run", measuredPeriod),
         computeCallDelay(wholeRun),
         (double)
@@ -93,13 +92,25 @@ final class FigureCalculator {
         computeSamples());
   }
 
-  private static double computeMedianTakeover(List<Transition> transitions) {
-    double[] seconds =
+  private static double findMaximum(
+      List<Transition> transitions, ToDoubleFunction<Transition> figure) {
+    return transitions.stream()
+        .filter(transition -> !transition.quorumLost())
+        .mapToDouble(figure)
+        .filter(value -> !Double.isNaN(value))
+        .max()
+        .orElse(Double.NaN);
+  }
+
+  private static double computeMedianOfFaults(
+      List<Transition> transitions, ToDoubleFunction<Transition> figure) {
+    double[] values =
         transitions.stream()
             .filter(transition -> !transition.quorumLost() && transition.exposure() != null)
-            .mapToDouble(Transition::takeoverSeconds)
+            .mapToDouble(figure)
+            .filter(value -> !Double.isNaN(value))
             .toArray();
-    return seconds.length == 0 ? Double.NaN : Quantiles.median().compute(seconds);
+    return values.length == 0 ? Double.NaN : Quantiles.median().compute(values);
   }
 
   private Phase computePhase(String description, Range<Long> period) {
@@ -113,6 +124,10 @@ final class FigureCalculator {
         callCount == 0
             ? Double.NaN
             : resourceUsage.computeClusterCpuNanos(period) / 1000 / callCount,
+        callCount == 0
+            ? Double.NaN
+            : resourceUsage.computeMaxRegionWrittenBytes(period)
+                / (callCount * measurements.payloadBytes.getAverage()),
         computeCallDelay(steadyParts),
         Latency.summarizeMicros(measurements.startLatencies.createHistogram(steadyParts)),
         Latency.summarizeMicros(measurements.readLatencies.createHistogram(steadyParts)));

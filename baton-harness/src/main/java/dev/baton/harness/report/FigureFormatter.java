@@ -71,7 +71,8 @@ record FigureFormatter(Figures figures, StringBuilder text) {
             "call delay",
             "start",
             "read",
-            "CPU us/call");
+            "CPU us/call",
+            "disk/payload");
     for (Phase phase : Iterables.concat(figures.phases(), List.of(figures.total()))) {
       table.addRow(
           phase.description(),
@@ -80,7 +81,8 @@ record FigureFormatter(Figures figures, StringBuilder text) {
           formatLatency(phase.callDelay()),
           formatLatency(phase.startLatency()),
           formatLatency(phase.readLatency()),
-          formatNumber(phase.cpuMicrosPerCall(), 0));
+          formatNumber(phase.cpuMicrosPerCall(), 0),
+          formatNumber(phase.diskBytesPerPayloadByte(), 2));
     }
     table.appendTo(text);
   }
@@ -91,6 +93,7 @@ record FigureFormatter(Figures figures, StringBuilder text) {
             "Fault or heal",
             "at s",
             "takeover s",
+            "peak delay ms",
             "stalls",
             "first ends s",
             "resolution s",
@@ -102,18 +105,20 @@ record FigureFormatter(Figures figures, StringBuilder text) {
           transition.description() + (transition.quorumLost() ? " (no quorum)" : "");
       String time = formatNumber(transition.timeSeconds(), 1);
       String takeover = formatNumber(transition.takeoverSeconds(), 2);
+      String peakDelay = formatNumber(transition.peakCallDelayMillis(), 0);
       List<Double> stallEnds = transition.stallEndSeconds();
       String stallCount = formatCount(stallEnds.size());
       String firstStallEnd =
           formatNumber(stallEnds.isEmpty() ? Double.NaN : stallEnds.getFirst(), 2);
       Exposure exposure = transition.exposure();
       if (exposure == null) {
-        table.addRow(description, time, takeover, stallCount, firstStallEnd);
+        table.addRow(description, time, takeover, peakDelay, stallCount, firstStallEnd);
       } else {
         table.addRow(
             description,
             time,
             takeover,
+            peakDelay,
             stallCount,
             firstStallEnd,
             formatNumber(exposure.resolutionSeconds(), 2),
@@ -150,6 +155,9 @@ record FigureFormatter(Figures figures, StringBuilder text) {
     text.append(
         "Median takeover of the faults: %s s\n"
             .formatted(formatNumber(figures.medianTakeoverSeconds(), 2)));
+    text.append(
+        "Median peak call delay of the faults: %s ms\n"
+            .formatted(formatNumber(figures.medianPeakCallDelayMillis(), 0)));
     if (figures.signalBurst() != null) {
       text.append(
           "Signal burst: %s tasks had reached a provider or were listed after %s s\n"

@@ -14,12 +14,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param takeoverSeconds the longest takeover of any fault or heal that left a quorum
  * @param medianTakeoverSeconds the median over the faults, without the heals
+ * @param peakCallDelayMillis the highest peak call delay of any fault or heal that left a quorum
+ * @param medianPeakCallDelayMillis the median over the faults, without the heals
  * @param total the whole measurement; its latencies leave out the takeovers
  * @param stallCountBeforeFaults how often too many tasks were overdue before any fault
  */
 public record Figures(
     double takeoverSeconds,
     double medianTakeoverSeconds,
+    double peakCallDelayMillis,
+    double medianPeakCallDelayMillis,
     Phase total,
     Latency callDelayWithTakeovers,
     double startFractionWithin15Seconds,
@@ -58,6 +62,8 @@ public record Figures(
   /**
    * A fault or a heal.
    *
+   * @param peakCallDelayMillis the highest p99.9 of call delay in any 2 s of ready times until the
+   *     next fault or heal
    * @param stallEndSeconds how long after it each stall ended; the last is the takeover time
    * @param quorumLost no majority was left, so no takeover was possible
    * @param exposure null for a heal
@@ -66,6 +72,7 @@ public record Figures(
       String description,
       double timeSeconds,
       double takeoverSeconds,
+      double peakCallDelayMillis,
       List<Double> stallEndSeconds,
       boolean quorumLost,
       @Nullable Exposure exposure) {}
@@ -87,13 +94,18 @@ public record Figures(
   public record Exposure(
       double resolutionSeconds, int reconciledCount, int operatorCount, int unresolvedCount) {}
 
-  /** The period from the end of one takeover to the next fault or heal. */
+  /**
+   * The period from the end of one takeover to the next fault or heal.
+   *
+   * @param diskBytesPerPayloadByte that of the region whose servers wrote most
+   */
   public record Phase(
       String description,
       double startSeconds,
       double endSeconds,
       double callsPerSecond,
       double cpuMicrosPerCall,
+      double diskBytesPerPayloadByte,
       Latency callDelay,
       Latency startLatency,
       Latency readLatency) {}

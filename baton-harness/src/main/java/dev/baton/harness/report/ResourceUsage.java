@@ -7,13 +7,16 @@ import static java.util.stream.Collectors.toList;
 import com.google.common.collect.Range;
 import dev.baton.harness.check.ResourceSample;
 import dev.baton.harness.check.ResourceSample.Role;
+import dev.baton.harness.network.HostId;
+import dev.baton.harness.network.Topology;
 import dev.baton.harness.report.Figures.ProcessUsage;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 
-/** Computes CPU time and peak sizes from the samples of each process. */
+/** Computes CPU time, disk writes and peak sizes from the samples of each process. */
 final class ResourceUsage {
   private final Collection<List<ResourceSample>> samplesByProcess;
 
@@ -29,9 +32,25 @@ final class ResourceUsage {
   double computeClusterCpuNanos(Range<Long> period) {
     return samplesByProcess.stream()
         .filter(samples -> samples.getFirst().role() != Role.HARNESS)
-        .mapToDouble(samples -> computeCpuNanos(samples, period))
+        .mapToDouble(samples -> computeIncrease(samples, period, ResourceSample::cpuNanos))
         .reduce(Double::sum)
         .orElse(Double.NaN);
+  }
+
+  /** Every region stores every payload, so one that was down would lower a mean. */
+  double computeMaxRegionWrittenBytes(Range<Long> period) {
+    Map<String, Double> bytesByRegion = new TreeMap<>();
+    for (HostId host : Topology.listHosts(Topology.MAX_HOSTS_PER_REGION)) {
+      for (List<ResourceSample> samples : samplesByProcess) {
+        if (samples.getFirst().processName().equals(host.getServerName())) {
+          bytesByRegion.merge(
+              host.region(),
+              computeIncrease(samples, period, ResourceSample::writtenBytes),
+              Double::sum);
+        }
+      }
+    }
+    return bytesByRegion.values().stream().max(Double::compare).orElse(Double.NaN);
   }
 
   List<ProcessUsage> describeProcesses(Range<Long> period, Range<Long> growthPeriod) {
@@ -41,7 +60,7 @@ final class ResourceUsage {
                 new ProcessUsage(
                     samples.getFirst().processName(),
                     samples.getFirst().role(),
-                    computeCpuNanos(samples, period)
+                    computeIncrease(samples, period, ResourceSample::cpuNanos)
                         / (period.upperEndpoint() - period.lowerEndpoint()),
                     samples.stream().mapToLong(ResourceSample::residentBytes).reduce(0, Math::max),
                     samples.stream().mapToLong(ResourceSample::diskBytes).reduce(0, Math::max),
@@ -69,21 +88,23 @@ final class ResourceUsage {
         .orElse(Double.NaN);
   }
 
-  /** Spreads the CPU time between two samples evenly over their interval. */
-  private static double computeCpuNanos(List<ResourceSample> samples, Range<Long> period) {
-    double totalNanos = 0;
+  /** Spreads the increase of a counter between two samples evenly over their interval. */
+  private static double computeIncrease(
+      List<ResourceSample> samples, Range<Long> period, ToDoubleFunction<ResourceSample> counter) {
+    double total = 0;
     for (int index = 1; index < samples.size(); index++) {
       ResourceSample previous = samples.get(index - 1);
       ResourceSample current = samples.get(index);
       boolean restarted = current.processId() != previous.processId();
-      double cpuNanos = (double) (current.cpuNanos() - (restarted ? 0 : previous.cpuNanos()));
+      double increase =
+          counter.applyAsDouble(current) - (restarted ? 0 : counter.applyAsDouble(previous));
       long overlapNanos =
           Math.min(current.timeNanos(), period.upperEndpoint())
               - Math.max(previous.timeNanos(), period.lowerEndpoint());
       if (overlapNanos > 0) {
-        totalNanos += cpuNanos * overlapNanos / (current.timeNanos() - previous.timeNanos());
+        total += increase * overlapNanos / (current.timeNanos() - previous.timeNanos());
       }
     }
-    return totalNanos;
+    return total;
   }
 }

@@ -88,12 +88,13 @@ final class TextReport {
       return;
     }
     appendLine(
-        "takeover %s s, call delay p99 %s ms, CPU per call %s us, %s calls/s"
+        "takeover %s s, call delay p99 %s ms, CPU per call %s us, %s calls/s, peak call delay %s ms"
             .formatted(
                 formatNumber(figures.takeoverSeconds(), 2),
                 formatNumber(figures.total().callDelay().p99Millis(), 0),
                 formatNumber(figures.total().cpuMicrosPerCall(), 0),
-                formatNumber(figures.total().callsPerSecond(), 0)));
+                formatNumber(figures.total().callsPerSecond(), 0),
+                formatNumber(figures.peakCallDelayMillis(), 0)));
   }
 
   private void appendExamples(String prefix, List<TaskExample> examples) {

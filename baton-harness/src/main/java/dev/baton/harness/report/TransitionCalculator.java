@@ -13,6 +13,7 @@ import dev.baton.harness.check.HistoryChecker;
 import dev.baton.harness.check.RunDescription;
 import dev.baton.harness.check.Times;
 import dev.baton.harness.report.Figures.Exposure;
+import dev.baton.harness.report.Figures.Latency;
 import dev.baton.harness.report.Figures.Transition;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -29,6 +30,8 @@ final class TransitionCalculator {
   private static final long MIN_TRANSITION_GAP_NANOS = 3 * SECOND / 2;
   // A call that became ready this long before a fault can still be delayed by it.
   private static final long TAKEOVER_LEAD_NANOS = SECOND / 2;
+
+  private static final long PEAK_WINDOW_NANOS = 2 * SECOND;
 
   private final RunDescription run;
   private final HistoryChecker.Result result;
@@ -99,11 +102,28 @@ final class TransitionCalculator {
         description,
         computeSeconds(run.measurementStartNanos(), timeNanos),
         computeSeconds(timeNanos, endNanos),
+        computePeakCallDelayMillis(timeNanos),
         findStallEnds(timeNanos).stream()
             .map(stallEndNanos -> computeSeconds(timeNanos, stallEndNanos))
             .toList(),
         result.quorumLosses().intersects(Range.closed(timeNanos, endNanos)),
         exposure);
+  }
+
+  /** The calls that became ready just before a transition count toward it, not the one before. */
+  private double computePeakCallDelayMillis(long transitionNanos) {
+    long nextNanos = findNextTransition(transitionNanos + MIN_TRANSITION_GAP_NANOS);
+    long endNanos =
+        nextNanos == run.measurementEndNanos() ? nextNanos : nextNanos - TAKEOVER_LEAD_NANOS;
+    long startNanos = Math.min(transitionNanos - TAKEOVER_LEAD_NANOS, endNanos);
+    return result
+        .measurements()
+        .takeoverCallDelays
+        .streamWindows(Range.closedOpen(startNanos, endNanos), PEAK_WINDOW_NANOS)
+        .filter(window -> window.getTotalCount() > 0)
+        .mapToDouble(window -> Latency.summarizeMicros(window).p999Millis())
+        .max()
+        .orElse(Double.NaN);
   }
 
   private Exposure computeExposure(FaultEvent fault) {

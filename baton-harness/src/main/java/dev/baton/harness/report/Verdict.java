@@ -101,6 +101,12 @@ final class Verdict {
       return;
     }
     String subject = " after " + transition.description();
+    requireAtMost(
+        "The peak call delay" + subject,
+        transition.peakCallDelayMillis() / 1000,
+        transition.exposure() == null
+            ? expectations.maxHealPeakCallDelay()
+            : expectations.maxPeakCallDelay());
     if (transition.exposure() == null) {
       requireAtMost(
           "The takeover" + subject, transition.takeoverSeconds(), expectations.maxHealTakeover());
@@ -124,6 +130,15 @@ final class Verdict {
                 formatNumber(expectations.minCallsPerSecond(), 0)));
     requireAtMost(
         "The median takeover", figures.medianTakeoverSeconds(), expectations.maxMedianTakeover());
+    requireAtMost(
+        "The median peak call delay",
+        figures.medianPeakCallDelayMillis() / 1000,
+        expectations.maxMedianPeakCallDelay());
+    Integer maxStallCount = expectations.maxStalls();
+    requireThat(
+        maxStallCount == null || figures.stalls().size() <= maxStallCount,
+        "The run has %s stalls, expected at most %s"
+            .formatted(figures.stalls().size(), maxStallCount));
     int staleCount = findings.getCount(Counter.DELAYED_STALE_CALLS);
     Integer maxStaleCount = expectations.maxDelayedStaleCalls();
     requireThat(
@@ -162,6 +177,11 @@ final class Verdict {
   private void checkResources(Figures figures, ResourceLimits limits) {
     requireAtMost(
         "The CPU per call", figures.total().cpuMicrosPerCall(), limits.maxCpuMicrosPerCall(), "us");
+    requireAtMost(
+        "The disk write volume per payload byte",
+        figures.total().diskBytesPerPayloadByte(),
+        limits.maxDiskBytesPerPayloadByte(),
+        "bytes");
     requireAtMost(
         "A server's CPU use",
         findServerMaximum(figures, ProcessUsage::meanCores),

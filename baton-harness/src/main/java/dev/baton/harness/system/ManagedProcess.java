@@ -2,13 +2,16 @@ package dev.baton.harness.system;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,13 +24,29 @@ public final class ManagedProcess {
   private final String name;
   private final Path logFile;
   private final ProcessBuilder builder;
+  private final Starter starter;
   private @Nullable Process process;
   private boolean isExitExpected;
 
-  /** The process runs in {@code logDirectory}. Its name replaces "{process}" in the command. */
+  /** Creates an operating-system process. */
+  public interface Starter {
+    Process startProcess(ProcessBuilder builder) throws IOException;
+  }
+
   public ManagedProcess(
       String name, List<String> command, Map<String, String> environment, Path logDirectory) {
+    this(name, command, environment, logDirectory, ProcessBuilder::start);
+  }
+
+  /** The process runs in {@code logDirectory}. Its name replaces "{process}" in the command. */
+  public ManagedProcess(
+      String name,
+      List<String> command,
+      Map<String, String> environment,
+      Path logDirectory,
+      Starter starter) {
     this.name = name;
+    this.starter = starter;
     logFile = logDirectory.resolve(name + ".log");
     builder =
         new ProcessBuilder(command.stream().map(word -> word.replace("{process}", name)).toList())
@@ -55,7 +74,7 @@ public final class ManagedProcess {
     if (isRunning()) {
       return;
     }
-    process = builder.start();
+    process = starter.startProcess(builder);
     Process watchdog =
         new ProcessBuilder("sh", "-c", WATCHDOG_SCRIPT, Long.toString(process.pid())).start();
     var _ = process.onExit().thenRun(watchdog::destroyForcibly);
@@ -94,6 +113,18 @@ public final class ManagedProcess {
             .map(managed -> Long.toString(managed.getHandle().orElseThrow().pid()))
             .toList();
     Commands.runCommand(Commands.joinWords(List.of("sh", "-c", "kill -$0 $@", signal), pids));
+  }
+
+  /** Moves all threads to {@code cores}, including those that are created meanwhile. */
+  public void setAffinity(List<Integer> cores) throws IOException {
+    Path threadDirectory = Path.of("/proc", Long.toString(getHandle().orElseThrow().pid()), "task");
+    Set<Path> movedThreads = new HashSet<>();
+    for (List<Path> threads = MoreFiles.listFiles(threadDirectory);
+        movedThreads.addAll(threads);
+        threads = MoreFiles.listFiles(threadDirectory)) {
+      threads.forEach(
+          thread -> Libc.setAffinity(Long.parseLong(thread.getFileName().toString()), cores));
+    }
   }
 
   public boolean isPaused() {

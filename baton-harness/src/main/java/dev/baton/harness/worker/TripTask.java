@@ -1,8 +1,12 @@
 package dev.baton.harness.worker;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNullElseGet;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.baton.harness.workload.CallId;
+import dev.baton.harness.workload.TaskPlan;
 import dev.baton.sdk.EffectDeclinedException;
 import dev.baton.sdk.EffectNotAppliedException;
 import dev.baton.sdk.EffectRequest;
@@ -22,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 public final class TripTask implements TaskDefinition<TripTask.Trip, TripTask.Itinerary> {
   public static final String TASK_TYPE = "trip";
 
-  public record Trip(List<Step> steps) {}
+  /** With an {@code order}, the task builds each request from it and from the latest reply. */
+  public record Trip(List<Step> steps, @Nullable Order order) {}
 
   record Step(
       String name,
@@ -31,7 +36,8 @@ public final class TripTask implements TaskDefinition<TripTask.Trip, TripTask.It
       @JsonProperty("sleep_ms") @Nullable Long sleepMillis,
       @Nullable List<Step> parallel) {}
 
-  record Effect(String provider, String path, Order body) {}
+  /** The path and body are present unless the trip has an order. */
+  record Effect(String provider, @Nullable String path, @Nullable Order body) {}
 
   record Approval(@JsonProperty("confirmed_by") String confirmedBy) {}
 
@@ -40,15 +46,17 @@ public final class TripTask implements TaskDefinition<TripTask.Trip, TripTask.It
   @Override
   public Itinerary run(TaskContext context, Trip trip) {
     var itinerary = new Itinerary(new ArrayList<>(), new ArrayList<>());
+    Order latestReply = null;
     for (Step stage : trip.steps()) {
       List<StepFuture<?>> futures = new ArrayList<>();
       for (Step step : stage.parallel() == null ? List.of(stage) : stage.parallel()) {
-        futures.add(startStep(context, step));
+        futures.add(startStep(context, step, trip.order(), latestReply));
       }
       for (StepFuture<?> future : futures) {
         try {
           if (future.get() instanceof Order reply) {
             itinerary.references().add(reply.reference());
+            latestReply = reply;
           }
         } catch (EffectDeclinedException | EffectNotAppliedException e) {
           itinerary.declinedStepNames().add(future.getStepName());
@@ -58,12 +66,22 @@ public final class TripTask implements TaskDefinition<TripTask.Trip, TripTask.It
     return itinerary;
   }
 
-  private static StepFuture<?> startStep(TaskContext context, Step step) {
+  private static StepFuture<?> startStep(
+      TaskContext context, Step step, @Nullable Order order, @Nullable Order latestReply) {
     Effect effect = step.effect();
     if (effect != null) {
+      int stepIndex = TaskPlan.parseIndex(step.name());
+      String path =
+          requireNonNullElseGet(
+              effect.path(),
+              () -> new CallId(TaskPlan.parseIndex(context.getTaskId()), stepIndex).formatPath());
+      Order body =
+          order == null
+              ? requireNonNull(effect.body())
+              : order.deriveRequest(stepIndex, requireNonNullElse(latestReply, order));
       return context.startEffect(
           step.name(),
-          EffectRequest.post(effect.provider(), effect.path(), effect.body(), Order.class)
+          EffectRequest.post(effect.provider(), path, body, Order.class)
               .withCompensation(
                   reply ->
                       EffectRequest.delete(effect.provider(), "/orders/{id}", reply.reference())));

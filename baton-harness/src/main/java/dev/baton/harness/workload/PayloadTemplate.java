@@ -53,6 +53,10 @@ public final class PayloadTemplate {
             .toArray(String[]::new);
   }
 
+  public int getPayloadBytes() {
+    return template.length;
+  }
+
   public byte[] createPayload(long reference) {
     byte[] payload = template.clone();
     byte[] digits = HexFormat.of().toHexDigits(reference).getBytes(US_ASCII);

@@ -38,6 +38,7 @@ public final class HistoryBuilder {
   public static final int REGION_B = 1;
   public static final int DEDUPLICATING_PROVIDER = 0;
   public static final int NON_DEDUPLICATING_PROVIDER = 3;
+  public static final int PAYLOAD_BYTES = 2000;
   private static final double REQUEST_SECONDS = 0.1;
   private static final double DURATION_SECONDS = 40;
   private static final int WAIT_MILLIS = 3000;
@@ -198,7 +199,8 @@ public final class HistoryBuilder {
               0,
               disposition,
               200,
-              step.receipt()));
+              step.receipt(),
+              PAYLOAD_BYTES));
       events.add(
           new CallEnded(
               taskIndex,

@@ -176,7 +176,7 @@ class SafetyRulesTest {
   void reportsResendUnderNewKey() throws IOException {
     history.startTask(0, CALL).sendCall(0, 0.2, 1).readCompletedStatus(4);
     history.addEvent(
-        new CallArrived(0, 0, toNanos(2), REGION_A, 1, 777, 0, Disposition.APPLIED, 200, 1));
+        new CallArrived(0, 0, toNanos(2), REGION_A, 1, 777, 0, Disposition.APPLIED, 200, 1, 0));
 
     assertViolations(Rule.APPLIED_ONCE, Rule.IDENTICAL_RESEND);
   }

@@ -119,10 +119,10 @@ class RecordMergerTest {
         new SampleFile(
             RunDirectory.createDirectory(root.resolve(processName)),
             new ClockOffset(Times.toEpochNanos(START_TIME) - startNanos, 0));
-    samples.accept(new ResourceSample(startNanos, role, processName, 1, 0, 0, 0));
+    samples.accept(new ResourceSample(startNanos, role, processName, 1, 0, 0, 0, 0));
     samples.accept(
         new ResourceSample(
-            startNanos + Times.SECOND, role, processName, 1, Times.MILLISECOND, 0, 0));
+            startNanos + Times.SECOND, role, processName, 1, Times.MILLISECOND, 0, 0, 0));
     directories.add(samples.directory().root());
     return samples;
   }

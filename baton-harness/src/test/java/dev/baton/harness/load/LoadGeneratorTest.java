@@ -11,6 +11,7 @@ import dev.baton.harness.check.Findings.Counter;
 import dev.baton.harness.check.Rule;
 import dev.baton.harness.check.RunDescription;
 import dev.baton.harness.client.BatonHttpClient;
+import dev.baton.harness.client.BatonJson;
 import dev.baton.harness.provider.ProviderControl;
 import dev.baton.harness.provider.ProviderProcess;
 import dev.baton.harness.provider.ProviderProcessConfig;
@@ -152,7 +153,7 @@ class LoadGeneratorTest {
             new BatonHttpClient(
                 Stream.of(false, true, true).map(server::startRegion).map(List::of).toList(),
                 ClusterEndpoint.of("http://" + InMemoryPlanServer.HOST),
-                "plan");
+                (taskIndex, plan, calls) -> BatonJson.formatStart("plan", taskIndex, plan, calls));
         var load =
             new LoadGenerator(
                 WORKLOAD, PROVIDERS, client, control, directory, new LoadShare(1, 3))) {

@@ -36,11 +36,17 @@ class NamespaceNetworkTest {
             0);
     try (var network = new NamespaceNetwork(Topology.listHosts(1), spec, 1)) {
       String address = network.getHostAddress(A1);
+      Network.Cut slowPeers =
+          network.degradeLinks(
+              List.of(B1), LinkKind.PEERS, new LinkDegradation(ROUND_TRIP.toNanos() / 4, 0, 0));
       Commands.runCommand(
           Commands.joinWords(
               network.getCommandPrefix(B1),
               JavaCommand.buildCommand(
                   List.of(), RoundTripProbe.class.getName(), List.of(address))));
+
+      assertThat(slowPeers.hasTakenEffect()).isTrue();
+      slowPeers.restoreLinks();
 
       Network.Cut crash = network.disconnectHosts(List.of(A1));
       assertSilent(address, 1);
@@ -48,6 +54,8 @@ class NamespaceNetworkTest {
       assertThat(crash.hasTakenEffect()).isTrue();
       network.resetHost(A1);
       crash.restoreLinks();
+
+      assertDegradationAffectsOnlyProviders(network, address);
 
       Network.Cut providerCut = network.cutProviders(List.of(A1));
       assertReachable(address, 1);
@@ -57,12 +65,35 @@ class NamespaceNetworkTest {
     }
   }
 
+  private static void assertDegradationAffectsOnlyProviders(Network network, String address) {
+    var delay = new LinkDegradation(ROUND_TRIP.toNanos() / 2, 0, 0);
+    Network.Cut slowLink = network.degradeLinks(List.of(A1), LinkKind.PROVIDERS, delay);
+    assertReachable(address, 1);
+    assertThat(slowLink.hasTakenEffect()).isFalse();
+    long startNanos = System.nanoTime();
+    assertReachable(address, Topology.FIRST_PROVIDER_PORT);
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(ROUND_TRIP);
+    assertThat(slowLink.hasTakenEffect()).isTrue();
+    assertThat(network.countMeanLinkBytes(List.of(A1), LinkKind.PROVIDERS)).isPositive();
+    slowLink.restoreLinks();
+
+    for (var degradation : List.of(new LinkDegradation(0, 1, 0), new LinkDegradation(0, 0, 100))) {
+      Network.Cut cut = network.degradeLinks(List.of(A1), LinkKind.PROVIDERS, degradation);
+      assertSilent(address, Topology.FIRST_PROVIDER_PORT);
+      assertReachable(address, 1);
+      cut.restoreLinks();
+      assertReachable(address, Topology.FIRST_PROVIDER_PORT);
+    }
+  }
+
   static final class RoundTripProbe {
     public static void main(String[] arguments) {
       assertReachable(arguments[0], 1);
       long startNanos = System.nanoTime();
       assertReachable(arguments[0], 1);
-      assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(ROUND_TRIP);
+      // The degradation adds half of the round trip.
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isGreaterThan(ROUND_TRIP.plus(ROUND_TRIP.dividedBy(2)));
     }
   }
 

@@ -72,7 +72,8 @@ class EventFilesTest {
                     time,
                     Disposition.REJECTED,
                     503,
-                    9))
+                    9,
+                    2000))
         .toList();
   }
 }

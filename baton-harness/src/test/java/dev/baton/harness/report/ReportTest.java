@@ -238,6 +238,24 @@ class ReportTest {
   }
 
   @Test
+  void dividesDiskWritesOfBusiestRegionByPayloadBytes() throws IOException {
+    history.runDelayedTask(1, 1.2);
+    history.runDelayedTask(2, 2.2);
+    Map.of("server-a1", 1000, "server-b1", 2500, "server-b2", 3500, "worker-b1-1", 9000)
+        .forEach(
+            (name, writtenBytes) -> {
+              Role role = name.startsWith("server") ? Role.SERVER : Role.WORKER;
+              history.addResourceSample(
+                  new ResourceSample(toNanos(0), role, name, 1, 0, 0, 0, 700));
+              history.addResourceSample(
+                  new ResourceSample(toNanos(40), role, name, 1, 0, 0, 0, 700 + writtenBytes));
+            });
+
+    assertThat(computeFigures().total().diskBytesPerPayloadByte())
+        .isEqualTo((2500 + 3500) / (2.0 * HistoryBuilder.PAYLOAD_BYTES));
+  }
+
+  @Test
   void warnsWhenHarnessLagged() throws IOException {
     history.addEvent(new HarnessLagged(toNanos(5), Component.CLIENTS, Times.SECOND));
 
@@ -264,7 +282,8 @@ class ReportTest {
 
   private void addCpuSample(double seconds, Role role, long processId, long cpuMicros) {
     history.addResourceSample(
-        new ResourceSample(toNanos(seconds), role, role.name(), processId, cpuMicros * 1000, 0, 0));
+        new ResourceSample(
+            toNanos(seconds), role, role.name(), processId, cpuMicros * 1000, 0, 0, 0));
   }
 
   private Report createReport() throws IOException {

@@ -40,7 +40,14 @@ class VerdictTest {
     for (int seconds = 0; seconds < 40; seconds++) {
       history.addResourceSample(
           new ResourceSample(
-              toNanos(seconds), Role.SERVER, "b1", 1, 0, 0, Math.min(seconds, growthEndSeconds)));
+              toNanos(seconds),
+              Role.SERVER,
+              "b1",
+              1,
+              0,
+              0,
+              Math.min(seconds, growthEndSeconds),
+              0));
     }
     Expectations expectations =
         new ObjectMapper()
@@ -67,6 +74,10 @@ class VerdictTest {
         new Expectations(
             Duration.ofSeconds(2),
             Duration.ofSeconds(1),
+            null,
+            null,
+            null,
+            null,
             null,
             null,
             null,

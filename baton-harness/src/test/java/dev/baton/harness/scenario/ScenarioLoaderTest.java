@@ -24,7 +24,10 @@ class ScenarioLoaderTest {
   @TempDir private Path directory;
 
   static Stream<Path> listScenarioFiles() throws IOException {
-    return MoreFiles.listFiles(SCENARIOS).stream().filter(Files::isRegularFile);
+    return Stream.concat(
+            MoreFiles.listFiles(SCENARIOS).stream(),
+            MoreFiles.listFiles(SCENARIOS.resolve("slow")).stream())
+        .filter(Files::isRegularFile);
   }
 
   @ParameterizedTest
@@ -93,6 +96,13 @@ class ScenarioLoaderTest {
           faults: [{target: d, inject: {kind: crash}}]             | selects no host
           faults: [{at: 8s, duration: 5s, inject: {kind: crash}}]  | lasts until 13 s
           faults: [{inject: {kind: crash, disk: synced_only}}]     | needs cluster.disk: volatile
+          faults: [{inject: {kind: slow_disk, sync_delay: 1s}}]    | needs cluster.disk: throttled
+          faults: [{inject: {kind: slow_links}}]                   | needs delay, loss_percent or
+          faults: [{inject: {kind: slow_links, throughput: {}}}]   | throughput needs either
+          faults: [{inject: {kind: slow_links, throughput: {fraction: 0.5}}}] | at least 10 s
+          faults: [{inject: {kind: limit_cores}}]                  | positive number of cores
+          faults: [{inject: {kind: duty_cycle, run: 1s}}]          | run and stop
+          cluster: {derived_requests: true}                        | needs typed_tasks
           extends: test.yaml                                       | nested more than 8 deep
           """)
   void refusesInvalidScenario(String line, String expectedMessage) throws IOException {
