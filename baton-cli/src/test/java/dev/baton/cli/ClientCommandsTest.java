@@ -215,6 +215,30 @@ class ClientCommandsTest {
   }
 
   @Test
+  void clusterStatusIsNotHealthyWhileHistoriesLackACopy() {
+    addReply(
+        200,
+        "{'nodes':[{'name':'a2','reachable':true,'ready':true,'incomplete_replica_count':3}]}");
+
+    Result result = runClient("cluster status");
+
+    assertThat(result.output()).contains("server a2 is still copying the histories of 3 shards");
+    assertThat(result.exitCode()).isEqualTo(1);
+  }
+
+  @Test
+  void addNodeFailsIfTheServerHasAnotherRegion() {
+    addReply(202, "{'membership_version':2}");
+    addReply(200, "{'membership_version':2,'nodes':[{'name':'b2','configured_region':'b'}]}");
+
+    Result result =
+        runClient("cluster add-node b2 --region a --address b2.test:7100 --reason test");
+
+    assertThat(result.errors()).contains("region=a, but its configuration has region=b");
+    assertThat(result.exitCode()).isEqualTo(1);
+  }
+
+  @Test
   void clusterStatusNamesWhatNeedsAnOperator() {
     addReply(200, "{'nodes':[{'region':'a','reachable':true,'ready':true}]}");
     addReply(200, "{'suspended_task_count':2,'providers':[{'name':'card','conflicted_count':1}]}");

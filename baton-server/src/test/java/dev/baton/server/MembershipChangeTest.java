@@ -6,13 +6,17 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Stopwatch;
 import dev.baton.journal.file.FileOperations;
 import dev.baton.sdk.BatonClient;
 import dev.baton.server.config.NodeConfig;
+import dev.baton.server.config.TlsConfig;
+import dev.baton.testsupport.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -211,6 +215,31 @@ class MembershipChangeTest extends ServerTestBase {
 
     waitForMembers("b1", List.of("a1", "b1", "c2"));
     await().atMost(TIMEOUT).until(() -> !cluster.isReady("c1"));
+  }
+
+  @Test
+  @ExpectedFailure("K52")
+  void refusesCertificateOfRemovedServer() throws Exception {
+    replyPermits.release(TASK_COUNT);
+    addNode("c2");
+    removeNode("b1", "c2");
+    waitForMembers("b1", OLD_NAMES);
+    TlsConfig removed = cluster.getConfig().security().tls().resolveForNode("c2");
+    TlsConfig added = cluster.getConfig().security().tls().resolveForNode("a2");
+    Files.write(added.certificateFile(), Files.readAllBytes(removed.certificateFile()));
+    Files.write(added.privateKeyFile(), Files.readAllBytes(removed.privateKeyFile()));
+
+    cluster.startServer("a2");
+    addNode("a2");
+
+    Callable<Boolean> isConnected = () -> fetchCluster("b1").at("/nodes/3/reachable").asBoolean();
+    var observation = Stopwatch.createStarted();
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> isConnected.call() || observation.elapsed().toSeconds() > 30);
+    assertThat(observation.elapsed())
+        .as("time without a connection")
+        .isGreaterThan(Duration.ofSeconds(30));
   }
 
   private void addNode(String name) {

@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "status",
     description =
-        "Shows servers and workers. Exits 1 if a server is not ready or a shard has no leader.")
+        "Shows servers and workers. Exits 1 if a server is not ready or lacks histories, or a shard has no leader.")
 final class ClusterStatusCommand implements Callable<Integer> {
   private static final List<String> NODE_COLUMNS =
       List.of(

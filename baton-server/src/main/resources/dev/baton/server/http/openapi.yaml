@@ -711,6 +711,8 @@ components:
         replica_count: {type: integer}
         leader_count: {type: integer}
         unreachable_providers: {type: array, items: {type: string}}
+        configured_region: {type: string, description: Present if the server's own configuration names another region.}
+        incomplete_replica_count: {type: integer, description: The replicas that lack the state or a finished history.}
         calls: {$ref: "#/components/schemas/CallCounters"}
     CallCounters:
       type: object
