@@ -13,3 +13,13 @@
 **Test.** `ShardSummaryTest` and `ClientCommandsTest.clusterStatusNamesWhatNeedsAnOperator`.
 
 **Cost.** Each summary query visits the shard's live tasks and scans its conflicts.
+
+## Certificates
+
+Nothing reported a certificate that was about to expire either. Each server now exports the expiry of its own chain, its authority and each
+provider's client certificate, and `BatonCertificateExpiring` fires 30 days ahead. The dates come from the checks that a reload already runs,
+so no further read can fail, and tokens are still applied first. A refused reload keeps the dates of the certificates that stay in use.
+
+**Test.** `CertificateExpiryTest`. No test evaluates the alert rule.
+
+**Left out.** A warning in `cluster status`, which needs new fields in the peers' status and in `/v1/cluster`.

@@ -61,6 +61,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} tasks are suspended until an operator retries or terminates them."
+      - alert: BatonCertificateExpiring
+        expr: baton_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
       - alert: BatonProviderUnreachable
         expr: baton_provider_reachable == 0
         for: 1m

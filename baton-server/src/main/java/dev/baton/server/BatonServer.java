@@ -117,7 +117,7 @@ public final class BatonServer implements Closeable {
             options.dataDirectory(),
             this::updateAddresses);
     security = new ServerSecurity(config, node.name());
-    ProviderCertificates.checkKeys(config);
+    security.setProviderExpiries(ProviderCertificates.checkKeys(config));
     var metrics = new MetricsEndpoint(options.dataDirectory());
     resources.register(metrics::close);
     leaderMetrics = new LeaderMetrics(metrics.getRegistry());
@@ -158,7 +158,7 @@ public final class BatonServer implements Closeable {
     metrics
         .getRegistry()
         .getPrometheusRegistry()
-        .register(new StateCollector(monitor, gateway, shards));
+        .register(new StateCollector(monitor, gateway, shards, security));
     membership.loadFile();
     var membershipClient = new MembershipClient(router, membership);
     transport.start();
@@ -192,8 +192,9 @@ public final class BatonServer implements Closeable {
     security.loadCredentials(newConfig.security());
     api.reloadCertificate();
     try {
-      ProviderCertificates.checkKeys(newConfig);
+      var providerExpiries = ProviderCertificates.checkKeys(newConfig);
       gateway.reloadProviders(newConfig.providers());
+      security.setProviderExpiries(providerExpiries);
     } catch (RuntimeException e) {
       throw new IllegalArgumentException(
           "certificates and tokens were applied, but no provider: " + e.getMessage(), e);

@@ -12,6 +12,7 @@ import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.ShardSummary;
 import dev.baton.server.cluster.ClusterMonitor;
 import dev.baton.server.cluster.ClusterStatus;
+import dev.baton.server.security.ServerSecurity;
 import dev.baton.server.shard.LocalShards;
 import dev.baton.server.shard.ShardHost;
 import io.prometheus.metrics.model.registry.MultiCollector;
@@ -30,17 +31,20 @@ public final class StateCollector implements MultiCollector {
   private final ClusterMonitor monitor;
   private final HttpEffectGateway gateway;
   private final LocalShards shards;
+  private final ServerSecurity security;
 
-  public StateCollector(ClusterMonitor monitor, HttpEffectGateway gateway, LocalShards shards) {
+  public StateCollector(ClusterMonitor monitor, HttpEffectGateway gateway, LocalShards shards, ServerSecurity security) {
     this.monitor = monitor;
     this.gateway = gateway;
     this.shards = shards;
+    this.security = security;
   }
 
   @Override
   public MetricSnapshots collect() {
     var samples = new Samples();
     collectServer(samples);
+    collectCertificates(samples);
     collectCluster(samples, monitor.getStatus());
     gateway.getProviderStatuses().forEach(provider -> collectProvider(samples, provider));
     // Only leaders report tasks, so that a sum over the servers counts each task once.
@@ -77,6 +81,15 @@ public final class StateCollector implements MultiCollector {
         "Shards that this server leads.",
         Labels.EMPTY,
         shards.getHosts().stream().filter(ShardHost::isActiveLeader).count());
+  }
+
+  private void collectCertificates(Samples samples) {
+    security.getCertificateExpiries().forEach((name, expiry) ->
+        samples.addGauge(
+            "baton_certificate_expiry_timestamp_seconds",
+            "The Unix time at which a certificate in use expires.",
+            Labels.of("certificate", name),
+            expiry.getEpochSecond()));
   }
 
   private static void collectCluster(Samples samples, ClusterStatus status) {

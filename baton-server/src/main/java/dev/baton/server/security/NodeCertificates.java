@@ -14,16 +14,20 @@ import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.cert.CertPathValidator;
 import java.security.cert.CertificateFactory;
+import java.security.cert.PKIXCertPathValidatorResult;
 import java.security.cert.PKIXParameters;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import javax.net.ssl.KeyManagerFactory;
 
 /** The TLS contexts of one server, from files that were checked to work together. */
 record NodeCertificates(
-    KeyCertOptions httpKeyCertificate, SslContext peerServerContext, SslContext peerClientContext) {
+    KeyCertOptions httpKeyCertificate, SslContext peerServerContext, SslContext peerClientContext, Map<String, Instant> expiriesByName) {
   private static final String PEER_PROTOCOL = "TLSv1.3";
   private static final char[] IN_MEMORY_PASSWORD = {};
 
@@ -37,7 +41,7 @@ record NodeCertificates(
         throw new ConfigException(
             files.privateKeyFile(), "the key does not match " + files.certificateFile());
       }
-      validateChain(chain, authorities);
+      X509Certificate authority = validateChain(chain, authorities);
       KeyManagerFactory keyManagers = createKeyManagers(key, chain);
       return new NodeCertificates(
           KeyCertOptions.wrap(keyManagers),
@@ -51,7 +55,8 @@ record NodeCertificates(
               .trustManager(authorities)
               .endpointIdentificationAlgorithm("HTTPS")
               .protocols(PEER_PROTOCOL)
-              .build());
+              .build(),
+          Map.of("node", getChainExpiry(chain), "authority", authority.getNotAfter().toInstant()));
     } catch (GeneralSecurityException | IOException e) {
       throw new ConfigException(
           files.certificateFile(),
@@ -72,7 +77,15 @@ record NodeCertificates(
     }
   }
 
-  private static void validateChain(List<X509Certificate> chain, List<X509Certificate> authorities)
+  private static Instant getChainExpiry(List<X509Certificate> chain) {
+    return chain.stream()
+        .map(certificate -> certificate.getNotAfter().toInstant())
+        .min(Comparator.naturalOrder())
+        .orElseThrow();
+  }
+
+  /** Returns the element of {@code authorities} that has issued {@code chain}. */
+  private static X509Certificate validateChain(List<X509Certificate> chain, List<X509Certificate> authorities)
       throws GeneralSecurityException {
     var parameters =
         new PKIXParameters(
@@ -80,8 +93,9 @@ record NodeCertificates(
                 .map(authority -> new TrustAnchor(authority, null))
                 .collect(Collectors.toSet()));
     parameters.setRevocationEnabled(false);
-    CertPathValidator.getInstance("PKIX")
+    var result = (PKIXCertPathValidatorResult) CertPathValidator.getInstance("PKIX")
         .validate(CertificateFactory.getInstance("X.509").generateCertPath(chain), parameters);
+    return result.getTrustAnchor().getTrustedCert();
   }
 
   private static KeyManagerFactory createKeyManagers(PrivateKey key, List<X509Certificate> chain)

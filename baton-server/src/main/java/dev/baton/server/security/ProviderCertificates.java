@@ -12,29 +12,43 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Checks the client certificates that the gateway presents to providers. */
 public final class ProviderCertificates {
   private ProviderCertificates() {}
 
-  /** Throws {@link ConfigException} for a private key with which every handshake would fail. */
-  public static void checkKeys(ClusterConfig config) {
-    for (ProviderConfig provider : config.providers().values()) {
-      ProviderTlsConfig tls = provider.tls();
+  /**
+   * Throws {@link ConfigException} for a private key with which every handshake would fail.
+   *
+   * @return the expiry of each client certificate, by provider name
+   */
+  public static Map<String, Instant> checkKeys(ClusterConfig config) {
+    Map<String, Instant> expiries = new HashMap<>();
+    for (Map.Entry<String, ProviderConfig> provider : config.providers().entrySet()) {
+      ProviderTlsConfig tls = provider.getValue().tls();
       if (tls != null && tls.certificateFile() != null) {
-        checkKey(tls.certificateFile(), requireNonNull(tls.privateKeyFile()));
+        X509Certificate certificate = checkKey(tls.certificateFile(), requireNonNull(tls.privateKeyFile()));
+        expiries.put(provider.getKey(), certificate.getNotAfter().toInstant());
       }
     }
+    return expiries;
   }
 
-  private static void checkKey(Path certificateFile, Path keyFile) {
+  private static X509Certificate checkKey(Path certificateFile, Path keyFile) {
     try {
+      PrivateKey key = PemFiles.readPrivateKey(keyFile);
+      X509Certificate certificate = readLeafCertificate(certificateFile);
       if (!Signatures.isKeyOfCertificate(
-          PemFiles.readPrivateKey(keyFile), readLeafCertificate(certificateFile))) {
+          key, certificate)) {
         throw new ConfigException(keyFile, "the key does not match " + certificateFile);
       }
+      return certificate;
     } catch (GeneralSecurityException | IOException e) {
       throw new ConfigException(
           keyFile, "the key cannot be used with " + certificateFile + ": " + e);

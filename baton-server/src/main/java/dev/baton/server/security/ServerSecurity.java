@@ -9,6 +9,8 @@ import dev.baton.server.config.SecurityConfig;
 import dev.baton.server.config.TlsConfig;
 import dev.baton.server.config.TokenConfig;
 import io.vertx.core.net.KeyCertOptions;
+import java.time.Instant;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,7 @@ public final class ServerSecurity {
   private final boolean isSecure;
   private volatile Map<String, Principal> principalsByDigest = Map.of();
   private volatile @Nullable NodeCertificates certificates;
+  private volatile Map<String, Instant> providerExpiries = Map.of();
 
   public ServerSecurity(ClusterConfig config, String nodeName) {
     this.nodeName = nodeName;
@@ -43,6 +46,21 @@ public final class ServerSecurity {
                 toUnmodifiableMap(
                     TokenConfig::sha256,
                     token -> new Principal(token.name(), Set.of(token.role()), token.provider())));
+  }
+
+  /** Records the expiry of the client certificates that the gateway has loaded. */
+  public void setProviderExpiries(Map<String, Instant> expiriesByProvider) {
+    providerExpiries = Map.copyOf(expiriesByProvider);
+  }
+
+  /** Returns the expiry of "node", "authority" and each "provider:NAME" that is in use. */
+  public Map<String, Instant> getCertificateExpiries() {
+    Map<String, Instant> expiries = new HashMap<>();
+    providerExpiries.forEach((name, expiry) -> expiries.put("provider:" + name, expiry));
+    if (isSecure) {
+      expiries.putAll(getCertificates().expiriesByName());
+    }
+    return expiries;
   }
 
   public boolean isSecure() {
