@@ -13,4 +13,5 @@ the fix. `repairsUnreadableSegmentThatNoShardReads` covers the verification.
 **Cost.** At most 32 MiB of reads every 30 s.
 
 After a power loss, damage to the records of about the last second still looks like a torn write. Closing that needs a second sync for each write.
+`LogDamageTest.ignoresConfirmationWithCorruptRecordAfterLastSyncOfBounds` is expected to fail.
 RocksDB files are still checked only by reads and compactions.

@@ -17,5 +17,6 @@ In the lost writes a surviving task may have sent any of its remaining effects. 
 entry, and the rules for unknown outcomes resend, query or list it. The confirmation removes that attempt. Timeouts wait for the decision, and owner
 epochs skip 2^24.
 
-Copies that are restored within 10 minutes of their last entry still pass as a power loss, from which the cluster must recover by itself. A task that
+Copies that are restored within 10 minutes of their last entry still pass as a power loss, from which the cluster must recover by itself
+(`DataLossTest.repeatsNoEffectAfterRestoreOfRecentBackup` is expected to fail). A task that
 started in the lost writes is unknown, so a repeated start runs it again.

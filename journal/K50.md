@@ -6,4 +6,4 @@
 - **Test:** `SlowDiskHandoverTest` failed before the fix.
 - **Cost:** With slow disks, a successor that dies during a handover costs up to 10 s without a leader.
 
-**Open.** A leader whose commits take over 8 s sends no call. That is the send lease's maximum, for which every successor may have to wait.
+**Open.** A leader whose commits take over 8 s sends no call. That is the send lease's maximum, for which every successor may have to wait. `SlowCommitTest.sendsCallsWhileEveryCommitIsSlowerThanTheMaximumLease` is expected to fail.

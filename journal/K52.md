@@ -6,4 +6,4 @@
 - **Test:** The end of `MembershipChangeTest.removesServerThatCannotSaveMembershipAndDisconnectsIt`.
 - **Cost:** None.
 
-**Open.** A certificate is not bound to the name in the handshake, so that of a removed server stays valid: `MembershipChangeTest.refusesCertificateOfRemovedServer` is expected to fail. The count of connections during a TLS handshake and the suppressed warning were not addressed here.
+**Open.** A certificate is not bound to the name in the handshake, so that of a removed server stays valid: `MembershipChangeTest.refusesCertificateOfRemovedServer` is expected to fail. The count of connections during a TLS handshake and the suppressed warning were not addressed here. For the former, `ClientLimitsTest.countsConnectionsBeforeTheirTlsHandshakeEnds` is expected to fail.

@@ -8,4 +8,4 @@
   keeps the previous one.
 - **Test.** `ValueMappingTest.setsAndMapsKeepTheOrderOfTheirJson` and `historyWithoutTheStrictMappingReplaysWithTheLenientOne`.
 - **Cost.** Two bytes for each task. A worker with the previous SDK may not replay a new task that sends a mapped set.
-- **Limits.** A task whose first step was recorded by the previous SDK still has the bug.
+- **Limits.** A task whose first step was recorded by the previous SDK still has the bug. `ValueMappingTest.replaysEnumSetOfHistoryWithoutTheStrictMapping` is expected to fail.

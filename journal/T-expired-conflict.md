@@ -5,4 +5,4 @@
 - **Cause:** the document was read by task ID alone.
 - **Fix:** the instance is compared, and the read gets 404. The conflict stays listed and can be acknowledged.
 - **Test:** `RepeatedRequestTest.showsNoStepOfALaterTaskWithTheIdOfAnEffectsTask`.
-- **Cost:** such a conflict has only its listing entry.
+- **Cost:** such a conflict has only its listing entry. `RepeatedRequestTest.showsConflictOfAnExpiredTask` is expected to fail.

@@ -19,12 +19,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.core.port.SendPermit;
 import dev.baton.core.port.StatusQueryResult;
 import dev.baton.core.rejoin.LossTerms;
+import dev.baton.core.state.InMemoryStateStore;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.DecideDataLoss;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.ResultCode;
 import dev.baton.protocol.StepResult;
+import dev.baton.testsupport.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -209,6 +211,28 @@ final class DataLossTest extends ShardFixture {
     wallClockOffsetMillis += Duration.ofDays(8).toMillis();
     restartMachines(Duration.ZERO);
     assertEffectIsSent();
+  }
+
+  @Test
+  @ExpectedFailure("K5")
+  void repeatsNoEffectAfterRestoreOfRecentBackup() {
+    startTask(TASK_ID);
+    shard.saveState();
+    InMemoryStateStore backup = store.createCopy();
+    int backupEntryCount = committedEntries.size();
+    scheduleStep(TASK_ID, 0, buildEffect(PLAIN));
+    gateway.calls.removeFirst().sendAndCompleteWith(ATTEMPT_STATUS_SUCCEEDED);
+    settle();
+
+    store = backup;
+    committedEntries.subList(backupEntryCount, committedEntries.size()).clear();
+    restartMachines(Duration.ofMinutes(5));
+    scheduleStep(TASK_ID, 0, buildEffect(PLAIN));
+
+    assertThat(gateway.calls)
+        .as("calls of the applied effect after the restore")
+        .extracting(call -> call.permit().tryConsume())
+        .doesNotContain(SendPermit.Decision.SEND);
   }
 
   private void restartMachines(Duration downtime) {

@@ -8,6 +8,7 @@ import dev.baton.core.port.SendPermit;
 import dev.baton.core.port.SendPermit.Decision;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.ResultCode;
+import dev.baton.testsupport.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -17,6 +18,14 @@ class SlowCommitTest extends ShardFixture {
   @Test
   void sendsCallsWhileEveryCommitIsSlowerThanTheUsualLease() {
     assertThat(startEffectWithSlowCommits().tryConsume()).isEqualTo(Decision.SEND);
+  }
+
+  @Test
+  @ExpectedFailure("K50")
+  void sendsCallsWhileEveryCommitIsSlowerThanTheMaximumLease() {
+    SendPermit permit = startEffectWithCommitLatency(Duration.ofSeconds(9));
+
+    assertThat(permit.tryConsume()).isEqualTo(Decision.SEND);
   }
 
   @Test
@@ -53,18 +62,22 @@ class SlowCommitTest extends ShardFixture {
   }
 
   private SendPermit startEffectWithSlowCommits() {
+    return startEffectWithCommitLatency(COMMIT_LATENCY);
+  }
+
+  private SendPermit startEffectWithCommitLatency(Duration latency) {
     startTask(TASK_ID);
     shard.submitCommand(
         Command.newBuilder().setStartTask(buildStart("slow")).build(), result -> {});
-    commitSlowly();
+    commitSlowly(latency);
     submitUpdate(buildUpdate(TASK_ID, 0, buildEffect(PLAIN)));
-    commitSlowly();
+    commitSlowly(latency);
     return gateway.calls.getFirst().permit();
   }
 
-  private void commitSlowly() {
+  private void commitSlowly(Duration latency) {
     proposeCommands();
-    advanceClock(COMMIT_LATENCY);
+    advanceClock(latency);
     commitEntries();
   }
 

@@ -20,6 +20,7 @@ import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.TaskState;
 import dev.baton.protocol.TaskUpdate;
+import dev.baton.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,18 @@ final class TaskStopTest extends ShardFixture {
     }
 
     assertThat(gateway.calls.getFirst().permit().tryConsume()).isEqualTo(SendPermit.Decision.DROP);
+  }
+
+  @Test
+  @ExpectedFailure("N46")
+  void timesOutStepWhileItsCallWaitsForAToken() {
+    startTask(TASK_ID);
+    scheduleStep(TASK_ID, 0, buildEffect(PLAIN).setDurationMillis(TIMEOUT.toMillis()));
+
+    // During a token request, the gateway neither consumes the permit nor reports for up to 10 s.
+    runFor(Duration.ofSeconds(5));
+
+    assertThat(getResults(TASK_ID)).as("step results after the timeout").hasSize(1);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.baton.journal;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import dev.baton.journal.log.SegmentStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -27,6 +28,8 @@ public final class FaultySegmentStore implements SegmentStore {
   private final Map<Long, Long> syncedSizes = new HashMap<>();
   private final Set<Long> unreadableSegments = ConcurrentHashMap.newKeySet();
   private long remainingOperationCount = Long.MAX_VALUE;
+  private ByteString writtenBounds = ByteString.EMPTY;
+  private ByteString syncedBounds = ByteString.EMPTY;
   private boolean full;
   private boolean syncFailing;
   private volatile Duration syncLatency = Duration.ZERO;
@@ -71,6 +74,11 @@ public final class FaultySegmentStore implements SegmentStore {
         case RETAINED -> {}
       }
     }
+  }
+
+  /** Reverts the bounds to those of the last {@link #syncBounds}, as a power loss can. */
+  public synchronized void discardUnsyncedBounds() throws IOException {
+    delegate.writeBounds(syncedBounds.asReadOnlyByteBuffer());
   }
 
   @Override
@@ -146,12 +154,14 @@ public final class FaultySegmentStore implements SegmentStore {
   @Override
   public synchronized void writeBounds(ByteBuffer source) throws IOException {
     countOperation();
+    writtenBounds = ByteString.copyFrom(source.duplicate());
     delegate.writeBounds(source);
   }
 
   @Override
   public synchronized void syncBounds() throws IOException {
     countOperation();
+    syncedBounds = writtenBounds;
   }
 
   @Override

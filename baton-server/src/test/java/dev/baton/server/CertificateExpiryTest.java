@@ -40,7 +40,8 @@ class CertificateExpiryTest extends ServerTestBase {
     clusterDirectory = directory.resolve("cluster");
     configText =
         Files.readString(clusterDirectory.resolve(ClusterInitializer.CONFIG_FILE))
-            .replace("providers:\n", PROVIDERS.formatted(cluster.getNode("a1").address().getPort()));
+            .replace(
+                "providers:\n", PROVIDERS.formatted(cluster.getNode("a1").address().getPort()));
     cluster.startServer("a1", parseConfig(configText));
   }
 
@@ -54,9 +55,13 @@ class CertificateExpiryTest extends ServerTestBase {
                 "provider:rail", readExpirySeconds("tls/b1/node.crt")));
 
     // The authority's certificate is the only one with a later expiry.
-    String renewedText = configText.replace("tls/b1/node.crt", "tls/ca.crt").replace("tls/b1/node.key", ClusterInitializer.CA_KEY_FILE);
+    String renewedText =
+        configText
+            .replace("tls/b1/node.crt", "tls/ca.crt")
+            .replace("tls/b1/node.key", ClusterInitializer.CA_KEY_FILE);
     cluster.getServer("a1").reloadConfig(parseConfig(renewedText));
-    assertThat(fetchExpirySeconds()).containsEntry("provider:rail", readExpirySeconds("tls/ca.crt"));
+    assertThat(fetchExpirySeconds())
+        .containsEntry("provider:rail", readExpirySeconds("tls/ca.crt"));
 
     cluster.getServer("a1").reloadConfig(cluster.getConfig());
     assertThat(fetchExpirySeconds()).containsOnlyKeys("node", "authority");
@@ -65,7 +70,8 @@ class CertificateExpiryTest extends ServerTestBase {
   @Test
   void retainsExpiryAndRevokesTokenIfProviderCertificateIsUnreadable() throws Exception {
     BatonServer server = cluster.getServer("a1");
-    String digest = Tokens.computeDigest(ClusterInitializer.readToken(clusterDirectory, "operator"));
+    String digest =
+        Tokens.computeDigest(ClusterInitializer.readToken(clusterDirectory, "operator"));
     ClusterConfig unchangedConfig = parseConfig(configText);
     ClusterConfig revokingConfig = parseConfig(configText.replace(digest, "f".repeat(64)));
     Files.writeString(clusterDirectory.resolve("tls/b1/node.crt"), "invalid");
@@ -85,7 +91,8 @@ class CertificateExpiryTest extends ServerTestBase {
     return EXPIRY_SAMPLE
         .matcher(cluster.fetchPath("a1", "/metrics").body())
         .results()
-        .collect(toMap(match -> match.group(1), match -> (long) Double.parseDouble(match.group(2))));
+        .collect(
+            toMap(match -> match.group(1), match -> (long) Double.parseDouble(match.group(2))));
   }
 
   private long readExpirySeconds(String fileName) throws Exception {

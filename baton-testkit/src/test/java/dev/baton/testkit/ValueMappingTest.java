@@ -3,6 +3,7 @@ package dev.baton.testkit;
 import static dev.baton.protocol.TaskState.TASK_STATE_FAILED;
 import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
@@ -11,10 +12,12 @@ import dev.baton.sdk.EffectRequest;
 import dev.baton.sdk.JsonPayload;
 import dev.baton.sdk.ProviderReply;
 import dev.baton.sdk.TaskDefinition;
+import dev.baton.testsupport.ExpectedFailure;
 import java.time.DayOfWeek;
 import java.time.ZonedDateTime;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -99,27 +102,54 @@ class ValueMappingTest extends EnvironmentFixture {
   @Test
   void historyWithoutTheStrictMappingReplaysWithTheLenientOne() throws Exception {
     record Stay(Set<String> rooms, long amount) {}
-    var recordedRequest =
-        createRequest("seat").withJsonBody(createPayload("{\"rooms\":[\"a\",\"b\"],\"amount\":0}"));
-    environment.deployTaskType(
-        "test",
-        1,
-        JsonPayload.class,
-        (context, input) -> context.runEffect("seat", recordedRequest));
     TestTask task =
-        environment.startTask("task-1", "test", createPayload("{\"rooms\":[\"b\",\"a\"]}"));
+        recordRequest(
+            "task-1", "{\"rooms\":[\"b\",\"a\"]}", "{\"rooms\":[\"a\",\"b\"],\"amount\":0}");
+    TaskDefinition<Stay, ?> code =
+        (context, stay) -> context.runEffect("seat", createRequest("seat").withJsonBody(stay));
+
+    HistoryReplayer.replayHistory(exportWithoutStrictMapping(task), Stay.class, code);
+
+    assertThatThrownBy(() -> HistoryReplayer.replayHistory(task.exportHistory(), Stay.class, code))
+        .hasMessageContaining("/amount");
+  }
+
+  /** The previous SDK recorded either order, depending on the JVM, so both have to replay. */
+  @Test
+  @ExpectedFailure("N10")
+  void replaysEnumSetOfHistoryWithoutTheStrictMapping() throws Exception {
+    record Week(Set<DayOfWeek> days) {}
+    String input = "{\"days\":[\"MONDAY\",\"FRIDAY\"]}";
+    String reversedInput = "{\"days\":[\"FRIDAY\",\"MONDAY\"]}";
+    List<byte[]> histories =
+        List.of(
+            exportWithoutStrictMapping(recordRequest("same", input, input)),
+            exportWithoutStrictMapping(recordRequest("reversed", input, reversedInput)));
+    TaskDefinition<Week, ?> code =
+        (context, week) -> context.runEffect("seat", createRequest("seat").withJsonBody(week));
+
+    assertThat(histories)
+        .allSatisfy(
+            history ->
+                assertThatCode(() -> HistoryReplayer.replayHistory(history, Week.class, code))
+                    .doesNotThrowAnyException());
+  }
+
+  /** Runs a task whose ID and type are {@code name}, and whose only effect has {@code bodyJson}. */
+  private TestTask recordRequest(String name, String inputJson, String bodyJson) {
+    var request = createRequest("seat").withJsonBody(createPayload(bodyJson));
+    environment.deployTaskType(
+        name, 1, JsonPayload.class, (context, input) -> context.runEffect("seat", request));
+    return environment.startTask(name, name, createPayload(inputJson));
+  }
+
+  private static byte[] exportWithoutStrictMapping(TestTask task) throws Exception {
     TaskSnapshot.Builder snapshot = TaskSnapshot.parseFrom(task.exportHistory()).toBuilder();
     snapshot
         .getEventsBuilder(1)
         .getStepScheduledBuilder()
         .getDefinitionBuilder()
         .clearUsesStrictMapping();
-    TaskDefinition<Stay, ?> code =
-        (context, stay) -> context.runEffect("seat", createRequest("seat").withJsonBody(stay));
-
-    HistoryReplayer.replayHistory(snapshot.build().toByteArray(), Stay.class, code);
-
-    assertThatThrownBy(() -> HistoryReplayer.replayHistory(task.exportHistory(), Stay.class, code))
-        .hasMessageContaining("/amount");
+    return snapshot.build().toByteArray();
   }
 }

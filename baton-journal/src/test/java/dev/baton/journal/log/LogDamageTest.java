@@ -9,6 +9,7 @@ import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import dev.baton.journal.FaultySegmentStore;
 import dev.baton.journal.format.SnapshotDescriptor;
+import dev.baton.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -82,6 +83,21 @@ class LogDamageTest {
     openLog(true);
 
     assertThat(log.getShardLog(1).hasJoined()).isFalse();
+  }
+
+  @Test
+  @ExpectedFailure("K43")
+  void ignoresConfirmationWithCorruptRecordAfterLastSyncOfBounds() throws IOException {
+    log.syncBounds();
+    appendEntry(1, ENTRY_COUNT + 1);
+    store.cutPower(FaultySegmentStore.UnsyncedData.DISCARDED);
+    store.discardUnsyncedBounds();
+    rebootMachine();
+    overwriteBytes(createPayload(1, ENTRY_COUNT + 1), 1);
+
+    openLog(true);
+
+    assertThat(log.getShardLog(1).hasJoined()).as("joined without an acknowledged entry").isFalse();
   }
 
   @ParameterizedTest

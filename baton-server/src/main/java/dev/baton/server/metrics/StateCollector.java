@@ -33,7 +33,11 @@ public final class StateCollector implements MultiCollector {
   private final LocalShards shards;
   private final ServerSecurity security;
 
-  public StateCollector(ClusterMonitor monitor, HttpEffectGateway gateway, LocalShards shards, ServerSecurity security) {
+  public StateCollector(
+      ClusterMonitor monitor,
+      HttpEffectGateway gateway,
+      LocalShards shards,
+      ServerSecurity security) {
     this.monitor = monitor;
     this.gateway = gateway;
     this.shards = shards;
@@ -84,12 +88,15 @@ public final class StateCollector implements MultiCollector {
   }
 
   private void collectCertificates(Samples samples) {
-    security.getCertificateExpiries().forEach((name, expiry) ->
-        samples.addGauge(
-            "baton_certificate_expiry_timestamp_seconds",
-            "The Unix time at which a certificate in use expires.",
-            Labels.of("certificate", name),
-            expiry.getEpochSecond()));
+    security
+        .getCertificateExpiries()
+        .forEach(
+            (name, expiry) ->
+                samples.addGauge(
+                    "baton_certificate_expiry_timestamp_seconds",
+                    "The Unix time at which a certificate in use expires.",
+                    Labels.of("certificate", name),
+                    expiry.getEpochSecond()));
   }
 
   private static void collectCluster(Samples samples, ClusterStatus status) {

@@ -27,7 +27,10 @@ import javax.net.ssl.KeyManagerFactory;
 
 /** The TLS contexts of one server, from files that were checked to work together. */
 record NodeCertificates(
-    KeyCertOptions httpKeyCertificate, SslContext peerServerContext, SslContext peerClientContext, Map<String, Instant> expiriesByName) {
+    KeyCertOptions httpKeyCertificate,
+    SslContext peerServerContext,
+    SslContext peerClientContext,
+    Map<String, Instant> expiriesByName) {
   private static final String PEER_PROTOCOL = "TLSv1.3";
   private static final char[] IN_MEMORY_PASSWORD = {};
 
@@ -85,7 +88,8 @@ record NodeCertificates(
   }
 
   /** Returns the element of {@code authorities} that has issued {@code chain}. */
-  private static X509Certificate validateChain(List<X509Certificate> chain, List<X509Certificate> authorities)
+  private static X509Certificate validateChain(
+      List<X509Certificate> chain, List<X509Certificate> authorities)
       throws GeneralSecurityException {
     var parameters =
         new PKIXParameters(
@@ -93,8 +97,11 @@ record NodeCertificates(
                 .map(authority -> new TrustAnchor(authority, null))
                 .collect(Collectors.toSet()));
     parameters.setRevocationEnabled(false);
-    var result = (PKIXCertPathValidatorResult) CertPathValidator.getInstance("PKIX")
-        .validate(CertificateFactory.getInstance("X.509").generateCertPath(chain), parameters);
+    var result =
+        (PKIXCertPathValidatorResult)
+            CertPathValidator.getInstance("PKIX")
+                .validate(
+                    CertificateFactory.getInstance("X.509").generateCertPath(chain), parameters);
     return result.getTrustAnchor().getTrustedCert();
   }
 

@@ -33,7 +33,8 @@ public final class ProviderCertificates {
     for (Map.Entry<String, ProviderConfig> provider : config.providers().entrySet()) {
       ProviderTlsConfig tls = provider.getValue().tls();
       if (tls != null && tls.certificateFile() != null) {
-        X509Certificate certificate = checkKey(tls.certificateFile(), requireNonNull(tls.privateKeyFile()));
+        X509Certificate certificate =
+            checkKey(tls.certificateFile(), requireNonNull(tls.privateKeyFile()));
         expiries.put(provider.getKey(), certificate.getNotAfter().toInstant());
       }
     }
@@ -44,8 +45,7 @@ public final class ProviderCertificates {
     try {
       PrivateKey key = PemFiles.readPrivateKey(keyFile);
       X509Certificate certificate = readLeafCertificate(certificateFile);
-      if (!Signatures.isKeyOfCertificate(
-          key, certificate)) {
+      if (!Signatures.isKeyOfCertificate(key, certificate)) {
         throw new ConfigException(keyFile, "the key does not match " + certificateFile);
       }
       return certificate;

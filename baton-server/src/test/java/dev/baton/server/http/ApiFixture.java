@@ -27,6 +27,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** The HTTP API on an ephemeral port, in front of a {@link FakeCluster}. */
 final class ApiFixture implements AutoCloseable {
@@ -64,11 +65,12 @@ final class ApiFixture implements AutoCloseable {
             context -> context.end("metrics"),
             meterRegistry);
     api = new HttpApi(backend, config, security, limits);
-    port =
-        api.createServer(vertx, new HttpServerOptions())
-            .listen(0, "127.0.0.1")
-            .await()
-            .actualPort();
+    // Only the limits under test close a connection, not the default TLS handshake timeout.
+    var options =
+        new HttpServerOptions()
+            .setSslHandshakeTimeout(10)
+            .setSslHandshakeTimeoutUnit(TimeUnit.MINUTES);
+    port = api.createServer(vertx, options).listen(0, "127.0.0.1").await().actualPort();
     client =
         HttpClient.newBuilder().sslContext(TestCredentials.createClientContext(directory)).build();
   }

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.http.HttpResponse;
 import java.net.http.WebSocket;
@@ -187,6 +188,20 @@ class ClientLimitsTest {
   }
 
   @Test
+  @ExpectedFailure("K52")
+  void countsConnectionsBeforeTheirTlsHandshakeEnds() throws Exception {
+    api =
+        new ApiFixture(
+            directory, Mode.SECURE, new HttpLimits(2, 9, 1 << 20, LONG_TIMEOUT, LONG_TIMEOUT));
+
+    for (int index = 0; index < 3; index++) {
+      openSocket("").setSoTimeout((int) SHORT_TIMEOUT.toMillis());
+    }
+
+    assertThat(sockets).anyMatch(ClientLimitsTest::isClosedByServer, "closed by the server");
+  }
+
+  @Test
   void boundsEventStreams() throws Exception {
     api =
         new ApiFixture(
@@ -255,6 +270,14 @@ class ClientLimitsTest {
     socket.setSoTimeout((int) WAIT_TIMEOUT.toMillis());
     socket.getOutputStream().write(request.getBytes(UTF_8));
     return socket;
+  }
+
+  private static boolean isClosedByServer(Socket socket) {
+    try {
+      return socket.getInputStream().read() == -1;
+    } catch (IOException e) {
+      return !(e instanceof SocketTimeoutException);
+    }
   }
 
   private static boolean trySendMessage(WebSocket session) {

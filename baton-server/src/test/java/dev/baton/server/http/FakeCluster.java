@@ -43,6 +43,9 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
   /** What a lagging replica has, if it differs from {@link #task}. */
   volatile TaskSnapshot staleTask;
 
+  /** A conflict that was saved after the expiry of its task, or null. */
+  volatile EffectSummary expiredConflict;
+
   volatile List<EffectSummary> effects = List.of();
   volatile Set<Integer> unreachableShards = Set.of();
   volatile String notReadyReason;
@@ -82,7 +85,9 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
       }
       case FIND_EFFECTS -> {
         for (String key : query.getFindEffects().getEffectKeysList()) {
-          if (!key.equals(UNKNOWN_EFFECT_KEY)) {
+          if (expiredConflict != null && key.equals(expiredConflict.getEffectKey())) {
+            result.getEffectsBuilder().addEffects(expiredConflict);
+          } else if (!key.equals(UNKNOWN_EFFECT_KEY)) {
             result
                 .getEffectsBuilder()
                 .addEffectsBuilder()

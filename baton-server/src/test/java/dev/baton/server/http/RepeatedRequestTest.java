@@ -2,10 +2,14 @@ package dev.baton.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.protocol.EffectSummary;
+import dev.baton.protocol.Outcome;
 import dev.baton.protocol.ResultCode;
+import dev.baton.protocol.StepId;
 import dev.baton.protocol.TaskSnapshot;
 import dev.baton.server.config.SecurityConfig.Mode;
 import dev.baton.server.http.exchange.HttpLimits;
+import dev.baton.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -54,6 +58,23 @@ class RepeatedRequestTest {
         404,
         "TASK_NOT_FOUND",
         "retention");
+  }
+
+  @Test
+  @ExpectedFailure("T-expired-conflict")
+  void showsConflictOfAnExpiredTask() throws Exception {
+    api.cluster.expiredConflict =
+        EffectSummary.newBuilder()
+            .setEffectKey(Samples.CAPTURE_KEY)
+            .setProvider("card")
+            .setStep(StepId.newBuilder().setTaskId("expired-trip"))
+            .setSavedOutcome(Outcome.OUTCOME_NOT_APPLIED)
+            .build();
+
+    var response = api.sendRequest("GET", "/v1/effects/" + Samples.CAPTURE_KEY, "");
+
+    assertThat(response.statusCode()).as("%s", response.body()).isEqualTo(200);
+    assertThat(response.body()).contains("expired-trip");
   }
 
   private long sendWithRequestId(String path, String header) throws Exception {
