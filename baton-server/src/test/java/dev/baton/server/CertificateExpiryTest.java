@@ -22,13 +22,6 @@ import org.junit.jupiter.api.Test;
 class CertificateExpiryTest extends ServerTestBase {
   private static final Pattern EXPIRY_SAMPLE =
       Pattern.compile("baton_certificate_expiry_timestamp_seconds\\{certificate=\"(.+)\"} (.+)");
-  private static final String PROVIDERS =
-      """
-      providers:
-        rail:
-          base_url: https://127.0.0.1:%d
-          tls: {certificate_file: tls/b1/node.crt, private_key_file: tls/b1/node.key}
-      """;
 
   private InProcessCluster cluster;
   private Path clusterDirectory;
@@ -38,10 +31,17 @@ class CertificateExpiryTest extends ServerTestBase {
   void startServer() throws Exception {
     cluster = createCluster("cluster", InProcessCluster.allocateNodes("a1", "b1", "c1"));
     clusterDirectory = directory.resolve("cluster");
+    String providers =
+        """
+      providers:
+        rail:
+          base_url: https://127.0.0.1:%d
+          tls: {certificate_file: tls/b1/node.crt, private_key_file: tls/b1/node.key}
+      """
+            .formatted(cluster.getNode("a1").address().getPort());
     configText =
         Files.readString(clusterDirectory.resolve(ClusterInitializer.CONFIG_FILE))
-            .replace(
-                "providers:\n", PROVIDERS.formatted(cluster.getNode("a1").address().getPort()));
+            .replace("providers:\n", providers);
     cluster.startServer("a1", parseConfig(configText));
   }
 
