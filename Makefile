@@ -43,7 +43,7 @@ dist:
 	mkdir -p target/$$name/bin target/$$name/lib; \
 	cp bin/baton bin/find-jdk bin/jvm.options bin/worker.jvm.options target/$$name/bin; \
 	cp baton-cli/target/lib/*.jar target/$$name/lib; \
-	cp -R LICENSE README.md deploy docs journal scenarios target/$$name; \
+	cp -R CHANGELOG.md LICENSE README.md deploy docs journal scenarios target/$$name; \
 	tar -czf target/$$name.tar.gz -C target $$name
 
 clean:

@@ -79,7 +79,8 @@ public final class TaskCommand {
 
   @Command(
       name = "wait",
-      description = "Waits until a task finishes or needs an operator. Exits 0 if it completed.")
+      description =
+          "Waits until a task finishes, is suspended or fails to compensate. Exits 0 if it completed.")
   int waitForTask(@Mixin ClientOptions options, @Parameters(paramLabel = "ID") String id)
       throws InterruptedException {
     ApiPath pollPath = ApiPath.of("/v1/tasks/{id}", id).withQuery("include_payloads", false);
