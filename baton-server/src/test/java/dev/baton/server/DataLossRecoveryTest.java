@@ -6,6 +6,11 @@ import static org.awaitility.Awaitility.await;
 
 import dev.baton.journal.file.FileOperations;
 import dev.baton.sdk.BatonClient;
+import dev.baton.testsupport.ExpectedFailure;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -50,6 +55,54 @@ class DataLossRecoveryTest extends ServerTestBase {
     assertThat(client.awaitResult("later", Integer.class, TIMEOUT)).isEqualTo(2);
     assertThat(cluster.fetchPath("b1", "/v1/tasks/survivor").body()).contains("\"data_loss\"");
     assertThat(receivedKeys).hasSize(2).doesNotHaveDuplicates();
+  }
+
+  @Test
+  @ExpectedFailure("T-membership-after-loss")
+  void addsNodeAfterAcceptedLossOfMembershipChange() throws Exception {
+    List<String> voterNames = List.of("a1", "b1", "c1");
+    InProcessCluster cluster =
+        createCluster("cluster", InProcessCluster.allocateNodes("a1", "b1", "c1", "a2", "b2"));
+    cluster.startMembers(voterNames);
+    Path membershipFile = cluster.getDataDirectory("a1").resolve("membership");
+    byte[] initialMembership = Files.readAllBytes(membershipFile);
+    cluster.stopServer("c1");
+    assertThat(addNode(cluster, "a2").statusCode()).isEqualTo(202);
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> !Arrays.equals(Files.readAllBytes(membershipFile), initialMembership));
+    // The new version remains in membershipFile, but in no log of shard 0.
+    for (String name : List.of("a1", "b1")) {
+      cluster.stopServer(name);
+      FileOperations.deleteDirectory(cluster.getDataDirectory(name).resolve("log"));
+      FileOperations.deleteDirectory(cluster.getDataDirectory(name).resolve("shards"));
+    }
+    for (String name : voterNames) {
+      cluster.startServer(name);
+    }
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> {
+              cluster.sendRequest("c1", "POST", "/v1/cluster/accept-data-loss", DECISION);
+              return cluster.isReady("a1");
+            });
+
+    HttpResponse<String> response = addNode(cluster, "b2");
+
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(202);
+  }
+
+  /** Retries status 503, unless the server has exhausted its compare-and-set attempts. */
+  private static HttpResponse<String> addNode(InProcessCluster cluster, String name) {
+    String body =
+        "{\"region\":\"%s\",\"address\":\"%s\",\"reason\":\"test\"}"
+            .formatted(cluster.getNode(name).region(), cluster.getNode(name).address());
+    return await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> cluster.sendRequest("a1", "PUT", "/v1/cluster/nodes/" + name, body),
+            reply -> reply.statusCode() != 503 || reply.body().contains("keeps changing"));
   }
 
   private static void postUntilAccepted(InProcessCluster cluster, String path) {

@@ -9,6 +9,7 @@ import dev.baton.core.rejoin.RejoinAction.AdoptTerm;
 import dev.baton.core.rejoin.RejoinAction.CopyLog;
 import dev.baton.core.rejoin.RejoinAction.Join;
 import dev.baton.core.rejoin.RejoinAction.QueryPeers;
+import dev.baton.testsupport.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -161,6 +162,22 @@ class RejoinProtocolTest {
         new PeerAnswer(0, LogPosition.EMPTY, 0, Map.of(), false, SHORT_NEW_LOG, false, List.of()));
 
     assertThat(protocol.isAwaitingAnswers(1)).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure("T-loss-after-missed-move")
+  void reportsLostVotersIfSurvivingLogEndsBeforeLastMove() {
+    // The voter b missed the move from c to d. The logs of a, c and d are empty.
+    protocol.recordAssignment(new VoterAssignment(List.of("a", "b", "d"), SHORT_NEW_LOG));
+    protocol.recordLocalLoss();
+    var emptyAnswer =
+        new PeerAnswer(0, LogPosition.EMPTY, 0, Map.of(), false, SHORT_NEW_LOG, true, List.of());
+
+    protocol.recordAnswer("b", 1, createAnswer(2, LONG_OLD_LOG, VOTERS, true));
+    protocol.recordAnswer("c", 1, emptyAnswer);
+    protocol.recordAnswer("d", 1, emptyAnswer);
+
+    assertThat(protocol.getLostVoterNames()).contains("a");
   }
 
   @Test
