@@ -4,10 +4,10 @@
 - **Symptom.** A missing or null primitive became 0 or false. A `ZonedDateTime` kept only its offset, so adding a day across a
   clock change gave a wrong time. An omitted reply body was an empty `JsonPayload`.
 - **Cause.** Jackson's defaults, and a check for omitted bodies that ran only after a mapping failure.
-- **Fix.** A missing or null primitive and an omitted body are errors. Jackson checks only constructor parameters, so
+- **Fix.** A missing or null primitive and reading an omitted body are errors. Jackson checks only constructor parameters, so
   `RequiredPrimitivesModifier` checks fields and setters.
-  Values keep their
-  zone, except in request bodies, where providers expect RFC 3339. Tasks in flight keep their mapping, as [N10](N10.md) describes.
+  A local step's value keeps its
+  zone; [other values](T-zoned-input.md) do not. Tasks in flight keep their mapping, as [N10](N10.md) describes.
 - **Test.** `ValueMappingTest`, `RequiredPrimitivesTest`.
 - **Cost.** An optional property needs a boxed type.
 - **Limits.** In a builder or without a getter, a missing property keeps its initial value, which cannot be read to tell a

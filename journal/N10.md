@@ -6,6 +6,6 @@
 - **Fix.** `JsonCodec.TYPED_VALUE` maps `Set`, `HashSet` and `HashMap` to their linked forms. That also changes the order of a set
   of strings, on which recorded requests depend. So the first step of a task records the mapping, and a history without that mark
   keeps the previous one.
-- **Test.** `ValueMappingTest.setsAndMapsKeepTheOrderOfTheirJson` and `historyWithoutTheStrictMappingReplaysWithTheLenientOne`.
-- **Cost.** Two bytes for each task. A worker with the previous SDK may not replay a new task that sends a mapped set.
+- **Test.** `ValueMappingTest.setsAndMapsOfEnumsKeepTheOrderOfTheirJson` and `historyWithoutTheStrictMappingReplaysWithTheLenientOne`.
+- **Cost.** Two bytes for each task. Sets of strings later returned to their hash order: see [T-mixed-workers](T-mixed-workers.md).
 - **Limits.** A task whose first step was recorded by the previous SDK still has the bug. `ValueMappingTest.replaysEnumSetOfHistoryWithoutTheStrictMapping` is expected to fail.

@@ -78,8 +78,7 @@ public final class EffectRequest<T> {
   }
 
   public EffectRequest<T> withJsonBody(Object value) {
-    return withRequest(
-        request.toBuilder().clearContentType().setBody(Payloads.encodeRequestBody(value)));
+    return withRequest(request.toBuilder().clearContentType().setBody(Payloads.encodeValue(value)));
   }
 
   /** Encodes {@code fields} in the order of their names, which is the same on every replay. */

@@ -115,6 +115,36 @@ class CompensationFunctionTest extends EnvironmentFixture {
   }
 
   @Test
+  void sendsACorrectionBehindAVersionThatCompensationsShare() {
+    provider.stubReply("DELETE /seat-1", DECLINE);
+    TestTask task = startTask(createVersionedCode(context -> TaskContext.INITIAL_VERSION));
+    assertThat(task.awaitStop()).isEqualTo(TASK_STATE_COMPENSATION_FAILED);
+
+    deployCode(createVersionedCode(context -> context.getVersion("refund-format", 1)));
+    task.retry();
+
+    assertThat(task.awaitStop()).isEqualTo(TASK_STATE_FAILED);
+    assertThat(listRefundBodies()).containsExactly("seat-1");
+  }
+
+  private static TaskDefinition<String, ?> createVersionedCode(
+      Function<TaskContext, Integer> versionFunction) {
+    return (context, input) -> {
+      for (String name : List.of("seat", "room")) {
+        context.runEffect(
+            name,
+            createRequest(name)
+                .withCompensation(
+                    reply ->
+                        versionFunction.apply(context) == TaskContext.INITIAL_VERSION
+                            ? EffectRequest.delete("shop", "/{id}", reply.id())
+                            : createRefund(reply.id())));
+      }
+      throw new TaskFailedException("sold out");
+    };
+  }
+
+  @Test
   void skipsANullCompensation() {
     assertThat(startTask(createFailingCode(context -> null)).awaitStop())
         .isEqualTo(TASK_STATE_FAILED);

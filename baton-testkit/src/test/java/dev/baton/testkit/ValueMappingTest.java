@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.TaskSnapshot;
+import dev.baton.protocol.json.JsonCodec;
 import dev.baton.sdk.EffectRequest;
 import dev.baton.sdk.JsonPayload;
 import dev.baton.sdk.ProviderReply;
 import dev.baton.sdk.TaskDefinition;
+import dev.baton.sdk.TaskFailedException;
 import dev.baton.testsupport.ExpectedFailure;
 import java.time.DayOfWeek;
 import java.time.ZonedDateTime;
@@ -25,7 +28,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ValueMappingTest extends EnvironmentFixture {
-  record Schedule(Set<DayOfWeek> days, HashSet<String> rooms, HashMap<DayOfWeek, Integer> rates) {}
+  record Schedule(Set<DayOfWeek> days, HashSet<Shift> shifts, HashMap<DayOfWeek, Integer> rates) {}
+
+  record Shift(DayOfWeek day) {}
 
   record Payment(long amount) {}
 
@@ -34,11 +39,12 @@ class ValueMappingTest extends EnvironmentFixture {
   }
 
   @Test
-  void setsAndMapsKeepTheOrderOfTheirJson() {
+  void setsAndMapsOfEnumsKeepTheOrderOfTheirJson() {
     JsonPayload schedule =
         createPayload(
             """
-        {"days":["SUNDAY","MONDAY","FRIDAY","TUESDAY","SATURDAY"],"rooms":["c","a","b"],\
+        {"days":["SUNDAY","MONDAY","FRIDAY","TUESDAY","SATURDAY"],\
+        "shifts":[{"day":"SUNDAY"},{"day":"MONDAY"},{"day":"FRIDAY"},{"day":"TUESDAY"}],\
         "rates":{"SUNDAY":1,"MONDAY":2,"FRIDAY":3,"TUESDAY":4,"SATURDAY":5}}""");
     TestTask task = startTask((context, input) -> context.awaitSignal("schedule", Schedule.class));
     task.sendSignal("schedule", schedule);
@@ -57,7 +63,7 @@ class ValueMappingTest extends EnvironmentFixture {
   }
 
   @Test
-  void zonedDateTimeKeepsItsZoneExceptInARequestBody() {
+  void zonedDateTimeKeepsItsZoneOnlyInALocalStep() {
     var departure = ZonedDateTime.parse("2030-03-30T12:00:00+01:00[Europe/Zurich]");
     TestTask task =
         startTask(
@@ -67,13 +73,93 @@ class ValueMappingTest extends EnvironmentFixture {
                       .runLocalStep("departure", ZonedDateTime.class, () -> departure)
                       .plusDays(1);
               context.runEffect("seat", createRequest("seat").withJsonBody(arrival));
-              return arrival;
+              return List.of(arrival.toString(), arrival);
             });
 
-    assertThat(task.awaitResult(ZonedDateTime.class))
-        .hasToString("2030-03-31T12:00+02:00[Europe/Zurich]");
+    assertThat(task.awaitResult(String[].class))
+        .containsExactly("2030-03-31T12:00+02:00[Europe/Zurich]", "2030-03-31T12:00:00+02:00");
     assertThat(provider.getReceivedCalls().getFirst().readBody(String.class))
         .isEqualTo("2030-03-31T12:00:00+02:00");
+  }
+
+  @Test
+  void writesAZonedInputAsRfc3339() {
+    environment.deployTaskType("relay", 1, String.class, (context, input) -> input);
+    var departure = ZonedDateTime.parse("2030-03-30T12:00:00+01:00[Europe/Zurich]");
+
+    assertThat(environment.startTask("task-1", "relay", departure).awaitResult(String.class))
+        .isEqualTo("2030-03-30T12:00:00+01:00");
+  }
+
+  @Test
+  @ExpectedFailure("K44")
+  void zonedInputKeepsItsZone() {
+    environment.deployTaskType(
+        "zone", 1, ZonedDateTime.class, (context, input) -> input.getZone().getId());
+    var departure = ZonedDateTime.parse("2030-03-30T12:00:00+01:00[Europe/Zurich]");
+
+    assertThat(environment.startTask("task-1", "zone", departure).awaitResult(String.class))
+        .isEqualTo("Europe/Zurich");
+  }
+
+  @Test
+  void localStepReadsItsValueWithAnIgnoredPrimitive() {
+    record Quote(String id, @JsonIgnore long cachedAtNanos) {}
+    TestTask task =
+        startTask(
+            (context, input) ->
+                context.runLocalStep("quote", Quote.class, () -> new Quote("q", 7)));
+
+    assertThat(task.awaitResult(Quote.class)).isEqualTo(new Quote("q", 0));
+  }
+
+  @Test
+  void unreadOmittedReplyPreventsNeitherProgressNorCompensation() {
+    provider.stubReply(
+        "POST /seat",
+        StubReply.succeedWith(new ProviderReply(200, "text/xml", ByteString.EMPTY, true)));
+    TestTask task =
+        startTask(
+            (context, input) -> {
+              context.runEffect(
+                  "seat",
+                  EffectRequest.post("shop", "/seat", 1, JsonPayload.class)
+                      .withCompensation(reply -> EffectRequest.delete("shop", "/seat-1")));
+              throw new TaskFailedException("sold out");
+            });
+
+    assertThat(task.awaitStop()).isEqualTo(TASK_STATE_FAILED);
+    assertThat(listAppliedEffects()).containsExactly("POST /seat", "DELETE /seat-1");
+  }
+
+  /** During a rolling upgrade, the previous SDK adds steps to a task with the strict mapping. */
+  @Test
+  void strictMappingReplaysASetThatTheLenientOneSent() {
+    record Seat(int row, List<String> letters, Set<Seat> neighbors) {}
+    record Booking(Set<String> rooms, Set<Long> ids, Set<Seat> seats) {}
+    String input =
+        """
+        {"rooms":["12C","12A","12B"],"ids":[3,1,2],"seats":[{"row":3},{"row":1},{"row":2}]}""";
+    Booking booking = JsonCodec.PAYLOAD.readValue(ByteString.copyFromUtf8(input), Booking.class);
+    TestTask task =
+        recordRequest("task-1", input, JsonCodec.PAYLOAD.writeValue(booking).toStringUtf8());
+    TaskDefinition<Booking, ?> code =
+        (context, value) -> context.runEffect("seat", createRequest("seat").withJsonBody(value));
+
+    assertThatCode(() -> HistoryReplayer.replayHistory(task.exportHistory(), Booking.class, code))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedFailure("T-mixed-workers")
+  void strictMappingReplaysASetOfObjectsThatTheLenientOneSent() {
+    record Booking(Set<Object> rooms) {}
+    TestTask task = recordRequest("task-1", "{\"rooms\":[2,1]}", "{\"rooms\":[1,2]}");
+
+    HistoryReplayer.replayHistory(
+        task.exportHistory(),
+        Booking.class,
+        (context, value) -> context.runEffect("seat", createRequest("seat").withJsonBody(value)));
   }
 
   @Test

@@ -39,8 +39,8 @@ public final class JsonCodec {
       new JsonCodec(Limits.MAX_JSON_DEPTH + MAX_ENVELOPE_DEPTH);
 
   /**
-   * For the values of task code. A missing or null primitive is an error, sets and maps keep the
-   * order of the document, and a {@code ZonedDateTime} is written with its zone.
+   * For the values of task code. A missing or null primitive is an error, sets and maps have the
+   * same order in every JVM, and a {@code ZonedDateTime} is written with its zone.
    */
   public static final JsonCodec TYPED_VALUE =
       new JsonCodec(

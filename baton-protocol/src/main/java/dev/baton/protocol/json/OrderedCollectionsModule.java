@@ -4,16 +4,26 @@ import com.fasterxml.jackson.databind.AbstractTypeResolver;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.google.common.primitives.Primitives;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.net.URI;
 import java.util.AbstractSet;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** Replaces hash collections, whose order differs between JVMs if their keys contain an enum. */
+/**
+ * Replaces hash collections whose order may differ between JVMs, as when their keys contain an
+ * enum. The others keep their hash order, on which workers with either mapping agree.
+ */
 final class OrderedCollectionsModule extends SimpleModule {
   private static final long serialVersionUID = 1;
   private static final Map<Class<?>, Class<?>> ORDERED_TYPES =
@@ -26,6 +36,8 @@ final class OrderedCollectionsModule extends SimpleModule {
           LinkedHashSet.class,
           HashMap.class,
           LinkedHashMap.class);
+  private static final Set<Class<?>> STABLE_HASH_TYPES =
+      Set.of(String.class, BigDecimal.class, BigInteger.class, UUID.class, URI.class);
 
   @Override
   public void setupModule(SetupContext context) {
@@ -34,8 +46,31 @@ final class OrderedCollectionsModule extends SimpleModule {
           @Override
           public @Nullable JavaType findTypeMapping(DeserializationConfig config, JavaType type) {
             Class<?> orderedType = ORDERED_TYPES.get(type.getRawClass());
-            return orderedType == null ? null : config.constructSpecializedType(type, orderedType);
+            return orderedType == null
+                    || hasStableHashCode(config, type.containedTypeOrUnknown(0), new HashSet<>())
+                ? null
+                : config.constructSpecializedType(type, orderedType);
           }
         });
+  }
+
+  /** Returns true if a value of {@code type} is known to have the same hash code in every JVM. */
+  private static boolean hasStableHashCode(
+      DeserializationConfig config, JavaType type, Set<Class<?>> visitedRecords) {
+    Class<?> rawType = Primitives.unwrap(type.getRawClass());
+    if (rawType.isRecord()) {
+      return !visitedRecords.add(rawType)
+          || Arrays.stream(rawType.getRecordComponents())
+              .map(component -> config.getTypeFactory().constructType(component.getGenericType()))
+              .allMatch(componentType -> hasStableHashCode(config, componentType, visitedRecords));
+    }
+    if (rawType == List.class || rawType == Set.class) {
+      return hasStableHashCode(config, type.getContentType(), visitedRecords);
+    }
+    return rawType.isPrimitive()
+        || STABLE_HASH_TYPES.contains(rawType)
+        || (rawType.getPackageName().equals("java.time")
+            && !rawType.isEnum()
+            && !rawType.isArray());
   }
 }

@@ -1,5 +1,6 @@
 package dev.baton.protocol.json;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationConfig;
@@ -8,7 +9,9 @@ import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.deser.BeanDeserializer;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
+import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
+import com.fasterxml.jackson.databind.deser.std.NumberDeserializers;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
@@ -19,10 +22,12 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses an object that leaves a primitive field or setter property at 0 or false by omitting it.
- * Jackson checks only constructor parameters. Any other initial value is a declared default.
+ * Jackson checks only constructor parameters. Any other initial value is a declared default. A
+ * property that serialization omits is optional, so that a type can read its own JSON.
  */
 @SuppressWarnings("serial") // A mapper is never serialized.
 final class RequiredPrimitivesModifier extends BeanDeserializerModifier {
@@ -36,9 +41,11 @@ final class RequiredPrimitivesModifier extends BeanDeserializerModifier {
     if (!(deserializer instanceof BeanDeserializer bean)) {
       return deserializer;
     }
+    Set<String> requiredNames = findRequiredNames(description, bean);
+    allowAbsentParameters(config, bean, requiredNames);
     Map<String, AnnotatedMember> accessorsByName = new LinkedHashMap<>();
     for (BeanPropertyDefinition property : description.findProperties()) {
-      if (bean.hasProperty(property.getName())
+      if (requiredNames.contains(property.getName())
           && !property.hasConstructorParameter()
           && property.couldSerialize()
           && property.getRawPrimaryType().isPrimitive()) {
@@ -49,6 +56,64 @@ final class RequiredPrimitivesModifier extends BeanDeserializerModifier {
     return accessorsByName.isEmpty()
         ? deserializer
         : new ObjectChecker(deserializer, accessorsByName);
+  }
+
+  /** Returns the properties that are neither ignored nor included as {@code NON_DEFAULT}. */
+  private static Set<String> findRequiredNames(BeanDescription description, BeanDeserializer bean) {
+    JsonInclude.Value classInclusion = description.findPropertyInclusion(JsonInclude.Value.empty());
+    Set<String> names = new HashSet<>();
+    for (BeanPropertyDefinition property : description.findProperties()) {
+      JsonInclude.Value inclusion =
+          property.couldSerialize()
+              ? classInclusion.withOverrides(property.findInclusion())
+              : classInclusion;
+      if (bean.hasProperty(property.getName())
+          && !description.getIgnoredPropertyNames().contains(property.getName())
+          && !bean.findProperty(property.getName()).isIgnorable()
+          && inclusion.getValueInclusion() != JsonInclude.Include.NON_DEFAULT) {
+        names.add(property.getName());
+      }
+    }
+    return names;
+  }
+
+  private static void allowAbsentParameters(
+      DeserializationConfig config, BeanDeserializer bean, Set<String> requiredNames) {
+    SettableBeanProperty[] parameters = bean.getValueInstantiator().getFromObjectArguments(config);
+    for (int index = 0; parameters != null && index < parameters.length; index++) {
+      SettableBeanProperty parameter = parameters[index];
+      Class<?> type = parameter.getType().getRawClass();
+      if (type.isPrimitive() && !requiredNames.contains(parameter.getName())) {
+        JsonDeserializer<?> delegate =
+            parameter.hasValueDeserializer()
+                ? parameter.getValueDeserializer()
+                : NumberDeserializers.find(type, type.getName());
+        parameters[index] =
+            parameter.withValueDeserializer(new OptionalPrimitiveDeserializer(delegate, type));
+        if (bean.hasProperty(parameter.getName())) {
+          bean.replaceProperty(bean.findProperty(parameter.getName()), parameters[index]);
+        }
+      }
+    }
+  }
+
+  private static final class OptionalPrimitiveDeserializer extends DelegatingDeserializer {
+    private final Class<?> type;
+
+    OptionalPrimitiveDeserializer(JsonDeserializer<?> delegate, Class<?> type) {
+      super(delegate);
+      this.type = type;
+    }
+
+    @Override
+    protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> delegate) {
+      return new OptionalPrimitiveDeserializer(delegate, type);
+    }
+
+    @Override
+    public @Nullable Object getAbsentValue(DeserializationContext context) {
+      return Defaults.defaultValue(type);
+    }
   }
 
   private static final class PrimitiveRecorder extends DelegatingDeserializer {

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.google.protobuf.ByteString;
 import dev.baton.testsupport.ExpectedFailure;
@@ -34,6 +37,18 @@ class RequiredPrimitivesTest {
     @JsonUnwrapped public Payment payment;
   }
 
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  static class Discount {
+    public int percent;
+  }
+
+  @JsonIgnoreProperties("hitCount")
+  record Quote(
+      long amount,
+      @JsonIgnore long cachedAtNanos,
+      int hitCount,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int percent) {}
+
   private static <T> T readJson(String json, Class<T> type) {
     return JsonCodec.TYPED_VALUE.readValue(ByteString.copyFromUtf8(json.replace('\'', '"')), type);
   }
@@ -53,6 +68,20 @@ class RequiredPrimitivesTest {
   void acceptsAnExplicitZeroAndADeclaredDefault(String json) {
     assertThat(List.of(readJson(json, Payment.class), readJson(json, Order.class).payment))
         .allMatch(payment -> payment.amount == 0 && payment.quantity == 1);
+  }
+
+  @Test
+  void acceptsAMissingFieldThatSerializationOmits() {
+    assertThat(readJson("{}", Discount.class).percent).isZero();
+  }
+
+  @Test
+  void acceptsAMissingComponentThatSerializationOmits() {
+    assertThat(readJson("{'amount':1}", Quote.class)).isEqualTo(new Quote(1, 0, 0, 0));
+    assertThat(readJson("{'amount':1,'percent':5}", Quote.class)).isEqualTo(new Quote(1, 0, 0, 5));
+    assertThatThrownBy(() -> readJson("{}", Quote.class)).hasMessageContaining("/amount");
+    assertThatThrownBy(() -> readJson("{'amount':1,'percent':null}", Quote.class))
+        .hasMessageContaining("/percent");
   }
 
   @Test

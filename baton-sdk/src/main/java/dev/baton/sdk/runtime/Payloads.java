@@ -29,12 +29,13 @@ public final class Payloads {
     return threadCodec.get().equals(JsonCodec.TYPED_VALUE);
   }
 
-  public static ByteString encodeValue(@Nullable Object value) {
+  /** Keeps zone IDs, because only the task's own code reads a local step's value. */
+  static ByteString encodeLocalValue(@Nullable Object value) {
     return encodeValue(value, threadCodec.get());
   }
 
-  /** Writes times as RFC 3339, which providers expect and which has no zone IDs. */
-  public static ByteString encodeRequestBody(@Nullable Object value) {
+  /** Writes times as RFC 3339, which other programs expect and which has no zone IDs. */
+  public static ByteString encodeValue(@Nullable Object value) {
     return encodeValue(value, JsonCodec.PAYLOAD);
   }
 

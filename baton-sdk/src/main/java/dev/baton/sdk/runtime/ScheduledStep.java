@@ -35,7 +35,7 @@ record ScheduledStep<T>(StepScheduler scheduler, Step step, Class<T> valueType)
     }
     boolean isOmitted = result.getResponse().getBodyOmitted();
     if (isOmitted && valueType == JsonPayload.class && Payloads.usesStrictMapping()) {
-      throw new IllegalStateException(describeUnreadableValue(OMISSION_CAUSE));
+      return valueType.cast(new JsonPayload(payload, describeUnreadableValue(OMISSION_CAUSE)));
     }
     try {
       return Payloads.decodeValue(payload, valueType);

@@ -85,7 +85,7 @@ final class StepScheduler {
       try {
         step =
             execution.addStep(
-                definition.setLocalValue(Payloads.encodeValue(supplier.call())).build());
+                definition.setLocalValue(Payloads.encodeLocalValue(supplier.call())).build());
       } catch (Throwable e) {
         // The failure is not journaled, so code that caught it would diverge on replay.
         Suspensions.suspendTask(execution, "Local step \"" + stepName + "\" threw", e);
@@ -173,12 +173,13 @@ final class StepScheduler {
   private @Nullable Step matchRecordedStep(StepDefinition definition) {
     checkCaller();
     String name = definition.getName();
+    if (isLimitedToRecordedSteps && !history.hasStep(name) && history.getNextStepName() == null) {
+      // The name stays unused, because a later compensation function may request it.
+      throw new UnrecordedStepError();
+    }
     checkArgument(usedStepNames.addName(name), "Step name \"%s\" is used twice in this task", name);
     RecordedHistory.RecordedStep recorded = history.takeStep(name);
     if (recorded == null && history.getNextStepName() == null) {
-      if (isLimitedToRecordedSteps) {
-        throw new UnrecordedStepError();
-      }
       return null;
     }
     if (recorded == null) {
