@@ -1,5 +1,7 @@
 package dev.baton.journal.catchup;
 
+import dev.baton.journal.transport.PeerUnreachableException;
+import java.util.concurrent.CompletableFuture;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
@@ -236,8 +238,9 @@ public final class HistoryBackfill {
         int copiedCount = copiedEventCountsByInstance.getOrDefault(history.getInstance(), 0);
         request.addHistories(history.toBuilder().setFirstSequence(copiedCount));
       }
+      // Every batch asks every peer, so none may wait for the timeout of a dead one.
       return client
-          .awaitResponse(client.sendBulkRequest(peerName, RpcMethod.READ_HISTORY, request.build()))
+          .awaitResponse(context.isReachable(peerName) ? client.sendBulkRequest(peerName, RpcMethod.READ_HISTORY, request.build()) : CompletableFuture.failedFuture(new PeerUnreachableException(peerName)))
           .getHistoriesList();
     } finally {
       downloadPermits.release();

@@ -31,6 +31,8 @@ public record ReplicaContext(
     Executor blockingExecutor,
     BacklogScheduler copyScheduler,
     BacklogScheduler applyScheduler) {
+  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(2);
+
   static final Duration POSITION_TIMEOUT = Duration.ofSeconds(2);
 
   public int getShard() {
@@ -83,5 +85,9 @@ public record ReplicaContext(
   /** Returns the current voters other than this node. */
   public List<String> getPeerNames() {
     return getCurrentVoterNames().stream().filter(name -> !name.equals(nodeName)).toList();
+  }
+
+  public boolean isReachable(String peerName) {
+    return channel.getSilenceDuration(peerName).compareTo(SILENCE_TIMEOUT) < 0;
   }
 }

@@ -29,7 +29,6 @@ record VoterReplacement(
     Predicate<String> isFollowerCurrent,
     String oldName,
     String newName) {
-  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(2);
 
   CompletableFuture<LogPosition> startChange() {
     // A change that is already in the log must be able to finish even if the new node has failed.
@@ -46,7 +45,7 @@ record VoterReplacement(
     var answers = new ConcurrentHashMap<String, PositionResponse>();
     return CompletableFuture.allOf(
             listRemainingVoters().stream()
-                .filter(this::isReachable)
+                .filter(context::isReachable)
                 .map(
                     name ->
                         queryPosition(name)
@@ -83,7 +82,7 @@ record VoterReplacement(
     // This leader is one of the voters that have a snapshot after the change.
     SnapshotDescriptor snapshot = context.log().getSnapshot();
     var position = new LogPosition(snapshot.getTerm(), snapshot.getIndex());
-    if (problems.containsKey(newName) && isReachable(oldName)) {
+    if (problems.containsKey(newName) && context.isReachable(oldName)) {
       throw new IncompleteTargetException(message, position);
     }
     return position;
@@ -114,9 +113,6 @@ record VoterReplacement(
         .toList();
   }
 
-  private boolean isReachable(String nodeName) {
-    return context.channel().getSilenceDuration(nodeName).compareTo(SILENCE_TIMEOUT) < 0;
-  }
 
   private CompletableFuture<Void> checkPreconditions() {
     // The new voter may be a witness, so two of the old ones must have a current store.
