@@ -1,7 +1,5 @@
 package dev.baton.journal.catchup;
 
-import dev.baton.journal.transport.PeerUnreachableException;
-import java.util.concurrent.CompletableFuture;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
@@ -17,6 +15,7 @@ import dev.baton.journal.raft.ReplicaContext;
 import dev.baton.journal.rpc.RpcMethod;
 import dev.baton.journal.store.RocksStateStore;
 import dev.baton.journal.store.StoreView;
+import dev.baton.journal.transport.PeerUnreachableException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -240,7 +240,10 @@ public final class HistoryBackfill {
       }
       // Every batch asks every peer, so none may wait for the timeout of a dead one.
       return client
-          .awaitResponse(context.isReachable(peerName) ? client.sendBulkRequest(peerName, RpcMethod.READ_HISTORY, request.build()) : CompletableFuture.failedFuture(new PeerUnreachableException(peerName)))
+          .awaitResponse(
+              context.isReachable(peerName)
+                  ? client.sendBulkRequest(peerName, RpcMethod.READ_HISTORY, request.build())
+                  : CompletableFuture.failedFuture(new PeerUnreachableException(peerName)))
           .getHistoriesList();
     } finally {
       downloadPermits.release();

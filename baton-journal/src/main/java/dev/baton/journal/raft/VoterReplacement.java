@@ -8,7 +8,6 @@ import com.alipay.sofa.jraft.conf.Configuration;
 import dev.baton.core.rejoin.LogPosition;
 import dev.baton.journal.format.PositionResponse;
 import dev.baton.journal.format.SnapshotDescriptor;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -112,7 +111,6 @@ record VoterReplacement(
         .filter(name -> !name.equals(oldName))
         .toList();
   }
-
 
   private CompletableFuture<Void> checkPreconditions() {
     // The new voter may be a witness, so two of the old ones must have a current store.

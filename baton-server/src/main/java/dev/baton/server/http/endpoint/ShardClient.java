@@ -26,6 +26,7 @@ import dev.baton.protocol.TaskHash;
 import dev.baton.protocol.TaskSnapshot;
 import dev.baton.server.http.exchange.ApiException;
 import dev.baton.server.http.exchange.ErrorCode;
+import dev.baton.server.http.exchange.Offloading;
 import dev.baton.server.routing.ShardRouter;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -69,7 +70,7 @@ public final class ShardClient {
   Future<QueryResult> submitQuery(int shard, Query.Builder query) {
     var reply = new CompletableFuture<QueryResult>();
     router.submitQuery(shard, query.build(), reply::complete);
-    return Future.fromCompletionStage(reply, Vertx.currentContext())
+    return Offloading.receiveMessage(reply)
         .map(
             result -> {
               if (result.getCode() != ResultCode.RESULT_CODE_OK) {

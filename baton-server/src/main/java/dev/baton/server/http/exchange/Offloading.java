@@ -1,9 +1,11 @@
 package dev.baton.server.http.exchange;
 
+import com.google.protobuf.MessageLite;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import io.vertx.core.internal.ContextInternal;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
@@ -35,6 +37,28 @@ public final class Offloading {
                 byteCount <= MAX_INLINE_BYTES
                     ? Future.succeededFuture(work.get())
                     : enqueueWork(byteCount, work));
+  }
+
+  /** Passes a message to the current context. While it waits there, it counts toward the budget. */
+  public static <T extends MessageLite> Future<T> receiveMessage(CompletionStage<T> source) {
+    return Future.fromCompletionStage(
+            source.thenApply(Offloading::reserveMessage), Vertx.currentContext())
+        .compose(reservation -> reservation)
+        .andThen(
+            reservation -> {
+              if (reservation.succeeded()) {
+                QUEUE_BUDGET.releaseBytes(reservation.result().getSerializedSize());
+              }
+            });
+  }
+
+  private static <T extends MessageLite> Future<T> reserveMessage(T message) {
+    try {
+      QUEUE_BUDGET.reserveBytes(message.getSerializedSize(), message.getSerializedSize());
+      return Future.succeededFuture(message);
+    } catch (ApiException e) {
+      return Future.failedFuture(e);
+    }
   }
 
   private static <T> Future<T> enqueueWork(int byteCount, Supplier<T> work) {
