@@ -32,8 +32,10 @@ final class Credential {
   private final String value;
   // The longest part that no encoding changes. Most replies need only a search for it.
   private final String invariantPart;
+  private final boolean isUnambiguous;
 
-  Credential(String value) {
+  Credential(String value, boolean isUnambiguous) {
+    this.isUnambiguous = isUnambiguous;
     this.value = ByteString.copyFromUtf8(value).toString(ISO_8859_1);
     invariantPart =
         Splitter.on(ESCAPABLE)
@@ -46,6 +48,11 @@ final class Credential {
   static boolean canBeSecret(String value) {
     boolean isNumber = CharMatcher.inRange('0', '9').matchesAllOf(value);
     return value.length() >= (isNumber ? MIN_PREFIX_LENGTH : MIN_LENGTH);
+  }
+
+  /** Returns false if the value can also be ordinary data, such as an account ID. */
+  boolean isUnambiguous() {
+    return isUnambiguous;
   }
 
   /** {@code text} holds one character for each byte. */

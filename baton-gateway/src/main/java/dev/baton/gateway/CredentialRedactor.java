@@ -8,68 +8,59 @@ import com.google.common.base.Splitter;
 import com.google.common.io.BaseEncoding;
 import com.google.protobuf.ByteString;
 import dev.baton.gateway.config.ProviderConfig;
-import dev.baton.gateway.http.ExchangeResult;
 import dev.baton.gateway.spi.OutboundRequest;
-import dev.baton.gateway.spi.ProviderReply;
+import dev.baton.protocol.ProviderResponse;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Masks the credentials that a provider echoes, before anything classifies, logs or saves a reply.
- * Only a value with a credential's name is masked, because tasks need others, such as an account
- * ID, unchanged.
+ * Masks the credentials that a provider echoes, in the response that is saved after classification.
+ * Tasks consume a successful response, so only unambiguous credentials are masked there. In a
+ * decline, every value whose name matches {@code CREDENTIAL_NAME} is masked.
  */
 final class CredentialRedactor {
   private static final Pattern CREDENTIAL_NAME =
       Pattern.compile(
           "(?i).*(auth|authorization|cookie|credentials?|key|password|secret|session|signature|token)");
+  private static final Pattern AUTHORIZATION_HEADER = Pattern.compile("(?i)(proxy-)?authorization");
+  private static final Pattern UNAMBIGUOUS_NAME =
+      Pattern.compile(
+          "(?i).*(authorization|cookie|password|secret|signature"
+              + "|(access|api|auth|private|secret|security|subscription)[-_]?(key|token))");
+  private static final int MIN_UNAMBIGUOUS_LENGTH = 16;
   private static final Pattern SCHEME_AND_VALUE = Pattern.compile("(\\w+) +(.+)");
   private static final Splitter PARAMETER_SPLITTER =
       Splitter.on(CharMatcher.anyOf(",;")).trimResults();
 
-  private final List<Credential> configuredCredentials = new ArrayList<>();
+  private final List<Credential> knownCredentials = new ArrayList<>();
 
   CredentialRedactor(ProviderConfig config) {
-    config.headers().forEach((name, value) -> addHeader(name, value, configuredCredentials));
+    config.headers().forEach((name, value) -> addHeader(name, value, knownCredentials));
     if (config.oauth2() != null) {
-      addValue(config.oauth2().clientSecret(), configuredCredentials);
+      addValue(config.oauth2().clientSecret(), /* isUnambiguous= */ true, knownCredentials);
     }
     if (config.plugin() != null) {
       config
           .plugin()
           .settings()
-          .forEach((name, value) -> addParameter(name, value, configuredCredentials));
+          .forEach((name, value) -> addParameter(name, value, knownCredentials));
     }
     if (config.statusQuery() != null) {
-      addQueryParameters(config.statusQuery().path(), "", configuredCredentials);
+      addQueryParameters(config.statusQuery().path(), "", knownCredentials);
     }
   }
 
-  /** Returns a callback that passes each result to {@code callback} with its reply redacted. */
-  static Consumer<ExchangeResult> wrapCallback(
-      Consumer<ExchangeResult> callback, UnaryOperator<ProviderReply> redaction) {
-    return result ->
-        callback.accept(
-            result instanceof ExchangeResult.Replied replied
-                ? new ExchangeResult.Replied(redaction.apply(replied.reply()), replied.truncated())
-                : result);
+  private CredentialRedactor(List<Credential> credentials) {
+    knownCredentials.addAll(credentials);
   }
 
-  /** Masks the credentials of the provider's configuration. */
-  ProviderReply redactReply(ProviderReply reply) {
-    return maskCredentials(reply, configuredCredentials);
-  }
-
-  /** Also masks those that an authenticator added to {@code request}. */
-  ProviderReply redactReply(
-      ProviderReply reply, OutboundRequest request, OutboundRequest authenticatedRequest) {
+  /** Returns a redactor that also masks what an authenticator added to {@code request}. */
+  CredentialRedactor withRequestCredentials(
+      OutboundRequest request, OutboundRequest authenticatedRequest) {
     List<Credential> credentials = new ArrayList<>();
     authenticatedRequest
         .headers()
@@ -82,24 +73,28 @@ final class CredentialRedactor {
     if (!authenticatedRequest.target().equals(request.target())) {
       addQueryParameters(authenticatedRequest.target(), request.target(), credentials);
     }
-    credentials.addAll(configuredCredentials);
-    return maskCredentials(reply, credentials);
+    credentials.addAll(knownCredentials);
+    return new CredentialRedactor(credentials);
   }
 
-  private static ProviderReply maskCredentials(ProviderReply reply, List<Credential> credentials) {
+  ProviderResponse redactResponse(ProviderResponse response, boolean isSuccessful) {
+    List<Credential> credentials =
+        knownCredentials.stream()
+            .filter(credential -> !isSuccessful || credential.isUnambiguous())
+            .toList();
     if (credentials.isEmpty()) {
-      return reply;
+      return response;
     }
     // ISO 8859-1 maps bytes to characters one to one, so the rest of the body is unchanged.
-    String body = reply.body().toString(ISO_8859_1);
+    String body = response.getBody().toString(ISO_8859_1);
     String maskedBody = maskText(body, credentials);
-    Map<String, String> headers = new HashMap<>(reply.headers());
-    headers.replaceAll((_, value) -> maskText(value, credentials));
-    return new ProviderReply(
-        reply.statusCode(),
-        headers,
-        maskedBody.equals(body) ? reply.body() : ByteString.copyFrom(maskedBody, ISO_8859_1),
-        reply.bodyOmitted());
+    return response.toBuilder()
+        .setContentType(maskText(response.getContentType(), credentials))
+        .setBody(
+            maskedBody.equals(body)
+                ? response.getBody()
+                : ByteString.copyFrom(maskedBody, ISO_8859_1))
+        .build();
   }
 
   private static String maskText(String text, List<Credential> credentials) {
@@ -118,7 +113,10 @@ final class CredentialRedactor {
     Matcher matcher = SCHEME_AND_VALUE.matcher(value);
     boolean hasScheme = matcher.matches();
     String secret = hasScheme ? matcher.group(2) : value;
-    addValue(secret.length() < Credential.MIN_LENGTH ? value : secret, credentials);
+    addValue(
+        secret.length() < Credential.MIN_LENGTH ? value : secret,
+        AUTHORIZATION_HEADER.matcher(name).matches() || isUnambiguous(name, secret),
+        credentials);
     if (hasScheme && matcher.group(1).equalsIgnoreCase("Basic")) {
       addBasicPassword(secret, credentials);
     }
@@ -142,7 +140,7 @@ final class CredentialRedactor {
           .splitToStream(userAndPassword)
           .filter(part -> !part.isEmpty())
           .reduce((_, password) -> password)
-          .ifPresent(secret -> addValue(secret, credentials));
+          .ifPresent(secret -> addValue(secret, /* isUnambiguous= */ true, credentials));
     }
   }
 
@@ -160,19 +158,23 @@ final class CredentialRedactor {
               });
     } catch (IllegalArgumentException _) {
       // A malformed percent escape leaves the parameters unknown, so the whole query is secret.
-      addValue(target.substring(target.indexOf('?') + 1), credentials);
+      addValue(target.substring(target.indexOf('?') + 1), /* isUnambiguous= */ false, credentials);
     }
   }
 
   private static void addParameter(String name, String value, List<Credential> credentials) {
     if (CREDENTIAL_NAME.matcher(name).matches()) {
-      addValue(value, credentials);
+      addValue(value, isUnambiguous(name, value), credentials);
     }
   }
 
-  private static void addValue(String value, List<Credential> credentials) {
+  private static boolean isUnambiguous(String name, String value) {
+    return value.length() >= MIN_UNAMBIGUOUS_LENGTH && UNAMBIGUOUS_NAME.matcher(name).matches();
+  }
+
+  private static void addValue(String value, boolean isUnambiguous, List<Credential> credentials) {
     if (Credential.canBeSecret(value)) {
-      credentials.add(new Credential(value));
+      credentials.add(new Credential(value, isUnambiguous));
     }
   }
 }

@@ -24,7 +24,10 @@ import dev.baton.gateway.spi.ResponseClassifier;
 import dev.baton.gateway.spi.StatusQuery;
 import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.AttemptStatus;
+import dev.baton.protocol.Outcome;
 import dev.baton.protocol.ProviderRequest;
+import dev.baton.protocol.ProviderResponse;
+import dev.baton.protocol.StepResult;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -172,11 +175,11 @@ final class ProviderClient {
         () -> requestFactory.createCallRequest(call),
         permit,
         replyMemory.createQuota(!call.effectKey().isEmpty()),
-        result ->
+        (result, redactor) ->
             callback.accept(
                 switch (result) {
                   case ExchangeResult.Replied(ProviderReply reply, boolean truncated) ->
-                      createResult(call.request(), reply, truncated);
+                      createResult(call.request(), reply, truncated, redactor);
                   case ExchangeResult.NotSent(String reason) ->
                       AttemptResults.createResult(AttemptStatus.ATTEMPT_STATUS_NOT_SENT, reason);
                   case ExchangeResult.Unprocessed(String reason) ->
@@ -196,11 +199,11 @@ final class ProviderClient {
         () -> createStatusRequest(effectKey),
         permit,
         replyMemory.createQuota(/* isEffect= */ true),
-        result -> {
+        (result, redactor) -> {
           if (result instanceof ExchangeResult.Replied(ProviderReply reply, boolean truncated)
               && !truncated
               && !GrpcStatus.isUnsuccessful(reply)) {
-            callback.accept(parseStatusReply(effectKey, reply), reply);
+            callback.accept(parseStatusReply(effectKey, reply, redactor), reply);
           } else {
             callback.accept(new StatusQueryResult.Inconclusive(), null);
           }
@@ -231,7 +234,10 @@ final class ProviderClient {
   }
 
   private AttemptResult createResult(
-      ProviderRequest request, ProviderReply reply, boolean truncated) {
+      ProviderRequest request,
+      ProviderReply reply,
+      boolean truncated,
+      CredentialRedactor redactor) {
     Classification outcome = classifyReply(request, reply);
     boolean needsWholeReply =
         switch (outcome) {
@@ -246,8 +252,13 @@ final class ProviderClient {
                 .setReason("response_truncated")
                 .build()
             : AttemptResults.createResult(outcome, reply);
-    replyMemory.retainBody(result.getResponse().getBody());
-    return result;
+    ProviderResponse response = redactor.redactResponse(result.getResponse(), isPositive(outcome));
+    replyMemory.retainBody(response.getBody());
+    return result.toBuilder().setResponse(response).build();
+  }
+
+  private static boolean isPositive(Classification outcome) {
+    return outcome == Classification.SUCCEEDED || outcome == Classification.ACCEPTED;
   }
 
   /** Does not throw, because the attempt would then never end. */
@@ -255,9 +266,9 @@ final class ProviderClient {
     try {
       Classification outcome =
           classifier.classifyReply(request.getMethod(), request.getPath(), reply);
-      boolean isPositive =
-          outcome == Classification.SUCCEEDED || outcome == Classification.ACCEPTED;
-      return isPositive && GrpcStatus.isUnsuccessful(reply) ? Classification.UNKNOWN : outcome;
+      return isPositive(outcome) && GrpcStatus.isUnsuccessful(reply)
+          ? Classification.UNKNOWN
+          : outcome;
     } catch (RuntimeException e) {
       logger.warn("Cannot classify a reply from {}", config.baseUrl(), new RedactedException(e));
       return Classification.UNKNOWN;
@@ -278,11 +289,18 @@ final class ProviderClient {
     return requestFactory.resolveRequest(statusQuery.createRequest(effectKey, request));
   }
 
-  private StatusQueryResult parseStatusReply(String effectKey, ProviderReply reply) {
+  private StatusQueryResult parseStatusReply(
+      String effectKey, ProviderReply reply, CredentialRedactor redactor) {
     try {
       StatusQueryResult result = requireNonNull(statusQuery.parseReply(effectKey, reply));
-      if (result instanceof StatusQueryResult.Completed completed) {
-        replyMemory.retainBody(completed.result().getResponse().getBody());
+      if (result instanceof StatusQueryResult.Completed(StepResult stepResult)
+          && stepResult.hasResponse()) {
+        ProviderResponse response =
+            redactor.redactResponse(
+                stepResult.getResponse(), stepResult.getOutcome() == Outcome.OUTCOME_SUCCEEDED);
+        replyMemory.retainBody(response.getBody());
+        return new StatusQueryResult.Completed(
+            stepResult.toBuilder().setResponse(response).build());
       }
       return result;
     } catch (Throwable e) {

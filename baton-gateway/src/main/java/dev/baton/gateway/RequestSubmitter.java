@@ -13,7 +13,7 @@ import dev.baton.gateway.spi.RequestAuthenticator;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,12 +48,13 @@ final class RequestSubmitter {
   }
 
   // The request is built on the event loop, because the caller is a shard's thread.
+  // The callback receives the original reply, and the redactor for the response that it saves.
   void submitRequest(
       HttpSender sender,
       Supplier<OutboundRequest> factory,
       SendPermit permit,
       ReplyMemory.Quota quota,
-      Consumer<ExchangeResult> callback) {
+      BiConsumer<ExchangeResult, CredentialRedactor> callback) {
     try {
       eventLoop.execute(
           () -> {
@@ -62,21 +63,18 @@ final class RequestSubmitter {
               request = factory.get();
             } catch (Throwable e) {
               logger.warn("Cannot build a request for {}: {}", config.baseUrl(), e.toString());
-              callback.accept(new ExchangeResult.NotSent("invalid_request"));
+              callback.accept(new ExchangeResult.NotSent("invalid_request"), redactor);
               return;
             }
             if (authenticator == null) {
               sender.sendRequest(
-                  request,
-                  permit,
-                  quota,
-                  CredentialRedactor.wrapCallback(callback, redactor::redactReply));
+                  request, permit, quota, result -> callback.accept(result, redactor));
             } else {
               sendAuthenticatedRequest(authenticator, sender, request, permit, quota, callback);
             }
           });
     } catch (RejectedExecutionException _) {
-      callback.accept(new ExchangeResult.NotSent(GATEWAY_CLOSED));
+      callback.accept(new ExchangeResult.NotSent(GATEWAY_CLOSED), redactor);
     }
   }
 
@@ -86,7 +84,7 @@ final class RequestSubmitter {
       OutboundRequest request,
       SendPermit permit,
       ReplyMemory.Quota quota,
-      Consumer<ExchangeResult> callback) {
+      BiConsumer<ExchangeResult, CredentialRedactor> callback) {
     var _ =
         CompletableFuture.completedFuture(request)
             .thenCompose(authenticator::authenticateRequest)
@@ -100,12 +98,9 @@ final class RequestSubmitter {
                         "Cannot authenticate a request for {}",
                         config.baseUrl(),
                         failure == null ? null : new RedactedException(failure));
-                    callback.accept(new ExchangeResult.NotSent(AUTHENTICATION_FAILED));
+                    callback.accept(new ExchangeResult.NotSent(AUTHENTICATION_FAILED), redactor);
                     return;
                   }
-                  Consumer<ExchangeResult> redactingCallback =
-                      CredentialRedactor.wrapCallback(
-                          callback, reply -> redactor.redactReply(reply, request, authenticated));
                   sender.sendRequest(
                       authenticated,
                       permit,
@@ -117,7 +112,8 @@ final class RequestSubmitter {
                             authenticator.invalidateCredentials(authenticated);
                           }
                         } finally {
-                          redactingCallback.accept(result);
+                          callback.accept(
+                              result, redactor.withRequestCredentials(request, authenticated));
                         }
                       });
                 });

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.baton.gateway.spi.OutboundRequest;
-import dev.baton.gateway.spi.ProviderReply;
+import dev.baton.protocol.ProviderResponse;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,7 +24,8 @@ class CredentialRedactorTest {
   void masksEscapedCredential(String echo) {
     var redactor = createRedactor("headers: {X-API-Key: 'AQEy/hm+f&x=='}");
 
-    assertThat(redactor.redactReply(createReply("é " + echo + " 19.90")))
+    assertThat(
+            redactor.redactResponse(createReply("é " + echo + " 19.90"), /* isSuccessful= */ false))
         .isEqualTo(createReply("é ******** 19.90"));
   }
 
@@ -45,7 +46,11 @@ class CredentialRedactorTest {
       status_query: {path: '/orders?key=booking-{key}&access_token=abcd%2Fefgh'} | booking-7 abcd/efgh | booking-7 ********
       """)
   void masksOnlyCredentialsOfConfiguration(String settings, String body, String expectedBody) {
-    assertThat(createRedactor(settings).redactReply(createReply(body)).body().toStringUtf8())
+    assertThat(
+            createRedactor(settings)
+                .redactResponse(createReply(body), /* isSuccessful= */ false)
+                .getBody()
+                .toStringUtf8())
         .isEqualTo(expectedBody);
   }
 
@@ -59,9 +64,12 @@ class CredentialRedactorTest {
                 "POST", "/a?token=offer123&key=querykey", request.headers(), request.body())
             .withHeader("X-Request-Key", KEY)
             .withHeader("Authorization", "EAN APIKey=apikey12,Signature=f00df00d,time=1799460000");
-    ProviderReply reply = createReply("offer123 querykey apikey12 f00df00d 1799460000 " + KEY);
+    ProviderResponse reply = createReply("offer123 querykey apikey12 f00df00d 1799460000 " + KEY);
 
-    assertThat(createRedactor("").redactReply(reply, request, authenticatedRequest))
+    assertThat(
+            createRedactor("")
+                .withRequestCredentials(request, authenticatedRequest)
+                .redactResponse(reply, /* isSuccessful= */ false))
         .isEqualTo(createReply("offer123 ******** ******** ******** 1799460000 " + KEY));
   }
 
@@ -69,10 +77,14 @@ class CredentialRedactorTest {
   void keepsOtherBytesOfBinaryBody() {
     ByteString prefix = ByteString.fromHex("00ff80c3");
     var reply =
-        new ProviderReply(
-            200, Map.of(), prefix.concat(ByteString.copyFromUtf8("abcdefghi")), false);
+        ProviderResponse.newBuilder()
+            .setBody(prefix.concat(ByteString.copyFromUtf8("abcdefghi")))
+            .build();
 
-    assertThat(createRedactor("headers: {X-Key: abcdefghi}").redactReply(reply).body())
+    assertThat(
+            createRedactor("headers: {X-Key: abcdefghi}")
+                .redactResponse(reply, /* isSuccessful= */ false)
+                .getBody())
         .isEqualTo(prefix.concat(ByteString.copyFromUtf8("********")));
   }
 
@@ -81,7 +93,10 @@ class CredentialRedactorTest {
         GatewayFixture.parseConfig("base_url: https://provider.test\n" + settings));
   }
 
-  private static ProviderReply createReply(String text) {
-    return new ProviderReply(200, Map.of("x-echo", text), ByteString.copyFromUtf8(text), false);
+  private static ProviderResponse createReply(String text) {
+    return ProviderResponse.newBuilder()
+        .setContentType(text)
+        .setBody(ByteString.copyFromUtf8(text))
+        .build();
   }
 }

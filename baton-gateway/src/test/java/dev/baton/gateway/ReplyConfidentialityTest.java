@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.port.StatusQueryResult;
 import dev.baton.protocol.AttemptResult;
+import dev.baton.protocol.AttemptStatus;
+import dev.baton.protocol.Outcome;
 import dev.baton.protocol.ProviderResponse;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,12 +16,16 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The gateway's results are journaled whole, so they must not hold what a provider echoes. */
 class ReplyConfidentialityTest {
   private static final String SECRET = "sk_test_4eC39HqLyjWD";
   private static final String HEADERS = "headers: {Authorization: Bearer %s}".formatted(SECRET);
+  private static final String DECLINE_RULE =
+      "response_rules: [{when: {status_codes: [200], json: {/resultCode: Refused}}, outcome: declined}]";
+  private static final String STATUS_QUERY = "status_query: {path: '/{key}'}";
   private static final String PLUGIN_SOURCE =
       """
       import dev.baton.core.port.StatusQueryResult;
@@ -134,6 +140,70 @@ class ReplyConfidentialityTest {
 
     assertThat(completed.result().getResponse().getBody().toStringUtf8())
         .isEqualTo("[\"********\"]");
+  }
+
+  @Test
+  void classifiesOriginalReplyAndMasksSavedDecline() {
+    fixture.configureProvider(provider.getUrl(), "headers: {X-Key: resultCode}", DECLINE_RULE);
+    provider.setHandler(arrival -> arrival.sendReply(200, "{\"resultCode\": \"Refused\"}"));
+
+    AttemptResult result = fixture.sendCall("/captures");
+
+    assertThat(result.getStatus()).isEqualTo(AttemptStatus.ATTEMPT_STATUS_DECLINED);
+    assertThat(result.getResponse().getBody().toStringUtf8())
+        .isEqualTo("{\"********\": \"Refused\"}");
+  }
+
+  @Test
+  void parsesOriginalStatusReply() {
+    fixture.configureProvider(
+        provider.getUrl(), "headers: {X-Key: resultCode}", DECLINE_RULE, STATUS_QUERY);
+
+    assertThat(queryStoredReply("{\"resultCode\": \"Refused\"}").result().getOutcome())
+        .isEqualTo(Outcome.OUTCOME_DECLINED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "X-Partner-Key, zimlotravel",
+    "X-Api-Key, zimlotravel",
+    "X-Account-Key, 3f2b8c1e-7a4d-4e9b-b6c5-0d1e2f3a4b5c",
+    "X-Page-Token, nextContinuationToken"
+  })
+  void keepsSuccessfulReplyWithValueOfAmbiguousSetting(String headerName, String value) {
+    String body = "{\"url\": \"https://%s.provider.test/v/7\"}".formatted(value);
+    fixture.configureProvider(
+        provider.getUrl(), "headers: {%s: %s}".formatted(headerName, value), STATUS_QUERY);
+    for (int statusCode : new int[] {200, 202}) {
+      provider.setHandler(arrival -> arrival.sendReply(statusCode, body));
+      assertThat(fixture.sendCall("/captures").getResponse().getBody().toStringUtf8())
+          .isEqualTo(body);
+    }
+    assertThat(queryStoredReply(body).result().getResponse().getBody().toStringUtf8())
+        .isEqualTo(body);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Authorization, abcdefgh", "X-API-Key, " + SECRET, "X-Auth-Token, " + SECRET})
+  void masksUnambiguousCredentialInSuccessfulReply(String headerName, String value) {
+    String body = "[\"%s\"]".formatted(value);
+    fixture.configureProvider(
+        provider.getUrl(), "headers: {%s: %s}".formatted(headerName, value), STATUS_QUERY);
+    provider.setHandler(arrival -> arrival.sendReply(200, body));
+
+    assertThat(fixture.sendCall("/captures").getResponse().getBody().toStringUtf8())
+        .isEqualTo("[\"********\"]");
+    assertThat(queryStoredReply(body).result().getResponse().getBody().toStringUtf8())
+        .isEqualTo("[\"********\"]");
+  }
+
+  private StatusQueryResult.Completed queryStoredReply(String body) {
+    provider.setHandler(
+        arrival ->
+            arrival.sendReply(
+                200,
+                "{\"state\": \"completed\", \"status_code\": 200, \"body\": %s}".formatted(body)));
+    return (StatusQueryResult.Completed) fixture.queryStatus(KEY);
   }
 
   private void configureQuotingPlugin() {
