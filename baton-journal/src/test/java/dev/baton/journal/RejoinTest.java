@@ -14,6 +14,8 @@ import dev.baton.journal.rpc.RpcMethod;
 import dev.baton.journal.transport.Lane;
 import dev.baton.testsupport.ExpectedFailure;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -197,14 +199,76 @@ class RejoinTest extends ClusterTestBase {
 
     cluster.commitValues(1);
     for (String name : NODE_NAMES) {
-      List<Long> values =
-          awaitCondition()
-              .ignoreExceptions()
-              .until(() -> cluster.getNode(name).readValues().get(), Objects::nonNull);
+      List<Long> values = awaitValues(name);
       assertThat(values).startsWith(survivingValues.toArray(Long[]::new));
       assertThat(values.get(survivingValues.size()))
           .isGreaterThanOrEqualTo(cluster.getAcknowledgedCount());
     }
+  }
+
+  @Test
+  void refusesDiskFromBeforeAcceptedLossUntilItIsErased() throws IOException {
+    acceptLossOfWritesInBackup();
+    cluster.cutPower(List.of("a"));
+    // The peers release every index that the backup holds, so no log comparison finds a conflict.
+    cluster.commitValues(cluster.getAcknowledgedCount() + TaskSequence.LIVE_TASK_COUNT);
+    cluster.commitUntilLogIsTruncated();
+    cluster.restoreDisk("a");
+
+    cluster.startNode("a");
+    awaitCondition()
+        .failFast(() -> cluster.hasJoinedLog("a"))
+        .during(ELECTION_WINDOW)
+        .until(() -> !cluster.hasJoinedLog("a"));
+
+    cluster.crashNode("a");
+    FileOperations.deleteDirectory(cluster.getDataDirectory("a"));
+    cluster.startNode("a");
+    assertThat(awaitValues("a")).isEqualTo(awaitValues("b"));
+  }
+
+  @Test
+  void rejoinsAfterRebootAndLogDeletionThatFollowAcceptedLoss() throws IOException {
+    acceptLossOfWritesInBackup();
+    cluster.commitUntilLogIsTruncated();
+
+    cluster.cutPower(NODE_NAMES);
+    cluster.startAllNodes();
+    NODE_NAMES.forEach(this::awaitValues);
+    cluster.crashNode("a");
+    FileOperations.deleteDirectory(cluster.getDataDirectory("a").resolve("log"));
+    cluster.startNode("a");
+
+    assertThat(awaitValues("a")).isEqualTo(awaitValues("b"));
+  }
+
+  @Test
+  @ExpectedFailure("T-returned-disk")
+  void servesNoLostHistoryFromDiskThatReturnsAfterRestore() throws IOException {
+    cluster.cutPower(NODE_NAMES);
+    for (String name : NODE_NAMES) {
+      cluster.backUpDisk(name);
+    }
+    cluster.startAllNodes();
+    cluster.commitUntilLogIsTruncated();
+    int originalValueCount = awaitValues("a").size();
+    cluster.cutPower(NODE_NAMES);
+    Path originalDisk = Files.move(cluster.getDataDirectory("a"), root.resolve("a-original"));
+    for (String name : NODE_NAMES) {
+      cluster.restoreDisk(name);
+    }
+    cluster.startAllNodes();
+    NODE_NAMES.forEach(this::awaitValues);
+    cluster.cutPower(List.of("a"));
+    // The tasks with reused instances finish, so a checkpoint omits their histories.
+    cluster.commitValues(originalValueCount + TaskSequence.LIVE_TASK_COUNT);
+    cluster.commitUntilLogIsTruncated();
+    FileOperations.deleteDirectory(cluster.getDataDirectory("a"));
+    Files.move(originalDisk, cluster.getDataDirectory("a"));
+
+    cluster.startNode("a");
+
+    assertThat(awaitValues("a")).isEqualTo(awaitValues("b"));
   }
 
   @Test
@@ -368,6 +432,27 @@ class RejoinTest extends ClusterTestBase {
 
     awaitCondition().atMost(ELECTION_WINDOW).until(cluster.getNode("a").replica::hasState);
     cluster.assertNoLossOnAnyNode();
+  }
+
+  /** Continues from the log of b. Only the backup of a retains the lost writes. */
+  private void acceptLossOfWritesInBackup() throws IOException {
+    cluster.crashNode("b");
+    cluster.commitUntilLogIsTruncated();
+    cluster.cutPower(List.of("a", "c"));
+    cluster.backUpDisk("a");
+    for (String name : List.of("a", "c")) {
+      FileOperations.deleteDirectory(cluster.getDataDirectory(name));
+    }
+    cluster.startAllNodes();
+    awaitCondition().until(cluster.getNode("a").journal::acceptDataLoss, List.of(0)::equals);
+    cluster.commitValues(1);
+    NODE_NAMES.forEach(this::awaitValues);
+  }
+
+  private List<Long> awaitValues(String name) {
+    return awaitCondition()
+        .ignoreExceptions()
+        .until(() -> cluster.getNode(name).readValues().get(), Objects::nonNull);
   }
 
   private void assertNotJoining(String name) {

@@ -150,6 +150,7 @@ public final class ReplicaRecovery {
         (peerName, response) -> {
           try {
             PositionResponse answer = client.awaitResponse(response);
+            checkDiskCoversAcceptedLoss(answer);
             var position = new LogPosition(answer.getLastLogTerm(), answer.getLastLogIndex());
             RecoveryStatus status = answer.getRecoveryStatus();
             lossTermsByPeer.put(
@@ -179,6 +180,28 @@ public final class ReplicaRecovery {
     }
     if (protocol.isAwaitingAnswers(query.nonce())) {
       delayRetry(String.join("; ", failures));
+    }
+  }
+
+  /**
+   * Refuses {@code answer} if the local disk may hold writes that the peer has given up. Every
+   * voter saves an accepted loss before the next election, so a disk without it has been put back
+   * since.
+   */
+  private void checkDiskCoversAcceptedLoss(PositionResponse answer) throws CatchUpException {
+    long acceptedTerm = answer.getRecoveryStatus().getAcceptedLossTerm();
+    if (acceptedTerm <= log.getLossTerms().acceptedTerm()
+        || answer.getLastLogTerm() <= acceptedTerm) {
+      return;
+    }
+    boolean hasEntries = log.getFirstIndex() <= log.getLastIndex();
+    // discardStoreWithLostWrites deletes a store whose log is empty.
+    boolean retainsStore =
+        log.getLastIndex() > 0 && storeDirectory.getStore().getAppliedIndex() != 0;
+    if (hasEntries || retainsStore) {
+      throw new CatchUpException(
+          "The local disk predates the data loss that was accepted in term=%d. Restart this server with an empty data directory."
+              .formatted(acceptedTerm));
     }
   }
 
