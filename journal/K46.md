@@ -1,9 +1,25 @@
-# K46: a call can arrive long after its last check
+# K46: a call can arrive long after its last check (partly open)
 
 - **Found by:** the history checker, in a fault scenario.
 - **Symptom:** a call reached the provider 13.7 s after a takeover. After an operator's `not_applied`, such a call is a second booking.
-- **Cause:** a process can pause between its permit check and the socket write, and TCP can retransmit.
-- **Status:** open. No check in the sender can be atomic with the arrival, so only the provider can refuse the call, by `Baton-Owner-Epoch`.
-  If the sender survives, its report lists the effect as conflicted.
-- **Test:** `EffectListingTest.savesNoNotAppliedWhileAnAttemptCanStillArrive`, which is expected to fail.
-- **Rejected:** refusing `not_applied` until the sender has reported, because the effects of a destroyed machine could then never be resolved.
+
+| Cause | Fix | Test |
+|---|---|---|
+| The kernel retransmitted from the socket of a killed server, which was the observed case. | Every provider socket has `SO_LINGER=0` from its start, so any close discards its data. | `LateDeliveryTest.resetsConnectionWithOpenCallWhenTheGatewayEnds` |
+| An HTTP/2 connection was closed with a FIN after a request's timeout, and the kernel kept retransmitting. | Only a connection whose requests were all answered gets a FIN. | `resetsHttp2ConnectionWithTimedOutCall` |
+| A full pool kept using a lost HTTP/2 connection that had no PING left. | A timeout without a read since the write retires the connection. | `retiresHttp2ConnectionThatIsSilentForTheRequestTimeout` |
+
+These tests failed before. They observe the reset on loopback, and lose no packets. A running server that is cut off now stops retransmitting after at most twice `request_timeout`.
+
+**Cost.** Providers see a reset instead of a FIN when a server ends.
+
+**What no sender can prevent.** The check and the write are two steps, and a process can be frozen between them for any time. A frozen process's kernel also
+goes on retransmitting, and a proxy can hold a request. To the other servers, a frozen sender looks exactly like a destroyed one. They must either refuse `not_applied` for ever,
+which leaves a destroyed machine's effects unresolvable, or accept it while the call can still arrive. Only the provider can refuse that call, by `Baton-Owner-Epoch`.
+If the sender survives, its report lists the effect as conflicted. `EffectListingTest.savesNoNotAppliedWhileAnAttemptCanStillArrive` is expected to fail.
+
+**Rejected.**
+
+- Resetting all connections when the send lease lapses. The JDK does not tell acknowledged requests from others, so a short isolation would lose every open reply.
+- `TCP_USER_TIMEOUT`, which the JDK's sockets do not offer.
+- A fixed delay before `not_applied` is accepted. It would follow every lost region and cover no pause, and the operator's lookup can precede it.

@@ -1,13 +1,17 @@
 package dev.baton.gateway;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import com.google.protobuf.ByteString;
 import java.util.Comparator;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** A secret value, which a reply can contain as it is or with JSON, URL or XML escapes. */
 final class Credential {
@@ -28,14 +32,32 @@ final class Credential {
       ImmutableMap.of(
           ' ', "|\\+", '&', "|&amp;", '<', "|&lt;", '>', "|&gt;", '"', "|&quot;", '\'', "|&apos;");
 
+  private static final int MAX_LABEL_DISTANCE = 128;
+  private static final Pattern GENERIC_LABEL =
+      Pattern.compile(
+          "(?i)(auth|authorization|credentials?|key|password|secret|token)(?![a-z_])[^,;/{}\\n]{0,32}\\z");
+
+  /** How certain it is that the value is no ordinary data, in ascending order. */
+  enum Certainty {
+    /** It can be an account's ID or a field's name, so it is masked only after a label. */
+    AMBIGUOUS,
+    /** It is masked anywhere in a decline, and after its own name in a success. */
+    PROBABLE,
+    /** It is masked anywhere. */
+    UNAMBIGUOUS
+  }
+
   // One character for each byte of UTF-8, like the text that is searched.
   private final String value;
   // The longest part that no encoding changes. Most replies need only a search for it.
   private final String invariantPart;
-  private final boolean isUnambiguous;
+  private final Certainty certainty;
+  // The name that precedes an echo of the value. Null if ordinary data can have that name too.
+  private final @Nullable String echoName;
 
-  Credential(String value, boolean isUnambiguous) {
-    this.isUnambiguous = isUnambiguous;
+  Credential(String value, Certainty certainty, @Nullable String echoName) {
+    this.certainty = certainty;
+    this.echoName = echoName;
     this.value = ByteString.copyFromUtf8(value).toString(ISO_8859_1);
     invariantPart =
         Splitter.on(ESCAPABLE)
@@ -50,14 +72,37 @@ final class Credential {
     return value.length() >= (isNumber ? MIN_PREFIX_LENGTH : MIN_LENGTH);
   }
 
-  /** Returns false if the value can also be ordinary data, such as an account ID. */
-  boolean isUnambiguous() {
-    return isUnambiguous;
+  /** {@code text} holds one character for each byte. */
+  String maskOccurrences(String text, boolean isSuccessful) {
+    if (!text.contains(invariantPart)) {
+      return text;
+    }
+    Matcher occurrences = compilePattern().matcher(text);
+    if (certainty == Certainty.UNAMBIGUOUS || (certainty == Certainty.PROBABLE && !isSuccessful)) {
+      return occurrences.replaceAll(MASK);
+    }
+    if (isSuccessful && echoName == null) {
+      return text;
+    }
+    Matcher labels =
+        (isSuccessful ? compileNameLabel(requireNonNull(echoName)) : GENERIC_LABEL)
+            .matcher(text)
+            .useTransparentBounds(true);
+    return occurrences.replaceAll(
+        match ->
+            labels.region(Math.max(0, match.start() - MAX_LABEL_DISTANCE), match.start()).find()
+                ? MASK
+                : Matcher.quoteReplacement(match.group()));
   }
 
-  /** {@code text} holds one character for each byte. */
-  String maskOccurrences(String text) {
-    return text.contains(invariantPart) ? compilePattern().matcher(text).replaceAll(MASK) : text;
+  /** Matches {@code name}, also in its CGI form, with punctuation and a scheme before the value. */
+  private static Pattern compileNameLabel(String name) {
+    String words =
+        Splitter.on(CharMatcher.anyOf("-_"))
+            .splitToStream(name)
+            .map(Pattern::quote)
+            .collect(joining("[-_]"));
+    return Pattern.compile("(?i)((?<![\\w-])|\\\\n)(http_)?" + words + "\\W{1,8}(\\w+ )?\\z");
   }
 
   private Pattern compilePattern() {

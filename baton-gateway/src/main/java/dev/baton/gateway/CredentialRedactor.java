@@ -1,12 +1,18 @@
 package dev.baton.gateway;
 
+import static dev.baton.gateway.Credential.Certainty.AMBIGUOUS;
+import static dev.baton.gateway.Credential.Certainty.PROBABLE;
+import static dev.baton.gateway.Credential.Certainty.UNAMBIGUOUS;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.common.collect.Comparators;
 import com.google.common.io.BaseEncoding;
 import com.google.protobuf.ByteString;
+import dev.baton.gateway.Credential.Certainty;
 import dev.baton.gateway.config.ProviderConfig;
 import dev.baton.gateway.spi.OutboundRequest;
 import dev.baton.protocol.ProviderResponse;
@@ -16,11 +22,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Masks the credentials that a provider echoes, in the response that is saved after classification.
- * Tasks consume a successful response, so only unambiguous credentials are masked there. In a
- * decline, every value whose name matches {@code CREDENTIAL_NAME} is masked.
+ * Tasks consume that response, so a value that can be ordinary data is masked only where the reply
+ * labels it as a credential.
  */
 final class CredentialRedactor {
   private static final Pattern CREDENTIAL_NAME =
@@ -39,18 +46,18 @@ final class CredentialRedactor {
   private final List<Credential> knownCredentials = new ArrayList<>();
 
   CredentialRedactor(ProviderConfig config) {
-    config.headers().forEach((name, value) -> addHeader(name, value, knownCredentials));
+    config.headers().forEach((name, value) -> addHeader(name, value, AMBIGUOUS, knownCredentials));
     if (config.oauth2() != null) {
-      addValue(config.oauth2().clientSecret(), /* isUnambiguous= */ true, knownCredentials);
+      addValue(config.oauth2().clientSecret(), UNAMBIGUOUS, null, knownCredentials);
     }
     if (config.plugin() != null) {
       config
           .plugin()
           .settings()
-          .forEach((name, value) -> addParameter(name, value, knownCredentials));
+          .forEach((name, value) -> addParameter(name, value, AMBIGUOUS, knownCredentials));
     }
     if (config.statusQuery() != null) {
-      addQueryParameters(config.statusQuery().path(), "", knownCredentials);
+      addQueryParameters(config.statusQuery().path(), "", AMBIGUOUS, knownCredentials);
     }
   }
 
@@ -67,29 +74,25 @@ final class CredentialRedactor {
         .forEach(
             (name, value) -> {
               if (!request.headers().containsValue(value)) {
-                addHeader(name, value, credentials);
+                addHeader(name, value, PROBABLE, credentials);
               }
             });
     if (!authenticatedRequest.target().equals(request.target())) {
-      addQueryParameters(authenticatedRequest.target(), request.target(), credentials);
+      addQueryParameters(authenticatedRequest.target(), request.target(), PROBABLE, credentials);
     }
     credentials.addAll(knownCredentials);
     return new CredentialRedactor(credentials);
   }
 
   ProviderResponse redactResponse(ProviderResponse response, boolean isSuccessful) {
-    List<Credential> credentials =
-        knownCredentials.stream()
-            .filter(credential -> !isSuccessful || credential.isUnambiguous())
-            .toList();
-    if (credentials.isEmpty()) {
+    if (knownCredentials.isEmpty()) {
       return response;
     }
     // ISO 8859-1 maps bytes to characters one to one, so the rest of the body is unchanged.
     String body = response.getBody().toString(ISO_8859_1);
-    String maskedBody = maskText(body, credentials);
+    String maskedBody = maskText(body, isSuccessful);
     return response.toBuilder()
-        .setContentType(maskText(response.getContentType(), credentials))
+        .setContentType(maskText(response.getContentType(), isSuccessful))
         .setBody(
             maskedBody.equals(body)
                 ? response.getBody()
@@ -97,26 +100,29 @@ final class CredentialRedactor {
         .build();
   }
 
-  private static String maskText(String text, List<Credential> credentials) {
+  private String maskText(String text, boolean isSuccessful) {
     String maskedText = text;
-    for (Credential credential : credentials) {
-      maskedText = credential.maskOccurrences(maskedText);
+    for (Credential credential : knownCredentials) {
+      maskedText = credential.maskOccurrences(maskedText, isSuccessful);
     }
     return maskedText;
   }
 
   /** Adds the value without its scheme, and each secret part of it. */
-  private static void addHeader(String name, String value, List<Credential> credentials) {
+  private static void addHeader(
+      String name, String value, Certainty minimum, List<Credential> credentials) {
     if (!CREDENTIAL_NAME.matcher(name).matches()) {
       return;
     }
     Matcher matcher = SCHEME_AND_VALUE.matcher(value);
     boolean hasScheme = matcher.matches();
     String secret = hasScheme ? matcher.group(2) : value;
+    Certainty certainty =
+        AUTHORIZATION_HEADER.matcher(name).matches()
+            ? UNAMBIGUOUS
+            : assessCertainty(name, secret, minimum);
     addValue(
-        secret.length() < Credential.MIN_LENGTH ? value : secret,
-        AUTHORIZATION_HEADER.matcher(name).matches() || isUnambiguous(name, secret),
-        credentials);
+        secret.length() < Credential.MIN_LENGTH ? value : secret, certainty, name, credentials);
     if (hasScheme && matcher.group(1).equalsIgnoreCase("Basic")) {
       addBasicPassword(secret, credentials);
     }
@@ -126,6 +132,7 @@ final class CredentialRedactor {
         addParameter(
             parameter.substring(0, separatorIndex),
             CharMatcher.is('"').trimFrom(parameter.substring(separatorIndex + 1)),
+            Comparators.min(certainty, PROBABLE),
             credentials);
       }
     }
@@ -140,12 +147,12 @@ final class CredentialRedactor {
           .splitToStream(userAndPassword)
           .filter(part -> !part.isEmpty())
           .reduce((_, password) -> password)
-          .ifPresent(secret -> addValue(secret, /* isUnambiguous= */ true, credentials));
+          .ifPresent(secret -> addValue(secret, UNAMBIGUOUS, null, credentials));
     }
   }
 
   private static void addQueryParameters(
-      String target, String originalTarget, List<Credential> credentials) {
+      String target, String originalTarget, Certainty minimum, List<Credential> credentials) {
     try {
       Map<String, List<String>> originals = new QueryStringDecoder(originalTarget).parameters();
       new QueryStringDecoder(target)
@@ -153,28 +160,35 @@ final class CredentialRedactor {
           .forEach(
               (name, values) -> {
                 if (!values.equals(originals.get(name))) {
-                  values.forEach(value -> addParameter(name, value, credentials));
+                  values.forEach(value -> addParameter(name, value, minimum, credentials));
                 }
               });
     } catch (IllegalArgumentException _) {
       // A malformed percent escape leaves the parameters unknown, so the whole query is secret.
-      addValue(target.substring(target.indexOf('?') + 1), /* isUnambiguous= */ false, credentials);
+      addValue(target.substring(target.indexOf('?') + 1), PROBABLE, null, credentials);
     }
   }
 
-  private static void addParameter(String name, String value, List<Credential> credentials) {
+  /** Unlike a header's name, a name such as account_key can also be that of a reply's field. */
+  private static void addParameter(
+      String name, String value, Certainty minimum, List<Credential> credentials) {
     if (CREDENTIAL_NAME.matcher(name).matches()) {
-      addValue(value, isUnambiguous(name, value), credentials);
+      String echoName = UNAMBIGUOUS_NAME.matcher(name).matches() ? name : null;
+      addValue(value, assessCertainty(name, value, minimum), echoName, credentials);
     }
   }
 
-  private static boolean isUnambiguous(String name, String value) {
-    return value.length() >= MIN_UNAMBIGUOUS_LENGTH && UNAMBIGUOUS_NAME.matcher(name).matches();
+  private static Certainty assessCertainty(String name, String value, Certainty minimum) {
+    if (UNAMBIGUOUS_NAME.matcher(name).matches()) {
+      return value.length() >= MIN_UNAMBIGUOUS_LENGTH ? UNAMBIGUOUS : PROBABLE;
+    }
+    return Ascii.toLowerCase(name).endsWith("key") ? minimum : PROBABLE;
   }
 
-  private static void addValue(String value, boolean isUnambiguous, List<Credential> credentials) {
+  private static void addValue(
+      String value, Certainty certainty, @Nullable String echoName, List<Credential> credentials) {
     if (Credential.canBeSecret(value)) {
-      credentials.add(new Credential(value, isUnambiguous));
+      credentials.add(new Credential(value, certainty, echoName));
     }
   }
 }

@@ -28,7 +28,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Adds a bearer token from the client credentials grant. Concurrent requests share one token
  * request, and a token is replaced in the background before it expires. A 401 need not mean that
- * the token is invalid, so rejections cause at most one replacement in an interval.
+ * the token is invalid, so rejections cause at most one replacement in an interval, unless the
+ * rejected request has been accepted since.
  */
 final class OAuth2Authenticator implements RequestAuthenticator {
   private static final Logger logger = LoggerFactory.getLogger(OAuth2Authenticator.class);
@@ -55,6 +56,8 @@ final class OAuth2Authenticator implements RequestAuthenticator {
   private long refreshStartedAtNanos;
   private boolean tokenRejected;
   private long nextRejectionAtNanos = System.nanoTime();
+  // The request whose 401 caused the latest replacement, until it is accepted.
+  private @Nullable OutboundRequest lastRejectedRequest;
 
   OAuth2Authenticator(OAuth2Config config, HttpSender sender, ReplyMemory.Quota quota) {
     this.quota = quota;
@@ -76,6 +79,18 @@ final class OAuth2Authenticator implements RequestAuthenticator {
         && token.authorization().equals(rejectedRequest.headers().get(AUTHORIZATION))) {
       tokenRejected = true;
       nextRejectionAtNanos = System.nanoTime() + REJECTION_INTERVAL_NANOS;
+      lastRejectedRequest = rejectedRequest;
+    }
+  }
+
+  /** A resend that only a new token made acceptable shows that the provider revokes tokens. */
+  synchronized void recordAcceptance(OutboundRequest request) {
+    OutboundRequest rejected = lastRejectedRequest;
+    if (rejected != null
+        && rejected.target().equals(request.target())
+        && rejected.withHeader(AUTHORIZATION, "").equals(request.withHeader(AUTHORIZATION, ""))) {
+      lastRejectedRequest = null;
+      nextRejectionAtNanos = System.nanoTime();
     }
   }
 

@@ -107,9 +107,8 @@ final class RequestSubmitter {
                       quota,
                       result -> {
                         try {
-                          if (result instanceof ExchangeResult.Replied(ProviderReply reply, _)
-                              && reply.statusCode() == 401) {
-                            authenticator.invalidateCredentials(authenticated);
+                          if (result instanceof ExchangeResult.Replied(ProviderReply reply, _)) {
+                            reportReply(authenticator, authenticated, reply);
                           }
                         } finally {
                           callback.accept(
@@ -117,5 +116,14 @@ final class RequestSubmitter {
                         }
                       });
                 });
+  }
+
+  private static void reportReply(
+      RequestAuthenticator authenticator, OutboundRequest request, ProviderReply reply) {
+    if (reply.statusCode() == 401) {
+      authenticator.invalidateCredentials(request);
+    } else if (authenticator instanceof OAuth2Authenticator oauth2) {
+      oauth2.recordAcceptance(request);
+    }
   }
 }

@@ -39,7 +39,8 @@ class CredentialRedactorTest {
       headers: {Authorization: Basic c2tfdGVzdF8xOg==}                       | sk_test_1 | ********
       headers: {Cookie: 'lang=en-GB-oed; session=abcdefgh'}                  | en-GB-oed abcdefgh | en-GB-oed ********
       headers: {X-Merchant-Key: '10000001'}                                  | 10000001 10000001-77 | 10000001 10000001-77
-      headers: {X-Merchant-Key: MERCH001}                                    | MERCH001 MERCH001-77 | ******** MERCH001-77
+      headers: {X-Api-Key: MERCH001}                                         | MERCH001 MERCH001-77 | ******** MERCH001-77
+      headers: {X-Merchant-Key: MERCH001}                                    | MERCH001 key=MERCH001 | MERCH001 key=********
       headers: {X-Merchant-Account: ZimloECOM, X-Key: abc}                   | ZimloECOM abc | ZimloECOM abc
       oauth2: {token_url: 'https://a.test', client_id: a, client_secret: geheimnis-é} | geheimnis-é | ********
       plugin: {jar_file: a, class_name: A, settings: {api_key: abcdefgh, site: zimlo.test}} | abcdefgh zimlo.test | ******** zimlo.test
@@ -74,6 +75,18 @@ class CredentialRedactorTest {
   }
 
   @Test
+  void masksOnlyLabelledSecretsOfPluginInSuccess() {
+    var redactor =
+        createRedactor(
+            "plugin: {jar_file: a, class_name: A, settings: {api_key: abcdefgh, account_key: zimlotravel}}");
+
+    assertThat(
+            redactor.redactResponse(
+                createReply("api_key=abcdefgh&account_key=zimlotravel"), /* isSuccessful= */ true))
+        .isEqualTo(createReply("api_key=********&account_key=zimlotravel"));
+  }
+
+  @Test
   void keepsOtherBytesOfBinaryBody() {
     ByteString prefix = ByteString.fromHex("00ff80c3");
     var reply =
@@ -82,7 +95,7 @@ class CredentialRedactorTest {
             .build();
 
     assertThat(
-            createRedactor("headers: {X-Key: abcdefghi}")
+            createRedactor("headers: {X-Api-Key: abcdefghi}")
                 .redactResponse(reply, /* isSuccessful= */ false)
                 .getBody())
         .isEqualTo(prefix.concat(ByteString.copyFromUtf8("********")));

@@ -8,6 +8,7 @@ import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
@@ -69,6 +70,57 @@ class OAuth2Test {
 
     int intervalCount = (int) Duration.ofNanos(System.nanoTime() - startedAtNanos).toSeconds() / 10;
     assertThat(tokenServer.arrivals).hasSizeBetween(2, 2 + intervalCount);
+  }
+
+  @Test
+  void replacesEachTokenThatTheProviderRevokes() {
+    configureOAuth2("basic", 3_600);
+
+    for (int tokenNumber = 1; tokenNumber <= 3; tokenNumber++) {
+      String revoked = "Bearer token-" + tokenNumber;
+      provider.setHandler(
+          arrival ->
+              arrival.sendReply(
+                  revoked.equals(arrival.request().getHeader("Authorization")) ? 401 : 200, "{}"));
+
+      assertThat(fixture.sendCall("/holds").getStatus()).isEqualTo(ATTEMPT_STATUS_NOT_APPLIED);
+      assertThat(fixture.sendCall("/holds").getStatus()).isEqualTo(ATTEMPT_STATUS_SUCCEEDED);
+    }
+  }
+
+  @Test
+  void fetchesOneTokenForRejectionsBetweenOtherRequestsSuccesses() {
+    configureOAuth2("basic", 3_600);
+    provider.setHandler(
+        arrival -> arrival.sendReply(arrival.request().path().equals("/admin") ? 401 : 200, "{}"));
+    long startedAtNanos = System.nanoTime();
+
+    for (int index = 0; index < 10; index++) {
+      fixture.sendCall("/admin");
+      fixture.sendCall("/holds");
+    }
+
+    int intervalCount = (int) Duration.ofNanos(System.nanoTime() - startedAtNanos).toSeconds() / 10;
+    assertThat(tokenServer.arrivals).hasSizeBetween(2, 2 + intervalCount);
+  }
+
+  @Test
+  @ExpectedFailure("T-single-oauth-token")
+  void sharesTokenBetweenServersIfOnlyTheLatestIsValid() {
+    configureOAuth2("basic", 3_600);
+    provider.setHandler(
+        arrival -> {
+          String latest = "Bearer token-" + tokenServer.arrivals.size();
+          arrival.sendReply(
+              latest.equals(arrival.request().getHeader("Authorization")) ? 200 : 401, "{}");
+        });
+    fixture.sendCall("/holds");
+    try (var otherServer = new GatewayFixture()) {
+      otherServer.configureProvider(provider.getUrl(), formatOAuth2Setting("basic"));
+      otherServer.sendCall("/holds");
+    }
+
+    assertThat(fixture.sendCall("/holds").getStatus()).isEqualTo(ATTEMPT_STATUS_SUCCEEDED);
   }
 
   @Test
@@ -147,9 +199,11 @@ class OAuth2Test {
   private void configureOAuth2(String clientAuthentication, int lifetimeSeconds) {
     issueTokens(lifetimeSeconds);
     fixture.configureProvider(
-        provider.getUrl(),
-        "request_timeout: 10m",
-        """
+        provider.getUrl(), "request_timeout: 10m", formatOAuth2Setting(clientAuthentication));
+  }
+
+  private String formatOAuth2Setting(String clientAuthentication) {
+    return """
         oauth2:
           token_url: %s/token
           client_id: zimlo
@@ -157,7 +211,7 @@ class OAuth2Test {
           scope: book pay
           client_authentication: %s
         """
-            .formatted(tokenServer.getUrl(), clientAuthentication));
+        .formatted(tokenServer.getUrl(), clientAuthentication);
   }
 
   private void issueTokens(int lifetimeSeconds) {

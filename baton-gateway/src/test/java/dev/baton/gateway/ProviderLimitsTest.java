@@ -77,17 +77,28 @@ class ProviderLimitsTest {
 
   @ParameterizedTest
   @CsvSource({"429, false", "503, true"})
-  void appliesRetryAfterOfTwoTasksToAllCallsOnlyFor429(int statusCode, boolean expectedAdmission) {
+  void appliesRetryAfterToAllCallsOnlyFor429(int statusCode, boolean expectedAdmission) {
     fixture.configureProvider(provider.getUrl(), "not_applied_status_codes: [429, 503]");
     provider.setHandler(
         arrival -> arrival.addReplyHeader("Retry-After", "50").sendReply(statusCode, "{}"));
 
-    fixture.sendCall("/first-task");
-    AttemptResult result = fixture.sendCall("/second-task");
+    AttemptResult result = fixture.sendCall("/holds");
 
     assertThat(result.getStatus()).isEqualTo(ATTEMPT_STATUS_NOT_APPLIED);
     assertThat(result.getRetryAfterMillis()).isEqualTo(50_000);
     assertThat(fixture.canReserve()).isEqualTo(expectedAdmission);
+  }
+
+  @Test
+  void appliesRetryAfterToAllStatusQueries() {
+    fixture.configureProvider(provider.getUrl(), "status_query: {path: '/{key}'}");
+    provider.setHandler(
+        arrival -> arrival.addReplyHeader("Retry-After", "50").sendReply(429, "{}"));
+
+    fixture.queryStatus(KEY);
+
+    assertThat(fixture.gateway.tryQueryStatus(PROVIDER, fixture.createTaskId(), KEY, _ -> {}))
+        .isFalse();
   }
 
   @Test

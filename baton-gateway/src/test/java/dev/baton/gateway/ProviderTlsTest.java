@@ -6,12 +6,20 @@ import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_SENT;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.baton.testsupport.ExpectedFailure;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.vertx.core.http.ClientAuth;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.core.net.PemTrustOptions;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Set;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -70,6 +78,49 @@ class ProviderTlsTest {
           .isEqualTo(AttemptResults.createResult(ATTEMPT_STATUS_NOT_SENT, "connect_failed"));
       assertThat(provider.arrivals).isEmpty();
       waitUntil(() -> fixture.gateway.getUnreachableProviders().contains(PROVIDER));
+    }
+  }
+
+  @Test
+  void sendsNothingIfServerClosesAfterTls13HandshakeWithoutAlert() throws IOException {
+    assertNotSentToSilentlyClosingServer(/* awaitsRequest= */ false);
+  }
+
+  @Test
+  @ExpectedFailure("N23")
+  void reportsCallAsNotSentIfServerRejectsClientCertificateLateWithoutAlert() throws IOException {
+    assertNotSentToSilentlyClosingServer(/* awaitsRequest= */ true);
+  }
+
+  /** The server decrypts no request. Its slow handshake stands for a long round trip. */
+  private void assertNotSentToSilentlyClosingServer(boolean awaitsRequest) throws IOException {
+    var context =
+        (JdkSslContext)
+            SslContextBuilder.forServer(
+                    server.certificateFile().toFile(), server.keyFile().toFile())
+                .sslProvider(SslProvider.JDK)
+                .trustManager(client.certificateFile().toFile())
+                .build();
+    try (var provider =
+        new ScriptedSocketServer(
+            socket -> {
+              Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(awaitsRequest ? 0 : 2));
+              var tls =
+                  (SSLSocket) context.context().getSocketFactory().createSocket(socket, null, true);
+              tls.setEnabledProtocols(new String[] {"TLSv1.3"});
+              tls.setNeedClientAuth(true);
+              tls.startHandshake();
+              if (awaitsRequest) {
+                var _ = socket.getInputStream().read();
+              } else {
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
+              }
+            })) {
+      fixture.configureProvider(
+          provider.getUrl().replace("http:", "https:"), client.formatTlsSetting(server));
+
+      assertThat(fixture.sendCall("/holds"))
+          .isEqualTo(AttemptResults.createResult(ATTEMPT_STATUS_NOT_SENT, "connect_failed"));
     }
   }
 

@@ -15,6 +15,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.zip.DeflaterOutputStream;
 import java.util.zip.GZIPOutputStream;
 import javax.net.ssl.SSLSocketFactory;
 import org.junit.jupiter.api.AutoClose;
@@ -79,6 +80,27 @@ class ReplyCompletenessTest {
         .isEqualTo(new StatusQueryResult.Inconclusive());
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, ATTEMPT_STATUS_SUCCEEDED, '[1]'", "5, ATTEMPT_STATUS_UNKNOWN, ''"})
+  void decompressesCompleteDeflateBody(
+      int missingBytes, AttemptStatus expectedStatus, String expectedBody) throws IOException {
+    var compressed = new ByteArrayOutputStream();
+    try (var output = new DeflaterOutputStream(compressed)) {
+      output.write("[1]".getBytes(UTF_8));
+    }
+    Buffer body =
+        Buffer.buffer(compressed.toByteArray()).slice(0, compressed.size() - missingBytes);
+    fixture.configureProvider(provider.getUrl());
+    provider.setHandler(
+        arrival ->
+            arrival.addReplyHeader("Content-Encoding", "deflate").request().response().end(body));
+
+    var result = fixture.sendCall("/holds");
+
+    assertThat(result.getStatus()).isEqualTo(expectedStatus);
+    assertThat(result.getResponse().getBody().toStringUtf8()).isEqualTo(expectedBody);
+  }
+
   @Test
   void leavesTruncatedGzipBodyUnknown() throws IOException {
     var compressed = new ByteArrayOutputStream();
@@ -140,6 +162,7 @@ class ReplyCompletenessTest {
     "compress, true",
     "'gzip, gzip', true",
     "br, true",
+    "deflate, true",
     "identity, false",
     "UTF-8, false"
   })

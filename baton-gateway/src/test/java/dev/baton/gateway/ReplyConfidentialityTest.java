@@ -8,6 +8,7 @@ import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.AttemptStatus;
 import dev.baton.protocol.Outcome;
 import dev.baton.protocol.ProviderResponse;
+import dev.baton.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -144,7 +145,7 @@ class ReplyConfidentialityTest {
 
   @Test
   void classifiesOriginalReplyAndMasksSavedDecline() {
-    fixture.configureProvider(provider.getUrl(), "headers: {X-Key: resultCode}", DECLINE_RULE);
+    fixture.configureProvider(provider.getUrl(), "headers: {X-Api-Key: resultCode}", DECLINE_RULE);
     provider.setHandler(arrival -> arrival.sendReply(200, "{\"resultCode\": \"Refused\"}"));
 
     AttemptResult result = fixture.sendCall("/captures");
@@ -195,6 +196,56 @@ class ReplyConfidentialityTest {
         .isEqualTo("[\"********\"]");
     assertThat(queryStoredReply(body).result().getResponse().getBody().toStringUtf8())
         .isEqualTo("[\"********\"]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"zimlotravel\": \"Refused\"}",
+        "{\"retry_url\": \"https://zimlotravel.provider.test/v/7\"}",
+        "{\"error\": \"unknown key\", \"partner\": \"zimlotravel\"}",
+        "{\"token_url\": \"https://zimlotravel.provider.test\"}"
+      })
+  void keepsDeclineWithValueOfAmbiguousSetting(String body) {
+    fixture.configureProvider(provider.getUrl(), "headers: {X-Partner-Key: zimlotravel}");
+    provider.setHandler(arrival -> arrival.sendReply(402, body));
+
+    assertThat(fixture.sendCall("/captures").getResponse().getBody().toStringUtf8())
+        .isEqualTo(body);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      200 | X-Key     | {"headers": {"X-Key": "%s"}}
+      200 | X-Api-Key | {"headers": {"x-api-key": ["%s"]}}
+      202 | X-Token   | {"HTTP_X_TOKEN": "%s"}
+      200 | X-Key     | {"request": "POST /captures\\r\\nX-Key: %s"}
+      200 | X-Key     | <header name="X-Key">%s</header>
+      400 | X-Key     | {"headers": {"X-Key": "%s"}}
+      400 | X-Key     | {"error": "Invalid API key provided: %s"}
+      400 | X-Key     | {"error": "The token '%s' has expired"}
+      """)
+  void masksShortOrAmbiguousCredentialThatTheReplyLabels(
+      int statusCode, String headerName, String bodyFormat) {
+    fixture.configureProvider(provider.getUrl(), "headers: {%s: s3cr3t-42}".formatted(headerName));
+    provider.setHandler(
+        arrival -> arrival.sendReply(statusCode, bodyFormat.replace("%s", "s3cr3t-42")));
+
+    assertThat(fixture.sendCall("/captures").getResponse().getBody().toStringUtf8())
+        .isEqualTo(bodyFormat.replace("%s", "********"));
+  }
+
+  @Test
+  @ExpectedFailure("K37")
+  void masksAmbiguousCredentialWithoutLabel() {
+    fixture.configureProvider(provider.getUrl(), "headers: {X-Key: s3cr3t-42}");
+    provider.setHandler(arrival -> arrival.sendReply(200, "{\"caller\": \"s3cr3t-42\"}"));
+
+    assertThat(fixture.sendCall("/captures").getResponse().getBody().toStringUtf8())
+        .doesNotContain("s3cr3t-42");
   }
 
   private StatusQueryResult.Completed queryStoredReply(String body) {

@@ -60,7 +60,7 @@ class TaskIsolationTest {
   }
 
   @Test
-  void suspendsOnlyTheTaskThatReceives429() {
+  void suspendsEveryTaskAfterOneReceives429() {
     fixture.configureProvider(provider.getUrl());
     provider.setHandler(
         arrival -> arrival.addReplyHeader("Retry-After", "50").sendReply(429, "{}"));
@@ -68,7 +68,7 @@ class TaskIsolationTest {
     fixture.startCall(BULK_TASK_ID, QUERY_STEP, VALID_PERMIT).join();
 
     assertThat(reserveCalls(BULK_TASK_ID, 0, 1)).isZero();
-    assertThat(fixture.canReserve()).isTrue();
+    assertThat(fixture.canReserve()).isFalse();
   }
 
   @ParameterizedTest

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
+import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +29,9 @@ import org.slf4j.LoggerFactory;
 /** One request and the assembly of its reply. */
 final class Exchange {
   private static final Logger logger = LoggerFactory.getLogger(Exchange.class);
-  private static final ImmutableSet<String> GZIP_ENCODINGS = ImmutableSet.of("gzip", "x-gzip");
+  private static final String DEFLATE_ENCODING = "deflate";
+  private static final ImmutableSet<String> COMPRESSED_ENCODINGS =
+      ImmutableSet.of("gzip", "x-gzip", DEFLATE_ENCODING);
 
   // Some servers put the name of a character set in Content-Encoding.
   private static final ImmutableSet<String> IDENTITY_ENCODINGS =
@@ -172,8 +175,8 @@ final class Exchange {
   // An undecodable body is omitted. No rule would match it, so a decline could pass as a success.
   private void finishBody(boolean isEndMarked, boolean hasClosureAlert) {
     String encoding = Ascii.toLowerCase(headers.getOrDefault("content-encoding", ""));
-    if (!body.isEmpty() && GZIP_ENCODINGS.contains(encoding)) {
-      finishGzipBody(isEndMarked);
+    if (!body.isEmpty() && COMPRESSED_ENCODINGS.contains(encoding)) {
+      finishCompressedBody(encoding, isEndMarked);
     } else if (!isEndMarked && !CloseDelimitedBodies.isComplete(body, hasClosureAlert)) {
       finishTruncated();
     } else if (!body.isEmpty() && !IDENTITY_ENCODINGS.contains(encoding)) {
@@ -183,10 +186,13 @@ final class Exchange {
     }
   }
 
-  /** The gzip format marks its own end. */
-  private void finishGzipBody(boolean isEndMarked) {
+  /** The gzip and zlib formats mark their own end. */
+  private void finishCompressedBody(String encoding, boolean isEndMarked) {
     byte[] content;
-    try (var input = new GZIPInputStream(body.newInput())) {
+    try (var input =
+        encoding.equals(DEFLATE_ENCODING)
+            ? new InflaterInputStream(body.newInput())
+            : new GZIPInputStream(body.newInput())) {
       content = input.readNBytes(Limits.MAX_PAYLOAD_BYTES + 1);
     } catch (IOException e) {
       if (e instanceof EOFException || !isEndMarked) {

@@ -1,5 +1,7 @@
 package dev.baton.gateway.http;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -14,6 +16,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Promise;
 import java.io.IOException;
 import java.net.InetAddress;
+import javax.net.ssl.SSLSession;
 
 /**
  * The TCP handshake with one address, the TLS handshake and the HTTP/2 preface.
@@ -21,6 +24,10 @@ import java.net.InetAddress;
  * <p>Invariant: no request is written, and no permit consumed, before all of these are complete.
  */
 final class Handshake {
+  /** The wait for a rejection of the client certificate may use this part of connect_timeout. */
+  private static final int REJECTION_WAIT_DIVISOR = 6;
+
+  private final long startedAtNanos = System.nanoTime();
   private final Channel channel;
   private final Endpoint endpoint;
   private final Promise<HttpConnection> result;
@@ -79,11 +86,41 @@ final class Handshake {
             .addListener(
                 handshake -> {
                   if (handshake.isSuccess()) {
-                    startHttp(ApplicationProtocolNames.HTTP_2.equals(tls.applicationProtocol()));
+                    finishTls(tls);
                   } else {
                     result.tryFailure(handshake.cause());
                   }
                 });
+  }
+
+  /**
+   * A TLS 1.3 server checks the client certificate after the client's handshake has ended, and may
+   * reject it by closing without an alert. HTTP/1.1 has no preface that would show its decision, so
+   * the connection waits for as long as the handshakes took, which is at least two round trips.
+   */
+  private void finishTls(SslHandler tls) {
+    boolean isHttp2 = ApplicationProtocolNames.HTTP_2.equals(tls.applicationProtocol());
+    SSLSession session = tls.engine().getSession();
+    if (isHttp2
+        || !session.getProtocol().equals("TLSv1.3")
+        || session.getLocalCertificates() == null) {
+      startHttp(isHttp2);
+      return;
+    }
+    long waitNanos =
+        Math.min(
+            System.nanoTime() - startedAtNanos,
+            endpoint.connectTimeout().toNanos() / REJECTION_WAIT_DIVISOR);
+    var connection = new Http1Connection(channel, endpoint);
+    var _ =
+        connection.certificateRejection.thenAccept(
+            alert -> result.tryFailure(new IOException(alert)));
+    var _ = channel.eventLoop().schedule(() -> offerConnection(connection), waitNanos, NANOSECONDS);
+  }
+
+  private void offerConnection(HttpConnection connection) {
+    connection.lastUsedAtNanos = System.nanoTime();
+    result.trySuccess(connection);
   }
 
   private void startHttp(boolean isHttp2) {

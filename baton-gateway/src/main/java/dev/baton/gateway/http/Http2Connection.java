@@ -156,7 +156,7 @@ final class Http2Connection extends HttpConnection {
   @Override
   void enforceTimeouts(long nowNanos) {
     while (hasExchanges() && isRequestTimeoutExpired(exchanges.firstEntry().getValue(), nowNanos)) {
-      abandonStream(exchanges.firstEntry().getKey());
+      abandonStream(exchanges.firstEntry().getKey(), nowNanos);
     }
     if (pings.getPingWaitNanos(nowNanos) > PING_TIMEOUT_NANOS) {
       abortConnection(CONNECTION_LOST);
@@ -172,8 +172,14 @@ final class Http2Connection extends HttpConnection {
    * Resets the stream only if it still transfers data. Servers treat many resets as an attack, and
    * close the connection with its other streams.
    */
-  private void abandonStream(int streamId) {
-    boolean isReceiving = requireNonNull(exchanges.get(streamId)).hasStatus();
+  private void abandonStream(int streamId, long nowNanos) {
+    Exchange expired = requireNonNull(exchanges.get(streamId));
+    boolean isReceiving = expired.hasStatus();
+    recordAbandonedRequest();
+    // Without a read since the write, only closing the connection ends a retransmission.
+    if (nowNanos - lastReadAtNanos >= expired.getWaitNanos(nowNanos)) {
+      retireConnection();
+    }
     removeExchange(streamId, exchange -> exchange.abortReply(REQUEST_TIMEOUT));
     if (isReceiving || isSending(streamId)) {
       cancelStream(streamId);

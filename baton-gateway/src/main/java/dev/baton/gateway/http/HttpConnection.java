@@ -36,8 +36,13 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
   private BooleanSupplier poolFull = () -> false;
   private boolean used;
   private boolean retired;
+  private boolean hasAbandonedRequest;
 
-  /** TCP keep-alive detects a lost connection without a frame that the HTTP server could count. */
+  /**
+   * TCP keep-alive detects a lost connection without a frame that the HTTP server could count.
+   * SO_LINGER=0 makes the kernel discard unacknowledged requests when the socket closes, also if
+   * the process is killed. It would otherwise retransmit them after the takeover.
+   */
   HttpConnection(Channel channel, Endpoint endpoint, int keepAliveIntervalSeconds) {
     this.channel = channel;
     this.endpoint = endpoint;
@@ -47,6 +52,8 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
         .config()
         .setOptions(
             Map.of(
+                ChannelOption.SO_LINGER,
+                0,
                 ChannelOption.SO_KEEPALIVE,
                 true,
                 NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE),
@@ -127,7 +134,16 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
     return exchange.getWaitNanos(nowNanos) > endpoint.requestTimeout().toNanos();
   }
 
+  /** The request has ended without a reply, so its bytes may still be in the socket. */
+  final void recordAbandonedRequest() {
+    hasAbandonedRequest = true;
+  }
+
+  /** Closes a connection that has no exchanges, with a FIN if every request was answered. */
   final void closeConnection() {
+    if (channel.isOpen() && !hasAbandonedRequest) {
+      channel.config().setOption(ChannelOption.SO_LINGER, -1);
+    }
     var _ = channel.close();
   }
 
@@ -138,7 +154,6 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
   final void abortConnection(String reason) {
     abortExchanges(reason);
     if (channel.isOpen()) {
-      channel.config().setOption(ChannelOption.SO_LINGER, 0);
       // The first context skips the handlers that would wait to flush GOAWAY or close_notify.
       var _ = channel.pipeline().firstContext().close();
     }

@@ -58,7 +58,7 @@ public final class CircuitBreaker {
     return isAdmitted;
   }
 
-  synchronized boolean isSuspended() {
+  private boolean isSuspended() {
     return clock.getNanos() - suspendedUntilNanos < 0;
   }
 

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the open requests to one provider, and throttles them while they fail. Each limit exists
- * for the provider and for each task, and no single task can trigger the provider's. It is
- * thread-safe. See journal/K27.md.
+ * for the provider and for each task, and no single task's failures open the provider's breaker. It
+ * is thread-safe. See journal/K27.md.
  */
 public final class RequestLimiter {
   private static final long MAX_OPEN_BYTES = 256 << 20;
@@ -87,21 +87,9 @@ public final class RequestLimiter {
       }
     }
 
-    /**
-     * Suspends the task for {@code retryAfter}. A 429 can concern a single resource, so all tasks
-     * are suspended only if another task's Retry-After has not passed yet.
-     */
+    /** Suspends all tasks, because a provider counts requests for the account. */
     public void recordRateLimit(Duration retryAfter) {
-      synchronized (RequestLimiter.this) {
-        TaskUsage previous = rateLimitedTask;
-        if (previous != null && !previous.equals(task) && previous.breaker.isSuspended()) {
-          providerBreaker.suspendRequests(retryAfter);
-        }
-        task.breaker.suspendRequests(retryAfter);
-        if (retryAfter.isPositive()) {
-          rateLimitedTask = task;
-        }
-      }
+      suspendRequests(retryAfter);
     }
 
     public void releaseSlot() {
@@ -117,7 +105,6 @@ public final class RequestLimiter {
   private final MonotonicClock clock;
   private final CircuitBreaker providerBreaker;
   private final Map<String, TaskUsage> tasks = new HashMap<>();
-  private @Nullable TaskUsage rateLimitedTask;
   private int openCount;
   private long openBytes;
   private long nextExpiryScanAtNanos;
