@@ -10,6 +10,7 @@ import dev.baton.core.leader.LoadDecision;
 import dev.baton.core.leader.ResultOutbox;
 import dev.baton.core.leader.ShardLeader;
 import dev.baton.core.leader.StartAdmission;
+import dev.baton.core.leader.SuspectTasks;
 import dev.baton.core.leader.TermStartClock;
 import dev.baton.core.leader.WorkerDirectory;
 import dev.baton.core.port.Election;
@@ -60,7 +61,8 @@ public final class Shard {
             environment,
             new TermStartClock(settings.region(), environment),
             new ResultOutbox(settings.shard(), environment),
-            new StartAdmission());
+            new StartAdmission(),
+            new SuspectTasks());
     historyLoader = new HistoryLoader(environment);
     workers = new WorkerDirectory(settings.region(), List.of());
   }
@@ -68,6 +70,7 @@ public final class Shard {
   /** Loads the live tasks of {@code store}, at the start and after each installed snapshot. */
   public void loadState(StateStore store) {
     stopLeading();
+    replica.suspects().clear();
     ShardState state = new ShardState(store);
     loaded =
         new LoadedState(
@@ -76,6 +79,7 @@ public final class Shard {
 
   public void applyEntry(long index, long term, LogEntry entry) {
     replica.admission().observeEntry(entry);
+    replica.suspects().observeEntry(entry);
     if (leader != null && leader.isNextEntry(term, entry)) {
       leader.applyEntry(index, entry);
       return;

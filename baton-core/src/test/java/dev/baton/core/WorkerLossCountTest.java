@@ -2,6 +2,7 @@ package dev.baton.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.state.InMemoryStateStore;
 import dev.baton.protocol.TaskHistory;
 import dev.baton.protocol.WorkerMessage;
 import dev.baton.testsupport.ExpectedFailure;
@@ -9,12 +10,28 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WorkerLossCountTest extends ShardFixture {
   private void replaceWorker(String workerName) {
     worker = new RecordingWorker(workerName, "a", 1);
     shard.setWorkers(List.of(worker));
     settle();
+  }
+
+  /** Elects a replica that has applied every entry of the first term, with a new worker. */
+  private void electFollower() {
+    settle();
+    long firstTerm = term;
+    electLeader();
+    store = new InMemoryStateStore();
+    shard.loadState(store);
+    for (int index = 0; index < committedEntries.size(); index++) {
+      shard.applyEntry(index + 1, firstTerm, committedEntries.get(index));
+    }
+    startNextTerm();
+    runFor(Duration.ofSeconds(1));
   }
 
   private TaskHistory loadTask() {
@@ -89,8 +106,58 @@ class WorkerLossCountTest extends ShardFixture {
   }
 
   @Test
+  void followerContinuesTheCountAsLeader() {
+    replaceWorker("worker-1");
+    assertGranted(loadTaskInIsolation(), 1);
+
+    electFollower();
+
+    assertDeferred(loadTask(), 2);
+  }
+
+  @Test
+  void followerContinuesTheCountOfATaskThatWaitsForIsolation() {
+    replaceWorker("worker-1");
+    assertDeferred(loadTask(), 1);
+
+    electFollower();
+
+    assertDeferred(loadTask(), 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void updateResetsTheCountOfAFollower(boolean isCountCommitted) {
+    replaceWorker("worker-1");
+    assertGranted(loadTaskInIsolation(), 1);
+    if (isCountCommitted) {
+      settle();
+    }
+    scheduleStep(TASK_ID, 0, buildSleep(Duration.ZERO));
+
+    electFollower();
+
+    assertGranted(loadTask(), 0);
+  }
+
+  /** The new task has sent no update either, so it may be the one that crashed the fifth worker. */
+  @Test
   @ExpectedFailure("K51")
-  void countSurvivesAChangeOfLeader() {
+  void lossThatANewTaskMayHaveCausedDoesNotSuspendASuspect() {
+    for (int lossCount = 1; lossCount <= 4; lossCount++) {
+      replaceWorker("worker-" + lossCount);
+      loadTaskInIsolation();
+    }
+    startTask("new-task");
+
+    replaceWorker("worker-5");
+
+    assertThat(loadTask().getWorkerLossCount()).isLessThan(5);
+  }
+
+  @Test
+  @ExpectedFailure("K51")
+  void countSurvivesARestartOfTheNextLeader() {
     replaceWorker("worker-1");
     assertGranted(loadTaskInIsolation(), 1);
 

@@ -9,8 +9,11 @@ import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.LogEntry;
+import dev.baton.protocol.SuspectTask;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 
 /** Packs a leader's commands into pipelined log entries, and returns each command's result. */
@@ -20,6 +23,7 @@ final class ProposalQueue {
 
   private static final int MAX_IN_FLIGHT_BYTES = 8 << 20;
   private static final int MAX_IN_FLIGHT_ENTRY_COUNT = 64;
+  private static final int MAX_SUSPECTS_PER_ENTRY = 64;
 
   private record Proposal(Command command, Consumer<CommandResult> callback) {}
 
@@ -28,6 +32,7 @@ final class ProposalQueue {
   private final Deque<Proposal> queued = new ArrayDeque<>();
   private final Deque<Proposal> inFlight = new ArrayDeque<>();
   private final Deque<InFlightEntry> inFlightEntries = new ArrayDeque<>();
+  private final SequencedMap<String, SuspectTask> queuedSuspects = new LinkedHashMap<>();
   private final SendLease lease;
   private final ShardClock clock;
   private final EntryPacer pacer;
@@ -53,6 +58,16 @@ final class ProposalQueue {
   void addCommand(Command command, Consumer<CommandResult> callback) {
     queued.add(new Proposal(command, callback));
     queuedBytes += command.getSerializedSize();
+  }
+
+  /** Queues {@code suspect} in place of any queued record of the same task. */
+  void addSuspect(SuspectTask suspect) {
+    queuedSuspects.put(suspect.getTaskId(), suspect);
+  }
+
+  /** Must precede the task's update, which a queued record could otherwise follow in the log. */
+  void removeSuspect(String taskId) {
+    queuedSuspects.remove(taskId);
   }
 
   /**
@@ -86,7 +101,7 @@ final class ProposalQueue {
   }
 
   void proposeQueuedCommands(long nowNanos) {
-    while (!queued.isEmpty()
+    while (!(queued.isEmpty() && queuedSuspects.isEmpty())
         && (queuedBytes >= TARGET_ENTRY_BYTES || pacer.isEntryDue(nowNanos))
         && inFlightBytes < MAX_IN_FLIGHT_BYTES
         && inFlightEntries.size() < MAX_IN_FLIGHT_ENTRY_COUNT) {
@@ -102,6 +117,9 @@ final class ProposalQueue {
             .setSequence(++lastSequence)
             .setSendLeaseExtensionMillis(lease.selectExtensionMillis(nowNanos));
     clock.stampEntry(entry);
+    while (!queuedSuspects.isEmpty() && entry.getSuspectTasksCount() < MAX_SUSPECTS_PER_ENTRY) {
+      entry.addSuspectTasks(queuedSuspects.pollFirstEntry().getValue());
+    }
     int sizeBytes = 0;
     while (!queued.isEmpty() && sizeBytes < TARGET_ENTRY_BYTES) {
       Proposal proposal = queued.remove();

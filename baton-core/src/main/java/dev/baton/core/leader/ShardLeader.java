@@ -39,7 +39,7 @@ public final class ShardLeader implements ApplyObserver {
   private final CallDispatcher dispatcher;
   private final ReconciliationScheduler reconciliation;
   private final UpdateProposer updates;
-  private final LoadTracker loads = new LoadTracker();
+  private final LoadTracker loads;
   private final TimerScheduler timers;
   private final CommandAdmission admission;
   private final InheritedPermits inheritedPermits;
@@ -53,7 +53,8 @@ public final class ShardLeader implements ApplyObserver {
       ShardEnvironment environment,
       TermStartClock clock,
       ResultOutbox outbox,
-      StartAdmission admission) {}
+      StartAdmission admission,
+      SuspectTasks suspects) {}
 
   public ShardLeader(
       ReplicaParts replica,
@@ -84,6 +85,7 @@ public final class ShardLeader implements ApplyObserver {
     dispatcher = new CallDispatcher(context, owners, replica.outbox());
     assigner = new GroupAssigner(context, owners, dispatcher, workers);
     reconciliation = new ReconciliationScheduler(context, owners, dispatcher);
+    loads = new LoadTracker(context, replica.suspects());
     updates = new UpdateProposer(context, owners, dispatcher, reconciliation, loads);
     loads.setWorkers(workers);
     admission = new CommandAdmission(context, replica.admission());

@@ -1,47 +1,87 @@
 package dev.baton.sdk.runtime;
 
-import java.lang.management.ManagementFactory;
-import javax.management.Attribute;
-import javax.management.JMException;
-import javax.management.MBeanServer;
-import javax.management.ObjectName;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinWorkerThread;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Resizes the JVM's virtual thread scheduler. Virtual threads are not preempted, so a few spinning
- * tasks would otherwise occupy every carrier thread. The MBean exists from Java 24.
+ * tasks would otherwise occupy every carrier thread.
  */
 final class CarrierPool {
   private static final Logger logger = LoggerFactory.getLogger(CarrierPool.class);
-  private static final String SCHEDULER_NAME = "jdk.management:type=VirtualThreadScheduler";
-  private static final String PARALLELISM = "Parallelism";
+  private static final String CARRIER_CLASS_NAME = "jdk.internal.misc.CarrierThread";
   private static final int MAX_EXTRA_CARRIER_COUNT = 128;
+
+  // Static, because all workers in a JVM share the scheduler.
+  private static final AtomicInteger drainingThreadCount = new AtomicInteger();
+  private static @Nullable ForkJoinPool scheduler;
+  private static int totalExtraCarrierCount;
 
   private int extraCarrierCount;
 
-  /** Keeps one additional carrier thread for each that task code occupies. */
+  /** Keeps one additional carrier thread for each that task code occupies. Called at every tick. */
   void replaceOccupiedCarriers(int occupiedCount) {
     int change = Math.min(occupiedCount, MAX_EXTRA_CARRIER_COUNT) - extraCarrierCount;
+    extraCarrierCount += change;
     if (change != 0) {
-      extraCarrierCount += change;
       changeParallelism(change);
+    }
+    if (extraCarrierCount > 0) {
+      drainStalledQueues();
     }
   }
 
-  /** Static, because all workers in a JVM share the scheduler. */
   private static synchronized void changeParallelism(int change) {
-    try {
-      MBeanServer server = ManagementFactory.getPlatformMBeanServer();
-      var name = new ObjectName(SCHEDULER_NAME);
-      server.setAttribute(
-          name, new Attribute(PARALLELISM, (int) server.getAttribute(name, PARALLELISM) + change));
-      // The scheduler starts a carrier thread only when work is submitted.
-      Thread.startVirtualThread(() -> {});
-    } catch (JMException e) {
-      logger.warn(
-          "Cannot replace a carrier thread that task code occupies; this requires Java 24: {}",
-          e.toString());
+    totalExtraCarrierCount += change;
+    if (scheduler == null) {
+      scheduler = findScheduler();
     }
+    if (scheduler == null) {
+      logger.warn(
+          "Cannot replace a carrier thread that task code occupies: this JVM has no {}",
+          CARRIER_CLASS_NAME);
+      return;
+    }
+    scheduler.setParallelism(scheduler.getParallelism() + change);
+    // The scheduler starts a carrier thread only when work is submitted.
+    Thread.startVirtualThread(() -> {});
+  }
+
+  /**
+   * A submission to a queue with a backlog starts no carrier thread, because the pool expects an
+   * active one to do that. If all are occupied, a temporary thread runs the backlog instead.
+   */
+  private static synchronized void drainStalledQueues() {
+    ForkJoinPool pool = scheduler;
+    if (pool != null
+        && pool.getActiveThreadCount() + drainingThreadCount.get() <= totalExtraCarrierCount
+        && (pool.hasQueuedSubmissions() || pool.getQueuedTaskCount() > 0)) {
+      drainingThreadCount.incrementAndGet();
+      Thread.ofPlatform()
+          .name("baton-carrier")
+          .daemon()
+          .start(
+              () -> {
+                pool.awaitQuiescence(0, NANOSECONDS);
+                drainingThreadCount.decrementAndGet();
+              });
+    }
+  }
+
+  /** The scheduler's MBean, which sets the same parallelism, exists only from Java 24. */
+  private static @Nullable ForkJoinPool findScheduler() {
+    for (Thread thread : Thread.getAllStackTraces().keySet()) {
+      if (thread instanceof ForkJoinWorkerThread carrier
+          && carrier.getClass().getName().equals(CARRIER_CLASS_NAME)) {
+        return carrier.getPool();
+      }
+    }
+    return null;
   }
 }
