@@ -22,4 +22,5 @@ so no further read can fail, and tokens are still applied first. A refused reloa
 
 **Test.** `CertificateExpiryTest`. No test evaluates the alert rule.
 
-**Left out.** A warning in `cluster status`, which needs new fields in the peers' status and in `/v1/cluster`.
+**`cluster status`.** It first lacked the warning. Each server's status now carries its expiries, `/v1/cluster` shows them, and the command names those within 30 days
+without changing its exit code. The tests are `CertificateExpiryTest.listsExpiriesInClusterDocument` and `ClientCommandsTest.clusterStatusWarnsAboutExpiringCertificate`.

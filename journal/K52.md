@@ -1,4 +1,4 @@
-# K52: a removed server stayed connected (partly fixed)
+# K52: a removed server stayed connected
 
 - **Found:** Review.
 - **Cause:** The sender was checked only at the handshake.
@@ -6,4 +6,17 @@
 - **Test:** The end of `MembershipChangeTest.removesServerThatCannotSaveMembershipAndDisconnectsIt`.
 - **Cost:** None.
 
-**Open.** A certificate is not bound to the name in the handshake, so that of a removed server stays valid: `MembershipChangeTest.refusesCertificateOfRemovedServer` is expected to fail. The count of connections during a TLS handshake and the suppressed warning were not addressed here. For the former, `ClientLimitsTest.countsConnectionsBeforeTheirTlsHandshakeEnds` is expected to fail.
+## Its certificate stayed valid
+
+- **Cause:** Nothing related a certificate to a name, so its holder could act as any member.
+- **Fix:** `RevocationFilter` closes a peer connection, in either direction, whose certificate has a removed server's name as its common name. It runs before the handshake's membership is read.
+- **Rejected:** Requiring the common name to equal the sender's name. Operators' own certificates only had to name the host, so an upgrade would disconnect them.
+- **Tests:** `MembershipChangeTest.refusesCertificateOfRemovedServer` and `acceptsCertificateOfRemovedServerThatAllMembersShare`.
+- **Cost:** A server that reuses a removed server's certificate needs its own. A certificate with another common name is not revoked, and workers and clients know of no revocation.
+
+## Connections were not counted during their TLS handshake
+
+- **Cause:** Vert.x reports a connection only after the handshake, and the peer port had no limit.
+- **Fix:** `ConnectionGuard` counts a channel from its acceptance. `HandshakeLimiter` bounds the peer port's unfinished handshakes.
+- **Tests:** `ClientLimitsTest.countsConnectionsBeforeTheirTlsHandshakeEnds`, `HandshakeLimiterTest`.
+- **Cost:** At the limit, a connection without a handshake can evict an idle one.

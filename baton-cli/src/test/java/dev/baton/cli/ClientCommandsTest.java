@@ -15,6 +15,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -246,6 +248,24 @@ class ClientCommandsTest {
     Result result = runClient("cluster status");
 
     assertThat(result.output()).contains(": suspended tasks: 2; conflicted effects of card: 1\n");
+    assertThat(result.exitCode()).isZero();
+  }
+
+  @Test
+  void clusterStatusWarnsAboutExpiringCertificate() {
+    Instant expiry = Instant.now().plus(Duration.ofDays(29));
+    addReply(
+        200,
+        """
+        {'nodes':[{'name':'a1','reachable':true,'ready':true,
+          'certificate_expiries':{'authority':'%s','node':'%s'}}]}"""
+            .formatted(expiry.plus(Duration.ofDays(2)), expiry));
+    addReply(200, "{}");
+
+    Result result = runClient("cluster status");
+
+    assertThat(result.output())
+        .contains(": certificate 'node' of server a1 is valid only until " + expiry + "\n");
     assertThat(result.exitCode()).isZero();
   }
 

@@ -4,6 +4,7 @@ import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.io.Closer;
 import dev.baton.core.Shard;
 import dev.baton.core.port.MinimumCommitLatency;
@@ -50,6 +51,7 @@ import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
@@ -181,7 +183,7 @@ public final class BatonServer implements Closeable {
                 metrics.getRegistry()),
             config,
             security);
-    resources.register(new HttpListener()).startListening(api, node.address());
+    resources.register(new HttpListener(api)).startListening(node.address());
     logger.info("Started node={} region={} address={}", node.name(), node.region(), node.address());
   }
 
@@ -321,6 +323,8 @@ public final class BatonServer implements Closeable {
             .setRegion(node.region())
             .setAddress(node.address().toString())
             .setIncompleteReplicaCount(countIncompleteReplicas(journal))
+            .putAllCertificateExpiriesMillis(
+                Maps.transformValues(security.getCertificateExpiries(), Instant::toEpochMilli))
             .setSlowDisk(journal.isDiskSlow())
             .setCallCounters(callCounters.get())
             .build();

@@ -25,19 +25,25 @@ final class HttpListener implements Closeable {
   private final int threadCount =
       Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, MAX_THREAD_COUNT);
 
-  private final Vertx vertx =
-      Vertx.builder()
-          .with(
-              new VertxOptions()
-                  .setEventLoopPoolSize(threadCount)
-                  // Class path resolving needs a writable temporary directory, and leaves one
-                  // behind at a crash.
-                  .setFileSystemOptions(
-                      new FileSystemOptions().setClassPathResolvingEnabled(false)))
-          .withTransport(new BatchingTransport())
-          .build();
+  private final HttpApi api;
+  private final Vertx vertx;
 
-  void startListening(HttpApi api, HostAndPort address) throws IOException {
+  HttpListener(HttpApi api) {
+    this.api = api;
+    vertx =
+        Vertx.builder()
+            .with(
+                new VertxOptions()
+                    .setEventLoopPoolSize(threadCount)
+                    // Class path resolving needs a writable temporary directory, and leaves one
+                    // behind at a crash.
+                    .setFileSystemOptions(
+                        new FileSystemOptions().setClassPathResolvingEnabled(false)))
+            .withTransport(new BatchingTransport(api::initializeChannel))
+            .build();
+  }
+
+  void startListening(HostAndPort address) throws IOException {
     var options =
         new HttpServerOptions()
             .setMaxWebSocketFrameSize(Limits.MAX_WORKER_FRAME_BYTES)

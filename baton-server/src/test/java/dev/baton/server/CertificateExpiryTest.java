@@ -3,7 +3,10 @@ package dev.baton.server;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.baton.server.config.ClusterConfig;
 import dev.baton.server.config.ConfigLoader;
 import dev.baton.server.security.ClusterInitializer;
@@ -13,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
@@ -65,6 +69,25 @@ class CertificateExpiryTest extends ServerTestBase {
 
     cluster.getServer("a1").reloadConfig(cluster.getConfig());
     assertThat(fetchExpirySeconds()).containsOnlyKeys("node", "authority");
+  }
+
+  @Test
+  void listsExpiriesInClusterDocument() throws Exception {
+    JsonNode certificates =
+        await()
+            .atMost(InProcessCluster.TIMEOUT)
+            .until(
+                () ->
+                    new ObjectMapper()
+                        .readTree(cluster.fetchPath("a1", "/v1/cluster").body())
+                        .at("/nodes/0/certificate_expiries"),
+                JsonNode::isObject);
+
+    assertThat(certificates.fieldNames())
+        .toIterable()
+        .containsExactly("authority", "node", "provider:rail");
+    assertThat(Instant.parse(certificates.path("node").asText()).getEpochSecond())
+        .isEqualTo(readExpirySeconds("tls/a1/node.crt"));
   }
 
   @Test

@@ -11,7 +11,7 @@ import dev.baton.journal.file.FileOperations;
 import dev.baton.sdk.BatonClient;
 import dev.baton.server.config.NodeConfig;
 import dev.baton.server.config.TlsConfig;
-import dev.baton.testsupport.ExpectedFailure;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -218,16 +218,12 @@ class MembershipChangeTest extends ServerTestBase {
   }
 
   @Test
-  @ExpectedFailure("K52")
   void refusesCertificateOfRemovedServer() throws Exception {
     replyPermits.release(TASK_COUNT);
     addNode("c2");
     removeNode("b1", "c2");
     waitForMembers("b1", OLD_NAMES);
-    TlsConfig removed = cluster.getConfig().security().tls().resolveForNode("c2");
-    TlsConfig added = cluster.getConfig().security().tls().resolveForNode("a2");
-    Files.write(added.certificateFile(), Files.readAllBytes(removed.certificateFile()));
-    Files.write(added.privateKeyFile(), Files.readAllBytes(removed.privateKeyFile()));
+    copyCertificate("c2", "a2");
 
     cluster.startServer("a2");
     addNode("a2");
@@ -240,6 +236,30 @@ class MembershipChangeTest extends ServerTestBase {
     assertThat(observation.elapsed())
         .as("time without a connection")
         .isGreaterThan(Duration.ofSeconds(30));
+  }
+
+  @Test
+  void acceptsCertificateOfRemovedServerThatAllMembersShare() throws Exception {
+    replyPermits.release(TASK_COUNT);
+    assertTasksComplete(createClient(cluster, "b1", TIMEOUT), "task");
+    addNode("c2");
+    removeNode("b1", "c2");
+    waitForMembers("b1", OLD_NAMES);
+    for (String name : OLD_NAMES) {
+      cluster.stopServer(name);
+      copyCertificate("c2", name);
+    }
+
+    cluster.startMembers(OLD_NAMES);
+
+    assertTasksComplete(createClient(cluster, "b1", TIMEOUT), "task");
+  }
+
+  private void copyCertificate(String sourceName, String targetName) throws IOException {
+    TlsConfig source = cluster.getConfig().security().tls().resolveForNode(sourceName);
+    TlsConfig target = cluster.getConfig().security().tls().resolveForNode(targetName);
+    Files.write(target.certificateFile(), Files.readAllBytes(source.certificateFile()));
+    Files.write(target.privateKeyFile(), Files.readAllBytes(source.privateKeyFile()));
   }
 
   private void addNode(String name) {

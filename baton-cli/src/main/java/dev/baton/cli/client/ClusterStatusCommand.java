@@ -5,6 +5,8 @@ import static java.util.stream.Collectors.toList;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.baton.sdk.BatonException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +34,9 @@ final class ClusterStatusCommand implements Callable<Integer> {
           "leader_count",
           "unreachable_providers");
 
+  /** The same as in the alert BatonCertificateExpiring. */
+  private static final Duration CERTIFICATE_WARNING_PERIOD = Duration.ofDays(30);
+
   @Mixin private ClientOptions options;
 
   @Option(names = "--shards", description = "Also lists every shard.")
@@ -45,7 +50,9 @@ final class ClusterStatusCommand implements Callable<Integer> {
       List<String> problems = findProblems(cluster);
       // The counts need a quorum. A rolling restart waits for the exit code, so they do not set it.
       List<String> findings =
-          problems.isEmpty() && !output.printsJson() ? fetchTaskWarnings(client) : problems;
+          new ArrayList<>(
+              problems.isEmpty() && !output.printsJson() ? fetchTaskWarnings(client) : problems);
+      findings.addAll(findCertificateWarnings(cluster));
       output.printDocument(cluster, () -> printCluster(output, cluster, findings));
       return problems.isEmpty() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
     }
@@ -86,6 +93,22 @@ final class ClusterStatusCommand implements Callable<Integer> {
     }
     if (counts.path("incomplete").asBoolean()) {
       warnings.add("the task counts lack shards " + counts.path("unreachable_shards"));
+    }
+    return warnings;
+  }
+
+  private static List<String> findCertificateWarnings(JsonNode cluster) {
+    Instant threshold = Instant.now().plus(CERTIFICATE_WARNING_PERIOD);
+    List<String> warnings = new ArrayList<>();
+    for (JsonNode node : cluster.path("nodes")) {
+      for (var certificate : node.path("certificate_expiries").properties()) {
+        Instant expiry = Instant.parse(certificate.getValue().asText());
+        if (expiry.isBefore(threshold)) {
+          warnings.add(
+              "certificate '%s' of server %s is valid only until %s"
+                  .formatted(certificate.getKey(), node.path("name").asText(), expiry));
+        }
+      }
     }
     return warnings;
   }

@@ -15,6 +15,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
@@ -32,11 +33,17 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
   private static final int INBOUND_IDLE_TIMEOUT_SECONDS = 30;
+
+  /** Each peer opens ten connections, so this admits those of 200 peers at once. */
+  private static final int MAX_PENDING_HANDSHAKE_COUNT = 2_000;
+
   private static final WriteBufferWaterMark QUEUED_REPLY_BYTES =
       new WriteBufferWaterMark(16 << 20, 32 << 20);
 
   private final TransportConfig config;
   private final ServiceRegistry services = new ServiceRegistry();
+  private final HandshakeLimiter handshakeLimiter =
+      new HandshakeLimiter(MAX_PENDING_HANDSHAKE_COUNT);
   private final EventLoopGroup eventLoops;
   private final Map<String, Peer> peers = new ConcurrentHashMap<>();
   private final Map<String, Route> routes = new ConcurrentHashMap<>();
@@ -160,7 +167,10 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
     protected void initChannel(Channel channel) {
       TransportConfig.Tls tls = config.tls();
       if (tls != null) {
-        WriteSlicer.installTls(channel, tls.serverContext().get().newHandler(channel.alloc()));
+        SslHandler tlsHandler = tls.serverContext().get().newHandler(channel.alloc());
+        WriteSlicer.installTls(channel, tlsHandler);
+        channel.pipeline().addLast(new RevocationFilter(tlsHandler, config.membershipHolder()));
+        handshakeLimiter.registerHandshake(channel, tlsHandler.handshakeFuture());
       }
       channel.pipeline().addLast(new ReadTimeoutHandler(INBOUND_IDLE_TIMEOUT_SECONDS));
       Frame.installFraming(channel.pipeline());

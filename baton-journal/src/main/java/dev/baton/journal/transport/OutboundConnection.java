@@ -197,8 +197,11 @@ final class OutboundConnection {
         if (tls != null) {
           var sslContext = tls.clientContext().get();
           String host = address.getHostString();
-          WriteSlicer.installTls(
-              newChannel, sslContext.newHandler(newChannel.alloc(), host, address.getPort()));
+          var tlsHandler = sslContext.newHandler(newChannel.alloc(), host, address.getPort());
+          WriteSlicer.installTls(newChannel, tlsHandler);
+          newChannel
+              .pipeline()
+              .addLast(new RevocationFilter(tlsHandler, config.membershipHolder()));
         }
         Frame.installFraming(newChannel.pipeline());
         newChannel.pipeline().addLast(new ReplyHandler());

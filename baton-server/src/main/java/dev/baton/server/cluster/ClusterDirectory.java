@@ -125,7 +125,8 @@ public final class ClusterDirectory implements ShardLocator {
         status.getUnreachableProvidersList(),
         status.getCallCounters(),
         status.getRegion(),
-        status.getIncompleteReplicaCount());
+        status.getIncompleteReplicaCount(),
+        status.getCertificateExpiriesMillisMap());
   }
 
   private List<ClusterStatus.WorkerInfo> describeWorkers() {

@@ -5,6 +5,7 @@ import dev.baton.protocol.MemberState;
 import dev.baton.protocol.Membership;
 import dev.baton.protocol.TaskType;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes, shards and workers of the cluster, as the server {@code observerName} sees them. */
@@ -17,7 +18,7 @@ public record ClusterStatus(
 
   /**
    * A member. One that is not reachable is not ready, leads no shard, and has an empty {@code
-   * configuredRegion}.
+   * configuredRegion}. Releases with log entry format 3 report no field from that one on.
    */
   public record NodeInfo(
       String name,
@@ -32,7 +33,8 @@ public record ClusterStatus(
       List<String> unreachableProviders,
       CallCounters callCounters,
       String configuredRegion,
-      int incompleteReplicaCount) {}
+      int incompleteReplicaCount,
+      Map<String, Long> certificateExpiriesMillis) {}
 
   /** A shard. {@code leaderName} is null, and {@code term} 0, if no reachable server leads it. */
   public record ShardInfo(

@@ -106,6 +106,10 @@ public final class NodeStatusExchange {
               .status()
               .getWorkersList());
     }
+    // Releases with log entry format 3 report neither a region nor the end of a drain's deliveries.
+    if (received.getRegion().isEmpty()) {
+      status.setAwaitingResults(received.getDraining());
+    }
     receipts.put(senderName, new Receipt(status.build(), clock.getNanos()));
   }
 }

@@ -14,7 +14,9 @@ import dev.baton.server.http.exchange.ConnectionGuard;
 import dev.baton.server.http.exchange.ErrorCounters;
 import dev.baton.server.http.exchange.HttpLimits;
 import dev.baton.server.http.exchange.RequestPipeline;
+import dev.baton.server.http.exchange.UpgradeFilter;
 import dev.baton.server.security.ServerSecurity;
+import io.netty.channel.Channel;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
@@ -76,6 +78,14 @@ public final class HttpApi {
     StaticFiles.loadFiles().forEach(routes::addStaticFile);
   }
 
+  /** Must be called on the event loop of each accepted channel, before Vert.x configures it. */
+  public void initializeChannel(Channel channel) {
+    connections.registerChannel(channel);
+    if (!security.isSecure()) {
+      channel.pipeline().addLast(new UpgradeFilter());
+    }
+  }
+
   /** Returns a server that is ready to listen, with TLS and limits added to {@code baseOptions}. */
   public HttpServer createServer(Vertx vertx, HttpServerOptions baseOptions) {
     var options =
@@ -83,7 +93,7 @@ public final class HttpApi {
             .setMaxInitialLineLength(MAX_REQUEST_HEAD_BYTES)
             .setMaxHeaderSize(MAX_REQUEST_HEAD_BYTES)
             .setUseSemicolonAsQueryParamDelimiter(false)
-            // ConnectionGuard sees a plaintext connection only from its first request.
+            // ConnectionGuard times a plaintext connection only from its first request.
             .setIdleTimeout(Math.toIntExact(limits.idleTimeout().toMillis()))
             .setIdleTimeoutUnit(TimeUnit.MILLISECONDS)
             .setHttp2RstFloodMaxRstFramePerWindow(MAX_STREAM_RESETS_PER_SECOND)

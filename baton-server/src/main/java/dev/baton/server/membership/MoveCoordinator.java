@@ -40,14 +40,20 @@ public final class MoveCoordinator {
   }
 
   private Membership planSteps(Membership membership) {
+    return planSteps(membership, statuses);
+  }
+
+  static Membership planSteps(Membership membership, Function<String, NodeStatus> statuses) {
     var placement = new Placement(membership);
     return MovePlanner.planSteps(
         membership,
-        // A server gets no replica until its own configuration has confirmed its region.
+        // A server gets no replica while its own configuration names another region. Releases with
+        // log entry format 3 report none.
         name -> {
           NodeStatus status = statuses.apply(name);
           return status.getMembershipVersion() > 0
-              && status.getRegion().equals(placement.getRegion(name));
+              && (status.getRegion().isEmpty()
+                  || status.getRegion().equals(placement.getRegion(name)));
         },
         name -> statuses.apply(name).getRunningReplicaCount() > 0);
   }

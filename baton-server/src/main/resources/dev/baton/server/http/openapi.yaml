@@ -712,7 +712,11 @@ components:
         leader_count: {type: integer}
         unreachable_providers: {type: array, items: {type: string}}
         configured_region: {type: string, description: Present if the server's own configuration names another region.}
-        incomplete_replica_count: {type: integer, description: The replicas that lack the state or a finished history.}
+        incomplete_replica_count: {type: integer, description: The replicas that lack the state or a finished history. Absent if the server has not reported it.}
+        certificate_expiries:
+          type: object
+          description: When the certificates `node`, `authority` and `provider:NAME` expire.
+          additionalProperties: {type: string, format: date-time}
         calls: {$ref: "#/components/schemas/CallCounters"}
     CallCounters:
       type: object

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.json.JsonCodec;
+import dev.baton.server.BatchingTransport;
 import dev.baton.server.config.ClusterConfig;
 import dev.baton.server.config.ConfigLoader;
 import dev.baton.server.config.SecurityConfig;
@@ -39,7 +40,7 @@ final class ApiFixture implements AutoCloseable {
   final HttpClient client;
   final int port;
   private final Path directory;
-  private final Vertx vertx = Vertx.vertx();
+  private final Vertx vertx;
 
   ApiFixture(Path directory, Mode mode, HttpLimits limits) throws Exception {
     this.directory = directory;
@@ -65,6 +66,7 @@ final class ApiFixture implements AutoCloseable {
             context -> context.end("metrics"),
             meterRegistry);
     api = new HttpApi(backend, config, security, limits);
+    vertx = Vertx.builder().withTransport(new BatchingTransport(api::initializeChannel)).build();
     // Only the limits under test close a connection, not the default TLS handshake timeout.
     var options =
         new HttpServerOptions()

@@ -12,7 +12,6 @@ import dev.baton.protocol.StepId;
 import dev.baton.server.config.SecurityConfig.Mode;
 import dev.baton.server.http.exchange.HttpLimits;
 import dev.baton.server.security.TestCredentials;
-import dev.baton.testsupport.ExpectedFailure;
 import io.vertx.core.json.JsonObject;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -74,7 +73,6 @@ class ClientLimitsTest {
   }
 
   @Test
-  @ExpectedFailure("N46")
   void requestsTheBodyBeforeItSwitchesProtocols() throws Exception {
     api = new ApiFixture(directory, Mode.INSECURE, HttpLimits.DEFAULT);
 
@@ -85,6 +83,8 @@ class ClientLimitsTest {
                 + "Expect: 100-continue\r\nContent-Length: 2\r\n\r\n");
 
     assertThat(readStatusLine(socket)).contains("100");
+    socket.getOutputStream().write("{}".getBytes(UTF_8));
+    assertThat(readStatusLine(socket)).contains("201");
   }
 
   @Test
@@ -188,7 +188,6 @@ class ClientLimitsTest {
   }
 
   @Test
-  @ExpectedFailure("K52")
   void countsConnectionsBeforeTheirTlsHandshakeEnds() throws Exception {
     api =
         new ApiFixture(
@@ -198,7 +197,9 @@ class ClientLimitsTest {
       openSocket("").setSoTimeout((int) SHORT_TIMEOUT.toMillis());
     }
 
-    assertThat(sockets).anyMatch(ClientLimitsTest::isClosedByServer, "closed by the server");
+    await()
+        .atMost(WAIT_TIMEOUT)
+        .until(() -> sockets.stream().anyMatch(ClientLimitsTest::isClosedByServer));
   }
 
   @Test

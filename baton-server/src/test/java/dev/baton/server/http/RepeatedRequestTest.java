@@ -9,7 +9,6 @@ import dev.baton.protocol.StepId;
 import dev.baton.protocol.TaskSnapshot;
 import dev.baton.server.config.SecurityConfig.Mode;
 import dev.baton.server.http.exchange.HttpLimits;
-import dev.baton.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -61,7 +60,6 @@ class RepeatedRequestTest {
   }
 
   @Test
-  @ExpectedFailure("T-expired-conflict")
   void showsConflictOfAnExpiredTask() throws Exception {
     api.cluster.expiredConflict =
         EffectSummary.newBuilder()
@@ -69,12 +67,15 @@ class RepeatedRequestTest {
             .setProvider("card")
             .setStep(StepId.newBuilder().setTaskId("expired-trip"))
             .setSavedOutcome(Outcome.OUTCOME_NOT_APPLIED)
+            .setReason("late_success")
             .build();
 
     var response = api.sendRequest("GET", "/v1/effects/" + Samples.CAPTURE_KEY, "");
 
     assertThat(response.statusCode()).as("%s", response.body()).isEqualTo(200);
-    assertThat(response.body()).contains("expired-trip");
+    assertThat(response.body())
+        .contains(
+            "expired-trip", "not_applied", "late_success", "\"conflicted\":true", "\"events\":[]");
   }
 
   private long sendWithRequestId(String path, String header) throws Exception {

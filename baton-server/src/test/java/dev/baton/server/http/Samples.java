@@ -14,7 +14,9 @@ import dev.baton.server.cluster.ClusterStatus;
 import dev.baton.server.cluster.ClusterStatus.NodeInfo;
 import dev.baton.server.cluster.ClusterStatus.ShardInfo;
 import dev.baton.server.cluster.ClusterStatus.WorkerInfo;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Data for {@link FakeCluster}. */
@@ -109,7 +111,8 @@ final class Samples {
         0,
         List.of(),
         counters.build(),
-        region,
-        0);
+        isReachable ? region : "",
+        0,
+        Map.of("node", Instant.parse("2100-01-01T00:00:00Z").toEpochMilli()));
   }
 }

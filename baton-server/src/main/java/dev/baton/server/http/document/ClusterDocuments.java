@@ -11,6 +11,7 @@ import dev.baton.server.cluster.ClusterStatus.WorkerInfo;
 import dev.baton.server.membership.MovePlanner;
 import dev.baton.server.membership.Placement;
 import java.io.IOException;
+import java.util.TreeMap;
 
 /** The nodes, shards and workers of the cluster. */
 public final class ClusterDocuments {
@@ -54,8 +55,15 @@ public final class ClusterDocuments {
     if (!node.configuredRegion().isEmpty() && !node.configuredRegion().equals(node.region())) {
       json.writeStringField("configured_region", node.configuredRegion());
     }
-    if (node.reachable()) {
+    if (!node.configuredRegion().isEmpty()) {
       json.writeNumberField("incomplete_replica_count", node.incompleteReplicaCount());
+      json.writeObjectFieldStart("certificate_expiries");
+      for (var expiry : new TreeMap<>(node.certificateExpiriesMillis()).entrySet()) {
+        json.writeOptionalTime(expiry.getKey(), expiry.getValue());
+      }
+      json.writeEndObject();
+    }
+    if (node.reachable()) {
       writeCallCounters(json, node.callCounters());
     }
   }

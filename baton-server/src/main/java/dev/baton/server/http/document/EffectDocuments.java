@@ -3,6 +3,8 @@ package dev.baton.server.http.document;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.Outcome;
+import dev.baton.protocol.StepKind;
+import dev.baton.protocol.StepState;
 import dev.baton.protocol.TaskSnapshot;
 import java.io.IOException;
 import java.util.List;
@@ -23,6 +25,26 @@ public final class EffectDocuments {
     if (effect.getSavedOutcome() != Outcome.OUTCOME_UNSPECIFIED) {
       json.writeStringField("saved_outcome", EnumNames.OUTCOMES.getName(effect.getSavedOutcome()));
     }
+  }
+
+  /** Writes the fields of {@link #writeEvidence} that a conflict's record has without a history. */
+  public static void writeExpiredConflict(JsonOutput json, EffectSummary effect)
+      throws IOException {
+    json.writeStringField("task_id", effect.getStep().getTaskId());
+    json.writeObjectFieldStart("step");
+    json.writeStringField("name", effect.getStepName());
+    json.writeStringField("kind", EnumNames.STEP_KINDS.getName(StepKind.STEP_KIND_EFFECT));
+    json.writeStringField("effect_key", effect.getEffectKey());
+    json.writeStringField("provider", effect.getProvider());
+    json.writeStringField("state", EnumNames.STEP_STATES.getName(StepState.STEP_STATE_COMPLETED));
+    json.writeStringField("reason", effect.getReason());
+    json.writeOptionalNumber("attempt_count", effect.getAttemptCount());
+    json.writeObjectFieldStart("result");
+    json.writeStringField("outcome", EnumNames.OUTCOMES.getName(effect.getSavedOutcome()));
+    json.writeEndObject();
+    json.writeBooleanField("conflicted", true);
+    json.writeEndObject();
+    json.writeScalars("events", List.of());
   }
 
   /** Writes the state of step {@code stepIndex} and its events, which include the request. */

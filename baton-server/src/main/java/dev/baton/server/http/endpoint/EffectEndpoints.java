@@ -1,5 +1,6 @@
 package dev.baton.server.http.endpoint;
 
+import com.google.protobuf.TextFormat;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.Limits;
 import dev.baton.protocol.ListEffects;
@@ -26,12 +27,15 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The requests that list, inspect and resolve effects. */
 public final class EffectEndpoints {
   /** The number of effects that one request may resolve. */
   public static final int MAX_BULK_EFFECT_COUNT = 500;
 
+  private static final Logger logger = LoggerFactory.getLogger(EffectEndpoints.class);
   private static final ShardListing.ItemType<EffectSummary> EFFECTS =
       new ShardListing.ItemType<>(
           "effects",
@@ -72,10 +76,21 @@ public final class EffectEndpoints {
   }
 
   public Future<ApiResponse> getEffect(ApiRequest request) {
-    return findEffect(request.getPathParameter("effect_key"))
-        .map(EffectSummary::getStep)
-        .compose(
-            step -> shards.readTask(step.getTaskId()).compose(task -> renderEvidence(task, step)));
+    return findEffect(request.getPathParameter("effect_key")).compose(this::readEvidence);
+  }
+
+  private Future<ApiResponse> readEvidence(EffectSummary effect) {
+    if (isExpiredConflict(effect)) {
+      return Future.succeededFuture(
+          ApiResponse.createJson(200, json -> EffectDocuments.writeExpiredConflict(json, effect)));
+    }
+    StepId step = effect.getStep();
+    return shards.readTask(step.getTaskId()).compose(task -> renderEvidence(task, step));
+  }
+
+  /** A search returns a conflict's record, which has a reason, only if no history has the key. */
+  private static boolean isExpiredConflict(EffectSummary effect) {
+    return effect.getSavedOutcome() != Outcome.OUTCOME_UNSPECIFIED && !effect.getReason().isEmpty();
   }
 
   public Future<ApiResponse> resolveEffect(ApiRequest request) {
@@ -100,8 +115,19 @@ public final class EffectEndpoints {
             .setAttribution(request.createAttribution(reason))
             .build();
     return findEffect(effectKey)
+        .onSuccess(effect -> logIfExpired(effect, acknowledgement))
         .compose(new EffectResolver(shards, acknowledgement)::resolveEffect)
         .map(result -> renderResolved(effectKey, result));
+  }
+
+  /** No history can record this acknowledgement. The text format escapes the operator's reason. */
+  private static void logIfExpired(EffectSummary effect, ResolveEffect acknowledgement) {
+    if (isExpiredConflict(effect)) {
+      logger.info(
+          "Acknowledgement requested for effect_key={} of an expired task: {}",
+          effect.getEffectKey(),
+          TextFormat.shortDebugString(acknowledgement.getAttribution()));
+    }
   }
 
   /** Gives many effects the same outcome. Each succeeds or fails by itself. */

@@ -27,7 +27,7 @@ public final class ConnectionGuard {
   private static final int CHECKS_PER_IDLE_TIMEOUT = 15;
 
   private final HttpLimits limits;
-  private final Map<HttpConnection, ConnectionState> states = new ConcurrentHashMap<>();
+  private final Map<Channel, ConnectionState> states = new ConcurrentHashMap<>();
 
   private static final class ConnectionState {
     final Channel channel;
@@ -53,75 +53,84 @@ public final class ConnectionGuard {
     this.limits = limits;
   }
 
-  public void registerConnection(HttpConnection connection) {
+  /** Counts an accepted channel, so that the limit includes those in their TLS handshake. */
+  public void registerChannel(Channel channel) {
     if (states.size() >= limits.maxConnectionCount()) {
       evictLeastRecentlyUsedConnection();
     }
-    Channel channel = ((ConnectionBase) connection).channel();
-    var state = new ConnectionState(channel);
-    states.put(connection, state);
+    states.put(channel, new ConnectionState(channel));
+    channel.closeFuture().addListener(_ -> states.remove(channel));
+  }
+
+  /** Starts the idle timeout of a connection whose channel is registered. */
+  public void registerConnection(HttpConnection connection) {
+    ConnectionState state = findState(connection);
+    if (state == null) {
+      return;
+    }
+    state.lastProgressNanos = System.nanoTime();
     long periodNanos = limits.idleTimeout().toNanos() / CHECKS_PER_IDLE_TIMEOUT;
     var timer =
-        channel
+        state
+            .channel
             .eventLoop()
             .scheduleWithFixedDelay(
                 () -> closeIfExpired(state), periodNanos, periodNanos, NANOSECONDS);
-    channel
-        .closeFuture()
-        .addListener(
-            _ -> {
-              timer.cancel(false);
-              states.remove(connection);
-            });
+    state.channel.closeFuture().addListener(_ -> timer.cancel(false));
   }
 
   /** Exempts a session from timeout and eviction, and closes it once {@code condition} fails. */
   void retainSession(HttpConnection connection, BooleanSupplier condition) {
-    ConnectionState state = states.get(connection);
+    ConnectionState state = findState(connection);
     if (state != null) {
       state.sessionCondition = condition;
     }
   }
 
   void closeConnection(HttpConnection connection) {
-    ConnectionState state = states.get(connection);
+    ConnectionState state = findState(connection);
     if (state != null) {
       state.closeChannel();
     }
   }
 
   void recordRequest(HttpConnection connection) {
-    ConnectionState state = states.get(connection);
+    ConnectionState state = findState(connection);
     if (state != null) {
       state.lastProgressNanos = System.nanoTime();
     }
   }
 
   void trackBody(HttpConnection connection, Future<?> body) {
-    ConnectionState state = states.get(connection);
+    ConnectionState state = findState(connection);
     if (state != null) {
       state.backlogDetector.trackBody(body);
     }
   }
 
   boolean hasBodyBacklog(HttpConnection connection) {
-    ConnectionState state = states.get(connection);
+    ConnectionState state = findState(connection);
     return state != null && state.backlogDetector.hasBacklog();
   }
 
   void recordWriteStarted(HttpConnection connection) {
-    ConnectionState state = states.get(connection);
+    ConnectionState state = findState(connection);
     if (state != null && ++state.unwrittenReplyCount > MAX_REQUESTS_PER_CONNECTION) {
       state.closeChannel();
     }
   }
 
   void recordWriteFinished(HttpConnection connection) {
-    ConnectionState state = states.get(connection);
+    ConnectionState state = findState(connection);
     if (state != null) {
       state.unwrittenReplyCount--;
       state.lastProgressNanos = System.nanoTime();
     }
+  }
+
+  /** Returns null if the connection was closed or evicted. */
+  private @Nullable ConnectionState findState(HttpConnection connection) {
+    return states.get(((ConnectionBase) connection).channel());
   }
 
   private void closeIfExpired(ConnectionState state) {

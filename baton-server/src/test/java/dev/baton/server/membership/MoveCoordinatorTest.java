@@ -1,0 +1,31 @@
+package dev.baton.server.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.protocol.Membership;
+import dev.baton.protocol.NodeStatus;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MoveCoordinatorTest {
+  @ParameterizedTest
+  @CsvSource({"a, 2", "'', 2", "b, 0"})
+  void rebuildsReplicasUnlessTargetReportsAnotherRegion(String region, int expectedMoveCount) {
+    Membership membership =
+        MembershipChanges.removeNode(
+            InitialMembership.createProposal(TestNodes.createNodes(2, 1, 1), 4), "a1");
+    Map<String, NodeStatus> statuses =
+        Map.of("a2", createStatus(region), "b1", createStatus("b"), "c1", createStatus("c"));
+
+    Membership plan =
+        MoveCoordinator.planSteps(
+            membership, name -> statuses.getOrDefault(name, NodeStatus.getDefaultInstance()));
+
+    assertThat(new Placement(plan).listMovingShards()).hasSize(expectedMoveCount);
+  }
+
+  private static NodeStatus createStatus(String region) {
+    return NodeStatus.newBuilder().setMembershipVersion(1).setRegion(region).build();
+  }
+}
