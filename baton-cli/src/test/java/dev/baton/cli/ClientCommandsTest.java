@@ -67,6 +67,16 @@ class ClientCommandsTest {
   }
 
   @Test
+  void startReportsLabelsThatWereNotSaved() {
+    addReply(200, "{'id':'trip','labels_saved':false}");
+
+    Result result = runClient("task start trip --label k=v --input {}");
+
+    assertThat(result.exitCode()).isZero();
+    assertThat(result.errors()).contains("--label was not saved");
+  }
+
+  @Test
   void listJoinsPagesEscapesControlCharactersAndReportsMissingShards() {
     addReply(
         200, "{'tasks':[{'id':'a\\u001b[2J'}],'next_page_token':'t','unreachable_shards':[4]}");

@@ -1,6 +1,7 @@
 package dev.baton.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -12,6 +13,7 @@ import dev.baton.core.state.InMemoryStateStore;
 import dev.baton.core.state.ShardState;
 import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.LogEntry;
+import dev.baton.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
@@ -72,6 +74,39 @@ final class FormatUpgradeTest extends ShardFixture {
     assertThat(getOutcomes()).isEmpty();
     runFor(Duration.ofSeconds(2));
     assertThat(getOutcomes()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedFailure("T-mixed-displayed-time")
+  void showsWallTimeAfterAnOutageInTheOldFormat() {
+    simulateOutageInOldFormat();
+
+    assertStartHasWallTime();
+  }
+
+  @Test
+  void showsWallTimeAgainOnceTheUpgradeIsComplete() {
+    simulateOutageInOldFormat();
+
+    peerClockErrors.put("b", Duration.ZERO);
+    commonEntryFormat = FormatVersions.LOG_ENTRY;
+    runFor(Duration.ofSeconds(2));
+
+    assertStartHasWallTime();
+  }
+
+  private void simulateOutageInOldFormat() {
+    peerClockErrors.clear();
+    startShardInOldFormat();
+    startTask("before");
+    advanceClock(Duration.ofSeconds(40));
+    takeOver();
+  }
+
+  private void assertStartHasWallTime() {
+    startTask(TASK_ID);
+    assertThat(getSnapshot(TASK_ID).getSummary().getStartedAtMillis())
+        .isCloseTo(getWallMillis(), within(2_000L));
   }
 
   private void startShardInOldFormat() {

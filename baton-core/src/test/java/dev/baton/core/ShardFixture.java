@@ -139,6 +139,10 @@ abstract class ShardFixture {
     shard.setWorkers(List.of(worker));
   }
 
+  long getWallMillis() {
+    return wallClockOffsetMillis + Duration.ofNanos(nowNanos).toMillis();
+  }
+
   void advanceClock(Duration duration) {
     nowNanos += duration.toNanos();
   }

@@ -27,6 +27,8 @@ class OutcomeApiTest extends ServerTestBase {
       {"type": "plan", "input": {"steps": [{"name": "capture", "effect": {"provider": "card",
         "path": "/", "headers": {"X-Merchant": "m-42"}, "body": {"id": "provider"}}}]}}
       """;
+  private static final String LABELED_START =
+      "{\"labels\": {\"customer\": \"c1\"}, " + START.substring(1);
 
   private InProcessCluster cluster;
   private BatonWorker worker;
@@ -97,6 +99,9 @@ class OutcomeApiTest extends ServerTestBase {
             assertThat(cluster.sendRequest("a1", "PUT", "/v1/tasks/trip", START).statusCode())
                 .as("repeated start")
                 .isEqualTo(200),
+        () ->
+            assertThat(cluster.sendRequest("a1", "PUT", "/v1/tasks/trip", LABELED_START).body())
+                .contains("\"labels_saved\":false"),
         () ->
             assertThat(cluster.sendRequest("a1", "PUT", "/v1/tasks/other", START).statusCode())
                 .as("new start")

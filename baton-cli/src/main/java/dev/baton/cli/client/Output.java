@@ -77,6 +77,10 @@ public final class Output {
     return ExitCodes.SUCCESS;
   }
 
+  void printWarning(String text) {
+    errorOutput.println(escapeText(text));
+  }
+
   void printLine(String text) {
     standardOutput.println(escapeText(text));
   }

@@ -1,6 +1,7 @@
 package dev.baton.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -61,6 +62,11 @@ public final class TaskCommand {
     JsonNode body = task.createBody();
     try (ApiClient client = options.openClient()) {
       JsonNode reply = client.sendJson("PUT", ApiPath.of("/v1/tasks/{id}", id), body);
+      if (reply.path("labels_saved").equals(BooleanNode.FALSE)) {
+        options
+            .createOutput()
+            .printWarning("--label was not saved: task " + id + " was started with other labels.");
+      }
       if (waits) {
         return waitForTask(options, id);
       }

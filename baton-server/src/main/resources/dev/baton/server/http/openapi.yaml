@@ -30,7 +30,7 @@ paths:
     put:
       operationId: startTask
       tags: [tasks]
-      summary: Starts a task. Repeating the request is safe.
+      summary: Starts a task. Repeating the request is safe within id_retention.
       x-roles: [client, operator]
       parameters:
         - $ref: "#/components/parameters/TaskId"
@@ -137,7 +137,7 @@ paths:
     post:
       operationId: cancelTask
       tags: [tasks]
-      summary: Cancels a task, which then runs its compensations.
+      summary: Cancels a task, which then runs its compensations unless no step is left to stop.
       x-roles: [client, operator]
       parameters:
         - $ref: "#/components/parameters/TaskId"
@@ -156,6 +156,7 @@ paths:
       x-roles: [operator]
       parameters:
         - $ref: "#/components/parameters/TaskId"
+        - $ref: "#/components/parameters/RequestId"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/RetryRequest"}}}
@@ -274,6 +275,7 @@ paths:
       x-roles: [operator]
       parameters:
         - $ref: "#/components/parameters/Name"
+        - $ref: "#/components/parameters/RequestId"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/OperatorRequest"}}}
@@ -290,6 +292,7 @@ paths:
       x-roles: [operator]
       parameters:
         - $ref: "#/components/parameters/Name"
+        - $ref: "#/components/parameters/RequestId"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/OperatorRequest"}}}
@@ -426,6 +429,11 @@ components:
     TaskId: {name: id, in: path, required: true, schema: {type: string}}
     Name: {name: name, in: path, required: true, schema: {type: string}}
     EffectKey: {name: effect_key, in: path, required: true, schema: {type: string}}
+    RequestId:
+      name: Baton-Request-Id
+      in: header
+      description: The same unique text for all attempts of one request, which is then applied once.
+      schema: {type: string}
     IncludePayloads: {name: include_payloads, in: query, schema: {type: boolean, default: true}}
     Label:
       name: label
@@ -507,6 +515,12 @@ components:
       required: [id]
       properties:
         id: {type: string}
+        labels_saved:
+          type: boolean
+          nullable: true
+          description: >-
+            Only for a repeated start with labels. False if the task lacks one of them, because
+            the labels of the first start stand. Null if the task could not be read.
     Attribution:
       type: object
       required: [actor]
@@ -582,6 +596,39 @@ components:
         time: {type: string, format: date-time}
         owner_epoch: {type: integer, format: int64}
         step_index: {type: integer}
+        type: {type: string}
+        labels: {type: object, additionalProperties: {type: string}}
+        timeout_ms: {type: integer, format: int64}
+        traceparent: {type: string}
+        input: {description: Any JSON value., nullable: true}
+        name: {type: string}
+        kind: {$ref: "#/components/schemas/StepKind"}
+        effect_key: {type: string}
+        provider: {type: string}
+        method: {type: string}
+        path: {type: string}
+        headers: {type: object, additionalProperties: {type: string}}
+        signal: {type: string}
+        signal_id: {type: string}
+        duration_ms: {type: integer, format: int64}
+        compensation: {type: boolean}
+        state: {type: string, description: A StepState or a TaskState.}
+        attempt: {type: integer}
+        attempt_count: {type: integer}
+        reason: {type: string}
+        status_code: {type: integer}
+        content_type: {type: string}
+        body: {description: Any JSON value., nullable: true}
+        body_encoding: {$ref: "#/components/schemas/BodyEncoding"}
+        body_omitted: {type: boolean}
+        result: {$ref: "#/components/schemas/StepResult"}
+        value: {description: Any JSON value., nullable: true}
+        value_encoding: {$ref: "#/components/schemas/BodyEncoding"}
+        timed_out: {type: boolean}
+        acknowledged: {type: boolean}
+        requested_by: {$ref: "#/components/schemas/Attribution"}
+        resolved_by: {$ref: "#/components/schemas/Attribution"}
+        reported_by: {$ref: "#/components/schemas/Attribution"}
       additionalProperties: true
     TaskPage:
       type: object

@@ -4,6 +4,7 @@ import dev.baton.core.port.EffectGateway;
 import dev.baton.protocol.CancelRequested;
 import dev.baton.protocol.CancelTask;
 import dev.baton.protocol.Command;
+import dev.baton.protocol.GetTask;
 import dev.baton.protocol.RetryTask;
 import dev.baton.protocol.SignalTask;
 import dev.baton.protocol.TerminateTask;
@@ -15,6 +16,7 @@ import dev.baton.server.http.exchange.JsonBody;
 import dev.baton.server.http.exchange.JsonPayload;
 import io.vertx.core.Future;
 import java.util.List;
+import java.util.Map;
 
 /** The requests that change a task. Each is answered after its command is committed. */
 public final class TaskCommandEndpoints {
@@ -31,12 +33,24 @@ public final class TaskCommandEndpoints {
     String taskId = request.getPathParameter("id");
     startThrottle.checkAdmission();
     StartRequestParser.ParsedStart start = startParser.parseRequest(taskId, request);
+    Map<String, String> labels = start.command().getSpecification().getLabelsMap();
+    return saveStart(start)
+        .compose(
+            isDuplicate ->
+                isDuplicate && !labels.isEmpty()
+                    ? acknowledgeRepeatedStart(taskId, labels)
+                    : Future.succeededFuture(
+                        createAcknowledgement(isDuplicate ? 200 : 201, taskId)));
+  }
+
+  /** Yields whether the task had already been saved. */
+  private Future<Boolean> saveStart(StartRequestParser.ParsedStart start) {
     ApiException refusal = start.providerRefusal();
     if (refusal != null) {
       // The providers may have changed since this start was saved.
       return shards
           .checkStartIsSaved(start.command())
-          .map(_ -> createAcknowledgement(200, taskId))
+          .map(true)
           .recover(
               failure ->
                   Future.failedFuture(
@@ -44,8 +58,27 @@ public final class TaskCommandEndpoints {
                           ? refusal
                           : failure));
     }
-    return submitCreation(taskId, Command.newBuilder().setStartTask(start.command()))
+    return shards
+        .submitCommand(
+            start.command().getTaskId(), Command.newBuilder().setStartTask(start.command()))
         .andThen(result -> startThrottle.recordResult(result.cause()));
+  }
+
+  /** The start is saved, so a failed read of the task's labels only makes labels_saved null. */
+  private Future<ApiResponse> acknowledgeRepeatedStart(String taskId, Map<String, String> labels) {
+    var summaryRead = GetTask.newBuilder().setTaskId(taskId).setFirstSequence(Integer.MAX_VALUE);
+    return shards
+        .readTask(summaryRead, /* allowStale= */ false)
+        .map(task -> task.getSummary().getLabelsMap().entrySet().containsAll(labels.entrySet()))
+        .otherwiseEmpty()
+        .map(
+            areLabelsSaved ->
+                ApiResponse.createJson(
+                    200,
+                    json -> {
+                      json.writeStringField("id", taskId);
+                      json.writeObjectField("labels_saved", areLabelsSaved);
+                    }));
   }
 
   public Future<ApiResponse> signalTask(ApiRequest request) {
@@ -58,7 +91,9 @@ public final class TaskCommandEndpoints {
             .setSignalId(request.getPathParameter("signal_id"))
             .setValue(value.source())
             .setDigest(value.digest());
-    return submitCreation(taskId, Command.newBuilder().setSignalTask(signal));
+    return shards
+        .submitCommand(taskId, Command.newBuilder().setSignalTask(signal))
+        .map(isDuplicate -> createAcknowledgement(isDuplicate ? 200 : 201, taskId));
   }
 
   public Future<ApiResponse> cancelTask(ApiRequest request) {
@@ -91,12 +126,6 @@ public final class TaskCommandEndpoints {
             .setTaskId(taskId)
             .setAttribution(request.createAttribution(reason));
     return submitAction(taskId, Command.newBuilder().setTerminateTask(terminate));
-  }
-
-  private Future<ApiResponse> submitCreation(String taskId, Command.Builder command) {
-    return shards
-        .submitCommand(taskId, command)
-        .map(isDuplicate -> createAcknowledgement(isDuplicate ? 200 : 201, taskId));
   }
 
   private Future<ApiResponse> submitAction(String taskId, Command.Builder command) {
