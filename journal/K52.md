@@ -20,3 +20,10 @@
 - **Fix:** `ConnectionGuard` counts a channel from its acceptance. `HandshakeLimiter` bounds the peer port's unfinished handshakes.
 - **Tests:** `ClientLimitsTest.countsConnectionsBeforeTheirTlsHandshakeEnds`, `HandshakeLimiterTest`.
 - **Cost:** At the limit, a connection without a handshake can evict an idle one.
+
+## The warning about CVE-2022-3171 was suppressed
+
+- **Cause:** SOFAJRaft's generated parsers copy an embedded message each time that its field recurs, and no release has newer ones.
+- **Fix:** `RpcMessages` refuses such a message before it is parsed. The warning concerns the generated code, which is unchanged, and stays off.
+- **Test:** `RpcMessagesTest`.
+- **Cost:** One more pass over the top-level tags of each message between replicas. It was not measured.

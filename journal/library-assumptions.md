@@ -18,7 +18,8 @@ Checked against its source. Its own log, metadata store, snapshot files and RPC 
 | The library leaves signals alone | The static initializer of `NodeImpl` | No. It takes SIGUSR2, with which HotSpot samples threads, and writes files on each signal. `bin/baton` gives HotSpot another signal. |
 
 **CVE-2022-3171.** The library's message classes were generated by an old Protobuf compiler. Crafted input can make their parsers allocate excessively, and the runtime warns about it at each start.
-The warning stays off. Only the peer port reaches these parsers, and it requires a server's certificate unless the cluster is in insecure mode. A sender that gets that far can already overwrite the log.
+`RpcMessages` refuses the input that the advisory describes, an embedded message that recurs, before those parsers see it. The warning therefore stays off.
+Only the peer port reaches these parsers, and it requires a server's certificate unless the cluster is in insecure mode. A sender that gets that far can already overwrite the log.
 No newer release was available, and regenerating the classes would mean maintaining a fork.
 
 ## RocksDB 11.8.1

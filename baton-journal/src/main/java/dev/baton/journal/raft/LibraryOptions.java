@@ -62,7 +62,7 @@ final class LibraryOptions extends NodeOptions {
     // Thread-local object pools are useless on virtual threads, and can retain 1 GiB each.
     System.setProperty("jraft.recyclers.maxCapacityPerThread", "0");
     // Protobuf warns that crafted input can slow the library's old generated parsers
-    // (CVE-2022-3171). Only peers reach them. See journal/library-assumptions.md.
+    // (CVE-2022-3171). RpcMessages refuses such input. See journal/library-assumptions.md.
     System.setProperty("com.google.protobuf.use_unsafe_pre22_gencode", "true");
   }
 

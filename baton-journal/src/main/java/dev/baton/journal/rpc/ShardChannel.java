@@ -50,7 +50,7 @@ public final class ShardChannel {
             method.serviceId(),
             requestPrefix.concat(request.toByteString()),
             timeout)
-        .thenApply(response -> Messages.parseWithoutCopy(method.responseParser(), response));
+        .thenApply(response -> RpcMessages.parseMessage(method.responseParser(), response));
   }
 
   /** Sets or replaces the handler of {@code method}. */
@@ -61,7 +61,7 @@ public final class ShardChannel {
         (senderName, request) ->
             handler
                 .handleRequest(
-                    senderName, Messages.parseWithoutCopy(method.requestParser(), request))
+                    senderName, RpcMessages.parseMessage(method.requestParser(), request))
                 .thenApply(Message::toByteString));
   }
 
