@@ -20,6 +20,7 @@ import dev.baton.protocol.CallCounters;
 import dev.baton.protocol.Membership;
 import dev.baton.protocol.NodeStatus;
 import dev.baton.server.cluster.ClusterDirectory;
+import dev.baton.server.cluster.DelaySampler;
 import dev.baton.server.cluster.LeaderBalancer;
 import dev.baton.server.cluster.NodeMonitor;
 import dev.baton.server.cluster.NodeStatusExchange;
@@ -155,6 +156,7 @@ public final class BatonServer implements Closeable {
             shards,
             directory,
             exchange,
+            new DelaySampler(shards, leaderMetrics.getCommitLatency()),
             createStatusSupplier(journal),
             membership::findClusterConflict);
     metrics

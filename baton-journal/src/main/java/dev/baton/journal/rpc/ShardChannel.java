@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.baton.journal.transport.Lane;
 import dev.baton.journal.transport.PeerTransport;
-import dev.baton.protocol.Messages;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;

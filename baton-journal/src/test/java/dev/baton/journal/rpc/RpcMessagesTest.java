@@ -23,7 +23,8 @@ class RpcMessagesTest {
     ByteString bytes = response.toByteString();
 
     assertThat(RpcMessages.parseMessage(AppendEntriesResponse.parser(), bytes)).isEqualTo(response);
-    assertThatThrownBy(() -> RpcMessages.parseMessage(AppendEntriesResponse.parser(), bytes.concat(bytes)))
+    assertThatThrownBy(
+            () -> RpcMessages.parseMessage(AppendEntriesResponse.parser(), bytes.concat(bytes)))
         .hasMessageContaining("errorResponse occurs more than once");
   }
 

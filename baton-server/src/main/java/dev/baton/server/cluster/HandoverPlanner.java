@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 /**
  * Decides which of one server's shards to hand over next. Servers do not coordinate: a shard moves
  * only to its preferred leader, to a server with at least two fewer leaders, or away from a server
- * that cannot do its work, so the moves converge.
+ * that is slow or cannot do its work, so the moves converge.
  */
 final class HandoverPlanner {
   record Handover(int shard, String successorName) {}
@@ -112,9 +112,10 @@ final class HandoverPlanner {
     } else if (nowNanos - lastHandoverNanos >= BALANCING_INTERVAL_NANOS) {
       filter =
           handover ->
-              improvesBalance(handover, leaderShards.size())
+              (isSlow(nodeName)
+                      ? relievesSlowServer(handover)
+                      : improvesBalance(handover, leaderShards.size()) && !wouldMoveAgain(handover))
                   && isStable(handover.successorName(), nowNanos)
-                  && !wouldMoveAgain(handover)
                   && isRampUpDue(handover, nowNanos);
     } else {
       return Optional.empty();
@@ -144,7 +145,7 @@ final class HandoverPlanner {
     for (String name : peerNames) {
       trackers
           .computeIfAbsent(name, _ -> new StabilityTracker())
-          .recordHealth(isHealthy(name), nowNanos);
+          .recordHealth(acceptsShards(name), nowNanos);
       rampUp.recordStatus(name, statuses.apply(name), isStable(name, nowNanos), nowNanos);
     }
   }
@@ -160,7 +161,7 @@ final class HandoverPlanner {
 
   /** Unlike the other servers' leader counts, this does not lag behind handovers in progress. */
   private boolean exceedsEqualShare(int leaderCount) {
-    long serverCount = 1 + trackers.keySet().stream().filter(this::isHealthy).count();
+    long serverCount = 1 + trackers.keySet().stream().filter(this::acceptsShards).count();
     return leaderCount > Math.ceilDiv(placement.get().getShardCount(), serverCount);
   }
 
@@ -175,10 +176,20 @@ final class HandoverPlanner {
     boolean isReturnDue =
         isToPreferredLeader(handover)
             && (leaderCount > getLeaderCount(successorName)
-                || trackers.keySet().stream().allMatch(name -> isReady(name) && isHealthy(name)));
-    return (isReturnDue || reducesSkew)
-        && isHealthy(successorName)
-        && hasWorkers(successorName)
+                || trackers.keySet().stream()
+                    .allMatch(name -> isReady(name) && acceptsShards(name)));
+    return (isReturnDue || reducesSkew) && canTakeOver(handover);
+  }
+
+  /** The handovers stop as soon as they delay the successors. */
+  private boolean relievesSlowServer(Handover handover) {
+    return SlownessDetector.isFast(statuses.apply(handover.successorName()))
+        && canTakeOver(handover);
+  }
+
+  private boolean canTakeOver(Handover handover) {
+    return acceptsShards(handover.successorName())
+        && hasWorkers(handover.successorName())
         && hasFastQuorum(handover);
   }
 
@@ -198,7 +209,7 @@ final class HandoverPlanner {
   private boolean wouldMoveAgain(Handover handover) {
     String preferredName = placement.get().getPreferredLeader(handover.shard());
     return !isToPreferredLeader(handover)
-        && isHealthy(preferredName)
+        && acceptsShards(preferredName)
         && hasWorkers(preferredName)
         && hasFastDisk(preferredName)
         && (isCatchingUp(preferredName) || hasCaughtUp(handover.shard(), preferredName));
@@ -255,6 +266,15 @@ final class HandoverPlanner {
   private boolean isHealthy(String name) {
     return (isReady(name) || isCatchingUp(name))
         && getUnreachableProviders(nodeName).containsAll(getUnreachableProviders(name));
+  }
+
+  /** A slow server still takes shards from one that drains, or lacks a provider or a worker. */
+  private boolean acceptsShards(String name) {
+    return isHealthy(name) && !isSlow(name);
+  }
+
+  private boolean isSlow(String name) {
+    return statuses.apply(name).getSlow();
   }
 
   private boolean reachesMoreProviders(String name) {

@@ -31,6 +31,8 @@ public final class NodeMonitor implements ClusterMonitor {
   private final NodeStatusExchange exchange;
   private final Supplier<NodeStatus> baseStatus;
   private final Supplier<@Nullable String> clusterConflict;
+  private final DelaySampler delaySampler;
+  private final SlownessDetector slowness = new SlownessDetector();
   private final WarmUpDetector warmUp = new WarmUpDetector(System.nanoTime());
 
   /** A replica has caught up once it has applied a read index that it obtained after joining. */
@@ -48,6 +50,7 @@ public final class NodeMonitor implements ClusterMonitor {
       LocalShards localShards,
       ClusterDirectory directory,
       NodeStatusExchange exchange,
+      DelaySampler delaySampler,
       Supplier<NodeStatus> baseStatus,
       Supplier<@Nullable String> clusterConflict) {
     this.clusterConflict = clusterConflict;
@@ -55,6 +58,7 @@ public final class NodeMonitor implements ClusterMonitor {
     this.localShards = localShards;
     this.directory = directory;
     this.exchange = exchange;
+    this.delaySampler = delaySampler;
     this.baseStatus = baseStatus;
   }
 
@@ -95,6 +99,14 @@ public final class NodeMonitor implements ClusterMonitor {
         status.putLeaderTerms(host.getIndex(), term);
       }
     }
+    delaySampler
+        .pollSample(status.getLeaderTermsCount() > 0)
+        .ifPresent(
+            sample ->
+                slowness.recordSample(
+                    sample,
+                    listPeerStatuses(Lists.transform(placement.listMembers(), Member::getName))));
+    slowness.fillStatus(status);
     notReadyReason = updateReadiness(placement);
     List<Integer> caughtUpShards = listCaughtUpShards(placement);
     warmUp.recordLag(localShards.getMaxThreadLag(), !caughtUpShards.isEmpty(), System.nanoTime());
@@ -113,13 +125,16 @@ public final class NodeMonitor implements ClusterMonitor {
             .build());
   }
 
+  private List<NodeStatus> listPeerStatuses(List<String> nodeNames) {
+    return nodeNames.stream()
+        .filter(name -> !name.equals(directory.getLocalNodeName()))
+        .filter(exchange::isReachable)
+        .map(exchange::getStatus)
+        .toList();
+  }
+
   private void checkProgress(ShardHost host, Placement placement) {
-    List<NodeStatus> peerStatuses =
-        placement.getReplicaNames(host.getIndex()).stream()
-            .filter(name -> !name.equals(directory.getLocalNodeName()))
-            .filter(exchange::isReachable)
-            .map(exchange::getStatus)
-            .toList();
+    List<NodeStatus> peerStatuses = listPeerStatuses(placement.getReplicaNames(host.getIndex()));
     // Read first, so that the event count of a new leader includes its election.
     boolean isLeader = host.getLeaderTerm() != 0;
     StallDetector detector = getStallDetector(host);

@@ -75,6 +75,10 @@ public final class LeaderMetrics implements ShardMetrics {
     logger.warn("Cannot read a history of shard={} for a worker; retrying", shard, cause);
   }
 
+  public Timer getCommitLatency() {
+    return commitLatency;
+  }
+
   /** Returns the totals that this server shares with the others. */
   public CallCounters buildCallCounters(List<ProviderStatus> providers) {
     return CallCounters.newBuilder()

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import dev.baton.core.Shard;
 import dev.baton.core.apply.CommandResults;
@@ -113,6 +114,20 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
 
   public Duration getMaxThreadLag() {
     return Collections.max(Lists.transform(threads, ShardThread::getLag));
+  }
+
+  /**
+   * Returns the lag that at least half of the replicas had on average during {@code period}, which
+   * must have begun at the last call.
+   */
+  public long takeMedianThreadLagMillis(Duration period) {
+    Map<ShardThread, Long> lags = Maps.toMap(threads, thread -> thread.takeMeanLagMillis(period));
+    List<Long> sortedLags =
+        hosts.values().stream()
+            .map(host -> lags.getOrDefault(host.getThread(), 0L))
+            .sorted()
+            .toList();
+    return sortedLags.isEmpty() ? 0 : sortedLags.get(sortedLags.size() / 2);
   }
 
   public long sumLiveHistoryBytes() {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Maps;
 import dev.baton.protocol.Hello;
 import dev.baton.protocol.NodeStatus;
+import dev.baton.protocol.ServerDelays;
 import dev.baton.protocol.TaskType;
 import dev.baton.server.config.NodeConfig;
 import dev.baton.server.membership.InitialMembership;
@@ -23,16 +24,22 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs one planner for each server, on statuses that are one tick old. */
 class HandoverPlannerTest {
   private static final int SHARD_COUNT = 24;
+  private static final ServerDelays FAST = createDelays(5, 80);
+  private static final ServerDelays BUSY = createDelays(80, 300);
+  private static final ServerDelays SLOW = createDelays(500, 2_000);
 
   private final Map<String, NodeStatus.Builder> liveNodes = new TreeMap<>();
   private final Map<String, NodeStatus> publishedStatuses = new HashMap<>();
   private final Map<String, HandoverPlanner> planners = new HashMap<>();
   private final List<String> leaderNames = new ArrayList<>();
   private final Set<String> laggingNodeNames = new HashSet<>();
+  private final Map<String, SlownessDetector> detectors = new HashMap<>();
   private long nowNanos;
   private int handoverCount;
 
@@ -338,6 +345,79 @@ class HandoverPlannerTest {
     assertThat(handoverCount).isEqualTo(8);
   }
 
+  @ParameterizedTest
+  @CsvSource({"250, 80", "0, 9000"})
+  void evacuatesSlowServerUntilItHasRecovered(int threadLagMillis, int commitMillis) {
+    startBalancedCluster();
+
+    runWithDelays(120, Map.of("c1", createDelays(threadLagMillis, commitMillis)));
+    assertThat(listLeaderCounts()).containsExactly(12, 12, 0);
+    assertThat(handoverCount).isEqualTo(8);
+
+    runWithDelays(60, Map.of());
+    assertThat(listLeaderCounts()).containsOnly(8);
+  }
+
+  @Test
+  void keepsLeadersWhileAnotherServerIsBusyToo() {
+    startBalancedCluster();
+
+    runWithDelays(120, Map.of("a1", SLOW, "b1", SLOW, "c1", SLOW));
+    runWithDelays(120, Map.of("b1", BUSY, "c1", SLOW));
+
+    assertThat(handoverCount).isZero();
+  }
+
+  @Test
+  void keepsLeadersDuringRepeatedBursts() {
+    startBalancedCluster();
+
+    for (int burstCount = 0; burstCount < 20; burstCount++) {
+      runWithDelays(7, Map.of("c1", SLOW));
+      runWithDelays(4, Map.of());
+    }
+
+    assertThat(handoverCount).isZero();
+  }
+
+  @Test
+  void movesNoShardInEitherDirectionOnceSuccessorsOfSlowServerAreBusy() {
+    startBalancedCluster();
+    runWithDelays(10, Map.of("c1", SLOW));
+    assertThat(listShards("c1")).hasSizeBetween(1, 7);
+    handoverCount = 0;
+
+    runWithDelays(120, Map.of("a1", BUSY, "b1", BUSY, "c1", SLOW));
+
+    assertThat(handoverCount).isZero();
+  }
+
+  @Test
+  void keepsLeadersOnSlowServerDuringOutageOfAnother() {
+    startBalancedCluster();
+    liveNodes.remove("b1");
+    Collections.replaceAll(leaderNames, "b1", "a1");
+
+    runWithDelays(120, Map.of("c1", SLOW));
+
+    assertThat(listLeaderCounts()).containsExactly(12, 12);
+  }
+
+  @Test
+  void givesShardsToSlowServerThatAloneReachesProvider() {
+    startBalancedCluster();
+    runWithDelays(60, Map.of("c1", SLOW));
+    liveNodes.get("c1").addRespondingProviders("card");
+    liveNodes.get("a1").addUnreachableProviders("card");
+    liveNodes.get("b1").addUnreachableProviders("card");
+    handoverCount = 0;
+
+    runWithDelays(60, Map.of("c1", SLOW));
+
+    assertThat(listLeaderCounts()).containsExactly(0, 0, 24);
+    assertThat(handoverCount).isEqualTo(24);
+  }
+
   @Test
   @ExpectedFailure("K21")
   void evacuatesServerWhoseCallsAloneAreLate() {
@@ -377,6 +457,36 @@ class HandoverPlannerTest {
       placement.getReplicaNames(shard).stream()
           .filter(name -> name.startsWith(leaderRegion))
           .forEach(leaderNames::add);
+    }
+  }
+
+  private void startBalancedCluster() {
+    startCluster(1, "a");
+    runWithDelays(60, Map.of());
+    handoverCount = 0;
+  }
+
+  private static ServerDelays createDelays(int threadLagMillis, int commitMillis) {
+    return ServerDelays.newBuilder()
+        .setThreadLagMillis(threadLagMillis)
+        .setCommitLatencyMillis(commitMillis)
+        .build();
+  }
+
+  /** The servers that {@code delays} lacks are fast. */
+  private void runWithDelays(int seconds, Map<String, ServerDelays> delays) {
+    for (int second = 0; second < seconds; second++) {
+      liveNodes.forEach(
+          (name, status) -> {
+            SlownessDetector detector =
+                detectors.computeIfAbsent(name, _ -> new SlownessDetector());
+            detector.recordSample(
+                delays.getOrDefault(name, FAST),
+                List.copyOf(
+                    Maps.filterKeys(publishedStatuses, peer -> !peer.equals(name)).values()));
+            detector.fillStatus(status);
+          });
+      runForSeconds(1);
     }
   }
 
