@@ -25,6 +25,7 @@ final class DataDirectory implements Closeable {
   private static final String FORMAT_VERSION_KEY = "format_version";
   private static final String FORMAT_VERSION_WITHOUT_BOUNDS = "4";
   private static final String IDENTITY_FILE_NAME = "identity.properties";
+  private static final String CONFIRMATION_FILE_NAME = "disk-confirmed";
   private static final String LOG_DIRECTORY_NAME = "log";
 
   private final Path root;
@@ -81,17 +82,23 @@ final class DataDirectory implements Closeable {
   }
 
   /**
-   * Records whether this start has the operator's confirmation of the disk, and returns whether it
-   * counts. It does not if the previous start had it too, as with an option left in a service file.
+   * Returns whether the operator's confirmation of the disk counts. It does not if the previous
+   * start had it too, as with an option left in a service file.
    */
-  boolean recordConfirmation(boolean diskConfirmedCurrent) throws IOException {
-    Path file = root.resolve("disk-confirmed");
-    if (diskConfirmedCurrent == Files.exists(file)) {
-      if (diskConfirmedCurrent) {
-        logger.warn(
-            "Ignoring --confirm-disk-current, because the previous start had it too. It counts again after a start without it.");
-      }
+  boolean verifyConfirmation(boolean diskConfirmedCurrent) {
+    if (diskConfirmedCurrent && Files.exists(root.resolve(CONFIRMATION_FILE_NAME))) {
+      logger.warn(
+          "Ignoring --confirm-disk-current, because the previous start had it too. It counts again after a start without it.");
       return false;
+    }
+    return diskConfirmedCurrent;
+  }
+
+  /** Records whether this start has the confirmation. Must precede the start of any replica. */
+  void recordConfirmation(boolean diskConfirmedCurrent) throws IOException {
+    Path file = root.resolve(CONFIRMATION_FILE_NAME);
+    if (diskConfirmedCurrent == Files.exists(file)) {
+      return;
     }
     if (diskConfirmedCurrent) {
       Files.createFile(file);
@@ -99,7 +106,6 @@ final class DataDirectory implements Closeable {
       Files.delete(file);
     }
     FileOperations.syncDirectory(root);
-    return diskConfirmedCurrent;
   }
 
   @Override

@@ -114,7 +114,9 @@ public final class Journal implements AutoCloseable {
                 marker,
                 options.shardCount(),
                 segmentBytes,
-                dataDirectory.recordConfirmation(options.diskConfirmedCurrent())));
+                dataDirectory.verifyConfirmation(options.diskConfirmedCurrent())));
+    // Follows the recovery of the log, so that an interrupted start can be repeated.
+    dataDirectory.recordConfirmation(options.diskConfirmedCurrent());
     storeResources = resources.register(new StoreResources());
 
     blockingExecutor =

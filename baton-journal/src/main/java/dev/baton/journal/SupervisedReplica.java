@@ -298,6 +298,11 @@ final class SupervisedReplica implements Replica, ReplicaStatus {
   }
 
   @Override
+  public @Nullable LogPosition findStorePosition() {
+    return recovery.findStorePosition();
+  }
+
+  @Override
   public OptionalLong findStateIndex() {
     // Read first, because the snapshot can advance past the store once the node has stopped.
     long snapshotIndex = context.log().getSnapshot().getIndex();

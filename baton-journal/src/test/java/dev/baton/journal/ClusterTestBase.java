@@ -1,8 +1,12 @@
 package dev.baton.journal;
 
+import static dev.baton.journal.TestCluster.awaitCondition;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,5 +37,11 @@ abstract class ClusterTestBase {
   @AfterEach
   void stopCluster() {
     cluster.close();
+  }
+
+  List<Long> awaitValues(String name) {
+    return awaitCondition()
+        .ignoreExceptions()
+        .until(() -> cluster.getNode(name).readValues().get(), Objects::nonNull);
   }
 }

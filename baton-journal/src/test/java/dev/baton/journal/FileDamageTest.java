@@ -1,9 +1,9 @@
 package dev.baton.journal;
 
+import dev.baton.testsupport.FileDamage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,19 +15,13 @@ import org.junit.jupiter.params.provider.EnumSource;
 class FileDamageTest extends ClusterTestBase {
   private static final long SEED = 25;
 
-  enum Damage {
-    DELETION,
-    TRUNCATION,
-    CORRUPTION,
-    ROLLBACK
-  }
-
   @ParameterizedTest
-  @EnumSource(Damage.class)
-  void losesNoAcknowledgedWrite(Damage damage) throws IOException {
+  @EnumSource(FileDamage.class)
+  void losesNoAcknowledgedWrite(FileDamage damage) throws IOException {
     var random = new Random(SEED);
     for (String namePart :
-        List.of(".segment", "bounds", ".sst", ".blob", "MANIFEST", "CURRENT", "OPTIONS")) {
+        List.of(
+            ".segment", "bounds", ".sst", ".blob", "MANIFEST", "CURRENT", "OPTIONS", "IDENTITY")) {
       cluster.commitUntilLogIsTruncated();
       cluster.crashNode("a");
       Map<Path, byte[]> oldContents = new HashMap<>();
@@ -43,7 +37,7 @@ class FileDamageTest extends ClusterTestBase {
 
       List<Path> files = cluster.listFiles("a", namePart);
       Path file = files.get(random.nextInt(files.size()));
-      damageFile(file, damage, oldContents.getOrDefault(file, new byte[0]), random);
+      damage.damageFile(file, oldContents.getOrDefault(file, new byte[0]), random);
       cluster.startNodeWithConfirmedDisk("a");
       cluster.network.reconnectNode("c");
 
@@ -53,23 +47,6 @@ class FileDamageTest extends ClusterTestBase {
       }
       cluster.network.reconnectNode("b");
       cluster.assertNoLossOnAnyNode();
-    }
-  }
-
-  private static void damageFile(Path file, Damage damage, byte[] oldContents, Random random)
-      throws IOException {
-    byte[] contents = Files.readAllBytes(file);
-    // A flush that the crash interrupted can leave an empty file.
-    int offset = random.nextInt(Math.max(1, contents.length));
-    switch (damage) {
-      case DELETION -> Files.delete(file);
-      case TRUNCATION -> Files.write(file, Arrays.copyOf(contents, offset));
-      case CORRUPTION -> {
-        byte[] changedContents = Arrays.copyOf(contents, Math.max(1, contents.length));
-        changedContents[offset] ^= 1;
-        Files.write(file, changedContents);
-      }
-      case ROLLBACK -> Files.write(file, oldContents);
     }
   }
 }

@@ -7,13 +7,16 @@ import com.google.common.base.Stopwatch;
 import dev.baton.core.rejoin.LogPosition;
 import dev.baton.core.rejoin.VoterAssignment;
 import dev.baton.journal.rpc.RpcMethod;
+import dev.baton.journal.transport.Lane;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -29,7 +32,11 @@ class MoveFaultTest extends ClusterTestBase {
     LOG_COPY,
     STATE_COPY,
     HISTORY_COPY,
-    COMPLETED
+    COMPLETED,
+    /** Only the leader and the target have the entry that starts the change of voters. */
+    JOINT_CONSENSUS,
+    /** The source has deleted its replica. */
+    SOURCE_REMOVED
   }
 
   enum Participant {
@@ -78,8 +85,15 @@ class MoveFaultTest extends ClusterTestBase {
             Participant.TARGET, TARGET_NAME,
             Participant.SOURCE, sourceName);
 
-    advanceToStage(stage);
-    cluster.commitValues(5);
+    if (stage == Stage.JOINT_CONSENSUS) {
+      advanceToJointConsensus();
+    } else {
+      advanceToStage(stage);
+      cluster.commitValues(5);
+    }
+    if (stage == Stage.SOURCE_REMOVED) {
+      removeSource(List.of(leaderName, followerName, TARGET_NAME));
+    }
     injectFault(fault, names.get(stopped));
     cluster.network.clearFilter();
     awaitCondition().until(this::tryCompleteMove);
@@ -120,6 +134,39 @@ class MoveFaultTest extends ClusterTestBase {
                                 .contains(TARGET_NAME))));
   }
 
+  private void advanceToJointConsensus() throws IOException {
+    cluster.startNode(TARGET_NAME);
+    awaitCondition().until(cluster.getNode(TARGET_NAME).replica::hasJoined);
+    cluster.commitValues(5);
+    awaitCondition()
+        .until(
+            () -> {
+              // A new leader must be able to replicate its first entry.
+              cluster.network.clearFilter();
+              TestNode leader = cluster.awaitLeader();
+              if (leader.name.equals(sourceName)) {
+                tryCompleteMove();
+                return false;
+              }
+              cluster.network.setFilter(
+                  (_, receiverName, lane, _) ->
+                      lane != Lane.REPLICATION || receiverName.equals(TARGET_NAME));
+              CompletableFuture<LogPosition> move =
+                  leader.replica.replaceVoter(sourceName, TARGET_NAME);
+              BooleanSupplier hasStarted =
+                  () -> leader.replica.getVoterNames().contains(TARGET_NAME);
+              awaitCondition().until(() -> move.isDone() || hasStarted.getAsBoolean());
+              return hasStarted.getAsBoolean() || movePosition != null;
+            });
+  }
+
+  private void removeSource(List<String> voterNames) throws IOException {
+    Journal source = cluster.getNode(sourceName).journal;
+    var assignment = new VoterAssignment(voterNames, movePosition);
+    awaitCondition().until(() -> source.canRemoveReplica(0, assignment));
+    source.removeReplica(0);
+  }
+
   private boolean isRequestOfStage(Stage stage, int serviceId) {
     TestNode target = cluster.getNode(TARGET_NAME);
     return switch (stage) {
@@ -129,7 +176,7 @@ class MoveFaultTest extends ClusterTestBase {
           serviceId == RpcMethod.READ_HISTORY.serviceId()
               && target != null
               && !target.isCopyingRecentHistories();
-      case COMPLETED -> false;
+      case JOINT_CONSENSUS, COMPLETED, SOURCE_REMOVED -> false;
     };
   }
 

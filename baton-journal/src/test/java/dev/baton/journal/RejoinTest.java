@@ -7,6 +7,7 @@ import static dev.baton.journal.TestCluster.getOtherNames;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
 import dev.baton.core.rejoin.LogPosition;
 import dev.baton.core.rejoin.VoterAssignment;
 import dev.baton.journal.file.FileOperations;
@@ -14,13 +15,14 @@ import dev.baton.journal.rpc.RpcMethod;
 import dev.baton.journal.transport.Lane;
 import dev.baton.testsupport.ExpectedFailure;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RejoinTest extends ClusterTestBase {
   @Test
@@ -191,7 +193,7 @@ class RejoinTest extends ClusterTestBase {
     cluster.commitUntilLogIsTruncated();
     for (String name : List.of("a", "c")) {
       cluster.crashNode(name);
-      FileOperations.deleteDirectory(cluster.getDataDirectory(name).resolve("log"));
+      FileOperations.deleteDirectory(cluster.getDataDirectory(name));
     }
     cluster.startAllNodes();
 
@@ -204,6 +206,91 @@ class RejoinTest extends ClusterTestBase {
       assertThat(values.get(survivingValues.size()))
           .isGreaterThanOrEqualTo(cluster.getAcknowledgedCount());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a,c", "a,b,c"})
+  void continuesFromNewestStoreOnceLossOfLogsIsAccepted(String lostNames) throws IOException {
+    cluster.commitValues(TaskSequence.LIVE_TASK_COUNT + 10);
+    cluster.commitUntilLogIsTruncated();
+    cluster.crashNode("b");
+    cluster.commitValues(5);
+    Long[] storedValues = awaitValues("a").toArray(Long[]::new);
+    long term = cluster.awaitLeader().leaderTerms.getLast();
+    for (String name : List.of("a", "c")) {
+      awaitValues(name);
+      cluster.saveSnapshot(name);
+    }
+    List.of("a", "c").forEach(cluster::crashNode);
+    for (String name : Splitter.on(',').split(lostNames)) {
+      FileOperations.deleteDirectory(cluster.getDataDirectory(name).resolve("log"));
+    }
+    cluster.startAllNodes();
+
+    acceptLossUntilLeaderIsElected(NODE_NAMES);
+
+    assertThat(cluster.awaitLeader().lossTerms.acceptedTerm()).isGreaterThanOrEqualTo(term);
+    cluster.commitValues(1);
+    for (String name : NODE_NAMES) {
+      assertThat(awaitValues(name)).startsWith(storedValues);
+    }
+    cluster.cutPower(NODE_NAMES);
+    cluster.startAllNodes();
+    cluster.assertNoLossOnAnyNode();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void continuesWithAssignedVotersOnceLossOfMoveIsAccepted(
+      boolean isSurvivorRebooted, boolean areStoresIntact) throws IOException {
+    cluster.startNode("d");
+    awaitCondition().until(cluster.getNode("d").replica::hasJoined);
+    Long[] survivingValues = awaitValues("b").toArray(Long[]::new);
+    cluster.saveSnapshot("b");
+    if (isSurvivorRebooted) {
+      cluster.cutPower(List.of("b"));
+    } else {
+      cluster.crashNode("b");
+    }
+    List<String> voterNames = List.of("a", "b", "d");
+    var assignment = new VoterAssignment(voterNames, cluster.replaceVoter("c", "d"));
+    cluster.commitValues(5);
+    if (areStoresIntact) {
+      survivingValues = awaitValues("a").toArray(Long[]::new);
+      cluster.saveSnapshot("a");
+    }
+    cluster.cutPower(List.of("a", "c", "d"));
+    for (String name : List.of("a", "d")) {
+      Path directory = cluster.getDataDirectory(name);
+      FileOperations.deleteDirectory(areStoresIntact ? directory.resolve("log") : directory);
+    }
+    for (String name : voterNames) {
+      cluster.startNode(name, assignment);
+    }
+
+    acceptLossUntilLeaderIsElected(voterNames);
+
+    cluster.commitValues(1);
+    for (String name : voterNames) {
+      assertThat(awaitValues(name))
+          .startsWith(survivingValues)
+          .hasSizeGreaterThan(survivingValues.length);
+    }
+    cluster.crashNode("a");
+    cluster.commitValues(1);
+  }
+
+  @Test
+  void deletesStoreFromBeforeAcceptedLossThatReturnsWithoutItsLog() throws IOException {
+    acceptLossOfWritesInBackup();
+    cluster.cutPower(List.of("a"));
+    cluster.commitValues(cluster.getAcknowledgedCount());
+    cluster.restoreDisk("a");
+    FileOperations.deleteDirectory(cluster.getDataDirectory("a").resolve("log"));
+
+    cluster.startNode("a");
+
+    assertThat(awaitValues("a")).isEqualTo(awaitValues("b"));
   }
 
   @Test
@@ -237,35 +324,6 @@ class RejoinTest extends ClusterTestBase {
     NODE_NAMES.forEach(this::awaitValues);
     cluster.crashNode("a");
     FileOperations.deleteDirectory(cluster.getDataDirectory("a").resolve("log"));
-    cluster.startNode("a");
-
-    assertThat(awaitValues("a")).isEqualTo(awaitValues("b"));
-  }
-
-  @Test
-  @ExpectedFailure("T-returned-disk")
-  void servesNoLostHistoryFromDiskThatReturnsAfterRestore() throws IOException {
-    cluster.cutPower(NODE_NAMES);
-    for (String name : NODE_NAMES) {
-      cluster.backUpDisk(name);
-    }
-    cluster.startAllNodes();
-    cluster.commitUntilLogIsTruncated();
-    int originalValueCount = awaitValues("a").size();
-    cluster.cutPower(NODE_NAMES);
-    Path originalDisk = Files.move(cluster.getDataDirectory("a"), root.resolve("a-original"));
-    for (String name : NODE_NAMES) {
-      cluster.restoreDisk(name);
-    }
-    cluster.startAllNodes();
-    NODE_NAMES.forEach(this::awaitValues);
-    cluster.cutPower(List.of("a"));
-    // The tasks with reused instances finish, so a checkpoint omits their histories.
-    cluster.commitValues(originalValueCount + TaskSequence.LIVE_TASK_COUNT);
-    cluster.commitUntilLogIsTruncated();
-    FileOperations.deleteDirectory(cluster.getDataDirectory("a"));
-    Files.move(originalDisk, cluster.getDataDirectory("a"));
-
     cluster.startNode("a");
 
     assertThat(awaitValues("a")).isEqualTo(awaitValues("b"));
@@ -323,6 +381,30 @@ class RejoinTest extends ClusterTestBase {
     cluster.startNodeWithConfirmedDisk("b");
 
     assertNotJoining("b");
+  }
+
+  @Test
+  void acceptsOperatorStatementAfterStartThatFailedDuringLogRecovery() throws IOException {
+    cluster.crashNode("a");
+    cluster.cutPower(List.of("b"));
+    var options =
+        new JournalOptions(
+            "test", "b", 1, cluster.getDataDirectory("b"), root.resolve("b-marker"), true, 1 << 20);
+    assertThatThrownBy(
+            () ->
+                Journal.open(
+                    options,
+                    cluster.network.createTransport("d"),
+                    segmentStore -> {
+                      var disk = new FaultySegmentStore(segmentStore);
+                      disk.failAfter(0);
+                      return disk;
+                    }))
+        .isInstanceOf(IOException.class);
+
+    cluster.startNodeWithConfirmedDisk("b");
+
+    assertThat(cluster.hasJoinedLog("b")).isTrue();
   }
 
   @Test
@@ -449,10 +531,13 @@ class RejoinTest extends ClusterTestBase {
     NODE_NAMES.forEach(this::awaitValues);
   }
 
-  private List<Long> awaitValues(String name) {
-    return awaitCondition()
-        .ignoreExceptions()
-        .until(() -> cluster.getNode(name).readValues().get(), Objects::nonNull);
+  private void acceptLossUntilLeaderIsElected(List<String> names) {
+    awaitCondition()
+        .until(
+            () -> {
+              names.forEach(name -> cluster.getNode(name).journal.acceptDataLoss());
+              return cluster.hasLeader();
+            });
   }
 
   private void assertNotJoining(String name) {

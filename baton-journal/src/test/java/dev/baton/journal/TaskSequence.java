@@ -30,12 +30,16 @@ final class TaskSequence {
 
   private TaskSequence() {}
 
-  static List<Mutation> appendValue(StateReader store, long value) {
+  static List<Mutation> appendValue(StateReader store, long term, long value) {
     long instance = readCounter(store, LAST_INSTANCE_KEY) + 1;
     var event = HistoryEvent.newBuilder().setTimeMillis(value);
     event.getStepScheduledBuilder().setEffectKey("x".repeat(PAYLOAD_BYTES));
     ShardRecord shard =
-        ShardRecord.newBuilder().setLastInstance(instance).setTimeMillis(value).build();
+        ShardRecord.newBuilder()
+            .setLastTerm(term)
+            .setLastInstance(instance)
+            .setTimeMillis(value)
+            .build();
     var mutations = new ArrayList<Mutation>();
     mutations.add(
         new Mutation(

@@ -9,6 +9,7 @@ import dev.baton.core.rejoin.LogPosition;
 import dev.baton.core.rejoin.VoterAssignment;
 import dev.baton.journal.file.FileOperations;
 import dev.baton.journal.format.PositionRequest;
+import dev.baton.journal.format.PositionResponse;
 import dev.baton.journal.rpc.RpcDispatcher;
 import dev.baton.journal.rpc.RpcMethod;
 import dev.baton.journal.transport.Lane;
@@ -126,6 +127,22 @@ final class TestCluster implements AutoCloseable {
 
   /** Returns whether the node may vote, although its Raft node may not have started yet. */
   boolean hasJoinedLog(String name) {
+    return queryPosition(name).getJoined();
+  }
+
+  /** Returns once the node's store files hold the entries that it has applied. */
+  void saveSnapshot(String name) {
+    long appliedIndex = getNode(name).getLastAppliedIndex();
+    awaitCondition()
+        .pollInterval(Duration.ofMillis(250))
+        .until(
+            () -> {
+              getNode(name).journal.expireLog();
+              return queryPosition(name).getStateIndex() >= appliedIndex;
+            });
+  }
+
+  private PositionResponse queryPosition(String name) {
     return new RpcDispatcher(network.createTransport("observer"))
         .openChannel(0)
         .sendRequest(
@@ -134,8 +151,7 @@ final class TestCluster implements AutoCloseable {
             RpcMethod.GET_POSITION,
             PositionRequest.getDefaultInstance(),
             Duration.ofSeconds(60))
-        .join()
-        .getJoined();
+        .join();
   }
 
   boolean hasLeader() {

@@ -140,7 +140,7 @@ final class TestNode implements ReplicaListener, AutoCloseable {
     store.write(
         index,
         entry.getCommands(0).hasStartTask()
-            ? TaskSequence.appendValue(store, entry.getSequence())
+            ? TaskSequence.appendValue(store, term, entry.getSequence())
             : entry.getCommands(0).hasResolveEffect()
                 ? TaskSequence.appendConflict()
                 : TaskSequence.expireFinishedTasks(store));

@@ -21,27 +21,57 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Starts a cluster from the saved data directory of each format, and two empty ones. */
+/** Starts a cluster from the saved data directories of each format. */
 class DataFixtureTest extends DataFixtureTestBase {
-  static List<Path> listFixtures() throws IOException {
+  static List<Path> listClusterFixtures() throws IOException {
     return MoreFiles.listFiles(FIXTURE_DIRECTORY);
   }
 
+  /** Each holds only the data directory of node a1. */
+  static List<Path> listSingleDiskFixtures() throws IOException {
+    return MoreFiles.listFiles(FIXTURE_DIRECTORY.resolveSibling("data-directories"));
+  }
+
   @ParameterizedTest
-  @MethodSource("listFixtures")
+  @MethodSource("listClusterFixtures")
   void keepsAndContinuesEverySavedTask(Path fixture) throws Exception {
     try (FileSystem archive = FileSystems.newFileSystem(fixture)) {
-      copyDirectory(archive.getPath("/data"), cluster.getDataDirectory("a1"));
-      assertThat(countLiveTasksInStores(archive)).as("half of the live tasks").isEqualTo(2);
+      for (String nodeName : NODE_NAMES) {
+        copyFixtureDisk(archive.getPath("/" + nodeName), nodeName);
+      }
 
       startServers(JournalOptions.DEFAULT_SNAPSHOT_INTERVAL_BYTES);
-      for (String prefix : ID_PREFIXES) {
-        for (String suffix : ID_SUFFIXES) {
-          assertTaskIsUnchanged(archive, prefix + suffix);
-        }
+      waitUntilReady();
+
+      assertTasksContinue(archive);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSingleDiskFixtures")
+  void continuesEverySavedTaskAfterAcceptedLossOfTwoDisks(Path fixture) throws Exception {
+    try (FileSystem archive = FileSystems.newFileSystem(fixture)) {
+      copyFixtureDisk(archive.getPath("/data"), "a1");
+
+      startServers(JournalOptions.DEFAULT_SNAPSHOT_INTERVAL_BYTES);
+      acceptDataLoss();
+      waitUntilReady();
+
+      assertTasksContinue(archive);
+    }
+  }
+
+  private void copyFixtureDisk(Path source, String nodeName) throws IOException {
+    copyDirectory(source, cluster.getDataDirectory(nodeName));
+    assertThat(countLiveTasksInStores(source, nodeName)).as("half of the live tasks").isEqualTo(2);
+  }
+
+  private void assertTasksContinue(FileSystem archive) throws Exception {
+    for (String prefix : ID_PREFIXES) {
+      for (String suffix : ID_SUFFIXES) {
+        assertTaskIsUnchanged(archive, prefix + suffix);
       }
     }
-
     try (var _ = startPlanWorker()) {
       for (String prefix : ID_PREFIXES) {
         assertThat(signalTask(prefix + FINISHED)).as("repeated signal").isEqualTo(200);
@@ -55,9 +85,7 @@ class DataFixtureTest extends DataFixtureTestBase {
     assertThat(receivedKeys).isEmpty();
   }
 
-  /** A fixture holds one disk, so the two others count as lost. */
-  @Override
-  void waitUntilReady() {
+  private void acceptDataLoss() {
     await()
         .atMost(InProcessCluster.TIMEOUT)
         .until(
@@ -65,7 +93,6 @@ class DataFixtureTest extends DataFixtureTestBase {
               sendRequest("POST", "/v1/cluster/accept-data-loss", "{\"reason\": \"test\"}");
               return cluster.isReady("b1") && cluster.isReady("c1");
             });
-    super.waitUntilReady();
   }
 
   private void assertTaskIsUnchanged(FileSystem archive, String taskId) throws Exception {
@@ -89,9 +116,9 @@ class DataFixtureTest extends DataFixtureTestBase {
   }
 
   /** Opens a second copy, because RocksDB rewrites some files when it opens a database. */
-  private int countLiveTasksInStores(FileSystem archive) throws IOException {
-    Path shardsDirectory = directory.resolve("shards");
-    copyDirectory(archive.getPath("/data/shards"), shardsDirectory);
+  private int countLiveTasksInStores(Path dataDirectory, String nodeName) throws IOException {
+    Path shardsDirectory = directory.resolve(nodeName + "-shards");
+    copyDirectory(dataDirectory.resolve("shards"), shardsDirectory);
     int taskCount = 0;
     try (var resources = new StoreResources()) {
       for (Path shard : MoreFiles.listFiles(shardsDirectory)) {

@@ -20,11 +20,11 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 
 /**
- * The contents of a fixture: a ZIP file with the data directory of node a1, and the status that
+ * The contents of a fixture: a ZIP file with the data directory of each node, and the status that
  * each task had. There are three tasks for each of {@link #ID_PREFIXES}.
  */
 abstract class DataFixtureTestBase extends ServerTestBase {
-  static final Path FIXTURE_DIRECTORY = Path.of("src", "test", "data-directories");
+  static final Path FIXTURE_DIRECTORY = Path.of("src", "test", "cluster-directories");
   static final List<String> NODE_NAMES = List.of("a1", "b1", "c1");
 
   /** The tasks with the first prefix are in the state store, and the others only in the log. */
@@ -46,6 +46,7 @@ abstract class DataFixtureTestBase extends ServerTestBase {
         createCluster("cluster", InProcessCluster.allocateNodes(NODE_NAMES.toArray(String[]::new)));
   }
 
+  /** Does not wait for readiness. */
   void startServers(long snapshotIntervalBytes) throws IOException {
     ClusterConfig base = cluster.getConfig();
     var config =
@@ -61,7 +62,6 @@ abstract class DataFixtureTestBase extends ServerTestBase {
     for (String nodeName : NODE_NAMES) {
       cluster.startServer(nodeName, config);
     }
-    waitUntilReady();
   }
 
   void waitUntilReady() {

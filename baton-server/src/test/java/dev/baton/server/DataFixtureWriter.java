@@ -19,6 +19,7 @@ class DataFixtureWriter extends DataFixtureTestBase {
   @Test
   void writeFixture() throws Exception {
     startServers(/* snapshotIntervalBytes= */ 1);
+    waitUntilReady();
     createTasks(ID_PREFIXES.getFirst());
     // A shard checks four times a second whether a snapshot is due. DataFixtureTest checks the
     // result.
@@ -36,7 +37,9 @@ class DataFixtureWriter extends DataFixtureTestBase {
         }
       }
       stopServers();
-      copyDirectory(cluster.getDataDirectory("a1"), archive.getPath("/data"));
+      for (String nodeName : NODE_NAMES) {
+        copyDirectory(cluster.getDataDirectory(nodeName), archive.getPath("/" + nodeName));
+      }
     }
     // Fails if the fixture exists, because that of a released format must never be replaced.
     Files.copy(archiveFile, Files.createDirectories(FIXTURE_DIRECTORY).resolve(formatFileName()));
@@ -60,6 +63,7 @@ class DataFixtureWriter extends DataFixtureTestBase {
     stopServers();
     replyPermits.release();
     startServers(JournalOptions.DEFAULT_SNAPSHOT_INTERVAL_BYTES);
+    waitUntilReady();
   }
 
   private void stopServers() throws IOException {

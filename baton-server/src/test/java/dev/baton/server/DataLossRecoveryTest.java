@@ -4,6 +4,7 @@ import static dev.baton.server.InProcessCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Stopwatch;
 import dev.baton.journal.file.FileOperations;
 import dev.baton.sdk.BatonClient;
 import dev.baton.testsupport.ExpectedFailure;
@@ -58,7 +59,6 @@ class DataLossRecoveryTest extends ServerTestBase {
   }
 
   @Test
-  @ExpectedFailure("T-membership-after-loss")
   void addsNodeAfterAcceptedLossOfMembershipChange() throws Exception {
     List<String> voterNames = List.of("a1", "b1", "c1");
     InProcessCluster cluster =
@@ -91,6 +91,29 @@ class DataLossRecoveryTest extends ServerTestBase {
     HttpResponse<String> response = addNode(cluster, "b2");
 
     assertThat(response.statusCode()).as(response.body()).isEqualTo(202);
+  }
+
+  @Test
+  @ExpectedFailure("N6")
+  void createsNoSecondClusterWhileNoMemberReachesEmptyServers() throws Exception {
+    List<String> oldNames = List.of("a1", "b1", "c1");
+    InProcessCluster cluster = startCluster("a1", "b1", "c1");
+    replyPermits.release();
+    createClient(cluster, "a1", TIMEOUT).startTask("saved", TASK_TYPE, 1);
+    // Members that have taken over the shards, but are cut off, send these servers nothing either.
+    for (String name : oldNames) {
+      cluster.stopServer(name);
+      FileOperations.deleteDirectory(cluster.getDataDirectory(name));
+    }
+    FileOperations.deleteDirectory(cluster.getDataDirectory("a1").resolveSibling("markers"));
+
+    cluster.startServers(oldNames);
+
+    var stopwatch = Stopwatch.createStarted();
+    await()
+        .forever()
+        .until(() -> cluster.isReady("a1") || stopwatch.elapsed().compareTo(TIMEOUT) > 0);
+    assertThat(cluster.isReady("a1")).as("ready without the saved task").isFalse();
   }
 
   /** Retries status 503, unless the server has exhausted its compare-and-set attempts. */

@@ -4,6 +4,10 @@ package dev.baton.core.rejoin;
 public record LogPosition(long term, long index) {
   public static final LogPosition EMPTY = new LogPosition(0, 0);
 
+  static LogPosition selectLater(LogPosition first, LogPosition second) {
+    return first.isBefore(second) ? second : first;
+  }
+
   public boolean isBefore(LogPosition other) {
     return term != other.term ? term < other.term : index < other.index;
   }

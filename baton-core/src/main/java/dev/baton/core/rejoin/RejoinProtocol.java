@@ -2,6 +2,7 @@ package dev.baton.core.rejoin;
 
 import com.google.common.collect.Maps;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -24,10 +26,12 @@ import org.jspecify.annotations.Nullable;
  * <p>A voter whose removal is known to be committed is not asked. It cannot count a forgotten
  * acknowledgement, because it proposes nothing after the entry that removes it.
  *
- * <p>A log that ends before a completed move names outdated voters, and is never the floor.
+ * <p>A log that ends before a completed move names outdated voters, and is never the floor. If the
+ * move was lost with two logs, one voter appends the assigned voters once that is accepted.
  *
  * <p>If two voters have lost records, the floor may lack what they committed together. They then
- * wait until an operator accepts the loss.
+ * wait until an operator accepts the loss. A store that is ahead of every log then becomes the
+ * floor.
  */
 public final class RejoinProtocol {
   // One round is not enough. After follower F has answered, the leader can commit an entry with the
@@ -40,6 +44,12 @@ public final class RejoinProtocol {
   private final LongSupplier nonceGenerator;
   private final Set<String> knownNames = new LinkedHashSet<>();
   private final Map<String, PeerAnswer> answersByName = new LinkedHashMap<>();
+  private final Map<String, LogPosition> storePositionsByName = new HashMap<>();
+  private LogPosition localPosition = LogPosition.EMPTY;
+  private boolean storeSelected;
+  private boolean storeCovered;
+  private boolean configurationRequired;
+  private VoterAssignment lastAssignment = new VoterAssignment(List.of(), LogPosition.EMPTY);
   private Map<String, Long> lastLocalIndexByVoter = Map.of();
   private Map<String, Long> lastDeletedIndexByVoter = Map.of();
   private int completedRoundCount;
@@ -86,6 +96,7 @@ public final class RejoinProtocol {
 
   /** Adds the voters of {@code assignment} to the queried peers, and raises the minimum floor. */
   public void recordAssignment(VoterAssignment assignment) {
+    lastAssignment = assignment;
     knownNames.addAll(assignment.voterNames());
     recordMove(assignment.lastMovePosition());
   }
@@ -101,6 +112,53 @@ public final class RejoinProtocol {
   /** Records that the local log was found empty, damaged or rolled back. */
   public void recordLocalLoss() {
     recordsLost = true;
+  }
+
+  /**
+   * Records the position of the store of a voter that has lost records, this one included.
+   *
+   * @param position {@link LogPosition#EMPTY} unless the store is ahead of that voter's log, or
+   *     null if the voter did not report it
+   */
+  public void recordStorePosition(String voterName, @Nullable LogPosition position) {
+    storeSelected = false;
+    configurationRequired = false;
+    if (position == null) {
+      storePositionsByName.remove(voterName);
+    } else {
+      storePositionsByName.put(voterName, position);
+    }
+  }
+
+  /** Returns whether the loss is accepted, and the local log must restart at the local store. */
+  public boolean isStoreSelected() {
+    return storeSelected;
+  }
+
+  /** Returns whether the entries that remain after the loss include those of the local store. */
+  public boolean isStoreCovered() {
+    return storeCovered;
+  }
+
+  /**
+   * Returns whether the loss of the last move is accepted, and this replica must append the
+   * assigned voters to the longest log, in a term after {@link #getHighestTerm}.
+   */
+  public boolean isConfigurationRequired() {
+    return configurationRequired;
+  }
+
+  /** Returns the copy that raises the local log to the floor, or null if it has reached it. */
+  public RejoinAction.@Nullable CopyLog findRequiredCopy() {
+    Map.Entry<String, PeerAnswer> holder = findFloorHolder();
+    return holder != null && localPosition.isBefore(holder.getValue().position())
+        ? new RejoinAction.CopyLog(holder.getKey(), holder.getValue().position())
+        : null;
+  }
+
+  /** Returns whether every query round has ended. */
+  public boolean hasFloor() {
+    return !isAwaitingAnswers(nonce);
   }
 
   /** Returns the voters that have lost records, if the replica waits for {@link #acceptLoss}. */
@@ -130,6 +188,7 @@ public final class RejoinProtocol {
   /** Returns the next step, given the replica's durable term, vote and last log position. */
   public RejoinAction getNextAction(long term, boolean hasVoted, LogPosition syncedPosition) {
     localTerm = term;
+    localPosition = syncedPosition;
     if (diskCurrent) {
       return new RejoinAction.Join();
     }
@@ -139,9 +198,9 @@ public final class RejoinProtocol {
     if (term < floorTerm || (term == floorTerm && !hasVoted)) {
       return new RejoinAction.AdoptTerm(floorTerm);
     }
-    Map.Entry<String, PeerAnswer> holder = findFloorHolder();
-    if (holder != null && syncedPosition.isBefore(holder.getValue().position())) {
-      return new RejoinAction.CopyLog(holder.getKey(), holder.getValue().position());
+    RejoinAction.CopyLog copy = findRequiredCopy();
+    if (copy != null) {
+      return copy;
     }
     // Invariant: a majority of the voters records a completed removal as committed. This disk may
     // have been one of them before it was rolled back.
@@ -186,9 +245,12 @@ public final class RejoinProtocol {
 
   private boolean hasRequiredAnswers() {
     lostVoterNames = Set.of();
+    storeSelected = false;
+    configurationRequired = false;
     Map.Entry<String, PeerAnswer> holder = findFloorHolder();
-    LogPosition floor = holder == null ? LogPosition.EMPTY : holder.getValue().position();
+    LogPosition floor = getFloor();
     if (floor.isBefore(lastMovePosition)) {
+      assessLossOfMove();
       return false;
     }
     // A voter that was removed before a committed index may never answer again, although a peer
@@ -226,9 +288,7 @@ public final class RejoinProtocol {
   /** Returns whether the answers of all other {@code voterNames} let this voter join. */
   private boolean assessLoss(Collection<String> voterNames) {
     Map<String, PeerAnswer> voterAnswers = Maps.filterKeys(answersByName, voterNames::contains);
-    var lostNames =
-        new TreeSet<>(Maps.filterValues(voterAnswers, PeerAnswer::recordsLost).keySet());
-    lostNames.add(nodeName);
+    SortedSet<String> lostNames = listLostVoters(voterNames);
     Map.Entry<String, PeerAnswer> holder = findFloorHolder();
     // The two ends of a move are in no majority together, and one region's loss takes both.
     boolean isMajorityLost =
@@ -236,8 +296,7 @@ public final class RejoinProtocol {
             && lostNames.size() > 1
             && (holder == null || !holder.getValue().movingVoterNames().containsAll(lostNames));
     // The logs of a new shard are empty too, but it has had no election.
-    if (isMajorityLost && getHighestTerm() > 0 && !acceptedVoterNames.containsAll(lostNames)) {
-      lostVoterNames = lostNames;
+    if (isMajorityLost && getHighestTerm() > 0 && !assessAcceptance(lostNames)) {
       return false;
     }
     answeredVoterNames = List.copyOf(voterAnswers.keySet());
@@ -249,7 +308,70 @@ public final class RejoinProtocol {
     return true;
   }
 
-  private long getHighestTerm() {
+  /** The last move was on two disks of the assigned voters, and no peer's log has it. */
+  private void assessLossOfMove() {
+    List<String> voterNames = lastAssignment.voterNames();
+    SortedSet<String> lostNames = listLostVoters(voterNames);
+    if (recordsLost
+        && lostNames.size() > 1
+        && lastAssignment.lastMovePosition().equals(lastMovePosition)
+        && voterNames.contains(nodeName)
+        && answersByName.keySet().containsAll(excludeSelf(voterNames))) {
+      floorTerm = Math.max(floorTerm, lastMovePosition.term());
+      // Only one voter writes, because two could write different entries with one term and index.
+      configurationRequired =
+          assessAcceptance(lostNames)
+              && lostNames.getFirst().equals(nodeName)
+              && localPosition.isBefore(lastMovePosition);
+    }
+  }
+
+  /** Returns this node, and those of {@code voterNames} that have reported lost records. */
+  private SortedSet<String> listLostVoters(Collection<String> voterNames) {
+    var lostNames =
+        new TreeSet<>(Maps.filterValues(answersByName, PeerAnswer::recordsLost).keySet());
+    lostNames.retainAll(voterNames);
+    lostNames.add(nodeName);
+    return lostNames;
+  }
+
+  /** Returns whether the shard may continue from the longest log without the lost records. */
+  private boolean assessAcceptance(Set<String> lostNames) {
+    boolean isAccepted = acceptedVoterNames.containsAll(lostNames);
+    if (!isAccepted) {
+      lostVoterNames = lostNames;
+    }
+    return assessStores(lostNames, isAccepted) && isAccepted;
+  }
+
+  /**
+   * Returns whether no store of {@code lostNames} is ahead of every log. Until then none of them
+   * joins, so nothing is committed while the newest store becomes its voter's snapshot.
+   */
+  private boolean assessStores(Set<String> lostNames, boolean isAccepted) {
+    if (!storePositionsByName.keySet().containsAll(lostNames)) {
+      return false;
+    }
+    LogPosition lastLogPosition = LogPosition.selectLater(getFloor(), localPosition);
+    LogPosition lastPosition =
+        Maps.filterKeys(storePositionsByName, lostNames::contains).values().stream()
+            .reduce(lastLogPosition, LogPosition::selectLater);
+    LogPosition storePosition = storePositionsByName.getOrDefault(nodeName, LogPosition.EMPTY);
+    boolean isStoreAhead = lastLogPosition.isBefore(lastPosition);
+    storeSelected = isAccepted && isStoreAhead && storePosition.equals(lastPosition);
+    storeCovered =
+        storePosition.index() > 0
+            && storePosition.index() <= lastPosition.index()
+            && !(isStoreAhead && storePosition.equals(lastPosition));
+    return !isStoreAhead;
+  }
+
+  private LogPosition getFloor() {
+    Map.Entry<String, PeerAnswer> holder = findFloorHolder();
+    return holder == null ? LogPosition.EMPTY : holder.getValue().position();
+  }
+
+  public long getHighestTerm() {
     return Math.max(localTerm, floorTerm);
   }
 

@@ -10,10 +10,12 @@ import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.ShardRecord;
 import java.nio.ByteBuffer;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives from the other keyspaces what {@link Keyspace#HISTORY} must hold, so that a replica can
@@ -66,17 +68,35 @@ public final class HistoryCatalog {
     long gapStart = 0;
     for (long gapEnd : retainedInstances.build().sorted().toArray()) {
       if (gapStart < gapEnd) {
-        reader.scan(
-            Keyspace.HISTORY,
-            StateKeys.encodeEventKey(gapStart, 0),
-            StateKeys.encodeEventKey(gapEnd, 0),
-            (key, value) -> {
-              visitor.accept(key);
-              return true;
-            });
+        scanEvents(reader, gapStart, gapEnd, visitor);
       }
       gapStart = gapEnd + 1;
     }
+  }
+
+  /** Passes to {@code visitor} the keys of the events of every task that has not finished. */
+  public static void scanUnfinishedEvents(StateReader reader, Consumer<byte[]> visitor) {
+    for (long instance : listLiveInstances(reader)) {
+      scanEvents(reader, instance, instance + 1, visitor);
+    }
+    // Events are written ahead of the state that counts them.
+    scanEvents(reader, readShardRecord(reader).getLastInstance() + 1, Long.MAX_VALUE, visitor);
+  }
+
+  /**
+   * Returns the key in {@link Keyspace#INDEX} of the retained history that finished last, or null.
+   * It holds the time and the instance, and is also that history's cursor.
+   */
+  public static byte @Nullable [] findLastFinishKey(StateReader reader) {
+    var lastKey = new AtomicReference<byte[]>();
+    scanTag(
+        reader, Keyspace.INDEX, StateKeys.HISTORY_EXPIRY, (key, value) -> lastKey.setPlain(key));
+    return lastKey.getPlain();
+  }
+
+  /** Returns the term of the last applied entry, or 0. */
+  public static long readLastTerm(StateReader reader) {
+    return readShardRecord(reader).getLastTerm();
   }
 
   /** Returns a cursor that precedes every task that finishes after the reader's state. */
@@ -142,6 +162,18 @@ public final class HistoryCatalog {
         StateKeys.SHARD,
         (key, value) -> record.mergeFrom(StoredValues.parseValue(ShardRecord.parser(), value)));
     return record.build();
+  }
+
+  private static void scanEvents(
+      StateReader reader, long firstInstance, long endInstance, Consumer<byte[]> visitor) {
+    reader.scan(
+        Keyspace.HISTORY,
+        StateKeys.encodeEventKey(firstInstance, 0),
+        StateKeys.encodeEventKey(endInstance, 0),
+        (key, value) -> {
+          visitor.accept(key);
+          return true;
+        });
   }
 
   private static void scanTag(

@@ -9,7 +9,6 @@ import dev.baton.core.rejoin.RejoinAction.AdoptTerm;
 import dev.baton.core.rejoin.RejoinAction.CopyLog;
 import dev.baton.core.rejoin.RejoinAction.Join;
 import dev.baton.core.rejoin.RejoinAction.QueryPeers;
-import dev.baton.testsupport.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -165,7 +164,6 @@ class RejoinProtocolTest {
   }
 
   @Test
-  @ExpectedFailure("T-loss-after-missed-move")
   void reportsLostVotersIfSurvivingLogEndsBeforeLastMove() {
     // The voter b missed the move from c to d. The logs of a, c and d are empty.
     protocol.recordAssignment(new VoterAssignment(List.of("a", "b", "d"), SHORT_NEW_LOG));

@@ -99,6 +99,14 @@ public final class CatchUpService {
                 response
                     .setStateIndex(index)
                     .setHistoryComplete(storeDirectory.hasCompleteHistory()));
+    // Read before the position, because the store can become the snapshot.
+    LogPosition storePosition = replica.findStorePosition();
+    if (storePosition != null) {
+      response
+          .getStorePositionBuilder()
+          .setTerm(storePosition.term())
+          .setIndex(storePosition.index());
+    }
     LogPosition movePosition = replica.getLastMovePosition();
     synchronized (log) {
       LogPosition position = log.getLastPosition();

@@ -1,8 +1,10 @@
 package dev.baton.journal.catchup;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
+import com.google.protobuf.ByteString;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.Mutation;
 import dev.baton.core.state.HistoryCatalog;
@@ -14,10 +16,14 @@ import dev.baton.journal.format.ReadChunkResponse;
 import dev.baton.journal.log.ShardLog;
 import dev.baton.journal.raft.ReplicaContext;
 import dev.baton.journal.rpc.RpcMethod;
+import dev.baton.journal.store.KeyRange;
 import dev.baton.journal.store.RocksStateStore;
 import dev.baton.journal.store.StoreDirectory;
+import dev.baton.journal.store.StoreView;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +44,7 @@ public final class CheckpointDownloader {
   private final LogRetention retention;
   private final Semaphore downloadPermits;
   private final CatchUpClient client;
+  private ByteString lastFinishKey = ByteString.EMPTY;
 
   public CheckpointDownloader(
       ReplicaContext context,
@@ -59,6 +66,13 @@ public final class CheckpointDownloader {
    */
   public void downloadMissingState() throws IOException {
     retention.setSuspended(true);
+    // The index of an interrupted import is incomplete, and its start has checked the histories.
+    if (!canReplayLog() && storeDirectory.getStore().getAppliedIndex() > 0) {
+      try (StoreView view = storeDirectory.getStore().openView()) {
+        byte[] key = HistoryCatalog.findLastFinishKey(view);
+        lastFinishKey = key == null ? ByteString.EMPTY : ByteString.copyFrom(key);
+      }
+    }
     while (!canReplayLog() && !tryPeers()) {
       client.delayRetry();
     }
@@ -95,7 +109,10 @@ public final class CheckpointDownloader {
 
   private CheckpointManifest openCheckpoint(String peerName) throws CatchUpException {
     OpenCheckpointRequest request =
-        OpenCheckpointRequest.newBuilder().setMinIndex(log.getFirstIndex() - 1).build();
+        OpenCheckpointRequest.newBuilder()
+            .setMinIndex(log.getFirstIndex() - 1)
+            .setLastFinishKey(lastFinishKey)
+            .build();
     return client.awaitResponse(
         client.sendBulkRequest(peerName, RpcMethod.OPEN_CHECKPOINT, request));
   }
@@ -105,9 +122,7 @@ public final class CheckpointDownloader {
     var stopwatch = Stopwatch.createStarted();
     try {
       RocksStateStore store = reopenStore();
-      store.startImport(
-          computeBackfillCursor(store),
-          HistoryCatalog.getCursorAt(manifest.getFirstEntryTimeMillis()));
+      startImport(store, manifest);
       long sizeBytes = importChunks(peerName, manifest.getCheckpointId(), store);
       store.write(manifest.getIndex(), List.of());
       store.flush();
@@ -136,9 +151,33 @@ public final class CheckpointDownloader {
     return storeDirectory.getStore();
   }
 
-  private static byte[] computeBackfillCursor(RocksStateStore store) {
+  /**
+   * Retains only the finished histories, of which this may be one of the last copies, and only if
+   * the sender knows the last of them. Any other event may belong to writes that were given up,
+   * whose task instances have been used again.
+   */
+  private void startImport(RocksStateStore store, CheckpointManifest manifest) {
+    var deletedRanges = new ArrayList<>(KeyRange.listStateRanges());
+    var deletions = new ArrayList<Mutation>();
+    byte[] cursor = HistoryCatalog.getCursorAt(0);
     byte[] unfinishedCursor = store.getBackfillCursor();
-    return unfinishedCursor != null ? unfinishedCursor : HistoryCatalog.getEndCursor(store);
+    if (store.getAppliedIndex() < 0) {
+      cursor = requireNonNull(unfinishedCursor);
+    } else if (lastFinishKey.isEmpty() || manifest.getLastFinishUnknown()) {
+      deletedRanges.add(KeyRange.forAllHistories());
+    } else {
+      HistoryCatalog.scanUnfinishedEvents(
+          store, key -> deletions.add(new Mutation(Keyspace.HISTORY, key, null)));
+      cursor = HistoryCatalog.roundCursorDown(lastFinishKey.toByteArray());
+      if (unfinishedCursor != null && Arrays.compareUnsigned(unfinishedCursor, cursor) < 0) {
+        cursor = unfinishedCursor;
+      }
+    }
+    store.startImport(
+        deletedRanges,
+        deletions,
+        cursor,
+        HistoryCatalog.getCursorAt(manifest.getFirstEntryTimeMillis()));
   }
 
   private long importChunks(String peerName, long checkpointId, RocksStateStore store)

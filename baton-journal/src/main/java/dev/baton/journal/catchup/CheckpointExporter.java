@@ -3,6 +3,7 @@ package dev.baton.journal.catchup;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.Empty;
+import dev.baton.core.port.Keyspace;
 import dev.baton.journal.format.CheckpointManifest;
 import dev.baton.journal.format.CloseCheckpointRequest;
 import dev.baton.journal.format.OpenCheckpointRequest;
@@ -64,12 +65,16 @@ public final class CheckpointExporter {
           "The store has appliedIndex=%s, expected at least %s",
           view.getAppliedIndex(),
           Math.max(request.getMinIndex(), snapshot.getStoreAppliedIndex()));
+      boolean isLastFinishUnknown =
+          !request.getLastFinishKey().isEmpty()
+              && view.get(Keyspace.INDEX, request.getLastFinishKey().toByteArray()) == null;
       long checkpointId = ThreadLocalRandom.current().nextLong();
       readersById.put(checkpointId, new CheckpointReader(view));
       return CheckpointManifest.newBuilder()
           .setCheckpointId(checkpointId)
           .setIndex(index)
           .setFirstEntryTimeMillis(firstEntryTimeMillis)
+          .setLastFinishUnknown(isLastFinishUnknown)
           .build();
     } catch (RuntimeException e) {
       view.close();

@@ -1,5 +1,6 @@
 package dev.baton.journal.catchup;
 
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.baton.core.rejoin.LogPosition;
 import dev.baton.core.rejoin.LossTerms;
@@ -7,6 +8,7 @@ import dev.baton.core.rejoin.PeerAnswer;
 import dev.baton.core.rejoin.RejoinAction;
 import dev.baton.core.rejoin.RejoinProtocol;
 import dev.baton.core.rejoin.VoterAssignment;
+import dev.baton.core.state.HistoryCatalog;
 import dev.baton.journal.format.PositionRequest;
 import dev.baton.journal.format.PositionResponse;
 import dev.baton.journal.format.RecoveryStatus;
@@ -23,6 +25,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,9 +43,11 @@ public final class ReplicaRecovery {
 
   private final LogCopier logCopier;
   private final Map<String, LossTerms> lossTermsByPeer = new HashMap<>();
+  private final Map<String, PositionResponse> answersByPeer = new HashMap<>();
   private final AtomicBoolean lossAccepted = new AtomicBoolean();
   private volatile boolean awaitingLossAcceptance;
   private volatile VoterAssignment assignment;
+  private volatile @Nullable LogPosition storePosition;
   private long lastWarningNanos = System.nanoTime();
 
   /**
@@ -75,6 +80,11 @@ public final class ReplicaRecovery {
     return assignment.lastMovePosition();
   }
 
+  /** See {@link ReplicaStatus#findStorePosition}. Safe for use by any thread. */
+  public @Nullable LogPosition findStorePosition() {
+    return storePosition;
+  }
+
   /** Returns whether two voters have lost records. Safe for use by any thread. */
   public boolean isAwaitingLossAcceptance() {
     return awaitingLossAcceptance;
@@ -102,7 +112,7 @@ public final class ReplicaRecovery {
       protocol.recordLocalLoss();
       // A store shows that the shard is not new, even if every log is empty.
       if (storeDirectory.getStore().getAppliedIndex() != 0) {
-        log.raiseTerm(1);
+        log.raiseTerm(Math.max(1, HistoryCatalog.readLastTerm(storeDirectory.getStore())));
       }
     }
     lossAccepted.set(false);
@@ -110,16 +120,31 @@ public final class ReplicaRecovery {
       if (lossAccepted.getAndSet(false)) {
         protocol.acceptLoss();
       }
-      protocol.recordAssignment(assignment);
+      VoterAssignment currentAssignment = assignment;
+      protocol.recordAssignment(currentAssignment);
       protocol.recordLocalCommittedIndex(log.getCommittedIndex());
       switch (protocol.getNextAction(
           log.getTerm(), !log.getVotedFor().isEmpty(), log.getLastPosition())) {
         case RejoinAction.QueryPeers query -> {
+          var rebuilder = new LogRebuilder(context, storeDirectory, currentAssignment.voterNames());
+          storePosition = rebuilder.readStorePosition();
+          protocol.recordStorePosition(context.nodeName(), storePosition);
           queryPeers(protocol, query);
           log.raiseLossTerms(
               lossTermsByPeer.values().stream()
                   .reduce(protocol.getLossTerms(), LossTerms::mergeWith));
-          discardStoreWithLostWrites();
+          if (protocol.isStoreSelected()) {
+            rebuilder.saveStoreAsSnapshot();
+          } else if (protocol.isConfigurationRequired()) {
+            RejoinAction.CopyLog copy = protocol.findRequiredCopy();
+            if (copy == null) {
+              rebuilder.appendAssignedVoters(protocol.getHighestTerm() + 1);
+            } else {
+              copyFloor(protocol, copy);
+            }
+          } else if (protocol.hasFloor() && tryVerifyLog(protocol) && !protocol.isStoreCovered()) {
+            discardStoreWithLostWrites();
+          }
         }
         case RejoinAction.AdoptTerm(long term) -> log.saveVote(term, context.nodeName());
         case RejoinAction.CopyLog copy -> copyFloor(protocol, copy);
@@ -128,6 +153,7 @@ public final class ReplicaRecovery {
         case RejoinAction.Join() -> {
           if (tryAnnounceLossTerms(protocol)) {
             log.markJoined();
+            storePosition = null;
             return;
           }
         }
@@ -156,6 +182,13 @@ public final class ReplicaRecovery {
             lossTermsByPeer.put(
                 peerName,
                 new LossTerms(status.getAcceptedLossTerm(), status.getPossibleLossTerm()));
+            answersByPeer.put(peerName, answer);
+            protocol.recordStorePosition(
+                peerName,
+                answer.hasStorePosition()
+                    ? new LogPosition(
+                        answer.getStorePosition().getTerm(), answer.getStorePosition().getIndex())
+                    : null);
             protocol.recordAnswer(
                 peerName,
                 answer.getNonce(),
@@ -202,6 +235,19 @@ public final class ReplicaRecovery {
       throw new CatchUpException(
           "The local disk predates the data loss that was accepted in term=%d. Restart this server with an empty data directory."
               .formatted(acceptedTerm));
+    }
+  }
+
+  /** Discards the floor if the local log holds writes that the voters have given up. */
+  private boolean tryVerifyLog(RejoinProtocol protocol) throws IOException {
+    try {
+      new LogVerifier(log, client)
+          .verifyLog(Maps.filterKeys(answersByPeer, protocol.getAnsweredVoterNames()::contains));
+      return true;
+    } catch (CatchUpException e) {
+      protocol.recordCopyFailure();
+      delayRetry(String.valueOf(e.getMessage()));
+      return false;
     }
   }
 

@@ -20,4 +20,10 @@ public interface ReplicaStatus {
    * empty until the state and the recent histories have been copied.
    */
   OptionalLong findStateIndex();
+
+  /**
+   * See {@link dev.baton.core.rejoin.RejoinProtocol#recordStorePosition}. Null unless the replica
+   * is rejoining.
+   */
+  @Nullable LogPosition findStorePosition();
 }

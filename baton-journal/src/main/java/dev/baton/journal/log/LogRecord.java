@@ -68,6 +68,12 @@ public record LogRecord(RecordType type, int shard, long index, long term, ByteS
         UnsafeByteOperations.unsafeWrap(fields.limit(sizeBytes)));
   }
 
+  /** Returns whether {@code source} ends before the end of its next record. */
+  static boolean isIncomplete(ByteBuffer source) {
+    return source.remaining() < HEADER_BYTES
+        || source.getInt(source.position() + CHECKSUM_BYTES) > source.remaining();
+  }
+
   private static int computeChecksum(
       ByteBuffer buffer, int recordOffset, int sizeBytes, long position) {
     var checksum = new CRC32C();

@@ -15,8 +15,14 @@ import org.slf4j.LoggerFactory;
  *
  * @param segmentNonces the nonce of each segment of the prefix, by start position
  * @param corrupt whether synced records are known to follow the prefix
+ * @param invalidRecordFollows whether a record of full length follows the prefix. It may have been
+ *     synced and damaged later, or its sectors may have reached the disk out of order.
  */
-record LogScan(NavigableMap<Long, Long> segmentNonces, long endPosition, boolean corrupt) {
+record LogScan(
+    NavigableMap<Long, Long> segmentNonces,
+    long endPosition,
+    boolean corrupt,
+    boolean invalidRecordFollows) {
   private static final Logger logger = LoggerFactory.getLogger(LogScan.class);
 
   /** Passes each record of the prefix and its position to {@code visitor}. */
@@ -29,7 +35,7 @@ record LogScan(NavigableMap<Long, Long> segmentNonces, long endPosition, boolean
     for (long segment : segments) {
       // Invariant: a segment is created only after its predecessor is complete and synced.
       if (segment != position) {
-        return new LogScan(segmentNonces, position, true);
+        return new LogScan(segmentNonces, position, true, false);
       }
       try {
         int sizeBytes = Math.toIntExact(store.getSizeBytes(segment));
@@ -39,7 +45,7 @@ record LogScan(NavigableMap<Long, Long> segmentNonces, long endPosition, boolean
         store.read(segment, 0, buffer.clear().limit(sizeBytes));
       } catch (IOException e) {
         logger.warn("Cannot read the log's segment={}: {}", segment, e.toString());
-        return new LogScan(segmentNonces, position, true);
+        return new LogScan(segmentNonces, position, true, false);
       }
       buffer.flip();
       for (LogRecord record; (record = LogRecord.decode(buffer, position)) != null; ) {
@@ -53,7 +59,7 @@ record LogScan(NavigableMap<Long, Long> segmentNonces, long endPosition, boolean
         position += record.getSizeBytes();
       }
     }
-    return new LogScan(segmentNonces, position, false);
+    return new LogScan(segmentNonces, position, false, !LogRecord.isIncomplete(buffer));
   }
 
   boolean containsSyncPoint(Marker.SyncPoint point) {

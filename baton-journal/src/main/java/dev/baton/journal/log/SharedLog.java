@@ -53,8 +53,8 @@ public final class SharedLog implements Closeable {
   /**
    * Recovers the log. The caller keeps ownership of {@code store} and {@code marker}.
    *
-   * @param diskConfirmedCurrent replaces a missing marker. It is ignored if the log is empty or is
-   *     known to have lost records.
+   * @param diskConfirmedCurrent replaces a missing marker. It is ignored if the log is empty or may
+   *     have lost records.
    */
   public SharedLog(
       SegmentStore store,
@@ -70,6 +70,11 @@ public final class SharedLog implements Closeable {
     LogScan scan = replaySegments(shardCount);
     segments.addAll(scan.segmentNonces().keySet());
     validateMarker(scan);
+    if (scan.invalidRecordFollows()) {
+      logger.warn(
+          "Dropping the invalid record at position={} and those after it. They may have been acknowledged, so --confirm-disk-current is ignored.",
+          scan.endPosition());
+    }
     long endPosition = segments.isEmpty() ? deleteAllSegments() : scan.endPosition();
     appender = new SegmentAppender(store, marker, bounds, maxSegmentBytes, endPosition);
     startSegment();
@@ -77,7 +82,12 @@ public final class SharedLog implements Closeable {
     for (ShardLog shardLog : shardLogs) {
       shardLog.discardDetachedEntries();
       int shard = shardLog.getShard();
-      if (diskConfirmedCurrent && marker.readStatus(shard) == Marker.ShardStatus.UNKNOWN) {
+      if (marker.readStatus(shard) != Marker.ShardStatus.UNKNOWN) {
+        continue;
+      }
+      if (scan.invalidRecordFollows()) {
+        marker.writeStatus(shard, Marker.ShardStatus.INCOMPLETE);
+      } else if (diskConfirmedCurrent) {
         marker.writeStatus(shard, Marker.ShardStatus.JOINED);
       }
     }

@@ -18,6 +18,10 @@ public record KeyRange(Keyspace keyspace, ByteString fromKey, ByteString toKey) 
         .toList();
   }
 
+  public static KeyRange forAllHistories() {
+    return new KeyRange(Keyspace.HISTORY, ByteString.EMPTY, END_KEY);
+  }
+
   public static KeyRange forHistory(long instance) {
     return new KeyRange(
         Keyspace.HISTORY,

@@ -150,14 +150,18 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
   }
 
   /**
-   * Deletes everything but the history, of which this may be one of the last copies. The store is
-   * incomplete until the next {@link #write}.
+   * Atomically deletes {@code deletedRanges} and applies {@code mutations}. The store is incomplete
+   * until the next {@link #write}.
    */
-  public void startImport(byte[] backfillCursor, byte[] recentBackfillCursor) {
+  public void startImport(
+      List<KeyRange> deletedRanges,
+      List<Mutation> mutations,
+      byte[] backfillCursor,
+      byte[] recentBackfillCursor) {
     writeBatch(
-        List.of(),
+        mutations,
         batch -> {
-          for (KeyRange range : KeyRange.listStateRanges()) {
+          for (KeyRange range : deletedRanges) {
             batch.deleteRange(
                 getHandle(range.keyspace()),
                 range.fromKey().toByteArray(),

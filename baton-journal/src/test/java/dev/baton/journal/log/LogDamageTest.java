@@ -86,14 +86,49 @@ class LogDamageTest {
   }
 
   @Test
-  @ExpectedFailure("K43")
   void ignoresConfirmationWithCorruptRecordAfterLastSyncOfBounds() throws IOException {
-    log.syncBounds();
-    appendEntry(1, ENTRY_COUNT + 1);
-    store.cutPower(FaultySegmentStore.UnsyncedData.DISCARDED);
-    store.discardUnsyncedBounds();
-    rebootMachine();
+    cutPowerAfterEntryBeyondBounds();
     overwriteBytes(createPayload(1, ENTRY_COUNT + 1), 1);
+
+    openLog(true);
+
+    assertThat(log.getShardLog(1).hasJoined()).as("joined without an acknowledged entry").isFalse();
+    // It may be a torn write, so a power loss of two servers must not need an operator.
+    assertThat(log.getShardLog(1).getRecoveryStatus().getRecordsLost()).isFalse();
+  }
+
+  @Test
+  void ignoresConfirmationAfterEarlierStartDroppedCorruptRecord() throws IOException {
+    cutPowerAfterEntryBeyondBounds();
+    overwriteBytes(createPayload(1, ENTRY_COUNT + 1), 1);
+    openLog(false);
+    closeLog();
+
+    openLog(true);
+
+    assertThat(log.getShardLog(1).hasJoined()).isFalse();
+  }
+
+  @Test
+  void acceptsConfirmationWithTornWrite() throws IOException {
+    log.syncBounds();
+    store.setSyncFailing(true);
+    assertThatThrownBy(() -> appendEntry(1, ENTRY_COUNT + 1)).isInstanceOf(IOException.class);
+    store.cutPower(FaultySegmentStore.UnsyncedData.TORN);
+    rebootMachine();
+
+    openLog(true);
+
+    assertLogComplete();
+  }
+
+  @Test
+  @ExpectedFailure("K43")
+  void ignoresConfirmationWithTruncatedRecordAfterLastSyncOfBounds() throws IOException {
+    cutPowerAfterEntryBeyondBounds();
+    Path file = listSegmentFiles().getLast();
+    byte[] bytes = Files.readAllBytes(file);
+    Files.write(file, Arrays.copyOf(bytes, bytes.length - 1));
 
     openLog(true);
 
@@ -290,6 +325,14 @@ class LogDamageTest {
         .filter(file -> file.toString().endsWith(".segment"))
         .sorted()
         .toList();
+  }
+
+  private void cutPowerAfterEntryBeyondBounds() throws IOException {
+    log.syncBounds();
+    appendEntry(1, ENTRY_COUNT + 1);
+    store.cutPower(FaultySegmentStore.UnsyncedData.DISCARDED);
+    store.discardUnsyncedBounds();
+    rebootMachine();
   }
 
   private void restartProcess() throws IOException {

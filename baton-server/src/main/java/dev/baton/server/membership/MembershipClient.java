@@ -32,9 +32,11 @@ public final class MembershipClient implements MembershipUpdater {
 
   /** Yields a version that is at least as new as every version saved before this call. */
   CompletableFuture<Placement> readPlacement() {
+    // Read before the query, which therefore returns an older version only after a data loss.
+    Membership known = local.getMembership();
     var reply = new CompletableFuture<QueryResult>();
     router.submitQuery(SHARD, QUERY, reply::complete);
-    return reply.thenApply(
+    return reply.thenCompose(
         result -> {
           if (result.getCode() != RESULT_CODE_OK) {
             throw new MembershipUnavailableException(result.getCode(), result.getMessage());
@@ -44,8 +46,23 @@ public final class MembershipClient implements MembershipUpdater {
             throw new MembershipUnavailableException(
                 RESULT_CODE_NO_QUORUM, "This server has not joined the cluster.");
           }
-          return local.getPlacement();
+          // Version 1 is never saved.
+          long savedVersion = Math.max(result.getMembership().getVersion(), 1);
+          return restoreLostVersions(known, savedVersion).thenApply(_ -> local.getPlacement());
         });
+  }
+
+  /**
+   * Saves {@code known}, on which the servers act, under each version that the shard has lost. The
+   * shard accepts only consecutive versions.
+   */
+  private CompletableFuture<Void> restoreLostVersions(Membership known, long savedVersion) {
+    if (savedVersion >= known.getVersion()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return submitUpdate(known.toBuilder().setVersion(savedVersion + 1).build())
+        // After a stale update another server is ahead, and the next version may still be missing.
+        .thenCompose(_ -> restoreLostVersions(known, savedVersion + 1));
   }
 
   @Override
@@ -78,7 +95,10 @@ public final class MembershipClient implements MembershipUpdater {
     if (changed.equals(expected)) {
       return CompletableFuture.completedFuture(Optional.of(expected));
     }
-    Membership update = changed.toBuilder().setVersion(expected.getVersion() + 1).build();
+    return submitUpdate(changed.toBuilder().setVersion(expected.getVersion() + 1).build());
+  }
+
+  private CompletableFuture<Optional<Membership>> submitUpdate(Membership update) {
     var reply = new CompletableFuture<CommandResult>();
     router.submitCommand(
         SHARD, Command.newBuilder().setUpdateMembership(update).build(), reply::complete);

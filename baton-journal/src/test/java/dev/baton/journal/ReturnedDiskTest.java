@@ -1,0 +1,147 @@
+package dev.baton.journal;
+
+import static dev.baton.journal.TestCluster.ELECTION_WINDOW;
+import static dev.baton.journal.TestCluster.NODE_NAMES;
+import static dev.baton.journal.TestCluster.awaitCondition;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.journal.file.FileOperations;
+import dev.baton.journal.log.FileSegmentStore;
+import dev.baton.journal.log.LogRecord;
+import dev.baton.journal.log.Marker;
+import dev.baton.journal.log.RecordType;
+import dev.baton.journal.log.ShardLog;
+import dev.baton.journal.log.SharedLog;
+import dev.baton.testsupport.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Node a returns with writes that the cluster gave up when it was restored from older copies. */
+class ReturnedDiskTest extends ClusterTestBase {
+  /** With the smaller count, the histories on the disk all belong to live tasks. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, TaskSequence.LIVE_TASK_COUNT + 10})
+  void servesNoLostHistoryAfterCheckpointImport(int lostValueCount) throws IOException {
+    backUpAllDisks();
+    cluster.commitValues(lostValueCount + 10);
+    int originalValueCount = awaitValues("a").size();
+    long originalTerm = cluster.awaitLeader().leaderTerms.getLast();
+    cluster.saveSnapshot("a");
+    cluster.cutPower(NODE_NAMES);
+    restoreAllDisks();
+    cluster.cutPower(List.of("a"));
+    // The tasks with reused instances finish, so a checkpoint omits their histories.
+    cluster.commitValues(originalValueCount + TaskSequence.LIVE_TASK_COUNT);
+    advanceToTerm(originalTerm + 1);
+    cluster.commitUntilLogIsTruncated();
+
+    startWithOriginalDisk();
+
+    assertThat(awaitValues("a")).isEqualTo(awaitValues("b"));
+  }
+
+  @Test
+  void refusesDiskWhoseCommittedEntriesNoPeerHas() throws IOException {
+    backUpAllDisks();
+    cluster.commitUntilLogIsTruncated();
+    cluster.cutPower(NODE_NAMES);
+    restoreAllDisks();
+    cluster.cutPower(List.of("a"));
+
+    startWithOriginalDisk();
+
+    assertRefusedUntilErased();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1000})
+  void refusesDiskWithEntryThatNoLeaderOfItsPeersWrote(int termIncrease) throws IOException {
+    cluster.cutPower(List.of("a"));
+    try (var store = new FileSegmentStore(cluster.getDataDirectory("a").resolve("log"));
+        var marker = new Marker(root.resolve("unused-marker"));
+        var sharedLog = new SharedLog(store, marker, 1, 1 << 20, false)) {
+      ShardLog log = sharedLog.getShardLog(0);
+      long index = log.getLastIndex();
+      while (log.findEntry(index).type() != RecordType.DATA) {
+        index--;
+      }
+      long term = log.getEntryTerm(index) + termIncrease;
+      log.raiseTerm(term);
+      log.appendEntries(
+          List.of(
+              new LogRecord(
+                  RecordType.DATA, 0, index, term, TestNode.createEntry(1000).toByteString())));
+    }
+
+    cluster.startNode("a");
+
+    assertRefusedUntilErased();
+  }
+
+  @Test
+  @ExpectedFailure("T-returned-disk")
+  void refusesDiskThatReturnsWithItsMarker() throws IOException {
+    backUpAllDisks();
+    cluster.commitUntilLogIsTruncated();
+    cluster.crashNode("a");
+    Path originalMarker = Files.move(root.resolve("a-marker"), root.resolve("a-original-marker"));
+    cluster.cutPower(List.of("b", "c"));
+    restoreAllDisks();
+    cluster.cutPower(List.of("a"));
+    Files.move(originalMarker, root.resolve("a-marker"));
+
+    startWithOriginalDisk();
+
+    assertThat(cluster.hasJoinedLog("a")).isFalse();
+  }
+
+  private void backUpAllDisks() throws IOException {
+    cluster.cutPower(NODE_NAMES);
+    for (String name : NODE_NAMES) {
+      cluster.backUpDisk(name);
+    }
+    cluster.startAllNodes();
+    NODE_NAMES.forEach(this::awaitValues);
+  }
+
+  private void restoreAllDisks() throws IOException {
+    Files.move(cluster.getDataDirectory("a"), root.resolve("a-original"));
+    for (String name : NODE_NAMES) {
+      cluster.restoreDisk(name);
+    }
+    cluster.startAllNodes();
+    NODE_NAMES.forEach(this::awaitValues);
+  }
+
+  private void startWithOriginalDisk() throws IOException {
+    FileOperations.deleteDirectory(cluster.getDataDirectory("a"));
+    Files.move(root.resolve("a-original"), cluster.getDataDirectory("a"));
+    cluster.startNode("a");
+  }
+
+  /** A disk with a later term than its peers would be refused. */
+  private void advanceToTerm(long minTerm) throws IOException {
+    while (cluster.awaitLeader().leaderTerms.getLast() < minTerm) {
+      String leaderName = cluster.awaitLeader().name;
+      cluster.crashNode(leaderName);
+      cluster.startNode(leaderName);
+    }
+  }
+
+  private void assertRefusedUntilErased() throws IOException {
+    awaitCondition()
+        .failFast(() -> cluster.hasJoinedLog("a"))
+        .during(ELECTION_WINDOW)
+        .until(() -> !cluster.hasJoinedLog("a"));
+
+    cluster.crashNode("a");
+    FileOperations.deleteDirectory(cluster.getDataDirectory("a"));
+    cluster.startNode("a");
+    assertThat(awaitValues("a")).isEqualTo(awaitValues("b"));
+  }
+}
