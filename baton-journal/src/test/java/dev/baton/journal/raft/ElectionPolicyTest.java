@@ -1,5 +1,7 @@
 package dev.baton.journal.raft;
 
+import java.util.ArrayList;
+import dev.baton.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -24,6 +26,29 @@ class ElectionPolicyTest {
     serverSilence = Duration.ofMinutes(1);
 
     assertThat(countMillisUntilCampaign(policy)).isEqualTo(ElectionPolicy.SERVER_TIMEOUT_MILLIS);
+  }
+
+  @Test
+  @ExpectedFailure("K49")
+  void stopsCampaigningAgainstLeaderThatPausesRepeatedly() {
+    ElectionPolicy policy = createPolicy("b");
+    List<Boolean> campaignsByPause = new ArrayList<>();
+
+    for (int pauseIndex = 0; pauseIndex < 10; pauseIndex++) {
+      serverSilence = Duration.ZERO;
+      for (int millis = 0; millis < 3_000; millis += 10) {
+        policy.recordLeaderMessage("a");
+        policy.advanceFollowerTime(10);
+      }
+      boolean hasCampaigned = false;
+      for (int millis = 10; millis <= 900; millis += 10) {
+        serverSilence = Duration.ofMillis(millis);
+        hasCampaigned |= policy.advanceFollowerTime(10);
+      }
+      campaignsByPause.add(hasCampaigned);
+    }
+
+    assertThat(campaignsByPause.subList(5, 10)).containsOnly(false);
   }
 
   @Test
