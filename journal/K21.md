@@ -4,7 +4,7 @@
 - **Cause:** `HandoverPlanner` had no rule for a server that is slow but makes progress. [N32](N32-server.md) covers only one that makes none for 15 s.
 - **Fix:** each server publishes its mean thread lag and commit latency once a second. `SlownessDetector` marks it as slow after 8 s in which it alone is delayed.
   It then hands over one shard a second, and only to fast and stable servers. It gets none back until its own delays have ended and the usual hold-down has passed.
-- **Tests:** `HandoverPlannerTest.evacuatesServerWhoseCallsAloneAreLate` is the open part. The fixed part has `evacuatesSlowServerUntilItHasRecovered`,
+- **Tests:** `HandoverPlannerTest.evacuatesSlowServerUntilItHasRecovered`,
   the five tests after it, which show when nothing may move, and `ShardThreadTest`. The thresholds were not measured at full load.
 - **Cost:** a server that is slow only while it leads is tried again, at intervals that double to 80 s. Nothing is detected while a ready server runs an earlier release.
 
@@ -14,4 +14,5 @@
 | The delay of calls as a signal | It includes the wait for a provider's rate limit. One task with many limited calls would make each of its leaders slow in turn. |
 | Ending the slowness when the peers become busy | They are busy with its shards, and would return them. |
 
-**Open.** A server keeps its shards if its calls are late while its threads and commits are fast, as with a slow path to a provider. So it does if its peers are not fast.
+**Open.** A server keeps its shards if its calls are late while its threads and commits are fast, as with a slow path to a provider. `HandoverPlannerTest.evacuatesServerWhoseCallsAloneAreLate` is expected to fail.
+Nothing moves either while its peers are not fast.

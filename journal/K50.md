@@ -7,3 +7,7 @@
 - **Cost:** With slow disks, a successor that dies during a handover costs up to 10 s without a leader.
 
 **Open.** A leader whose commits take over 8 s sends no call. That is the send lease's maximum, for which every successor may have to wait. `SlowCommitTest.sendsCallsWhileEveryCommitIsSlowerThanTheMaximumLease` is expected to fail.
+
+- If only that server is slow, it now [hands over its shards](K21.md), as far as handovers succeed at that latency. This was tested in the planner only.
+- A maximum of 20 s passed that test, and was reverted. Earlier releases clamp an inherited extension to their own maximum with `Math.clamp`, which throws, so such a successor
+  would fail at each proposal during an upgrade. The gain would end at the replication timeout of 10 s, and a takeover could wait 22 s.

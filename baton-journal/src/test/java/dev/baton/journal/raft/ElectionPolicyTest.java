@@ -1,10 +1,10 @@
 package dev.baton.journal.raft;
 
-import java.util.ArrayList;
-import dev.baton.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.testsupport.ExpectedFailure;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
