@@ -1,5 +1,7 @@
 package dev.baton.core;
 
+import static dev.baton.protocol.Outcome.OUTCOME_NOT_APPLIED;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_SENT;
 import static dev.baton.core.RecordingGateway.PLAIN;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_UNKNOWN;
@@ -47,7 +49,6 @@ final class TaskStopTest extends ShardFixture {
   }
 
   @Test
-  @ExpectedFailure("N46")
   void timesOutStepWhileItsCallWaitsForAToken() {
     startTask(TASK_ID);
     scheduleStep(TASK_ID, 0, buildEffect(PLAIN).setDurationMillis(TIMEOUT.toMillis()));
@@ -56,6 +57,32 @@ final class TaskStopTest extends ShardFixture {
     runFor(Duration.ofSeconds(5));
 
     assertThat(getResults(TASK_ID)).as("step results after the timeout").hasSize(1);
+    assertThat(gateway.calls.getFirst().permit().tryConsume()).isEqualTo(SendPermit.Decision.DROP);
+    gateway.calls.getFirst().completeWith(ATTEMPT_STATUS_NOT_SENT);
+    runFor(Duration.ofSeconds(1));
+    assertThat(getOutcomes()).containsExactly(OUTCOME_NOT_APPLIED);
+    assertThat(listEffects(/* conflicted= */ true)).isEmpty();
+  }
+
+  @Test
+  void interruptsStepAtTheTaskTimeoutWhileItsCallWaitsForAToken() {
+    startTaskWithTimeout(TIMEOUT);
+    scheduleStep(TASK_ID, 0, buildEffect(PLAIN));
+
+    runFor(Duration.ofSeconds(5));
+
+    assertThat(getOutcomes()).containsExactly(OUTCOME_NOT_APPLIED);
+  }
+
+  @Test
+  void awaitsSentCallAfterTheStepTimeout() {
+    startTask(TASK_ID);
+    scheduleStep(TASK_ID, 0, buildEffect(PLAIN).setDurationMillis(TIMEOUT.toMillis()));
+    assertThat(gateway.calls.getFirst().permit().tryConsume()).isEqualTo(SendPermit.Decision.SEND);
+
+    runFor(Duration.ofSeconds(5));
+
+    assertThat(getResults(TASK_ID)).isEmpty();
   }
 
   @Test

@@ -130,6 +130,7 @@ final class CallDispatcher {
   void proposeRevocation(String taskId, Command command, Consumer<CommandResult> callback) {
     Task task = context.state().getTasks().findLiveTask(taskId);
     if (task != null) {
+      task.getOpenSteps().forEach(this::endUnsentAttempt);
       task.getOpenSteps().forEach(this::revokePermit);
     }
     tasksBeingRevoked.add(taskId);
@@ -163,6 +164,34 @@ final class CallDispatcher {
             });
   }
 
+  /**
+   * Ends the attempt of a step that is being interrupted, unless it was sent. The gateway can be waiting
+   * for a token, a connection or a rate limit, and its later report is then a repetition.
+   */
+  void endUnsentAttempt(OpenStep step) {
+    OneUsePermit permit = issuedPermits.get(step);
+    // A resend finds the outcome of an earlier attempt, so it outlasts the step's timeout.
+    if (permit == null
+        || !step.hasOpenPermit()
+        || step.getRecord().getUncertainAttemptsCount() > 1
+        || !permit.tryRevoke()) {
+      return;
+    }
+    var report =
+        ReportAttempt.newBuilder()
+            .setStep(step.buildId())
+            .setAttempt(permit.getAttempt())
+            .setPermitTerm(context.term())
+            .setReceivedAtMillis(context.clock().getMillis())
+            .setResult(
+                AttemptResult.newBuilder()
+                    .setStatus(ATTEMPT_STATUS_NOT_SENT)
+                    .setReason("permit_revoked"));
+    context
+        .proposals()
+        .addCommand(Command.newBuilder().setReportAttempt(report).build(), result -> {});
+  }
+
   void revokePermit(OpenStep step) {
     OneUsePermit permit = issuedPermits.remove(step);
     if (permit != null) {
@@ -189,8 +218,7 @@ final class CallDispatcher {
     long deadlineNanos =
         context.getNanos() + MILLISECONDS.toNanos(computeLifetimeMillis(step, proposed.policy()));
     OneUsePermit permit =
-        new OneUsePermit(
-            context, proposed.assignment(), proposed.requestedAtNanos(), deadlineNanos);
+        new OneUsePermit(context, proposed, deadlineNanos);
     issuedPermits.put(step, permit);
     if ((!stepsBeingResolved.isEmpty() && stepsBeingResolved.contains(proposed.stepId()))
         || tasksBeingRevoked.contains(step.getTask().getId())

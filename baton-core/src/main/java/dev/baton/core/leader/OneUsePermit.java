@@ -8,14 +8,16 @@ final class OneUsePermit implements SendPermit {
   private final AtomicBoolean isAvailable = new AtomicBoolean(true);
   private final LeaderContext context;
   private final Assignment assignment;
+  private final int attempt;
   private final long requestedAtNanos;
   private final long deadlineNanos;
 
   OneUsePermit(
-      LeaderContext context, Assignment assignment, long requestedAtNanos, long deadlineNanos) {
+      LeaderContext context, CallDispatcher.ProposedPermit proposed, long deadlineNanos) {
     this.context = context;
-    this.assignment = assignment;
-    this.requestedAtNanos = requestedAtNanos;
+    assignment = proposed.assignment();
+    attempt = proposed.attempt();
+    requestedAtNanos = proposed.requestedAtNanos();
     this.deadlineNanos = deadlineNanos;
   }
 
@@ -36,7 +38,16 @@ final class OneUsePermit implements SendPermit {
     return Decision.SEND;
   }
 
+  int getAttempt() {
+    return attempt;
+  }
+
   void revoke() {
     isAvailable.set(false);
+  }
+
+  /** Returns true if the permit was unused, which proves that its attempt is never sent. */
+  boolean tryRevoke() {
+    return isAvailable.getAndSet(false);
   }
 }

@@ -61,9 +61,7 @@ final class TimerScheduler {
       } else if (timer.stepIndex() == TimerQueue.TASK_TIMEOUT_INDEX) {
         proposeTaskTimeout(timer);
       } else if (proposedTimers.add(timer)) {
-        context
-            .proposals()
-            .addCommand(prepareCommand(timer), result -> proposedTimers.remove(timer));
+        proposeStepTimer(timer, nowMillis);
       }
     }
     if (context.getNanos() - nextExpiryNanos >= 0) {
@@ -107,8 +105,15 @@ final class TimerScheduler {
     return step == null || step.getRecord().getKind() != STEP_KIND_SLEEP;
   }
 
-  private Command prepareCommand(TimerQueue.Timer timer) {
+  private void proposeStepTimer(TimerQueue.Timer timer, long nowMillis) {
     OpenStep step = requireNonNull(timer.task().findOpenStep(timer.stepIndex()));
+    context.proposals().addCommand(prepareCommand(step), result -> proposedTimers.remove(timer));
+    if (step.getRecord().hasDueAtMillis() && step.getRecord().getDueAtMillis() <= nowMillis) {
+      dispatcher.endUnsentAttempt(step);
+    }
+  }
+
+  private Command prepareCommand(OpenStep step) {
     boolean isSpeculative =
         step.getRecord().getKind() == STEP_KIND_SLEEP
             && owners.showSpeculativeResult(step, StepTransitions.SLEEP_RESULT);
