@@ -6,3 +6,11 @@
 - **Fix:** replies are saved up to 80 MiB of history, and no further step is admitted above 64 MiB. A plan that reads no reply omits them as before.
 - **Test:** `CompensationReserveTest.savesReplyThatCrossesTheHistoryLimitAndThenSendsOnlyCompensations`.
 - **Cost:** such a task is suspended at the limit instead of continuing without bodies. Parallel replies beyond 80 MiB, and any reply over 2 MiB, still lose their bodies.
+
+## Other causes
+
+- **Fix:** a `deflate` reply is decompressed like a gzip one. `ReplyCompletenessTest.decompressesCompleteDeflateBody` shows it.
+- **Recovery:** after a cancellation and a retry, the other effects are compensated. The affected one is compensated by code with the reply type `ProviderReply`, and another retry.
+  `OmittedReplyTest` shows that, and needed no change.
+- **Open:** a reply's size is unknown until the effect has applied, so any bound on the history must drop some body. `savesEveryReplyOfParallelEffectsAtTheHistoryLimit` is expected to fail.
+- **Rejected:** calling the compensation function with `null`, which could send `DELETE /holds/null` and count as a reversal. Reserving 2 MiB for each open call, which would limit a task to 40 parallel calls.

@@ -232,6 +232,30 @@ final class EffectListingTest extends ShardFixture {
   }
 
   @Test
+  void refusesNotAppliedWhileAReturnedFormerLeaderHasOpenCalls() {
+    long senderTerm = sendEffectAndTakeOver();
+    runFor(Duration.ofSeconds(5));
+    assertThat(listReasons(false)).containsExactly("gateway_unreachable");
+
+    executeCommand(
+        Command.newBuilder().setGatewayReport(GatewayReport.newBuilder().addOpenTerms(senderTerm)));
+
+    assertThat(resolveEffect(0, OUTCOME_NOT_APPLIED)).isEqualTo(ResultCode.RESULT_CODE_OVERLOADED);
+    assertThat(getOutcomes()).isEmpty();
+    runFor(Duration.ofSeconds(2));
+    assertThat(resolveEffect(0, OUTCOME_NOT_APPLIED)).isEqualTo(ResultCode.RESULT_CODE_OK);
+  }
+
+  @Test
+  void refusesOnlyNotAppliedWhileALiveFormerLeaderHoldsThePermit() {
+    liveLeaderTerms.add(term);
+    sendEffectAndTakeOver();
+
+    assertThat(resolveEffect(0, OUTCOME_NOT_APPLIED)).isEqualTo(ResultCode.RESULT_CODE_OVERLOADED);
+    assertThat(resolveEffect(0, OUTCOME_SUCCEEDED)).isEqualTo(ResultCode.RESULT_CODE_OK);
+  }
+
+  @Test
   @ExpectedFailure("K46")
   void savesNoNotAppliedWhileAnAttemptCanStillArrive() {
     assertThat(startEffect(PLAIN).permit().tryConsume()).isEqualTo(SendPermit.Decision.SEND);
@@ -240,6 +264,14 @@ final class EffectListingTest extends ShardFixture {
     resolveEffect(0, OUTCOME_NOT_APPLIED);
 
     assertThat(getOutcomes()).isEmpty();
+  }
+
+  /** Returns the term of the effect's permit. */
+  private long sendEffectAndTakeOver() {
+    assertThat(startEffect(PLAIN).permit().tryConsume()).isEqualTo(SendPermit.Decision.SEND);
+    long senderTerm = term;
+    takeOver();
+    return senderTerm;
   }
 
   private ResultCode acknowledgeConflict(RecordingGateway.Call call) {

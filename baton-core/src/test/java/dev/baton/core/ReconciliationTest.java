@@ -21,6 +21,7 @@ import static dev.baton.protocol.TaskState.TASK_STATE_FAILED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.port.ReconciliationStrategy;
+import dev.baton.core.port.SendPermit;
 import dev.baton.core.port.StatusQueryResult;
 import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.AttemptStatus;
@@ -270,10 +271,11 @@ class ReconciliationTest extends ShardFixture {
   @Test
   void cancellationWaitsForACallThatMayHaveBeenSent() {
     RecordingGateway.Call call = startEffect(PLAIN);
+    assertThat(call.permit().tryConsume()).isEqualTo(SendPermit.Decision.SEND);
 
     cancelTask();
     assertThat(getOutcomes()).isEmpty();
-    call.completeWith(ATTEMPT_STATUS_NOT_SENT);
+    call.completeWith(ATTEMPT_STATUS_NOT_APPLIED);
     runFor(ONE_SECOND);
 
     assertThat(getOutcomes()).containsExactly(OUTCOME_NOT_APPLIED);

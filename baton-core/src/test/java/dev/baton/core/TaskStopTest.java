@@ -1,10 +1,10 @@
 package dev.baton.core;
 
-import static dev.baton.protocol.Outcome.OUTCOME_NOT_APPLIED;
-import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_SENT;
 import static dev.baton.core.RecordingGateway.PLAIN;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_SENT;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_UNKNOWN;
+import static dev.baton.protocol.Outcome.OUTCOME_NOT_APPLIED;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_DUPLICATE;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_INVALID_TASK_STATE;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_NOT_LEADER;
@@ -22,7 +22,6 @@ import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.TaskState;
 import dev.baton.protocol.TaskUpdate;
-import dev.baton.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -165,8 +165,8 @@ final class CallDispatcher {
   }
 
   /**
-   * Ends the attempt of a step that is being interrupted, unless it was sent. The gateway can be waiting
-   * for a token, a connection or a rate limit, and its later report is then a repetition.
+   * Ends the attempt of a step that is being interrupted, unless it was sent. The gateway can be
+   * waiting for a token, a connection or a rate limit, and its later report is then a repetition.
    */
   void endUnsentAttempt(OpenStep step) {
     OneUsePermit permit = issuedPermits.get(step);
@@ -217,8 +217,7 @@ final class CallDispatcher {
   private void sendCall(OpenStep step, ProposedPermit proposed, ProviderRequest request) {
     long deadlineNanos =
         context.getNanos() + MILLISECONDS.toNanos(computeLifetimeMillis(step, proposed.policy()));
-    OneUsePermit permit =
-        new OneUsePermit(context, proposed, deadlineNanos);
+    OneUsePermit permit = new OneUsePermit(context, proposed, deadlineNanos);
     issuedPermits.put(step, permit);
     if ((!stepsBeingResolved.isEmpty() && stepsBeingResolved.contains(proposed.stepId()))
         || tasksBeingRevoked.contains(step.getTask().getId())

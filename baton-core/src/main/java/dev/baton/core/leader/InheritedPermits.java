@@ -1,17 +1,24 @@
 package dev.baton.core.leader;
 
+import static dev.baton.protocol.Outcome.OUTCOME_NOT_APPLIED;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_OVERLOADED;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.baton.core.apply.CommandResults;
 import dev.baton.core.port.Election;
 import dev.baton.core.state.OpenStep;
+import dev.baton.protocol.AttemptId;
 import dev.baton.protocol.Command;
+import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.ExpirePermits;
+import dev.baton.protocol.ResolveEffect;
 import dev.baton.protocol.ShardRecordOrBuilder;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lists the open permits of earlier terms as unresolved, unless their gateway keeps confirming
@@ -24,6 +31,8 @@ final class InheritedPermits {
   private static final long LIVE_SERVER_CONFIRMATION_TIMEOUT_NANOS = SECONDS.toNanos(20);
 
   private final Map<Long, Long> confirmedAtNanosByTerm = new TreeMap<>();
+  // Also for terms whose permits have expired, because their gateway can return.
+  private final Map<Long, Long> reportedAtNanosByTerm = new TreeMap<>();
   private final LeaderContext context;
   private final LongPredicate hasLiveLeader;
 
@@ -51,7 +60,38 @@ final class InheritedPermits {
   void confirmTerms(List<Long> terms) {
     for (Long term : terms) {
       confirmedAtNanosByTerm.replace(term, context.getNanos());
+      reportedAtNanosByTerm.put(term, context.getNanos());
     }
+  }
+
+  /**
+   * Refuses "not applied" while a former leader is known to have open calls in the term of one of
+   * the effect's attempts, because that attempt can still arrive. Returns null otherwise.
+   */
+  @Nullable CommandResult findRefusal(ResolveEffect resolution) {
+    OpenStep step = context.state().getTasks().findOpenStep(resolution.getStep());
+    if (step == null || resolution.getResult().getOutcome() != OUTCOME_NOT_APPLIED) {
+      return null;
+    }
+    for (AttemptId attempt : step.getRecord().getUncertainAttemptsList()) {
+      if (attempt.getPermitTerm() != context.term() && isSending(attempt.getPermitTerm(), step)) {
+        return CommandResults.buildRejection(
+            RESULT_CODE_OVERLOADED,
+            "The server that sent attempt=%d still has open calls, so it can still arrive. Check the"
+                + " provider's records again, and repeat the request.",
+            attempt.getAttempt());
+      }
+    }
+    return null;
+  }
+
+  private boolean isSending(long term, OpenStep step) {
+    Long reportedAtNanos = reportedAtNanosByTerm.get(term);
+    return (step.hasOpenPermit()
+            && step.getRecord().getOpenPermitTerm() == term
+            && hasLiveLeader.test(term))
+        || (reportedAtNanos != null
+            && context.getNanos() - reportedAtNanos < CONFIRMATION_TIMEOUT_NANOS);
   }
 
   void proposeExpiries() {

@@ -12,8 +12,7 @@ final class OneUsePermit implements SendPermit {
   private final long requestedAtNanos;
   private final long deadlineNanos;
 
-  OneUsePermit(
-      LeaderContext context, CallDispatcher.ProposedPermit proposed, long deadlineNanos) {
+  OneUsePermit(LeaderContext context, CallDispatcher.ProposedPermit proposed, long deadlineNanos) {
     this.context = context;
     assignment = proposed.assignment();
     attempt = proposed.attempt();

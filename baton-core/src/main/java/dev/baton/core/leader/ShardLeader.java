@@ -164,6 +164,9 @@ public final class ShardLeader implements ApplyObserver {
     }
     Command versioned = command.hasStartTask() ? assigner.selectVersion(command) : command;
     CommandResult refusal = admission.findRefusal(versioned, assigner.getWorkers());
+    if (refusal == null && command.hasResolveEffect()) {
+      refusal = inheritedPermits.findRefusal(command.getResolveEffect());
+    }
     if (refusal != null) {
       callback.accept(refusal);
     } else if (command.hasResolveEffect()) {
