@@ -10,7 +10,7 @@
 | A full pool kept using a lost HTTP/2 connection that had no PING left. | A timeout without a read since the write retires the connection. | `retiresHttp2ConnectionThatIsSilentForTheRequestTimeout` |
 | `not_applied` was saved while a former leader, alive or back in the cluster, still had the call open. | The leader refuses it with 429 while that server holds the permit, and for 2 s after each report of open calls in that term. A success that arrives meanwhile stands. | `EffectListingTest.refusesNotAppliedWhileAReturnedFormerLeaderHasOpenCalls`, `refusesOnlyNotAppliedWhileALiveFormerLeaderHoldsThePermit` |
 
-These tests failed before. The first three observe connections on loopback, and lose no packets. A running server that is cut off now stops retransmitting after at most twice `request_timeout`.
+These tests failed before. The first three observe connections on loopback, and lose no packets. A running server that is cut off now stops retransmitting after at most three times `request_timeout`.
 
 **Cost.** Providers see a reset instead of a FIN when a server ends. After a change of leader, `not_applied` can be refused for about `request_timeout`.
 A client that repeats it without a new lookup can still miss an attempt that arrived and was not answered. The current leader's own open call does not prevent it.
