@@ -71,7 +71,7 @@ public final class HistoryReplayer {
           ServerMessage.newBuilder()
               .setNotification(TaskNotification.newBuilder().setExecution(execution).setWake(true))
               .build());
-      worker.sendMessage(
+      ServerMessage history =
           ServerMessage.newBuilder()
               .setHistory(
                   TaskHistory.newBuilder()
@@ -79,8 +79,11 @@ public final class HistoryReplayer {
                       .setTypeVersion(TYPE_VERSION)
                       .addAllEvents(
                           Lists.transform(snapshot.getEventsList(), HistoryEvent::toByteString)))
-              .build());
+              .build();
       for (WorkerMessage message; (message = worker.pollMessage()) != null; ) {
+        if (message.hasLoad()) {
+          worker.sendMessage(history);
+        }
         StateChanged change = message.getUpdate().getStateChange();
         if (change.getState() == TaskState.TASK_STATE_SUSPENDED && !hasReachedNewLocalStep) {
           throw new AssertionError(change.getReason());

@@ -12,16 +12,30 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Deterministic task code whose steps follow from a seed. Each body depends on all earlier results.
+ * {@link ReleasedHistoryTest} has histories of this code, which a change of its steps invalidates.
  */
 final class RandomProgram {
-  record Schedule(Set<DayOfWeek> days) {}
+  /** Its hash code differs in every replay, as that of an enum does in every JVM. */
+  static final class Guest {
+    public String name;
+  }
+
+  record Schedule(Set<DayOfWeek> days, Set<Guest> guests, Set<String> rooms) {}
+
+  static final Map<String, ?> SCHEDULE =
+      Map.of(
+          "days", List.of("SUNDAY", "MONDAY", "FRIDAY"),
+          "guests", Stream.of("d", "a", "c", "b").map(name -> Map.of("name", name)).toList(),
+          "rooms", List.of("12C", "12A", "12B"));
 
   private final TaskContext context;
   private final Random random;
@@ -51,7 +65,7 @@ final class RandomProgram {
   }
 
   private Object runOperation() {
-    return switch (random.nextInt(8)) {
+    return switch (random.nextInt(9)) {
       case 0, 1 -> startEffect().get();
       case 2 -> {
         var futures = List.of(startEffect(), startEffect(), startEffect());
@@ -67,11 +81,29 @@ final class RandomProgram {
                     generateName(), "absent", Void.class, Duration.ofMinutes(2)))
             .getStepName();
       }
-      case 4 -> context.awaitSignal("schedule", Schedule.class, Duration.ofMinutes(1));
+      case 4 -> {
+        Schedule schedule = context.awaitSignal("schedule", Schedule.class, Duration.ofMinutes(1));
+        context.runEffect(generateName(), EffectRequest.post("shop", "/list", schedule, Void.class));
+        yield List.of(
+            schedule.days(), schedule.guests().stream().map(guest -> guest.name).toList());
+      }
       case 5 -> context.runQuery(generateName(), createRequest("/echo"));
       case 6 -> context.getVersion("change-" + random.nextInt(2), 1);
+      case 7 -> raceCalls();
       default -> recordValue();
     };
+  }
+
+  /** Both calls have ended when a replay reaches the race, and may have before the first run. */
+  private String raceCalls() {
+    StepFuture<Integer> slowCall = context.startQuery(generateName(), createRequest("/slow"));
+    StepFuture<Integer> fastCall = startEffect();
+    if (random.nextBoolean()) {
+      context.sleep(generateName(), Duration.ofMinutes(1));
+    }
+    String winnerName = context.awaitAny(List.of(slowCall, fastCall)).getStepName();
+    context.awaitAll(List.of(slowCall, fastCall));
+    return winnerName;
   }
 
   /** Returns the number of distinct UUIDs instead of a UUID, which differs between two tasks. */

@@ -6,6 +6,7 @@ import static dev.baton.protocol.TaskState.TASK_STATE_FAILED;
 import static dev.baton.protocol.TaskState.TASK_STATE_RUNNING;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.baton.protocol.TaskState;
 import java.time.Duration;
 import java.util.List;
@@ -60,6 +61,8 @@ class ReplayPropertyTest {
     }
     assertThat(observeProgram(seed, runCount, TaskTestEnvironment::forceTakeover))
         .isEqualTo(expected);
+    assertThat(observeProgram(seed, runCount, TaskTestEnvironment::forceTakeoverAtEveryStep))
+        .isEqualTo(expected);
     assertThat(observeProgram(seed, runCount, randomFault)).isEqualTo(expected);
   }
 
@@ -78,7 +81,7 @@ class ReplayPropertyTest {
           });
       TestTask task = environment.startTask("task-1", "test", seed);
       if (task.getState() == TASK_STATE_RUNNING) {
-        task.sendSignal("schedule", Map.of("days", List.of("SUNDAY", "MONDAY", "FRIDAY")));
+        task.sendSignal("schedule", RandomProgram.SCHEDULE);
       }
       var finalStates = Set.of(TASK_STATE_COMPLETED, TASK_STATE_FAILED);
       for (int count = 0; !finalStates.contains(task.getState()); count++) {
@@ -91,7 +94,7 @@ class ReplayPropertyTest {
       }
       return new Observation(
           provider.getReceivedCalls().stream()
-              .map(call -> call.getRequestLine() + " " + call.readBody(Integer.class))
+              .map(call -> call.getRequestLine() + " " + call.readBody(JsonNode.class))
               .toList(),
           task.getStepNames(),
           task.getState(),
@@ -109,6 +112,8 @@ class ReplayPropertyTest {
     return environment
         .addProvider("shop", ProviderGuarantee.NONE)
         .stubReply("POST /echo", echo)
+        .stubReply("POST /slow", StubReply.succeedWith(0).withLatency(CALL_LATENCY.multipliedBy(2)))
+        .stubReply("POST /list", StubReply.succeedWith(0).withLatency(CALL_LATENCY))
         .stubReply("POST /decline", decline)
         .stubReply("POST /refund", call -> random.nextInt(3) == 0 ? decline : echo.apply(call));
   }

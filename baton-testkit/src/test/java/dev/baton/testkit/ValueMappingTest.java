@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.TaskSnapshot;
@@ -33,6 +34,14 @@ class ValueMappingTest extends EnvironmentFixture {
   record Shift(DayOfWeek day) {}
 
   record Payment(long amount) {}
+
+  static class WriteOnlyPayment {
+    private long amount;
+
+    public void setAmount(long amount) {
+      this.amount = amount;
+    }
+  }
 
   private static JsonPayload createPayload(String json) {
     return new JsonPayload(ByteString.copyFromUtf8(json));
@@ -103,6 +112,38 @@ class ValueMappingTest extends EnvironmentFixture {
   }
 
   @Test
+  void annotatedPropertyKeepsItsZoneInAnInput() {
+    record Trip(
+        @JsonFormat(with = JsonFormat.Feature.WRITE_DATES_WITH_ZONE_ID) ZonedDateTime departure) {}
+    environment.deployTaskType(
+        "zone", 1, Trip.class, (context, trip) -> trip.departure().getZone().getId());
+    var trip = new Trip(ZonedDateTime.parse("2030-03-30T12:00:00+01:00[Europe/Zurich]"));
+
+    assertThat(environment.startTask("task-1", "zone", trip).awaitResult(String.class))
+        .isEqualTo("Europe/Zurich");
+  }
+
+  @Test
+  void historyWithoutTheCheckOfHiddenPrimitivesReplaysWithoutIt() throws Exception {
+    TestTask task = recordRequest("task-1", "{}", "0");
+    TaskDefinition<WriteOnlyPayment, ?> code =
+        (context, payment) ->
+            context.runEffect("seat", createRequest("seat").withJsonBody(payment.amount));
+    TaskSnapshot.Builder snapshot = TaskSnapshot.parseFrom(task.exportHistory()).toBuilder();
+    snapshot
+        .getEventsBuilder(1)
+        .getStepScheduledBuilder()
+        .getDefinitionBuilder()
+        .clearChecksHiddenPrimitives();
+
+    HistoryReplayer.replayHistory(snapshot.build().toByteArray(), WriteOnlyPayment.class, code);
+
+    assertThatThrownBy(
+            () -> HistoryReplayer.replayHistory(task.exportHistory(), WriteOnlyPayment.class, code))
+        .hasMessageContaining("Expected one value of type long");
+  }
+
+  @Test
   void localStepReadsItsValueWithAnIgnoredPrimitive() {
     record Quote(String id, @JsonIgnore long cachedAtNanos) {}
     TestTask task =
@@ -151,7 +192,6 @@ class ValueMappingTest extends EnvironmentFixture {
   }
 
   @Test
-  @ExpectedFailure("T-mixed-workers")
   void strictMappingReplaysASetOfObjectsThatTheLenientOneSent() {
     record Booking(Set<Object> rooms) {}
     TestTask task = recordRequest("task-1", "{\"rooms\":[2,1]}", "{\"rooms\":[1,2]}");
@@ -202,7 +242,6 @@ class ValueMappingTest extends EnvironmentFixture {
 
   /** The previous SDK recorded either order, depending on the JVM, so both have to replay. */
   @Test
-  @ExpectedFailure("N10")
   void replaysEnumSetOfHistoryWithoutTheStrictMapping() throws Exception {
     record Week(Set<DayOfWeek> days) {}
     String input = "{\"days\":[\"MONDAY\",\"FRIDAY\"]}";

@@ -42,19 +42,16 @@ public final class JsonCodec {
    * For the values of task code. A missing or null primitive is an error, sets and maps have the
    * same order in every JVM, and a {@code ZonedDateTime} is written with its zone.
    */
-  public static final JsonCodec TYPED_VALUE =
+  public static final JsonCodec TYPED_VALUE = createStrictCodec(/* checksHiddenPrimitives= */ true);
+
+  /** For the tasks that began without a check of builders and of setters that have no getter. */
+  public static final JsonCodec GETTER_CHECKED_VALUE =
+      createStrictCodec(/* checksHiddenPrimitives= */ false);
+
+  /** For the tasks that began with the rules of {@link #PAYLOAD}. */
+  public static final JsonCodec LENIENT_VALUE =
       new JsonCodec(
-          PAYLOAD.parsers,
-          PAYLOAD
-              .mapper
-              .rebuild()
-              .addModule(new OrderedCollectionsModule())
-              .addModule(
-                  new SimpleModule("required-primitives")
-                      .setDeserializerModifier(new RequiredPrimitivesModifier()))
-              .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
-              .enable(SerializationFeature.WRITE_DATES_WITH_ZONE_ID)
-              .build());
+          PAYLOAD.parsers, PAYLOAD.mapper.rebuild().addModule(new SetOrderModule()).build());
 
   private final JsonParserFactory parsers;
   private final JsonMapper mapper;
@@ -92,6 +89,22 @@ public final class JsonCodec {
             .build();
   }
 
+  private static JsonCodec createStrictCodec(boolean checksHiddenPrimitives) {
+    return new JsonCodec(
+        PAYLOAD.parsers,
+        PAYLOAD
+            .mapper
+            .rebuild()
+            .addModule(new OrderedCollectionsModule())
+            .addModule(new SetOrderModule())
+            .addModule(
+                new SimpleModule("required-primitives")
+                    .setDeserializerModifier(new RequiredPrimitivesModifier(checksHiddenPrimitives)))
+            .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+            .enable(SerializationFeature.WRITE_DATES_WITH_ZONE_ID)
+            .build());
+  }
+
   /** Parses exactly one JSON value. */
   public JsonNode readTree(ByteString json) {
     return readValue(json, JsonNode.class);
@@ -99,10 +112,17 @@ public final class JsonCodec {
 
   /** Maps exactly one JSON value to {@code type}, ignoring properties that the type lacks. */
   public <T> T readValue(ByteString json, Class<T> type) {
+    return readValue(json, type, null);
+  }
+
+  /** As {@link #readValue(ByteString, Class)}. The codecs for task code apply {@code setOrder}. */
+  public <T> T readValue(ByteString json, Class<T> type, @Nullable SetOrder setOrder) {
     try (JsonParser parser =
         new ExactNumberParser(
             createParser(json.toByteArray()), /* acceptsAnyExponent= */ equals(ENVELOPE))) {
-      return mapper.readValue(parser, type);
+      return setOrder == null
+          ? mapper.readValue(parser, type)
+          : mapper.reader().withAttribute(SetOrder.class, setOrder).readValue(parser, type);
     } catch (IOException | RuntimeException e) {
       // Jackson does not wrap the exception of a root value's deserializer.
       throw new InvalidJsonException(e);

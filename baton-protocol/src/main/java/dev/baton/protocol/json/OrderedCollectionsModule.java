@@ -29,15 +29,26 @@ final class OrderedCollectionsModule extends SimpleModule {
   private static final Map<Class<?>, Class<?>> ORDERED_TYPES =
       Map.of(
           Set.class,
-          LinkedHashSet.class,
+          JsonOrderSet.class,
           AbstractSet.class,
-          LinkedHashSet.class,
+          JsonOrderSet.class,
           HashSet.class,
-          LinkedHashSet.class,
+          JsonOrderSet.class,
           HashMap.class,
           LinkedHashMap.class);
   private static final Set<Class<?>> STABLE_HASH_TYPES =
       Set.of(String.class, BigDecimal.class, BigInteger.class, UUID.class, URI.class);
+
+  /** Tells a replaced hash set from a declared {@link LinkedHashSet}. */
+  static final class JsonOrderSet<E> extends LinkedHashSet<E> {
+    private static final long serialVersionUID = 1;
+  }
+
+  /** Returns whether {@code type} is a hash set that this module replaces, or the replacement. */
+  static boolean isUnstableSet(DeserializationConfig config, JavaType type) {
+    return (type.hasRawClass(HashSet.class) || type.hasRawClass(JsonOrderSet.class))
+        && !hasStableHashCode(config, type.getContentType(), new HashSet<>());
+  }
 
   @Override
   public void setupModule(SetupContext context) {

@@ -8,7 +8,9 @@ import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.deser.BeanDeserializer;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
+import com.fasterxml.jackson.databind.deser.BuilderBasedDeserializer;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.deser.std.NumberDeserializers;
@@ -16,6 +18,7 @@ import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.google.common.base.Defaults;
+import dev.baton.protocol.json.ZeroChecks.ZeroCheck;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -34,32 +37,43 @@ final class RequiredPrimitivesModifier extends BeanDeserializerModifier {
   /** The context attribute with the primitive properties that the current object's JSON has set. */
   private record AssignedNames(Set<String> names) {}
 
+  private final boolean checksHiddenPrimitives;
+
+  /** A hidden primitive is one that is set through a builder, or that has no getter. */
+  RequiredPrimitivesModifier(boolean checksHiddenPrimitives) {
+    this.checksHiddenPrimitives = checksHiddenPrimitives;
+  }
+
   @Override
   public JsonDeserializer<?> modifyDeserializer(
       DeserializationConfig config, BeanDescription description, JsonDeserializer<?> deserializer) {
-
-    if (!(deserializer instanceof BeanDeserializer bean)) {
+    boolean isBuilder = checksHiddenPrimitives && deserializer instanceof BuilderBasedDeserializer;
+    if (!(isBuilder || deserializer instanceof BeanDeserializer)) {
       return deserializer;
     }
+    var bean = (BeanDeserializerBase) deserializer;
     Set<String> requiredNames = findRequiredNames(description, bean);
     allowAbsentParameters(config, bean, requiredNames);
-    Map<String, AnnotatedMember> accessorsByName = new LinkedHashMap<>();
+    Map<String, ZeroCheck> checksByName = new LinkedHashMap<>();
     for (BeanPropertyDefinition property : description.findProperties()) {
-      if (requiredNames.contains(property.getName())
-          && !property.hasConstructorParameter()
-          && property.couldSerialize()
-          && property.getRawPrimaryType().isPrimitive()) {
-        property.getAccessor().fixAccess(/* force= */ false);
-        accessorsByName.put(property.getName(), property.getAccessor());
+      if (!requiredNames.contains(property.getName())
+          || property.hasConstructorParameter()
+          || !property.getRawPrimaryType().isPrimitive()) {
+        continue;
+      }
+      if (isBuilder) {
+        checksByName.put(
+            property.getName(),
+            ZeroChecks.createBuilderCheck(description, property, bean.getValueInstantiator()));
+      } else if (checksHiddenPrimitives || property.couldSerialize()) {
+        checksByName.put(property.getName(), ZeroChecks.createBeanCheck(description, property));
       }
     }
-    return accessorsByName.isEmpty()
-        ? deserializer
-        : new ObjectChecker(deserializer, accessorsByName);
+    return checksByName.isEmpty() ? deserializer : new ObjectChecker(deserializer, checksByName);
   }
 
   /** Returns the properties that are neither ignored nor included as {@code NON_DEFAULT}. */
-  private static Set<String> findRequiredNames(BeanDescription description, BeanDeserializer bean) {
+  private static Set<String> findRequiredNames(BeanDescription description, BeanDeserializerBase bean) {
     JsonInclude.Value classInclusion = description.findPropertyInclusion(JsonInclude.Value.empty());
     Set<String> names = new HashSet<>();
     for (BeanPropertyDefinition property : description.findProperties()) {
@@ -78,7 +92,7 @@ final class RequiredPrimitivesModifier extends BeanDeserializerModifier {
   }
 
   private static void allowAbsentParameters(
-      DeserializationConfig config, BeanDeserializer bean, Set<String> requiredNames) {
+      DeserializationConfig config, BeanDeserializerBase bean, Set<String> requiredNames) {
     SettableBeanProperty[] parameters = bean.getValueInstantiator().getFromObjectArguments(config);
     for (int index = 0; parameters != null && index < parameters.length; index++) {
       SettableBeanProperty parameter = parameters[index];
@@ -140,24 +154,24 @@ final class RequiredPrimitivesModifier extends BeanDeserializerModifier {
   }
 
   private static final class ObjectChecker extends DelegatingDeserializer {
-    private final Map<String, AnnotatedMember> accessorsByName;
+    private final Map<String, ZeroCheck> checksByName;
 
-    ObjectChecker(JsonDeserializer<?> delegate, Map<String, AnnotatedMember> accessorsByName) {
+    ObjectChecker(JsonDeserializer<?> delegate, Map<String, ZeroCheck> checksByName) {
       super(delegate);
-      this.accessorsByName = accessorsByName;
+      this.checksByName = checksByName;
     }
 
     @Override
     protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> delegate) {
-      return new ObjectChecker(delegate, accessorsByName);
+      return new ObjectChecker(delegate, checksByName);
     }
 
     /** Wraps the properties' deserializers once they are known, custom ones included. */
     @Override
     public void resolve(DeserializationContext context) throws JsonMappingException {
       super.resolve(context);
-      var bean = (BeanDeserializer) getDelegatee();
-      for (String name : accessorsByName.keySet()) {
+      var bean = (BeanDeserializerBase) getDelegatee();
+      for (String name : checksByName.keySet()) {
         var property = bean.findProperty(name);
         bean.replaceProperty(
             property,
@@ -169,18 +183,20 @@ final class RequiredPrimitivesModifier extends BeanDeserializerModifier {
     @Override
     public Object deserialize(JsonParser parser, DeserializationContext context)
         throws IOException {
+      if (parser.currentToken() != null && parser.currentToken().isScalarValue()) {
+        return super.deserialize(parser, context); // An object ID, or a creator's only argument.
+      }
       Object enclosingNames = context.getAttribute(AssignedNames.class);
       var assigned = new AssignedNames(new HashSet<>());
       context.setAttribute(AssignedNames.class, assigned);
       Object value = super.deserialize(parser, context);
       context.setAttribute(AssignedNames.class, enclosingNames);
-      for (var entry : accessorsByName.entrySet()) {
-        AnnotatedMember accessor = entry.getValue();
-        if (!assigned.names().contains(entry.getKey())
-            && Objects.equals(
-                accessor.getValue(value), Defaults.defaultValue(accessor.getRawType()))) {
+      for (var entry : checksByName.entrySet()) {
+        if (value != null
+            && !assigned.names().contains(entry.getKey())
+            && entry.getValue().predicate().isZero(value, context)) {
           throw JsonMappingException.wrapWithPath(
-              MismatchedInputException.from(parser, accessor.getRawType(), "Missing primitive"),
+              MismatchedInputException.from(parser, entry.getValue().type(), "Missing primitive"),
               value,
               entry.getKey());
         }

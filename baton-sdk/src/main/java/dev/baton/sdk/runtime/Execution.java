@@ -45,6 +45,7 @@ final class Execution {
   private final UpdateBuffer updates;
   private final ExecutionThread thread;
   private @Nullable List<TaskNotification> notificationsDuringLoad = new ArrayList<>();
+  private ReplayedSetOrder setOrder = new ReplayedSetOrder();
   private volatile boolean ended;
   private volatile long idleSinceNanos = System.nanoTime();
   private volatile long earliestResumeNanos;
@@ -77,6 +78,15 @@ final class Execution {
 
   RuntimeSession getSession() {
     return session;
+  }
+
+  synchronized ReplayedSetOrder getSetOrder() {
+    return setOrder;
+  }
+
+  /** Must be called before the start. */
+  synchronized void replaceSetOrder(ReplayedSetOrder setOrder) {
+    this.setOrder = setOrder;
   }
 
   boolean isEnded() {

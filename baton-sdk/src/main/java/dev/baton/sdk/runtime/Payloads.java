@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.Limits;
 import dev.baton.protocol.json.JsonCodec;
+import dev.baton.protocol.json.SetOrder;
 import dev.baton.sdk.JsonPayload;
 import org.jspecify.annotations.Nullable;
 
@@ -14,24 +15,26 @@ public final class Payloads {
   /** Records of short strings measured 1.8 times the size of their JSON. */
   private static final long MAPPED_SIZE_FACTOR = 2;
 
+  private record Mapping(JsonCodec codec, @Nullable SetOrder setOrder) {}
+
   /** Thread-local, because task code also maps values without its context, in a reply's body. */
-  private static final ThreadLocal<JsonCodec> threadCodec =
-      ThreadLocal.withInitial(() -> JsonCodec.TYPED_VALUE);
+  private static final ThreadLocal<Mapping> threadMapping =
+      ThreadLocal.withInitial(() -> new Mapping(JsonCodec.TYPED_VALUE, null));
 
   private Payloads() {}
 
-  /** For the thread of a task whose history was recorded without the strict mapping. */
-  static void useLenientMapping() {
-    threadCodec.set(JsonCodec.PAYLOAD);
+  /** For a task's thread, which must map values as the recorded steps have. */
+  static void setThreadMapping(JsonCodec codec, SetOrder setOrder) {
+    threadMapping.set(new Mapping(codec, setOrder));
   }
 
   static boolean usesStrictMapping() {
-    return threadCodec.get().equals(JsonCodec.TYPED_VALUE);
+    return !threadMapping.get().codec().equals(JsonCodec.LENIENT_VALUE);
   }
 
   /** Keeps zone IDs, because only the task's own code reads a local step's value. */
   static ByteString encodeLocalValue(@Nullable Object value) {
-    return encodeValue(value, threadCodec.get());
+    return encodeValue(value, threadMapping.get().codec());
   }
 
   /** Writes times as RFC 3339, which other programs expect and which has no zone IDs. */
@@ -51,7 +54,10 @@ public final class Payloads {
     if (type == JsonPayload.class) {
       return type.cast(new JsonPayload(json));
     }
-    return type == Void.class ? type.cast(null) : threadCodec.get().readValue(json, type);
+    Mapping mapping = threadMapping.get();
+    return type == Void.class
+        ? type.cast(null)
+        : mapping.codec().readValue(json, type, mapping.setOrder());
   }
 
   /** Estimates the heap that the result of {@link #decodeValue} retains. */

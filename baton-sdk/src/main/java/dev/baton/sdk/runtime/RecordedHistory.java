@@ -8,6 +8,7 @@ import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.TaskSpecification;
 import dev.baton.protocol.TaskState;
 import dev.baton.protocol.TaskType;
+import dev.baton.protocol.json.JsonCodec;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,7 @@ final class RecordedHistory {
   private @Nullable String compensationReason;
   private @Nullable RecordedCompensations compensations;
   private TaskState stateAfterCompensations = TaskState.TASK_STATE_FAILED;
-  private boolean usesStrictMapping = true;
+  private JsonCodec valueCodec = JsonCodec.TYPED_VALUE;
 
   /** Also adds the history's steps and results to {@code steps}. */
   RecordedHistory(int typeVersion, List<HistoryEvent> events, StepTable steps) {
@@ -45,7 +46,7 @@ final class RecordedHistory {
               InputBodies.restoreBody(
                   event.getStepScheduled().getDefinition(), specification::getInput);
           if (steps.getStepCount() == 0) {
-            usesStrictMapping = definition.getUsesStrictMapping();
+            valueCodec = selectCodec(definition);
           }
           addStep(definition, steps.addRecordedStep(definition));
         }
@@ -109,8 +110,8 @@ final class RecordedHistory {
     return stateAfterCompensations;
   }
 
-  boolean usesStrictMapping() {
-    return usesStrictMapping;
+  JsonCodec getValueCodec() {
+    return valueCodec;
   }
 
   RecordedCompensations getCompensations() {
@@ -118,6 +119,15 @@ final class RecordedHistory {
       compensations = new RecordedCompensations();
     }
     return compensations;
+  }
+
+  private static JsonCodec selectCodec(StepDefinition firstStep) {
+    if (!firstStep.getUsesStrictMapping()) {
+      return JsonCodec.LENIENT_VALUE;
+    }
+    return firstStep.getChecksHiddenPrimitives()
+        ? JsonCodec.TYPED_VALUE
+        : JsonCodec.GETTER_CHECKED_VALUE;
   }
 
   private void addStep(StepDefinition definition, Step step) {

@@ -184,13 +184,27 @@ public final class RuntimeSession implements AutoCloseable {
   synchronized void reloadExecution(Execution execution) {
     if (!execution.isEnded()) {
       cache.discardExecution(execution);
-      handleNotification(
-          TaskNotification.newBuilder()
-              .setExecution(execution.getId())
-              .setHistoryBytes(execution.getLatestHistoryBytes())
-              .setWake(true)
-              .build());
+      handleNotification(createWakeUp(execution));
     }
+  }
+
+  /** As {@link #reloadExecution(Execution)}, for a replay with {@code setOrder}. */
+  synchronized void reloadExecution(Execution execution, ReplayedSetOrder setOrder) {
+    if (!execution.isEnded()) {
+      reloadExecution(execution);
+      Execution successor = cache.getOrCreateExecution(createWakeUp(execution), this);
+      if (successor != null) {
+        successor.replaceSetOrder(setOrder);
+      }
+    }
+  }
+
+  private static TaskNotification createWakeUp(Execution execution) {
+    return TaskNotification.newBuilder()
+        .setExecution(execution.getId())
+        .setHistoryBytes(execution.getLatestHistoryBytes())
+        .setWake(true)
+        .build();
   }
 
   private void handleRevocation(EpochsRevoked revoked) {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepResult;
@@ -140,7 +141,19 @@ final class StepScheduler {
   }
 
   ExecutionEndedError suspendAfterMismatch(String difference) {
-    failures.suspendTask(MISMATCH_PREFIX + difference, null);
+    return handleMismatch(difference, ByteString.EMPTY, ByteString.EMPTY);
+  }
+
+  /** Suspends the task, unless another order of its sets remains to be replayed. */
+  private ExecutionEndedError handleMismatch(
+      String difference, ByteString recordedBody, ByteString requestedBody) {
+    ReplayedSetOrder order = execution.getSetOrder();
+    ReplayedSetOrder nextOrder = order.findNextOrder(difference, recordedBody, requestedBody);
+    if (nextOrder == null) {
+      failures.suspendTask(MISMATCH_PREFIX + order.selectDifference(difference), null);
+    } else {
+      execution.getSession().reloadExecution(execution, nextOrder);
+    }
     return new ExecutionEndedError();
   }
 
@@ -189,8 +202,10 @@ final class StepScheduler {
     }
     String difference = StepComparison.findDifference(recorded.definition(), definition);
     if (difference != null) {
-      throw suspendAfterMismatch(
-          "step \"%s\" was recorded with a different %s".formatted(name, difference));
+      throw handleMismatch(
+          "step \"%s\" was recorded with a different %s".formatted(name, difference),
+          recorded.definition().getRequest().getBody(),
+          definition.getRequest().getBody());
     }
     execution.restartCodeTimeout();
     return recorded.step();

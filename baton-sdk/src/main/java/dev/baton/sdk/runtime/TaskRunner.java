@@ -42,9 +42,7 @@ final class TaskRunner {
   }
 
   private void runAndReport(Supplier<?> code) {
-    if (!history.usesStrictMapping()) {
-      Payloads.useLenientMapping();
-    }
+    Payloads.setThreadMapping(history.getValueCodec(), execution.getSetOrder());
     try {
       StateChanged ending = runCode(code);
       if (ending != null) {

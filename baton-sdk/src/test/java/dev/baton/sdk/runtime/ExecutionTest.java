@@ -10,6 +10,8 @@ import dev.baton.protocol.TaskState;
 import dev.baton.protocol.TaskUpdate;
 import dev.baton.protocol.WorkerMessage;
 import dev.baton.sdk.EffectRequest;
+import dev.baton.testsupport.ExpectedFailure;
+import java.util.concurrent.Semaphore;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.List;
@@ -169,6 +171,33 @@ class ExecutionTest extends RuntimeFixture {
     isSpinning.set(false);
 
     assertThat(takeMessages()).hasSize(startCount).anyMatch(WorkerMessage::hasLoad);
+  }
+
+  /** The wait stands for a pause of the process between two statements of the local step. */
+  @Test
+  @ExpectedFailure("N16")
+  void localStepThatPausesWritesNothingAfterItsRevocation() {
+    var stepStarted = new Semaphore(0);
+    var pauseEnded = new Semaphore(0);
+    var writeCount = new AtomicInteger();
+    openSession(
+        (context, input) ->
+            context.runLocalStep(
+                "write",
+                Integer.class,
+                () -> {
+                  stepStarted.release();
+                  pauseEnded.acquireUninterruptibly();
+                  return writeCount.incrementAndGet();
+                }));
+    startTask(ID);
+    stepStarted.acquireUninterruptibly();
+
+    revokeEpoch(ID.getEpoch());
+    pauseEnded.release();
+
+    assertThat(takeMessages()).isEmpty();
+    assertThat(writeCount).hasValue(0);
   }
 
   @Test

@@ -1,0 +1,73 @@
+package dev.baton.testkit;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.StateChanged;
+import dev.baton.protocol.TaskSnapshot;
+import dev.baton.protocol.TaskState;
+import dev.baton.protocol.json.JsonCodec;
+import dev.baton.sdk.TaskDefinition;
+import dev.baton.sdk.TaskFailedException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Replays histories of {@link RandomProgram} that the SDK and test kit of 866e7f8 recorded. */
+@Timeout(60)
+class ReleasedHistoryTest {
+  static List<Named<TaskSnapshot>> listHistories() throws IOException {
+    List<Named<TaskSnapshot>> histories = new ArrayList<>();
+    try (var archive =
+        new ZipInputStream(
+            requireNonNull(
+                ReleasedHistoryTest.class.getResourceAsStream("/866e7f8-histories.zip")))) {
+      for (ZipEntry entry; (entry = archive.getNextEntry()) != null; ) {
+        histories.add(Named.of(entry.getName(), TaskSnapshot.parseFrom(archive.readAllBytes())));
+      }
+    }
+    return histories;
+  }
+
+  @ParameterizedTest
+  @MethodSource("listHistories")
+  void replaysAtEveryResultAndEndsAsRecorded(TaskSnapshot history) {
+    var ending = new AtomicReference<String>();
+    TaskDefinition<Long, String> code =
+        (context, seed) -> {
+          try {
+            ending.set(new RandomProgram(context, seed, () -> 0).runProgram());
+            return ending.get();
+          } catch (TaskFailedException e) {
+            ending.set(e.getMessage());
+            throw e;
+          }
+        };
+    List<HistoryEvent> events = history.getEventsList();
+
+    for (int eventCount = 1; eventCount < events.size(); eventCount++) {
+      if (events.get(eventCount - 1).hasStepCompleted()) {
+        TaskSnapshot prefix =
+            history.toBuilder().clearEvents().addAllEvents(events.subList(0, eventCount)).build();
+        HistoryReplayer.replayHistory(prefix.toByteArray(), Long.class, code);
+      }
+    }
+    ending.set(null);
+    HistoryReplayer.replayHistory(history.toByteArray(), Long.class, code);
+
+    StateChanged finalChange = events.getLast().getStateChanged();
+    assertThat(ending)
+        .hasValue(
+            finalChange.getState() == TaskState.TASK_STATE_COMPLETED
+                ? JsonCodec.PAYLOAD.readValue(finalChange.getResult(), String.class)
+                : finalChange.getReason());
+  }
+}

@@ -1,0 +1,126 @@
+package dev.baton.testkit;
+
+import static dev.baton.protocol.TaskState.TASK_STATE_CANCELLED;
+import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.baton.sdk.JsonPayload;
+import dev.baton.sdk.TaskContext;
+import dev.baton.testsupport.ExpectedFailure;
+import java.time.DayOfWeek;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+/** Replays of requests that a worker with the lenient mapping built from its sets' hash order. */
+class SetOrderTest extends EnvironmentFixture {
+  record Shift(Set<DayOfWeek> days) {}
+
+  /** The hash order of {@code rooms} is ascending. */
+  record Booking(
+      Set<DayOfWeek> days, Set<Shift> shifts, Set<Object> rooms, LinkedHashSet<Object> stops) {}
+
+  private static final JsonPayload INPUT =
+      createPayload(
+          """
+          {'days':['MONDAY','FRIDAY','SUNDAY'],'rooms':[3,1,2],'stops':[2,1],
+           'shifts':[{'days':['MONDAY','TUESDAY']},{'days':['FRIDAY','SATURDAY']}]}""");
+
+  private static JsonPayload createPayload(String json) {
+    return new JsonPayload(ByteString.copyFromUtf8(json.replace('\'', '"')));
+  }
+
+  private static String sendBodies(TaskContext context, Collection<?> bodies) {
+    int index = 0;
+    for (Object body : bodies) {
+      context.runEffect("seat-" + index++, createCompensatedRequest("seat").withJsonBody(body));
+    }
+    context.awaitSignal("confirm", Void.class);
+    return bodies.toString();
+  }
+
+  /** Records {@code bodies}, and then deploys code that derives its bodies from the input. */
+  private TestTask recordAndDeploy(List<?> bodies, Function<Booking, Collection<?>> bodyFunction) {
+    environment.deployTaskType(
+        "test", 1, JsonPayload.class, (context, input) -> sendBodies(context, bodies));
+    TestTask task = environment.startTask("task-1", "test", INPUT);
+    environment.advanceTime(Duration.ofMinutes(1));
+    environment.deployTaskType(
+        "test",
+        1,
+        Booking.class,
+        (context, booking) -> sendBodies(context, bodyFunction.apply(booking)));
+    return task;
+  }
+
+  @Test
+  void codeSeesTheRecordedOrderOfEachSet() {
+    TestTask task =
+        recordAndDeploy(
+            List.of(
+                createPayload("['SUNDAY','MONDAY','FRIDAY']"),
+                createPayload("[{'days':['SATURDAY','FRIDAY']},{'days':['MONDAY','TUESDAY']}]")),
+            booking -> List.of(booking.days(), List.copyOf(booking.shifts())));
+    task.sendSignal("confirm", true);
+
+    assertThat(task.awaitResult(String.class))
+        .isEqualTo(
+            "[[SUNDAY, MONDAY, FRIDAY],"
+                + " [Shift[days=[SATURDAY, FRIDAY]], Shift[days=[MONDAY, TUESDAY]]]]");
+    assertThat(listAppliedEffects()).hasSize(2);
+  }
+
+  @Test
+  void compensatesATaskThatSentASetInAnotherOrder() {
+    TestTask task =
+        recordAndDeploy(
+            List.of(List.of("SUNDAY", "MONDAY", "FRIDAY")), booking -> List.of(booking.days()));
+    task.cancel();
+
+    assertThat(task.awaitStop()).isEqualTo(TASK_STATE_CANCELLED);
+    assertThat(listAppliedEffects()).containsExactly("POST /seat", "DELETE /seat-1");
+  }
+
+  @Test
+  void replaysStepsThatFollowAReproducibleHashOrder() {
+    TestTask task = recordAndDeploy(List.of(1, 2, 3), Booking::rooms);
+    task.sendSignal("confirm", true);
+
+    assertThat(task.awaitResult(String.class)).isEqualTo("[1, 2, 3]");
+  }
+
+  @Test
+  void declaredOrderThatDiffersIsAMismatch() {
+    TestTask task = recordAndDeploy(List.of(List.of(1, 2)), booking -> List.of(booking.stops()));
+    task.sendSignal("confirm", true);
+
+    assertThat(task.awaitStop()).isEqualTo(TASK_STATE_SUSPENDED);
+    assertThat(task.getReason()).contains("\"seat-0\" was recorded with a different request body");
+  }
+
+  @Test
+  void reasonNamesTheChangedStepThatFollowsASet() {
+    TestTask task =
+        recordAndDeploy(
+            List.of(3, "original"), booking -> List.of(booking.rooms().iterator().next(), "changed"));
+    task.sendSignal("confirm", true);
+
+    assertThat(task.awaitStop()).isEqualTo(TASK_STATE_SUSPENDED);
+    assertThat(task.getReason()).contains("\"seat-1\" was recorded with a different request body");
+  }
+
+  /** Like an enum's hash order in another JVM, this is neither the JSON's order nor this JVM's. */
+  @Test
+  @ExpectedFailure("N10")
+  void replaysStepsThatFollowTheHashOrderOfAnotherJvm() {
+    TestTask task = recordAndDeploy(List.of(2, 3, 1), Booking::rooms);
+    task.sendSignal("confirm", true);
+
+    assertThat(task.awaitResult(String.class)).isEqualTo("[2, 3, 1]");
+  }
+}
