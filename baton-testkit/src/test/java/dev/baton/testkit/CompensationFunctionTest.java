@@ -4,6 +4,7 @@ import static dev.baton.protocol.TaskState.TASK_STATE_COMPENSATION_FAILED;
 import static dev.baton.protocol.TaskState.TASK_STATE_FAILED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.CopyOnWriteArrayList;
 import dev.baton.sdk.EffectRequest;
 import dev.baton.sdk.TaskContext;
 import dev.baton.sdk.TaskDefinition;
@@ -125,6 +126,28 @@ class CompensationFunctionTest extends EnvironmentFixture {
 
     assertThat(task.awaitStop()).isEqualTo(TASK_STATE_FAILED);
     assertThat(listRefundBodies()).containsExactly("seat-1");
+  }
+
+  @Test
+  void finishedCompensationKeepsTheVersionWithWhichItWasSent() {
+    List<String> builds = new CopyOnWriteArrayList<>();
+    provider.stubReply("DELETE /seat-1", DECLINE);
+    TestTask task = startTask(createVersionedCode(context -> TaskContext.INITIAL_VERSION));
+    assertThat(task.awaitStop()).isEqualTo(TASK_STATE_COMPENSATION_FAILED);
+    deployCode(
+        createVersionedCode(
+            context -> {
+              builds.add("version " + context.getVersion("refund-format", 1));
+              return TaskContext.INITIAL_VERSION;
+            }));
+
+    for (int retryCount = 0; retryCount < 2; retryCount++) {
+      builds.clear();
+      task.retry();
+
+      assertThat(task.awaitStop()).isEqualTo(TASK_STATE_COMPENSATION_FAILED);
+      assertThat(builds).as("room, then seat").containsExactly("version 0", "version 1");
+    }
   }
 
   private static TaskDefinition<String, ?> createVersionedCode(

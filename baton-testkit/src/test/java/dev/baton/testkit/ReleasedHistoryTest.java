@@ -64,10 +64,13 @@ class ReleasedHistoryTest {
     HistoryReplayer.replayHistory(history.toByteArray(), Long.class, code);
 
     StateChanged finalChange = events.getLast().getStateChanged();
-    assertThat(ending)
-        .hasValue(
-            finalChange.getState() == TaskState.TASK_STATE_COMPLETED
-                ? JsonCodec.PAYLOAD.readValue(finalChange.getResult(), String.class)
-                : finalChange.getReason());
+    switch (finalChange.getState()) {
+      case TASK_STATE_COMPLETED ->
+          assertThat(ending)
+              .hasValue(JsonCodec.PAYLOAD.readValue(finalChange.getResult(), String.class));
+      case TASK_STATE_FAILED -> assertThat(ending).hasValue(finalChange.getReason());
+      // That SDK could not replay its own history, because of a set or a compensation function.
+      default -> assertThat(finalChange.getReason()).startsWith("Replay mismatch");
+    }
   }
 }

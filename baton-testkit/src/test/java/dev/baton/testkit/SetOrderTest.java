@@ -4,6 +4,9 @@ import static dev.baton.protocol.TaskState.TASK_STATE_CANCELLED;
 import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.protocol.json.JsonCodec;
+import java.util.stream.IntStream;
+import java.util.Map;
 import com.google.protobuf.ByteString;
 import dev.baton.sdk.JsonPayload;
 import dev.baton.sdk.TaskContext;
@@ -112,6 +115,19 @@ class SetOrderTest extends EnvironmentFixture {
 
     assertThat(task.awaitStop()).isEqualTo(TASK_STATE_SUSPENDED);
     assertThat(task.getReason()).contains("\"seat-1\" was recorded with a different request body");
+  }
+
+  /** A hash set orders these by their identity, because they all have one hash code. */
+  @Test
+  void setOfCollidingRecordsKeepsTheOrderOfItsJson() {
+    record Night(int room, int day) {}
+    record Allotment(Set<Night> nights) {}
+    List<Night> nights = IntStream.range(0, 40).mapToObj(room -> new Night(room, -31 * room)).toList();
+    TestTask task = startTask((context, input) -> context.awaitSignal("rooms", Allotment.class));
+    task.sendSignal("rooms", Map.of("nights", nights));
+
+    assertThat(task.awaitResult(JsonPayload.class).bytes())
+        .isEqualTo(JsonCodec.PAYLOAD.writeValue(Map.of("nights", nights)));
   }
 
   /** Like an enum's hash order in another JVM, this is neither the JSON's order nor this JVM's. */

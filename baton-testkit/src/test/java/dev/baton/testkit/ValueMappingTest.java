@@ -92,6 +92,35 @@ class ValueMappingTest extends EnvironmentFixture {
   }
 
   @Test
+  void localStepOmitsAZoneThatItsTypeCannotRead() {
+    record Trip(@JsonFormat(pattern = "yyyy-MM-dd'T'HH:mm:ssXXX") ZonedDateTime at) {}
+    var time = ZonedDateTime.parse("2030-03-30T12:00:00+01:00[Europe/Zurich]");
+    TestTask task =
+        startTask(
+            (context, input) ->
+                List.of(
+                    context.runLocalStep("map", Map.class, () -> Map.of("at", time)),
+                    context.runLocalStep("pattern", Trip.class, () -> new Trip(time))));
+
+    Map<String, String> expected = Map.of("at", "2030-03-30T12:00:00+01:00");
+    assertThat(task.awaitResult(Object.class)).isEqualTo(List.of(expected, expected));
+  }
+
+  /** The previous SDK rewrote a number that preceded the type property of a polymorphic value. */
+  @Test
+  void replaysANumberThatWasRecordedInAnotherNotation() {
+    TestTask task = recordRequest("task-1", "[1.2345678E7]", "[12345678]");
+    TaskDefinition<JsonPayload, ?> code =
+        (context, input) -> context.runEffect("seat", createRequest("seat").withJsonBody(input));
+
+    HistoryReplayer.replayHistory(task.exportHistory(), JsonPayload.class, code);
+
+    byte[] otherHistory = recordRequest("task-2", "[1.2345678E7]", "[12345679]").exportHistory();
+    assertThatThrownBy(() -> HistoryReplayer.replayHistory(otherHistory, JsonPayload.class, code))
+        .hasMessageContaining("different request body");
+  }
+
+  @Test
   void writesAZonedInputAsRfc3339() {
     environment.deployTaskType("relay", 1, String.class, (context, input) -> input);
     var departure = ZonedDateTime.parse("2030-03-30T12:00:00+01:00[Europe/Zurich]");

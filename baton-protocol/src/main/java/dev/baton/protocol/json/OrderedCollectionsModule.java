@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces hash collections whose order may differ between JVMs, as when their keys contain an
- * enum. The others keep their hash order, on which workers with either mapping agree.
+ * enum. The others keep their hash order, on which workers with either mapping agree. For most sets
+ * that depends on their elements, so {@link SetOrderModule} restores it after they are read.
  */
 final class OrderedCollectionsModule extends SimpleModule {
   private static final long serialVersionUID = 1;
@@ -45,9 +46,19 @@ final class OrderedCollectionsModule extends SimpleModule {
   }
 
   /** Returns whether {@code type} is a hash set that this module replaces, or the replacement. */
-  static boolean isUnstableSet(DeserializationConfig config, JavaType type) {
+  static boolean isReplacedSet(JavaType type) {
     return (type.hasRawClass(HashSet.class) || type.hasRawClass(JsonOrderSet.class))
-        && !hasStableHashCode(config, type.getContentType(), new HashSet<>());
+        && !hasComparableElements(type);
+  }
+
+  static boolean hasStableHashCode(DeserializationConfig config, JavaType type) {
+    return hasStableHashCode(config, type, new HashSet<>());
+  }
+
+  /** A hash set orders these without their identity, however their hash codes collide. */
+  private static boolean hasComparableElements(JavaType setType) {
+    Class<?> elementType = setType.containedTypeOrUnknown(0).getRawClass();
+    return elementType == String.class || Primitives.isWrapperType(elementType);
   }
 
   @Override
@@ -57,8 +68,11 @@ final class OrderedCollectionsModule extends SimpleModule {
           @Override
           public @Nullable JavaType findTypeMapping(DeserializationConfig config, JavaType type) {
             Class<?> orderedType = ORDERED_TYPES.get(type.getRawClass());
-            return orderedType == null
-                    || hasStableHashCode(config, type.containedTypeOrUnknown(0), new HashSet<>())
+            boolean keepsHashOrder =
+                type.isMapLikeType()
+                    ? hasStableHashCode(config, type.containedTypeOrUnknown(0))
+                    : hasComparableElements(type);
+            return orderedType == null || keepsHashOrder
                 ? null
                 : config.constructSpecializedType(type, orderedType);
           }

@@ -1,5 +1,16 @@
 package dev.baton.protocol.json;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.google.common.collect.Maps;
+import java.util.function.Function;
+import java.lang.reflect.Modifier;
+import com.fasterxml.jackson.databind.introspect.AnnotatedField;
+import com.fasterxml.jackson.databind.deser.impl.PropertyValueBuffer;
+import com.fasterxml.jackson.databind.deser.ValueInstantiator;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerBuilder;
+import com.fasterxml.jackson.databind.PropertyName;
+import com.fasterxml.jackson.databind.BeanProperty;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.BeanDescription;
@@ -45,6 +56,17 @@ final class RequiredPrimitivesModifier extends BeanDeserializerModifier {
   }
 
   @Override
+  public BeanDeserializerBuilder updateBuilder(
+      DeserializationConfig config, BeanDescription description, BeanDeserializerBuilder builder) {
+    ValueInstantiator instantiator = builder.getValueInstantiator();
+    if (instantiator != null && instantiator.canCreateFromObjectWith()) {
+      Set<String> requiredNames = findRequiredNames(config, description, builder::findProperty);
+      builder.setValueInstantiator(new OptionalParameterInstantiator(instantiator, requiredNames));
+    }
+    return builder;
+  }
+
+  @Override
   public JsonDeserializer<?> modifyDeserializer(
       DeserializationConfig config, BeanDescription description, JsonDeserializer<?> deserializer) {
     boolean isBuilder = checksHiddenPrimitives && deserializer instanceof BuilderBasedDeserializer;
@@ -52,19 +74,23 @@ final class RequiredPrimitivesModifier extends BeanDeserializerModifier {
       return deserializer;
     }
     var bean = (BeanDeserializerBase) deserializer;
-    Set<String> requiredNames = findRequiredNames(description, bean);
-    allowAbsentParameters(config, bean, requiredNames);
+    ValueInstantiator instantiator = bean.getValueInstantiator();
+    if (instantiator.canCreateUsingDelegate() || instantiator.canCreateUsingArrayDelegate()) {
+      return deserializer;
+    }
+    Set<String> requiredNames = findRequiredNames(config, description, bean::findProperty);
     Map<String, ZeroCheck> checksByName = new LinkedHashMap<>();
     for (BeanPropertyDefinition property : description.findProperties()) {
       if (!requiredNames.contains(property.getName())
           || property.hasConstructorParameter()
+          || (instantiator.canCreateFromObjectWith() && isFinalField(property))
           || !property.getRawPrimaryType().isPrimitive()) {
         continue;
       }
       if (isBuilder) {
         checksByName.put(
             property.getName(),
-            ZeroChecks.createBuilderCheck(description, property, bean.getValueInstantiator()));
+            ZeroChecks.createBuilderCheck(description, property, instantiator));
       } else if (checksHiddenPrimitives || property.couldSerialize()) {
         checksByName.put(property.getName(), ZeroChecks.createBeanCheck(description, property));
       }
@@ -72,8 +98,20 @@ final class RequiredPrimitivesModifier extends BeanDeserializerModifier {
     return checksByName.isEmpty() ? deserializer : new ObjectChecker(deserializer, checksByName);
   }
 
-  /** Returns the properties that are neither ignored nor included as {@code NON_DEFAULT}. */
-  private static Set<String> findRequiredNames(BeanDescription description, BeanDeserializerBase bean) {
+  /** A constructor computes such a property from its parameters. */
+  private static boolean isFinalField(BeanPropertyDefinition property) {
+    return property.getNonConstructorMutator() instanceof AnnotatedField field
+        && Modifier.isFinal(field.getModifiers());
+  }
+
+  /**
+   * Returns the properties that are not ignored, included as {@code NON_DEFAULT}, declared to skip
+   * null, or consumed as the type discriminator.
+   */
+  private static Set<String> findRequiredNames(
+      DeserializationConfig config,
+      BeanDescription description,
+      Function<PropertyName, @Nullable SettableBeanProperty> propertyLookup) {
     JsonInclude.Value classInclusion = description.findPropertyInclusion(JsonInclude.Value.empty());
     Set<String> names = new HashSet<>();
     for (BeanPropertyDefinition property : description.findProperties()) {
@@ -81,52 +119,55 @@ final class RequiredPrimitivesModifier extends BeanDeserializerModifier {
           property.couldSerialize()
               ? classInclusion.withOverrides(property.findInclusion())
               : classInclusion;
-      if (bean.hasProperty(property.getName())
+      SettableBeanProperty settable = propertyLookup.apply(property.getFullName());
+      if (settable != null
+          && !settable.isIgnorable()
+          && settable.getMetadata().getValueNulls() != Nulls.SKIP
           && !description.getIgnoredPropertyNames().contains(property.getName())
-          && !bean.findProperty(property.getName()).isIgnorable()
           && inclusion.getValueInclusion() != JsonInclude.Include.NON_DEFAULT) {
         names.add(property.getName());
       }
     }
+    JsonTypeInfo.Value typeInfo =
+        config.getAnnotationIntrospector().findPolymorphicTypeInfo(config, description.getClassInfo());
+    if (typeInfo != null && !typeInfo.getIdVisible()) {
+      names.remove(typeInfo.getPropertyName());
+    }
     return names;
   }
 
-  private static void allowAbsentParameters(
-      DeserializationConfig config, BeanDeserializerBase bean, Set<String> requiredNames) {
-    SettableBeanProperty[] parameters = bean.getValueInstantiator().getFromObjectArguments(config);
-    for (int index = 0; parameters != null && index < parameters.length; index++) {
-      SettableBeanProperty parameter = parameters[index];
-      Class<?> type = parameter.getType().getRawClass();
-      if (type.isPrimitive() && !requiredNames.contains(parameter.getName())) {
-        JsonDeserializer<?> delegate =
-            parameter.hasValueDeserializer()
-                ? parameter.getValueDeserializer()
-                : NumberDeserializers.find(type, type.getName());
-        parameters[index] =
-            parameter.withValueDeserializer(new OptionalPrimitiveDeserializer(delegate, type));
-        if (bean.hasProperty(parameter.getName())) {
-          bean.replaceProperty(bean.findProperty(parameter.getName()), parameters[index]);
+  /** Passes 0 or false for each absent primitive parameter that is not required. */
+  private static final class OptionalParameterInstantiator extends ValueInstantiator.Delegating {
+    private final Set<String> requiredNames;
+
+    OptionalParameterInstantiator(ValueInstantiator delegate, Set<String> requiredNames) {
+      super(delegate);
+      this.requiredNames = requiredNames;
+    }
+
+    // The superclass does not delegate these two.
+    @Override
+    public boolean canCreateFromBigInteger() {
+      return delegate().canCreateFromBigInteger();
+    }
+
+    @Override
+    public boolean canCreateFromBigDecimal() {
+      return delegate().canCreateFromBigDecimal();
+    }
+
+    @Override
+    public Object createFromObjectWith(
+        DeserializationContext context, SettableBeanProperty[] parameters, PropertyValueBuffer buffer)
+        throws IOException {
+      for (SettableBeanProperty parameter : parameters) {
+        if (parameter.getType().isPrimitive()
+            && !buffer.hasParameter(parameter)
+            && !requiredNames.contains(parameter.getName())) {
+          buffer.assignParameter(parameter, Defaults.defaultValue(parameter.getType().getRawClass()));
         }
       }
-    }
-  }
-
-  private static final class OptionalPrimitiveDeserializer extends DelegatingDeserializer {
-    private final Class<?> type;
-
-    OptionalPrimitiveDeserializer(JsonDeserializer<?> delegate, Class<?> type) {
-      super(delegate);
-      this.type = type;
-    }
-
-    @Override
-    protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> delegate) {
-      return new OptionalPrimitiveDeserializer(delegate, type);
-    }
-
-    @Override
-    public @Nullable Object getAbsentValue(DeserializationContext context) {
-      return Defaults.defaultValue(type);
+      return super.createFromObjectWith(context, parameters, buffer);
     }
   }
 
@@ -164,6 +205,16 @@ final class RequiredPrimitivesModifier extends BeanDeserializerModifier {
     @Override
     protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> delegate) {
       return new ObjectChecker(delegate, checksByName);
+    }
+
+    /** Drops the checks of the properties that {@code parent} ignores. */
+    @Override
+    public JsonDeserializer<?> createContextual(DeserializationContext context, BeanProperty parent)
+        throws JsonMappingException {
+      JsonDeserializer<?> contextual = super.createContextual(context, parent);
+      return !contextual.equals(this) && contextual.getDelegatee() instanceof BeanDeserializerBase bean
+          ? new ObjectChecker(bean, new LinkedHashMap<>(Maps.filterKeys(checksByName, bean::hasProperty)))
+          : contextual;
     }
 
     /** Wraps the properties' deserializers once they are known, custom ones included. */

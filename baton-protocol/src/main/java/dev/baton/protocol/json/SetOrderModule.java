@@ -1,5 +1,10 @@
 package dev.baton.protocol.json;
 
+import dev.baton.protocol.json.OrderedCollectionsModule.JsonOrderSet;
+import com.fasterxml.jackson.databind.deser.std.ContainerDeserializerBase;
+import java.util.Set;
+import java.util.Objects;
+import java.util.Arrays;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationConfig;
@@ -12,9 +17,13 @@ import com.fasterxml.jackson.databind.type.CollectionType;
 import java.io.IOException;
 import java.util.HashSet;
 
-/** Applies the {@link SetOrder} in a reader's attributes. A declared order is never changed. */
+/** Gives a hash set its hash order if all JVMs agree on that, and else applies the reader's {@link SetOrder}. A declared order is never changed. */
 @SuppressWarnings("serial") // A mapper is never serialized.
 final class SetOrderModule extends SimpleModule {
+  // As in HashMap.
+  private static final int TREEIFY_THRESHOLD = 8;
+  private static final int MIN_TREEIFY_CAPACITY = 64;
+
   @Override
   public void setupModule(SetupContext context) {
     context.addBeanDeserializerModifier(
@@ -25,31 +34,72 @@ final class SetOrderModule extends SimpleModule {
               CollectionType type,
               BeanDescription description,
               JsonDeserializer<?> deserializer) {
-            return OrderedCollectionsModule.isUnstableSet(config, type)
-                ? new OrderingDeserializer(deserializer)
+            return OrderedCollectionsModule.isReplacedSet(type)
+                ? new OrderingDeserializer(
+                    deserializer,
+                    OrderedCollectionsModule.hasStableHashCode(config, type.getContentType()))
                 : deserializer;
           }
         });
   }
 
+  /**
+   * Returns true if a hash set that receives {@code elements} in their order may turn a bin into a
+   * tree, in which it orders equal hash codes by the elements' identity.
+   */
+  private static boolean mayOrderByIdentity(Set<?> elements) {
+    if (elements.size() <= TREEIFY_THRESHOLD) {
+      return false;
+    }
+    int[] hashCodes = elements.stream().mapToInt(Objects::hashCode).toArray();
+    if (Arrays.stream(hashCodes).distinct().count() == hashCodes.length) {
+      return false;
+    }
+    for (int capacity = MIN_TREEIFY_CAPACITY, count = 0; count < hashCodes.length; capacity *= 2) {
+      count = Math.min(hashCodes.length, capacity / 4 * 3 + 1); // The next element is after a resize.
+      int[] binSizes = new int[capacity];
+      for (int index = 0; index < count; index++) {
+        int hash = hashCodes[index];
+        if (++binSizes[(hash ^ (hash >>> 16)) & (capacity - 1)] > TREEIFY_THRESHOLD) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   private static final class OrderingDeserializer extends DelegatingDeserializer {
-    OrderingDeserializer(JsonDeserializer<?> delegate) {
+    private final boolean hasStableHashCodes;
+
+    OrderingDeserializer(JsonDeserializer<?> delegate, boolean hasStableHashCodes) {
       super(delegate);
+      this.hasStableHashCodes = hasStableHashCodes;
     }
 
     @Override
     protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> delegate) {
-      return new OrderingDeserializer(delegate);
+      return new OrderingDeserializer(delegate, hasStableHashCodes);
     }
 
     @Override
     public Object deserialize(JsonParser parser, DeserializationContext context)
         throws IOException {
       Object value = super.deserialize(parser, context);
-      return value instanceof HashSet<?> set
-              && context.getAttribute(SetOrder.class) instanceof SetOrder order
+      if (!(value instanceof HashSet<?> set) || mayReceiveForwardReferences()) {
+        return value;
+      }
+      if (set instanceof JsonOrderSet && hasStableHashCodes && !mayOrderByIdentity(set)) {
+        return SetOrder.copyInHashOrder(set);
+      }
+      return context.getAttribute(SetOrder.class) instanceof SetOrder order
           ? order.orderSet(set)
-          : value;
+          : set;
+    }
+
+    /** Jackson adds those later, to the instance that it created. */
+    private boolean mayReceiveForwardReferences() {
+      return getDelegatee() instanceof ContainerDeserializerBase<?> container
+          && container.getContentDeserializer().getObjectIdReader() != null;
     }
   }
 }

@@ -34,8 +34,20 @@ final class ZeroChecks {
   private ZeroChecks() {}
 
   static ZeroCheck createBeanCheck(BeanDescription bean, BeanPropertyDefinition property) {
+    List<AnnotatedField> unmappedFields = findUnmappedFields(bean, property);
+    if (unmappedFields.isEmpty() && isAlias(bean, property)) {
+      return createCheck(List.of(), property);
+    }
     List<? extends AnnotatedMember> members = findMembers(bean, property, property);
-    return createCheck(members.isEmpty() ? findUnmappedFields(bean, property) : members, property);
+    return createCheck(members.isEmpty() ? unmappedFields : members, property);
+  }
+
+  /** Returns true if {@code property} has no field, and another property has one of its type. */
+  private static boolean isAlias(BeanDescription bean, BeanPropertyDefinition property) {
+    return !property.hasField()
+        && findFields(bean, field -> field.getName().equals(property.getInternalName())).isEmpty()
+        && bean.findProperties().stream()
+            .anyMatch(other -> other.hasField() && other.getField().getRawType() == property.getRawPrimaryType());
   }
 
   /** Prefers the built object to the builder, because a default may be applied in the build. */
@@ -109,7 +121,7 @@ final class ZeroChecks {
       BeanDescription bean, BeanPropertyDefinition setter) {
     Set<String> mappedNames =
         bean.findProperties().stream()
-            .map(BeanPropertyDefinition::getInternalName)
+            .map(other -> other.hasField() ? other.getField().getName() : other.getInternalName())
             .collect(Collectors.toSet());
     return findFields(
         bean,

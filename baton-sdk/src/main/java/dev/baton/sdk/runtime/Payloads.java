@@ -2,6 +2,7 @@ package dev.baton.sdk.runtime;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.baton.protocol.json.InvalidJsonException;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.Limits;
 import dev.baton.protocol.json.JsonCodec;
@@ -32,9 +33,29 @@ public final class Payloads {
     return !threadMapping.get().codec().equals(JsonCodec.LENIENT_VALUE);
   }
 
-  /** Keeps zone IDs, because only the task's own code reads a local step's value. */
-  static ByteString encodeLocalValue(@Nullable Object value) {
-    return encodeValue(value, threadMapping.get().codec());
+  /**
+   * Keeps zone IDs if {@code type} reads them as zones. A pattern would refuse them, and a string
+   * would carry them into requests.
+   */
+  static ByteString encodeLocalValue(@Nullable Object value, Class<?> type) {
+    JsonCodec codec = threadMapping.get().codec();
+    ByteString plainJson = encodeValue(value);
+    ByteString zonedJson = encodeValue(value, codec);
+    if (zonedJson.equals(plainJson)) {
+      return plainJson;
+    }
+    try {
+      return type != JsonPayload.class
+              && rewriteJson(zonedJson, type, codec).equals(rewriteJson(plainJson, type, codec))
+          ? zonedJson
+          : plainJson;
+    } catch (InvalidJsonException e) {
+      return plainJson;
+    }
+  }
+
+  private static ByteString rewriteJson(ByteString json, Class<?> type, JsonCodec codec) {
+    return JsonCodec.PAYLOAD.writeValue(codec.readValue(json, type));
   }
 
   /** Writes times as RFC 3339, which other programs expect and which has no zone IDs. */

@@ -23,7 +23,23 @@ final class RecordedCompensations {
   /** The effects whose latest attempt precedes no {@code compensation_failed} state. */
   private final Set<String> unreportedEffectNames = new HashSet<>();
 
+  private final List<String> versionStepNames = new ArrayList<>();
+
+  /** The number of {@link #versionStepNames} that precede each effect's latest attempt. */
+  private final Map<String, Integer> versionCountsByEffectName = new HashMap<>();
+
   private @Nullable String latestEffectName;
+
+  /** Must be called in the order of the history, as {@link #addAttempt} is. */
+  void addVersionStep(String stepName) {
+    versionStepNames.add(stepName);
+  }
+
+  boolean isVersionBeforeLatestAttempt(String versionStepName, String effectName) {
+    return versionStepNames
+        .subList(0, versionCountsByEffectName.getOrDefault(effectName, 0))
+        .contains(versionStepName);
+  }
 
   /** Must be called in the order of the history. {@code stepNames} are those of its other steps. */
   void addAttempt(StepDefinition definition, Step step, Collection<String> stepNames) {
@@ -33,6 +49,7 @@ final class RecordedCompensations {
             : definition.getCompensatedStepName();
     attemptsByEffectName.computeIfAbsent(latestEffectName, unused -> new ArrayList<>()).add(step);
     unreportedEffectNames.add(latestEffectName);
+    versionCountsByEffectName.put(latestEffectName, versionStepNames.size());
   }
 
   /** Called for a {@code compensation_failed} state, which only an operator's retry can follow. */

@@ -131,6 +131,9 @@ final class RecordedHistory {
   }
 
   private void addStep(StepDefinition definition, Step step) {
+    if (definition.getName().startsWith(StepScheduler.VERSION_STEP_PREFIX)) {
+      getCompensations().addVersionStep(definition.getName());
+    }
     if (definition.getCompensation()) {
       getCompensations().addAttempt(definition, step, stepsByName.keySet());
     } else {

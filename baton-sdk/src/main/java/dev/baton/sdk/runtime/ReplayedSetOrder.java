@@ -57,12 +57,7 @@ final class ReplayedSetOrder implements SetOrder {
     if (elements != null) {
       return new LinkedHashSet<>(elements);
     }
-    if (originalDifference == null) {
-      return set;
-    }
-    var hashSet = new HashSet<Object>();
-    hashSet.addAll(set); // The copy constructor would select another capacity than Jackson does.
-    return hashSet;
+    return originalDifference == null ? set : SetOrder.copyInHashOrder(set);
   }
 
   /**

@@ -153,6 +153,9 @@ final class ReplayingContext implements TaskContext {
     checkArgument(
         latestVersion > INITIAL_VERSION, "latestVersion=%s must be at least 1", latestVersion);
     String stepName = StepRules.deriveName(StepScheduler.VERSION_STEP_PREFIX, changeId, 1);
+    if (scheduler.isCompensationOlderThan(stepName)) {
+      return INITIAL_VERSION; // Not cached, because a later compensation gets the latest version.
+    }
     int version =
         versionsByChangeId.computeIfAbsent(
             changeId,

@@ -1,5 +1,6 @@
 package dev.baton.sdk.runtime;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.ProviderRequest;
 import dev.baton.protocol.StepDefinition;
@@ -57,9 +58,17 @@ final class StepComparison {
   /** The order of a map's or a bean's properties may differ between JVMs. */
   private static boolean isSameJson(ByteString recorded, ByteString requested) {
     try {
-      return JsonCodec.PAYLOAD.readTree(recorded).equals(JsonCodec.PAYLOAD.readTree(requested));
+      return JsonCodec.PAYLOAD.readTree(recorded).equals(StepComparison::compareScalars, JsonCodec.PAYLOAD.readTree(requested));
     } catch (InvalidJsonException e) {
       return false;
     }
+  }
+
+  /** Returns 0 for equal values. SDK releases differ in the notation of some numbers. */
+  private static int compareScalars(JsonNode recorded, JsonNode requested) {
+    if (recorded.isNumber() && requested.isNumber()) {
+      return recorded.decimalValue().compareTo(requested.decimalValue());
+    }
+    return recorded.equals(requested) ? 0 : 1;
   }
 }

@@ -76,6 +76,13 @@ final class StepScheduler {
     return compensatedStepName;
   }
 
+  /** Returns whether a function is replayed whose request was sent before this version step. */
+  boolean isCompensationOlderThan(String versionStepName) {
+    return compensatedStepName != null
+        && isLimitedToRecordedSteps
+        && !history.getCompensations().isVersionBeforeLatestAttempt(versionStepName, compensatedStepName);
+  }
+
   /** Returns the recorded value of a local step, or records the one that is supplied. */
   <T> T recordValue(String stepName, Class<T> type, Callable<?> supplier) {
     StepDefinition.Builder definition =
@@ -86,7 +93,7 @@ final class StepScheduler {
       try {
         step =
             execution.addStep(
-                definition.setLocalValue(Payloads.encodeLocalValue(supplier.call())).build());
+                definition.setLocalValue(Payloads.encodeLocalValue(supplier.call(), type)).build());
       } catch (Throwable e) {
         // The failure is not journaled, so code that caught it would diverge on replay.
         Suspensions.suspendTask(execution, "Local step \"" + stepName + "\" threw", e);
