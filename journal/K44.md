@@ -5,10 +5,21 @@
   clock change gave a wrong time. An omitted reply body was an empty `JsonPayload`.
 - **Cause.** Jackson's defaults, and a check for omitted bodies that ran only after a mapping failure.
 - **Fix.** A missing or null primitive and reading an omitted body are errors. Jackson checks only constructor parameters, so
-  `RequiredPrimitivesModifier` checks fields and setters.
-  A local step's value keeps its
-  zone; [other values](T-zoned-input.md) do not. Tasks in flight keep their mapping, as [N10](N10.md) describes.
+  `RequiredPrimitivesModifier` checks fields, setters and builders. `ZeroChecks` tells a declared default from 0:
+  - Without a getter it reads the field of that name, or else the fields of that type that no other property maps.
+  - For a builder it reads the built object, or else a new builder.
+
+  A local step's value keeps its zone; [other values](T-zoned-input.md) do not. A task's first step records which checks apply, so tasks in flight keep their mapping.
 - **Test.** `ValueMappingTest`, `RequiredPrimitivesTest`.
-- **Cost.** An optional property needs a boxed type.
-- **Limits.** In a builder or without a getter, a missing property keeps its initial value, which cannot be read to tell a
-  declared default from 0.
+- **Cost.** An optional property needs a boxed type. Four bytes for each task. The first version refused [some present values](T-present-primitive.md).
+- **Limits.** A setter without a getter that stores its value in another object is not checked: `RequiredPrimitivesTest.refusesAMissingAmountThatASetterForwards`
+  is expected to fail. Requiring every such setter would refuse types whose second setter is an alternative to the first.
+
+## The zone of an input, signal or result
+
+`ValueMappingTest.zonedInputKeepsItsZone` is expected to fail. Writing the zone was tried, and [undone](T-zoned-input.md).
+
+No other encoding can work either. A start that an upgraded client repeats must have the same JSON value as before, or it is a conflict, and a relayed
+input must stay RFC 3339. So 12:00 in Zurich and in Paris must remain the same JSON, from which no reader can recover the zone.
+It would have to travel beside the value, which needs new fields in the HTTP API and the journal. Those were not built.
+A property can opt in with `@JsonFormat(with = WRITE_DATES_WITH_ZONE_ID)`: `annotatedPropertyKeepsItsZoneInAnInput`.

@@ -8,4 +8,15 @@
   keeps the previous one.
 - **Test.** `ValueMappingTest.setsAndMapsOfEnumsKeepTheOrderOfTheirJson` and `historyWithoutTheStrictMappingReplaysWithTheLenientOne`.
 - **Cost.** Two bytes for each task. Sets of strings later returned to their hash order: see [T-mixed-workers](T-mixed-workers.md).
-- **Limits.** A task whose first step was recorded by the previous SDK still has the bug. `ValueMappingTest.replaysEnumSetOfHistoryWithoutTheStrictMapping` is expected to fail.
+
+## Tasks that the previous SDK began
+
+- **Fix.** After a mismatch in a task that has mapped such a set, the worker replays it again with `ReplayedSetOrder`. Each set then takes the order
+  of the recorded JSON array with the same elements. The requests must still match exactly.
+- **Rejected.** Comparing arrays without their order. Code that pairs a reply's elements with the set's would get wrong values instead of a suspension.
+- **Test.** `SetOrderTest`, `ValueMappingTest.replaysEnumSetOfHistoryWithoutTheStrictMapping`, and `ReleasedHistoryTest`. That replays 40 random programs which
+  866e7f8 ran, including 11 that it suspended itself at a set.
+- **Cost.** One more load for each request that shows a new order, at each replay of such a task. One more before a true mismatch suspends a task with such a set.
+- **Open.** Code that derives other values from the order of a set of enums, such as one step for each element:
+  `SetOrderTest.replaysStepsThatFollowTheHashOrderOfAnotherJvm` is expected to fail. That order came from identity hash codes which no history holds.
+  The code may have applied any function to it, so the only general method is one replay for each of the n! orders.

@@ -9,5 +9,13 @@
   `java.time` values, and lists, sets and records of these.
 - **Test.** `ValueMappingTest.strictMappingReplaysASetThatTheLenientOneSent`.
 - **Cost.** Such a set does not have the order of its JSON.
-- **Limits.** The two SDKs still order other elements differently, such as enums or classes with their own `hashCode`.
-  `ValueMappingTest.strictMappingReplaysASetOfObjectsThatTheLenientOneSent` is expected to fail.
+
+## Sets of other elements
+
+The two SDKs still order enums and classes with their own `hashCode` differently.
+
+- **Fix.** After a mismatch, a new worker replays with the [recorded order](N10.md#tasks-that-the-previous-sdk-began), and then with the hash order.
+  The latter also covers steps that were derived from a set of classes with their own `hashCode`.
+- **Test.** `ValueMappingTest.strictMappingReplaysASetOfObjectsThatTheLenientOneSent`, `SetOrderTest`.
+- **Limits.** An old worker can still suspend such a task; a retry on a new worker resumes it. Steps that an old worker derived from a set of enums
+  are the open part of N10. A missing primitive that an old worker read as 0 suspends the task on a new one, with a reason that names the property.

@@ -4,12 +4,13 @@ import static dev.baton.protocol.TaskState.TASK_STATE_COMPENSATION_FAILED;
 import static dev.baton.protocol.TaskState.TASK_STATE_FAILED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.CopyOnWriteArrayList;
+import com.google.common.collect.Lists;
 import dev.baton.sdk.EffectRequest;
 import dev.baton.sdk.TaskContext;
 import dev.baton.sdk.TaskDefinition;
 import dev.baton.sdk.TaskFailedException;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
@@ -146,7 +147,9 @@ class CompensationFunctionTest extends EnvironmentFixture {
       task.retry();
 
       assertThat(task.awaitStop()).isEqualTo(TASK_STATE_COMPENSATION_FAILED);
-      assertThat(builds).as("room, then seat").containsExactly("version 0", "version 1");
+      assertThat(Lists.partition(builds, 2))
+          .as("room and seat in each replay")
+          .containsOnly(List.of("version 0", "version 1"));
     }
   }
 

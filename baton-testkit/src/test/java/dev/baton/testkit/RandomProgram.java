@@ -83,7 +83,8 @@ final class RandomProgram {
       }
       case 4 -> {
         Schedule schedule = context.awaitSignal("schedule", Schedule.class, Duration.ofMinutes(1));
-        context.runEffect(generateName(), EffectRequest.post("shop", "/list", schedule, Void.class));
+        context.runEffect(
+            generateName(), EffectRequest.post("shop", "/list", schedule, Void.class));
         yield List.of(
             schedule.days(), schedule.guests().stream().map(guest -> guest.name).toList());
       }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.TaskSnapshot;
-import dev.baton.protocol.TaskState;
 import dev.baton.protocol.json.JsonCodec;
 import dev.baton.sdk.TaskDefinition;
 import dev.baton.sdk.TaskFailedException;

@@ -4,10 +4,8 @@ import static dev.baton.protocol.TaskState.TASK_STATE_CANCELLED;
 import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.baton.protocol.json.JsonCodec;
-import java.util.stream.IntStream;
-import java.util.Map;
 import com.google.protobuf.ByteString;
+import dev.baton.protocol.json.JsonCodec;
 import dev.baton.sdk.JsonPayload;
 import dev.baton.sdk.TaskContext;
 import dev.baton.testsupport.ExpectedFailure;
@@ -16,8 +14,10 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Replays of requests that a worker with the lenient mapping built from its sets' hash order. */
@@ -110,7 +110,8 @@ class SetOrderTest extends EnvironmentFixture {
   void reasonNamesTheChangedStepThatFollowsASet() {
     TestTask task =
         recordAndDeploy(
-            List.of(3, "original"), booking -> List.of(booking.rooms().iterator().next(), "changed"));
+            List.of(3, "original"),
+            booking -> List.of(booking.rooms().iterator().next(), "changed"));
     task.sendSignal("confirm", true);
 
     assertThat(task.awaitStop()).isEqualTo(TASK_STATE_SUSPENDED);
@@ -122,7 +123,8 @@ class SetOrderTest extends EnvironmentFixture {
   void setOfCollidingRecordsKeepsTheOrderOfItsJson() {
     record Night(int room, int day) {}
     record Allotment(Set<Night> nights) {}
-    List<Night> nights = IntStream.range(0, 40).mapToObj(room -> new Night(room, -31 * room)).toList();
+    List<Night> nights =
+        IntStream.range(0, 40).mapToObj(room -> new Night(room, -31 * room)).toList();
     TestTask task = startTask((context, input) -> context.awaitSignal("rooms", Allotment.class));
     task.sendSignal("rooms", Map.of("nights", nights));
 

@@ -99,7 +99,8 @@ public final class JsonCodec {
             .addModule(new SetOrderModule())
             .addModule(
                 new SimpleModule("required-primitives")
-                    .setDeserializerModifier(new RequiredPrimitivesModifier(checksHiddenPrimitives)))
+                    .setDeserializerModifier(
+                        new RequiredPrimitivesModifier(checksHiddenPrimitives)))
             .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
             .enable(SerializationFeature.WRITE_DATES_WITH_ZONE_ID)
             .build());

@@ -1,41 +1,38 @@
 package dev.baton.protocol.json;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.Nulls;
-import com.google.common.collect.Maps;
-import java.util.function.Function;
-import java.lang.reflect.Modifier;
-import com.fasterxml.jackson.databind.introspect.AnnotatedField;
-import com.fasterxml.jackson.databind.deser.impl.PropertyValueBuffer;
-import com.fasterxml.jackson.databind.deser.ValueInstantiator;
-import com.fasterxml.jackson.databind.deser.BeanDeserializerBuilder;
-import com.fasterxml.jackson.databind.PropertyName;
-import com.fasterxml.jackson.databind.BeanProperty;
-import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.BeanProperty;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.PropertyName;
 import com.fasterxml.jackson.databind.deser.BeanDeserializer;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerBuilder;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.deser.BuilderBasedDeserializer;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
+import com.fasterxml.jackson.databind.deser.ValueInstantiator;
+import com.fasterxml.jackson.databind.deser.impl.PropertyValueBuffer;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
-import com.fasterxml.jackson.databind.deser.std.NumberDeserializers;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
-import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
+import com.fasterxml.jackson.databind.introspect.AnnotatedField;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.google.common.base.Defaults;
+import com.google.common.collect.Maps;
 import dev.baton.protocol.json.ZeroChecks.ZeroCheck;
 import java.io.IOException;
+import java.lang.reflect.Modifier;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,8 +86,7 @@ final class RequiredPrimitivesModifier extends BeanDeserializerModifier {
       }
       if (isBuilder) {
         checksByName.put(
-            property.getName(),
-            ZeroChecks.createBuilderCheck(description, property, instantiator));
+            property.getName(), ZeroChecks.createBuilderCheck(description, property, instantiator));
       } else if (checksHiddenPrimitives || property.couldSerialize()) {
         checksByName.put(property.getName(), ZeroChecks.createBeanCheck(description, property));
       }
@@ -129,7 +125,9 @@ final class RequiredPrimitivesModifier extends BeanDeserializerModifier {
       }
     }
     JsonTypeInfo.Value typeInfo =
-        config.getAnnotationIntrospector().findPolymorphicTypeInfo(config, description.getClassInfo());
+        config
+            .getAnnotationIntrospector()
+            .findPolymorphicTypeInfo(config, description.getClassInfo());
     if (typeInfo != null && !typeInfo.getIdVisible()) {
       names.remove(typeInfo.getPropertyName());
     }
@@ -158,13 +156,16 @@ final class RequiredPrimitivesModifier extends BeanDeserializerModifier {
 
     @Override
     public Object createFromObjectWith(
-        DeserializationContext context, SettableBeanProperty[] parameters, PropertyValueBuffer buffer)
+        DeserializationContext context,
+        SettableBeanProperty[] parameters,
+        PropertyValueBuffer buffer)
         throws IOException {
       for (SettableBeanProperty parameter : parameters) {
         if (parameter.getType().isPrimitive()
             && !buffer.hasParameter(parameter)
             && !requiredNames.contains(parameter.getName())) {
-          buffer.assignParameter(parameter, Defaults.defaultValue(parameter.getType().getRawClass()));
+          buffer.assignParameter(
+              parameter, Defaults.defaultValue(parameter.getType().getRawClass()));
         }
       }
       return super.createFromObjectWith(context, parameters, buffer);
@@ -212,8 +213,10 @@ final class RequiredPrimitivesModifier extends BeanDeserializerModifier {
     public JsonDeserializer<?> createContextual(DeserializationContext context, BeanProperty parent)
         throws JsonMappingException {
       JsonDeserializer<?> contextual = super.createContextual(context, parent);
-      return !contextual.equals(this) && contextual.getDelegatee() instanceof BeanDeserializerBase bean
-          ? new ObjectChecker(bean, new LinkedHashMap<>(Maps.filterKeys(checksByName, bean::hasProperty)))
+      return !contextual.equals(this)
+              && contextual.getDelegatee() instanceof BeanDeserializerBase bean
+          ? new ObjectChecker(
+              bean, new LinkedHashMap<>(Maps.filterKeys(checksByName, bean::hasProperty)))
           : contextual;
     }
 

@@ -1,23 +1,26 @@
 package dev.baton.protocol.json;
 
-import dev.baton.protocol.json.OrderedCollectionsModule.JsonOrderSet;
-import com.fasterxml.jackson.databind.deser.std.ContainerDeserializerBase;
-import java.util.Set;
-import java.util.Objects;
-import java.util.Arrays;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
+import com.fasterxml.jackson.databind.deser.std.ContainerDeserializerBase;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.type.CollectionType;
+import dev.baton.protocol.json.OrderedCollectionsModule.JsonOrderSet;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
 
-/** Gives a hash set its hash order if all JVMs agree on that, and else applies the reader's {@link SetOrder}. A declared order is never changed. */
+/**
+ * Gives a hash set its hash order if all JVMs agree on that, and else applies the reader's {@link
+ * SetOrder}. A declared order is never changed.
+ */
 @SuppressWarnings("serial") // A mapper is never serialized.
 final class SetOrderModule extends SimpleModule {
   // As in HashMap.
@@ -56,7 +59,8 @@ final class SetOrderModule extends SimpleModule {
       return false;
     }
     for (int capacity = MIN_TREEIFY_CAPACITY, count = 0; count < hashCodes.length; capacity *= 2) {
-      count = Math.min(hashCodes.length, capacity / 4 * 3 + 1); // The next element is after a resize.
+      count =
+          Math.min(hashCodes.length, capacity / 4 * 3 + 1); // The next element is after a resize.
       int[] binSizes = new int[capacity];
       for (int index = 0; index < count; index++) {
         int hash = hashCodes[index];

@@ -47,7 +47,10 @@ final class ZeroChecks {
     return !property.hasField()
         && findFields(bean, field -> field.getName().equals(property.getInternalName())).isEmpty()
         && bean.findProperties().stream()
-            .anyMatch(other -> other.hasField() && other.getField().getRawType() == property.getRawPrimaryType());
+            .anyMatch(
+                other ->
+                    other.hasField()
+                        && other.getField().getRawType() == property.getRawPrimaryType());
   }
 
   /** Prefers the built object to the builder, because a default may be applied in the build. */
@@ -104,7 +107,9 @@ final class ZeroChecks {
         || inclusion.getValueInclusion() == JsonInclude.Include.NON_DEFAULT;
   }
 
-  /** Returns the accessor of {@code property}, or else the field with the name of {@code setter}. */
+  /**
+   * Returns the accessor of {@code property}, or else the field with the name of {@code setter}.
+   */
   private static List<? extends AnnotatedMember> findMembers(
       BeanDescription bean,
       @Nullable BeanPropertyDefinition property,
@@ -144,8 +149,7 @@ final class ZeroChecks {
       List<? extends AnnotatedMember> members, BeanPropertyDefinition property) {
     return new ZeroCheck(
         property.getRawPrimaryType(),
-        (value, context) ->
-            members.stream().anyMatch(member -> isZero(member.getValue(value))));
+        (value, context) -> members.stream().anyMatch(member -> isZero(member.getValue(value))));
   }
 
   private static boolean isZero(@Nullable Object value) {

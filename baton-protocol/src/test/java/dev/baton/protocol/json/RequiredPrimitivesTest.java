@@ -11,6 +11,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.google.protobuf.ByteString;
+import dev.baton.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +32,14 @@ class RequiredPrimitivesTest {
 
     public void setAmount(long amount) {
       cents = amount;
+    }
+  }
+
+  static class ForwardingPayment {
+    final Payment target = new Payment();
+
+    public void setAmount(long amount) {
+      target.amount = amount;
     }
   }
 
@@ -156,6 +165,13 @@ class RequiredPrimitivesTest {
   @Test
   void refusesAMissingAmountWithoutAGetter() {
     assertThatThrownBy(() -> readJson("{}", WriteOnlyPayment.class))
+        .isInstanceOf(InvalidJsonException.class);
+  }
+
+  @Test
+  @ExpectedFailure("K44")
+  void refusesAMissingAmountThatASetterForwards() {
+    assertThatThrownBy(() -> readJson("{}", ForwardingPayment.class))
         .isInstanceOf(InvalidJsonException.class);
   }
 

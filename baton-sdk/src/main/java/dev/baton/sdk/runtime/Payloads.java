@@ -2,9 +2,9 @@ package dev.baton.sdk.runtime;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import dev.baton.protocol.json.InvalidJsonException;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.Limits;
+import dev.baton.protocol.json.InvalidJsonException;
 import dev.baton.protocol.json.JsonCodec;
 import dev.baton.protocol.json.SetOrder;
 import dev.baton.sdk.JsonPayload;

@@ -58,7 +58,9 @@ final class StepComparison {
   /** The order of a map's or a bean's properties may differ between JVMs. */
   private static boolean isSameJson(ByteString recorded, ByteString requested) {
     try {
-      return JsonCodec.PAYLOAD.readTree(recorded).equals(StepComparison::compareScalars, JsonCodec.PAYLOAD.readTree(requested));
+      return JsonCodec.PAYLOAD
+          .readTree(recorded)
+          .equals(StepComparison::compareScalars, JsonCodec.PAYLOAD.readTree(requested));
     } catch (InvalidJsonException e) {
       return false;
     }

@@ -80,7 +80,9 @@ final class StepScheduler {
   boolean isCompensationOlderThan(String versionStepName) {
     return compensatedStepName != null
         && isLimitedToRecordedSteps
-        && !history.getCompensations().isVersionBeforeLatestAttempt(versionStepName, compensatedStepName);
+        && !history
+            .getCompensations()
+            .isVersionBeforeLatestAttempt(versionStepName, compensatedStepName);
   }
 
   /** Returns the recorded value of a local step, or records the one that is supplied. */

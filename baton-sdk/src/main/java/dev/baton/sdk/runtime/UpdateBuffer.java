@@ -54,7 +54,10 @@ final class UpdateBuffer {
     openUpdate(stepIndex)
         .addSteps(
             stepIndex == 0
-                ? definition.toBuilder().setUsesStrictMapping(true).setChecksHiddenPrimitives(true).build()
+                ? definition.toBuilder()
+                    .setUsesStrictMapping(true)
+                    .setChecksHiddenPrimitives(true)
+                    .build()
                 : definition);
     byteCount += stepBytes;
   }
