@@ -73,6 +73,31 @@ final class ClockTest extends ShardFixture {
     assertSleepEndsOnTime();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void countsDowntimeWithARegionThatStoppedFirstWhateverItsClockGained(int errorFactor) {
+    startSleep();
+    stopRegionCBeforeOutage();
+
+    peerClockErrors.put("c", LARGE_ERROR.multipliedBy(errorFactor));
+    takeOver();
+
+    assertSleepEndsOnTime();
+  }
+
+  @Test
+  void ignoresCorrectedClockBesideARegionThatStoppedFirst() {
+    wallClockOffsetMillis -= LARGE_ERROR.toMillis();
+    startSleep();
+    stopRegionCBeforeOutage();
+
+    wallClockOffsetMillis += LARGE_ERROR.toMillis();
+    peerClockErrors.put("c", Duration.ZERO);
+    takeOver();
+
+    assertSleepEndsOnTime();
+  }
+
   @Test
   void countsDowntimeAfterReplayAtTheOriginalSpeed() {
     startSleep();
@@ -134,6 +159,13 @@ final class ClockTest extends ShardFixture {
 
     assertThat(gateway.calls).hasSize(1);
     assertThat(listEffects(false)).hasSize(1);
+  }
+
+  private void stopRegionCBeforeOutage() {
+    peerClockErrors.remove("c");
+    runFor(Duration.ofSeconds(10));
+    advanceClock(Duration.ofMinutes(20));
+    peerClockErrors.clear();
   }
 
   private void setAllClockErrors(Duration error) {

@@ -106,15 +106,11 @@ final class FormatUpgradeTest extends ShardFixture {
   private void assertStartHasWallTime() {
     startTask(TASK_ID);
     assertThat(getSnapshot(TASK_ID).getSummary().getStartedAtMillis())
-        .isCloseTo(getWallMillis(), within(2_000L));
+        .isCloseTo(getTrueWallMillis(), within(2_000L));
   }
 
   private void startShardInOldFormat() {
-    shard = null;
-    store = new InMemoryStateStore();
-    committedEntries.clear();
-    commonEntryFormat = FormatVersions.OLDEST_LOG_ENTRY;
-    takeOver();
+    startShardInFormat(FormatVersions.OLDEST_LOG_ENTRY);
   }
 
   private static StateStore applyLog(InputStream log) throws IOException {

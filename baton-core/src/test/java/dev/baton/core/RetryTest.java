@@ -14,11 +14,16 @@ import dev.baton.core.state.OwnershipTable;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.GroupId;
 import dev.baton.protocol.RetryTask;
+import dev.baton.protocol.SignalTask;
+import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.TaskHeader;
+import dev.baton.protocol.TaskState;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An acknowledged request is saved once, and a retry affects only its own task. */
@@ -55,6 +60,51 @@ final class RetryTest extends ShardFixture {
     assertThat(executeCommand(retry)).isEqualTo(RESULT_CODE_OK);
 
     assertThat(getState()).isEqualTo(TASK_STATE_COMPENSATION_FAILED);
+  }
+
+  @Test
+  void appliesRedeliveredRetryOnceAfterManySignals() {
+    startSuspendedTask(TASK_ID);
+    Command.Builder retry = buildRetry(TASK_ID, 0).setRequestId(7);
+    executeCommand(retry);
+    changeState(TASK_ID, 0, TASK_STATE_COMPENSATION_FAILED);
+    for (int index = 100; index < 140; index++) {
+      var signal = SignalTask.newBuilder().setTaskId(TASK_ID).setName("signal-" + index);
+      assertThat(executeCommand(Command.newBuilder().setSignalTask(signal).setRequestId(index)))
+          .isEqualTo(RESULT_CODE_OK);
+    }
+
+    assertThat(executeCommand(retry)).isEqualTo(RESULT_CODE_OK);
+
+    assertThat(getState()).isEqualTo(TASK_STATE_COMPENSATION_FAILED);
+  }
+
+  /** Entries of format 4 must apply as they did, which drops the effect. */
+  @ParameterizedTest
+  @CsvSource({
+    "5, TASK_STATE_COMPENSATION_FAILED, 1",
+    "5, TASK_STATE_SUSPENDED, 1",
+    "4, TASK_STATE_COMPENSATION_FAILED, 0"
+  })
+  void sendsDetachedEffectAfterRetryOfACompensatingTask(
+      int entryFormat, TaskState stoppedState, int expectedCallCount) {
+    startShardInFormat(entryFormat);
+    gateway.hasCapacity = false;
+    startTask(TASK_ID);
+    submitUpdate(
+        buildUpdate(TASK_ID, 0, buildEffect(PLAIN)).toBuilder()
+            .clearBlockedAtCompletedCount()
+            .addDetachedStepIndexes(0)
+            .setStateChange(StateChanged.newBuilder().setState(TaskState.TASK_STATE_COMPENSATING))
+            .build());
+    settle();
+    changeState(TASK_ID, 1, stoppedState);
+
+    assertThat(executeCommand(buildRetry(TASK_ID, 0))).isEqualTo(RESULT_CODE_OK);
+    gateway.hasCapacity = true;
+    runFor(Duration.ofSeconds(1));
+
+    assertThat(gateway.calls).hasSize(expectedCallCount);
   }
 
   @Test

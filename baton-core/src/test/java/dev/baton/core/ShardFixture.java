@@ -134,13 +134,18 @@ abstract class ShardFixture {
     runFor(Duration.ofSeconds(1));
   }
 
+  /** Discards the shard, and starts an empty one whose servers all have {@code entryFormat}. */
+  void startShardInFormat(int entryFormat) {
+    shard = null;
+    store = new InMemoryStateStore();
+    committedEntries.clear();
+    commonEntryFormat = entryFormat;
+    takeOver();
+  }
+
   void replaceWorker(int version) {
     worker = new RecordingWorker("worker", "a", version);
     shard.setWorkers(List.of(worker));
-  }
-
-  long getWallMillis() {
-    return wallClockOffsetMillis + Duration.ofNanos(nowNanos).toMillis();
   }
 
   void advanceClock(Duration duration) {

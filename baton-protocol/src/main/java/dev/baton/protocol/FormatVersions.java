@@ -2,10 +2,13 @@ package dev.baton.protocol;
 
 /** The format versions that this release reads and writes. */
 public final class FormatVersions {
-  public static final int LOG_ENTRY = 4;
+  public static final int LOG_ENTRY = 5;
 
   /** Every server can apply this format, so leaders write it until all report a newer one. */
   public static final int OLDEST_LOG_ENTRY = 3;
+
+  /** The oldest format that can record a data loss. */
+  public static final int DATA_LOSS_LOG_ENTRY = 4;
 
   /** A shard's stored state has the newest format of the entries that were applied to it. */
   public static final int STORED_STATE = LOG_ENTRY;

@@ -160,4 +160,26 @@ class PlanTaskTest extends EnvironmentFixture {
     assertThat(task.getReason()).contains("pay");
     assertThat(listAppliedEffects()).containsExactly("POST /room");
   }
+
+  @Test
+  void parallelStageWaitsForItsStartedStepsAfterAMissingReference() {
+    environment.forceTakeoverAtEveryStep();
+    provider.stubReply("POST /room", StubReply.refuseWith(429));
+    TestTask task =
+        startPlan(
+            """
+        {"steps": [
+          {"name": "seat", "effect": {"provider": "shop", "path": "/seat"}},
+          {"parallel": [
+            {"name": "room", "effect": {"provider": "shop", "path": "/room"}},
+            {"name": "pay", "effect": {"provider": "shop", "path": "/{id}",
+             "path_values": {"id": {"step": "seat", "pointer": "/missing"}}}}]}]}
+        """);
+    environment.advanceTime(Duration.ofSeconds(10));
+    provider.stubReply("POST /room", createReply("room"));
+
+    assertThat(task.awaitStop()).isEqualTo(TASK_STATE_FAILED);
+    assertThat(task.getReason()).contains("pay");
+    assertThat(listAppliedEffects()).containsExactly("POST /seat", "POST /room");
+  }
 }

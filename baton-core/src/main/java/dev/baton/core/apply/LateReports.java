@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Compares a gateway's report with the saved outcome of an effect that has completed. */
 final class LateReports {
+  // The reasons of a conflict.
+  static final String SUCCESS = "late_success";
+  static final String DECLINE = "late_decline";
+  static final String ACCEPTANCE = "late_acceptance";
+
   private LateReports() {}
 
   static EffectSummary removeSettledAttempt(EffectSummary saved, ReportAttempt report) {
@@ -45,15 +50,15 @@ final class LateReports {
       boolean isDeclined =
           result.getStatus() == ATTEMPT_STATUS_DECLINED_STORED
               || (saved.getHasProvisionalDecline() && saved.getUncertainAttemptsCount() == 0);
-      return isDeclined ? "late_decline" : null;
+      return isDeclined ? DECLINE : null;
     }
     if (indicatesSuccess(result)) {
-      return "late_success";
+      return SUCCESS;
     }
     // A webhook's decline can overtake the acceptance that announces it.
     return result.getStatus() == ATTEMPT_STATUS_ACCEPTED
             && saved.getSavedOutcome() == OUTCOME_NOT_APPLIED
-        ? "late_acceptance"
+        ? ACCEPTANCE
         : null;
   }
 

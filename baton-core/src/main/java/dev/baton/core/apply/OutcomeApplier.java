@@ -113,8 +113,7 @@ final class OutcomeApplier {
         // An attempt's first report is new evidence, even if an earlier conflict was acknowledged.
         boolean isFirstReport =
             updated.getUncertainAttemptsCount() < saved.getUncertainAttemptsCount();
-        listConflict(
-            isFirstReport ? updated.toBuilder().clearReason().build() : updated, reason, event);
+        listConflict(updated, reason, isFirstReport, event);
       }
     } else if (report.getResult().getStatus() == ATTEMPT_STATUS_SUCCEEDED) {
       recordConflict(saved, OUTCOME_SUCCEEDED, event);
@@ -136,13 +135,25 @@ final class OutcomeApplier {
       @Nullable EffectSummary saved, Outcome lateOutcome, EffectConflicted.Builder event) {
     boolean isLateSuccess = lateOutcome == OUTCOME_SUCCEEDED;
     if (saved != null && isLateSuccess != (saved.getSavedOutcome() == OUTCOME_SUCCEEDED)) {
-      listConflict(saved, isLateSuccess ? "late_success" : "late_decline", event);
+      String reason = isLateSuccess ? LateReports.SUCCESS : LateReports.DECLINE;
+      listConflict(saved, reason, /* isFirstReport= */ false, event);
     }
   }
 
-  /** Does nothing if {@code saved} has the reason of an earlier conflict. */
-  private void listConflict(EffectSummary saved, String reason, EffectConflicted.Builder event) {
-    if (!saved.getReason().isEmpty()) {
+  /** A success is new evidence after an acceptance, and an acceptance is none after a success. */
+  private boolean isNewEvidence(String earlierReason, String reason, boolean isFirstReport) {
+    if (earlierReason.isEmpty()) {
+      return true;
+    }
+    return state.isBeforeFormat5() || earlierReason.equals(reason)
+        ? isFirstReport
+        : !reason.equals(LateReports.ACCEPTANCE);
+  }
+
+  /** Does nothing if an earlier conflict of {@code saved} has shown the same. */
+  private void listConflict(
+      EffectSummary saved, String reason, boolean isFirstReport, EffectConflicted.Builder event) {
+    if (!isNewEvidence(saved.getReason(), reason, isFirstReport)) {
       return;
     }
     byte[] conflict =

@@ -11,11 +11,12 @@ import dev.baton.protocol.ShardRecord;
 import dev.baton.protocol.TaskProgress;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a request once, although a router or a client delivers it again. */
 record RequestDeduplicator(ShardState state) {
-  /** For each task, and for all pauses of the shard. Few others arrive between two deliveries. */
+  /** For a task's retries, for its other commands, and for all pauses of the shard. */
   private static final int MAX_REQUEST_ID_COUNT = 16;
 
   CommandResult applyOnce(Command command, Function<Command, CommandResult> applier) {
@@ -39,11 +40,13 @@ record RequestDeduplicator(ShardState state) {
       return hasRequestId(tasks.findTask(taskId), requestId) ? CommandResults.OK : result;
     }
     TaskProgress.Builder progress = tasks.editProgress(requireNonNull(tasks.findLiveTask(taskId)));
-    List<Long> earlierIds = listRetainedIds(progress.getRecentRequestIdsList());
-    progress
-        .clearRecentRequestIds()
-        .addRecentRequestIds(requestId)
-        .addAllRecentRequestIds(earlierIds);
+    if (command.hasRetryTask() && !state.isBeforeFormat5()) {
+      List<Long> requestIds = prependId(requestId, progress.getRecentRetryIdsList());
+      progress.clearRecentRetryIds().addAllRecentRetryIds(requestIds);
+    } else {
+      List<Long> requestIds = prependId(requestId, progress.getRecentRequestIdsList());
+      progress.clearRecentRequestIds().addAllRecentRequestIds(requestIds);
+    }
     return result;
   }
 
@@ -53,16 +56,15 @@ record RequestDeduplicator(ShardState state) {
     if (record.getRecentRequestIdsList().contains(command.getRequestId())) {
       return CommandResults.DUPLICATE;
     }
-    List<Long> earlierIds = listRetainedIds(record.getRecentRequestIdsList());
-    record
-        .clearRecentRequestIds()
-        .addRecentRequestIds(command.getRequestId())
-        .addAllRecentRequestIds(earlierIds);
+    List<Long> requestIds = prependId(command.getRequestId(), record.getRecentRequestIdsList());
+    record.clearRecentRequestIds().addAllRecentRequestIds(requestIds);
     return applier.apply(command);
   }
 
-  private static List<Long> listRetainedIds(List<Long> requestIds) {
-    return requestIds.stream().limit(MAX_REQUEST_ID_COUNT - 1).toList();
+  private static List<Long> prependId(long requestId, List<Long> earlierIds) {
+    return Stream.concat(Stream.of(requestId), earlierIds.stream())
+        .limit(MAX_REQUEST_ID_COUNT)
+        .toList();
   }
 
   private static @Nullable String findTaskId(Command command) {
@@ -75,6 +77,6 @@ record RequestDeduplicator(ShardState state) {
   }
 
   private static boolean hasRequestId(@Nullable Task task, long requestId) {
-    return task != null && task.getProgress().getRecentRequestIdsList().contains(requestId);
+    return task != null && (task.getProgress().getRecentRequestIdsList().contains(requestId) || task.getProgress().getRecentRetryIdsList().contains(requestId));
   }
 }

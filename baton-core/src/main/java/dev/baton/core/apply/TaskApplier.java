@@ -174,8 +174,12 @@ final class TaskApplier {
     }
     progress.setState(change.getState());
     if (change.getState() == TASK_STATE_COMPENSATING) {
+      // After a retry, the only steps that are left to interrupt would be the detached effects.
+      boolean isResumed = progress.getCompensating() && !state.isBeforeFormat5();
       progress.setCompensating(true);
-      interruptTask(task, detachedIndexes);
+      if (!isResumed) {
+        interruptTask(task, detachedIndexes);
+      }
     } else if (task.isFinished()) {
       progress.setFinishedAtMillis(state.getCalendarMillis(task)).clearQueuedSignals();
       interruptTask(task, Set.of());

@@ -1,14 +1,16 @@
 package dev.baton.core.leader;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.baton.core.port.Election;
+import dev.baton.core.port.PeerSampler;
 import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.state.ShardState;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
-import java.util.stream.LongStream;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Carries a shard's log time from one term to the next. See journal/shard-clock.md. */
@@ -56,17 +58,26 @@ public final class TermStartClock {
   /**
    * Counts the time that two regions' wall clocks have both advanced. Each clock is compared with
    * its own earlier reading, so a constant error has no effect. Format 3 has no such readings.
+   *
+   * <p>A region that stopped before the others has no reading. Its clock is compared with the later
+   * of theirs, and can only confirm the estimate of a region that has one.
    */
   private long estimateFromWallClocks(ShardState state) {
     Map<String, Long> offsets = state.getRecord().getClockOffsets().getMaxWallOffsetsMillisMap();
-    long[] estimates =
-        WallClocks.listSamples(region, environment).stream()
-            .filter(sample -> offsets.containsKey(sample.region()))
-            .mapToLong(
-                sample -> sample.earliestMillis() - requireNonNull(offsets.get(sample.region())))
-            .toArray();
-    return estimates.length < 2
-        ? Long.MIN_VALUE
-        : WallClocks.computeLowMedian(LongStream.of(estimates));
+    if (offsets.size() < 2) {
+      return Long.MIN_VALUE;
+    }
+    List<PeerSampler.ClockSample> samples = WallClocks.listSamples(region, environment);
+    List<PeerSampler.ClockSample> recorded =
+        samples.stream().filter(sample -> offsets.containsKey(sample.region())).toList();
+    if (recorded.isEmpty() || samples.size() < 2) {
+      return Long.MIN_VALUE;
+    }
+    long maxOffsetMillis = Collections.max(offsets.values());
+    ToLongFunction<PeerSampler.ClockSample> estimator =
+        sample -> sample.earliestMillis() - offsets.getOrDefault(sample.region(), maxOffsetMillis);
+    return recorded.size() >= 2
+        ? WallClocks.computeLowMedian(recorded.stream().mapToLong(estimator))
+        : samples.stream().mapToLong(estimator).min().orElseThrow();
   }
 }

@@ -91,6 +91,11 @@ public final class ShardState {
     return record.getFormatVersion() == 3;
   }
 
+  /** Returns whether the current entry must be applied by the rules of format 3 or 4. */
+  public boolean isBeforeFormat5() {
+    return record.getFormatVersion() < 5;
+  }
+
   /** Returns calendar time, which is shown to users and drives no timer, minus log time. */
   public long getCalendarOffsetMillis() {
     return record.getClockOffsets().getCalendarOffsetMillis();

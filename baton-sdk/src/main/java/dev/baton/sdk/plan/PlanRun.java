@@ -82,7 +82,12 @@ final class PlanRun implements ResumableCode {
       if (remainingStages.isEmpty()) {
         return null;
       }
-      startStage(remainingStages.remove());
+      try {
+        startStage(remainingStages.remove());
+      } catch (TaskFailedException e) {
+        // A member's request cannot be built. The members before it are still awaited.
+        stageFailure = e;
+      }
     }
     context.reportRetainedBytes(retainedBytes);
     return awaitedSteps.element().future();
