@@ -89,7 +89,7 @@ public final class BatonWorker implements AutoCloseable {
               .formatted(ProcessHandle.current().pid(), ThreadLocalRandom.current().nextInt());
     }
 
-    /** Offers one version of a task type. A task stays on the version with which it started. */
+    /** Offers one version of a task type. A task keeps its version unless an operator's retry names another. */
     @CanIgnoreReturnValue
     public <I> Builder registerTaskType(
         String type, int version, Class<I> inputType, TaskDefinition<I, ?> definition) {
