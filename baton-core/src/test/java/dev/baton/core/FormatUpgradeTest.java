@@ -9,6 +9,7 @@ import dev.baton.core.apply.ApplyObserver;
 import dev.baton.core.apply.StateMachine;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.StateStore;
+import dev.baton.core.rejoin.LossTerms;
 import dev.baton.core.state.InMemoryStateStore;
 import dev.baton.core.state.ShardState;
 import dev.baton.protocol.FormatVersions;
@@ -93,6 +94,17 @@ final class FormatUpgradeTest extends ShardFixture {
     runFor(Duration.ofSeconds(2));
 
     assertStartHasWallTime();
+  }
+
+  @Test
+  void recordsDataLossInTheOldestFormatThatCanHoldIt() {
+    startShardInOldFormat();
+    startTask("before");
+
+    lossTerms = new LossTerms(term, 0);
+    takeOver();
+
+    assertThat(committedEntries.getLast().getFormatVersion()).isEqualTo(4);
   }
 
   private void simulateOutageInOldFormat() {

@@ -36,7 +36,10 @@ public final class BatonClient implements AutoCloseable {
     httpClient = new FailoverHttpClient(endpoint, retryTimeout);
   }
 
-  /** Returns once the task is saved. Within the cluster's {@code id_retention}, repeating a start with the same type and input is harmless: the first labels and timeout stand. */
+  /**
+   * Returns once the task is saved. Within the cluster's {@code id_retention}, repeating a start
+   * with the same type and input is harmless: the first labels and timeout stand.
+   */
   public void startTask(String taskId, String type, Object input) throws InterruptedException {
     startTask(taskId, type, input, StartOptions.DEFAULT);
   }

@@ -89,7 +89,10 @@ public final class BatonWorker implements AutoCloseable {
               .formatted(ProcessHandle.current().pid(), ThreadLocalRandom.current().nextInt());
     }
 
-    /** Offers one version of a task type. A task keeps its version unless an operator's retry names another. */
+    /**
+     * Offers one version of a task type. A task keeps its version unless an operator's retry names
+     * another.
+     */
     @CanIgnoreReturnValue
     public <I> Builder registerTaskType(
         String type, int version, Class<I> inputType, TaskDefinition<I, ?> definition) {

@@ -38,7 +38,9 @@ public interface TaskContext {
   /** Schedules an effect. It is sent when the task next blocks, runs a local step or finishes. */
   <T> StepFuture<T> startEffect(String stepName, EffectRequest<T> request);
 
-  /** Makes a provider call that has no side effects. It is retried after any failure but a decline. */
+  /**
+   * Makes a provider call that has no side effects. It is retried after any failure but a decline.
+   */
   default <T> T runQuery(String stepName, EffectRequest<T> request) {
     return startQuery(stepName, request).get();
   }

@@ -77,6 +77,8 @@ record RequestDeduplicator(ShardState state) {
   }
 
   private static boolean hasRequestId(@Nullable Task task, long requestId) {
-    return task != null && (task.getProgress().getRecentRequestIdsList().contains(requestId) || task.getProgress().getRecentRetryIdsList().contains(requestId));
+    return task != null
+        && (task.getProgress().getRecentRequestIdsList().contains(requestId)
+            || task.getProgress().getRecentRetryIdsList().contains(requestId));
   }
 }

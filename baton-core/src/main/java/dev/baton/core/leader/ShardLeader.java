@@ -266,7 +266,7 @@ public final class ShardLeader implements ApplyObserver {
   private void proposeDataLoss(DataLoss loss) {
     isDataLossUnapplied = true;
     // A replica of an older release stops at this entry, instead of repeating effects if it leads.
-    context.proposals().raiseEntryFormat(FormatVersions.LOG_ENTRY);
+    context.proposals().raiseEntryFormat(FormatVersions.DATA_LOSS_LOG_ENTRY);
     context
         .proposals()
         .addCommand(
