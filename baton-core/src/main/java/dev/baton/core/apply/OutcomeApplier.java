@@ -145,9 +145,10 @@ final class OutcomeApplier {
     if (earlierReason.isEmpty()) {
       return true;
     }
-    return state.isBeforeFormat5() || earlierReason.equals(reason)
-        ? isFirstReport
-        : !reason.equals(LateReports.ACCEPTANCE);
+    if (state.isBeforeFormat5() || earlierReason.equals(reason)) {
+      return isFirstReport;
+    }
+    return !reason.equals(LateReports.ACCEPTANCE);
   }
 
   /** Does nothing if an earlier conflict of {@code saved} has shown the same. */
