@@ -197,6 +197,7 @@ final class RequiredPrimitivesModifier extends BeanDeserializerModifier {
 
   private static final class ObjectChecker extends DelegatingDeserializer {
     private final Map<String, ZeroCheck> checksByName;
+    private volatile boolean hasRecorders;
 
     ObjectChecker(JsonDeserializer<?> delegate, Map<String, ZeroCheck> checksByName) {
       super(delegate);
@@ -224,14 +225,21 @@ final class RequiredPrimitivesModifier extends BeanDeserializerModifier {
     @Override
     public void resolve(DeserializationContext context) throws JsonMappingException {
       super.resolve(context);
+      installRecorders();
+    }
+
+    private synchronized void installRecorders() {
       var bean = (BeanDeserializerBase) getDelegatee();
       for (String name : checksByName.keySet()) {
-        var property = bean.findProperty(name);
-        bean.replaceProperty(
-            property,
-            property.withValueDeserializer(
-                new PrimitiveRecorder(property.getValueDeserializer(), name)));
+        SettableBeanProperty property = bean.findProperty(name);
+        if (property != null && !(property.getValueDeserializer() instanceof PrimitiveRecorder)) {
+          bean.replaceProperty(
+              property,
+              property.withValueDeserializer(
+                  new PrimitiveRecorder(property.getValueDeserializer(), name)));
+        }
       }
+      hasRecorders = true;
     }
 
     @Override
@@ -239,6 +247,9 @@ final class RequiredPrimitivesModifier extends BeanDeserializerModifier {
         throws IOException {
       if (parser.currentToken() != null && parser.currentToken().isScalarValue()) {
         return super.deserialize(parser, context); // An object ID, or a creator's only argument.
+      }
+      if (!hasRecorders) {
+        installRecorders(); // A recursive type's copies are made before its resolution has ended.
       }
       Object enclosingNames = context.getAttribute(AssignedNames.class);
       var assigned = new AssignedNames(new HashSet<>());

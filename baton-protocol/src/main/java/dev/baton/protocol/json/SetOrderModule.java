@@ -14,6 +14,7 @@ import dev.baton.protocol.json.OrderedCollectionsModule.JsonOrderSet;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Set;
 
@@ -95,9 +96,11 @@ final class SetOrderModule extends SimpleModule {
       if (set instanceof JsonOrderSet && hasStableHashCodes && !mayOrderByIdentity(set)) {
         return SetOrder.copyInHashOrder(set);
       }
+      // A class name can be part of the JSON, as a type ID.
+      HashSet<?> standardSet = set instanceof JsonOrderSet ? new LinkedHashSet<>(set) : set;
       return context.getAttribute(SetOrder.class) instanceof SetOrder order
-          ? order.orderSet(set)
-          : set;
+          ? order.orderSet(standardSet)
+          : standardSet;
     }
 
     /** Jackson adds those later, to the instance that it created. */

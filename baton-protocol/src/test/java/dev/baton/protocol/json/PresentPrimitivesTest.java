@@ -1,6 +1,7 @@
 package dev.baton.protocol.json;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
@@ -16,6 +17,7 @@ import com.fasterxml.jackson.annotation.ObjectIdGenerators;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.util.StdConverter;
 import com.google.protobuf.ByteString;
+import dev.baton.testsupport.ExpectedFailure;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
@@ -99,6 +101,15 @@ class PresentPrimitivesTest {
     public int nights;
   }
 
+  static final class Leg {
+    public String name;
+
+    @JsonIgnoreProperties("name")
+    public Leg next;
+
+    public int stops;
+  }
+
   record Stay(@JsonIgnoreProperties("nights") Options options, Options extension) {}
 
   private static <T> T readJson(String json, Class<T> type) {
@@ -137,6 +148,22 @@ class PresentPrimitivesTest {
     Party party = readJson("{'payer':{'id':'g','child':false},'guests':['g']}", Party.class);
 
     assertThat(party.guests()).containsExactly(party.payer());
+  }
+
+  @Test
+  @ExpectedFailure("T-present-primitive")
+  void acceptsAMissingComponentThatTheParentIgnores() {
+    record Room(int nights) {}
+    record Reservation(@JsonIgnoreProperties("nights") Room room) {}
+
+    assertThatCode(() -> readJson("{'room':{}}", Reservation.class)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void checksARecursivePropertyThatIgnoresAnother() {
+    assertThat(readJson("{'stops':0,'next':{'stops':0}}", Leg.class).next.stops).isZero();
+    assertThatThrownBy(() -> readJson("{'stops':0,'next':{}}", Leg.class))
+        .hasMessageContaining("/next/stops");
   }
 
   @Test
