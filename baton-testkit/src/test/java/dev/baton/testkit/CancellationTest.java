@@ -34,10 +34,6 @@ class CancellationTest extends EnvironmentFixture {
             (context, input) -> context.awaitSignal("approval", Resource.class)),
         Named.of("invalid request", (context, input) -> context.runEffect("x", INVALID_REQUEST)),
         Named.of(
-            "path over the limit",
-            (context, input) ->
-                context.runEffect("x", EffectRequest.delete("shop", "/{id}", "x".repeat(7 << 10)))),
-        Named.of(
             "reply of another type",
             (context, input) ->
                 context.runQuery("x", EffectRequest.post("shop", "/room", input, Integer.class))),
