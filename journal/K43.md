@@ -12,6 +12,10 @@ the fix. `repairsUnreadableSegmentThatNoShardReads` covers the verification.
 
 **Cost.** At most 32 MiB of reads every 30 s.
 
-After a power loss, damage to the records of about the last second still looks like a torn write. Closing that needs a second sync for each write.
-`LogDamageTest.ignoresConfirmationWithCorruptRecordAfterLastSyncOfBounds` is expected to fail.
-RocksDB files are still checked only by reads and compactions.
+After a power loss the bounds can lag by a second. In that range, a record of full length that fails its checksum disables the option until the next
+reboot, and the server asks both peers. `ignoresConfirmationWithCorruptRecordAfterLastSyncOfBounds` failed before that change. The cost is that a write
+whose sectors reached the disk out of order disables it too. It does not count as a loss, so a power loss of all servers needs no operator.
+
+Damage that shortens that range, or raises a record's length beyond the end of the file, leaves the same bytes as a torn write that was never
+acknowledged. Only a second sync for each write could tell them apart, which would double the disk's share of every commit and election.
+`LogDamageTest.ignoresConfirmationWithTruncatedRecordAfterLastSyncOfBounds` is expected to fail. RocksDB files are checked only by reads and compactions.

@@ -20,3 +20,7 @@ epochs skip 2^24.
 Copies that are restored within 10 minutes of their last entry still pass as a power loss, from which the cluster must recover by itself
 (`DataLossTest.repeatsNoEffectAfterRestoreOfRecentBackup` is expected to fail). A task that
 started in the lost writes is unknown, so a repeated start runs it again.
+
+No rule can close that case. Take a power loss of all three servers at time T, and a restart at T plus 5 minutes. Now let the servers instead run on
+from T, be copied at T by volume snapshots, and be restored and started at T plus 5 minutes. Every disk, marker, clock and message is the same. The
+first must resume without an operator, so the second does. A shorter limit only moves the boundary, and a limit of 0 needs an operator after every power loss.

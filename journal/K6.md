@@ -12,5 +12,8 @@ which the file `disk-confirmed` records.
 
 **Cost.** A second confirmation needs a start without the option in between.
 
-One case remains: the option stays in the service file, and a copy from before it was added is restored during a reboot. Disk, marker and command line
-then equal those of a true confirmation. Requiring an earlier start in the same boot would close it, but would refuse the documented command.
+One case remains, for which no fix is possible while the option has its documented meaning. Let A be down, and let B start with the option after a reboot.
+In one history B's disk is current. In another, B has already started once with the option and committed with A while C was isolated, and a copy from
+before that start has been restored. B's disk, marker and command line, and all of C, are the same in both. The option promises that B joins in the
+first, so it joins in the second. Recording confirmations on the peers does not help, because C never heard of the earlier one. An option that names
+the boot would close the case, but refuses the documented command. `RejoinTest.ignoresOperatorStatementThatIsRepeatedWithCopyFromBeforeIt` is expected to fail.

@@ -6,4 +6,4 @@
 - **Test:** `MembershipChangeTest.joinsExistingClusterWithEmptyDisksAndOriginalConfiguration` failed before the fix. Also `LocalMembershipTest`.
 - **Cost:** A cluster's first start takes 3 s longer.
 
-**Limit.** If no member reaches these servers, their disks, files and messages equal those of a first start, so no rule can tell the two apart. Only an explicit command to create a cluster could, and OPS7 promises one command for every start. After the conflict is detected, such a server still answers requests that are sent to it directly.
+**Limit.** If no member reaches these servers, their disks, files and messages equal those of a first start, so no rule can tell the two apart. Only an explicit command to create a cluster could, and OPS7 promises one command for every start. `DataLossRecoveryTest.createsNoSecondClusterWhileNoMemberReachesEmptyServers` is expected to fail. After the conflict is detected, such a server still answers requests that are sent to it directly.

@@ -303,6 +303,11 @@ final class SupervisedReplica implements Replica, ReplicaStatus {
   }
 
   @Override
+  public boolean isDiskRefused() {
+    return recovery.isDiskRefused();
+  }
+
+  @Override
   public OptionalLong findStateIndex() {
     // Read first, because the snapshot can advance past the store once the node has stopped.
     long snapshotIndex = context.log().getSnapshot().getIndex();

@@ -44,4 +44,19 @@ abstract class ClusterTestBase {
         .ignoreExceptions()
         .until(() -> cluster.getNode(name).readValues().get(), Objects::nonNull);
   }
+
+  void assertLogDoesNotJoin(String name) {
+    awaitCondition()
+        .failFast(() -> cluster.hasJoinedLog(name))
+        .during(TestCluster.ELECTION_WINDOW)
+        .until(() -> !cluster.hasJoinedLog(name));
+  }
+
+  void advanceToTerm(long minTerm) throws IOException {
+    while (cluster.awaitLeader().leaderTerms.getLast() < minTerm) {
+      String leaderName = cluster.awaitLeader().name;
+      cluster.crashNode(leaderName);
+      cluster.startNode(leaderName);
+    }
+  }
 }

@@ -315,6 +315,29 @@ class RejoinTest extends ClusterTestBase {
   }
 
   @Test
+  void takesNoFloorFromDiskThatPredatesAcceptedLoss() throws IOException {
+    cluster.crashNode("b");
+    // The lost log then has the highest position.
+    advanceToTerm(cluster.awaitLeader().leaderTerms.getLast() + 4);
+    acceptLossOfWritesWithoutNodeB();
+    List<Long> expectedValues = awaitValues("b");
+    cluster.cutPower(List.of("a", "b"));
+    cluster.restoreDisk("a");
+    // Node a gets no answer, so it cannot refuse its own disk.
+    cluster.network.setFilter((senderName, _, _, _) -> !senderName.equals("a"));
+
+    cluster.startNode("a");
+    cluster.startNode("b");
+
+    assertLogDoesNotJoin("b");
+    cluster.crashNode("a");
+    FileOperations.deleteDirectory(cluster.getDataDirectory("a"));
+    cluster.network.clearFilter();
+    cluster.startNode("a");
+    assertThat(awaitValues("b")).isEqualTo(expectedValues);
+  }
+
+  @Test
   void rejoinsAfterRebootAndLogDeletionThatFollowAcceptedLoss() throws IOException {
     acceptLossOfWritesInBackup();
     cluster.commitUntilLogIsTruncated();
@@ -519,6 +542,10 @@ class RejoinTest extends ClusterTestBase {
   /** Continues from the log of b. Only the backup of a retains the lost writes. */
   private void acceptLossOfWritesInBackup() throws IOException {
     cluster.crashNode("b");
+    acceptLossOfWritesWithoutNodeB();
+  }
+
+  private void acceptLossOfWritesWithoutNodeB() throws IOException {
     cluster.commitUntilLogIsTruncated();
     cluster.cutPower(List.of("a", "c"));
     cluster.backUpDisk("a");

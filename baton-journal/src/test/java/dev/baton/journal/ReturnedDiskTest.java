@@ -37,6 +37,7 @@ class ReturnedDiskTest extends ClusterTestBase {
     cluster.cutPower(List.of("a"));
     // The tasks with reused instances finish, so a checkpoint omits their histories.
     cluster.commitValues(originalValueCount + TaskSequence.LIVE_TASK_COUNT);
+    // A disk with a later term than its peers would be refused.
     advanceToTerm(originalTerm + 1);
     cluster.commitUntilLogIsTruncated();
 
@@ -124,24 +125,18 @@ class ReturnedDiskTest extends ClusterTestBase {
     cluster.startNode("a");
   }
 
-  /** A disk with a later term than its peers would be refused. */
-  private void advanceToTerm(long minTerm) throws IOException {
-    while (cluster.awaitLeader().leaderTerms.getLast() < minTerm) {
-      String leaderName = cluster.awaitLeader().name;
-      cluster.crashNode(leaderName);
-      cluster.startNode(leaderName);
-    }
-  }
-
   private void assertRefusedUntilErased() throws IOException {
-    awaitCondition()
-        .failFast(() -> cluster.hasJoinedLog("a"))
-        .during(ELECTION_WINDOW)
-        .until(() -> !cluster.hasJoinedLog("a"));
+    assertLogDoesNotJoin("a");
+    // A rejoining peer must not take the refused log as its floor.
+    cluster.commitValues(5);
+    List<Long> expectedValues = awaitValues("b");
+    cluster.cutPower(List.of("b"));
+    cluster.startNode("b");
+    assertLogDoesNotJoin("b");
 
     cluster.crashNode("a");
     FileOperations.deleteDirectory(cluster.getDataDirectory("a"));
     cluster.startNode("a");
-    assertThat(awaitValues("a")).isEqualTo(awaitValues("b"));
+    NODE_NAMES.forEach(name -> assertThat(awaitValues(name)).isEqualTo(expectedValues));
   }
 }

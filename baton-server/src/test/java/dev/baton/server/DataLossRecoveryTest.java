@@ -1,5 +1,6 @@
 package dev.baton.server;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static dev.baton.server.InProcessCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -80,17 +81,40 @@ class DataLossRecoveryTest extends ServerTestBase {
     for (String name : voterNames) {
       cluster.startServer(name);
     }
-    await()
-        .atMost(TIMEOUT)
-        .until(
-            () -> {
-              cluster.sendRequest("c1", "POST", "/v1/cluster/accept-data-loss", DECISION);
-              return cluster.isReady("a1");
-            });
+    acceptLossUntilReady(cluster);
 
     HttpResponse<String> response = addNode(cluster, "b2");
 
     assertThat(response.statusCode()).as(response.body()).isEqualTo(202);
+  }
+
+  @Test
+  @ExpectedFailure("T-returned-disk")
+  void retainsMembershipChangeWhenLostVersionReturns() throws Exception {
+    List<String> voterNames = List.of("a1", "b1", "c1");
+    InProcessCluster cluster =
+        createCluster("cluster", InProcessCluster.allocateNodes("a1", "b1", "c1", "a2", "b2", "c2"));
+    cluster.startMembers(voterNames);
+    cluster.stopServer("c1");
+    addNode(cluster, "a2");
+    addNode(cluster, "b2");
+    Path membershipFile = cluster.getDataDirectory("a1").resolve("membership");
+    await().atMost(TIMEOUT).until(() -> Files.readString(membershipFile, ISO_8859_1).contains(cluster.getNode("b2").address().toString()));
+    byte[] lostMembership = Files.readAllBytes(membershipFile);
+    for (String name : List.of("a1", "b1")) {
+      cluster.stopServer(name);
+      FileOperations.deleteDirectory(cluster.getDataDirectory(name));
+    }
+    cluster.startServers(voterNames);
+    acceptLossUntilReady(cluster);
+    addNode(cluster, "c2");
+
+    cluster.stopServer("a1");
+    Files.write(membershipFile, lostMembership);
+    cluster.startServer("a1", cluster.createConfig(voterNames));
+    cluster.waitUntilReady("a1");
+
+    assertThat(cluster.fetchPath("a1", "/v1/cluster").body()).contains("\"c2\"");
   }
 
   @Test
@@ -114,6 +138,16 @@ class DataLossRecoveryTest extends ServerTestBase {
         .forever()
         .until(() -> cluster.isReady("a1") || stopwatch.elapsed().compareTo(TIMEOUT) > 0);
     assertThat(cluster.isReady("a1")).as("ready without the saved task").isFalse();
+  }
+
+  private static void acceptLossUntilReady(InProcessCluster cluster) {
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> {
+              cluster.sendRequest("c1", "POST", "/v1/cluster/accept-data-loss", DECISION);
+              return cluster.isReady("a1");
+            });
   }
 
   /** Retries status 503, unless the server has exhausted its compare-and-set attempts. */

@@ -83,6 +83,7 @@ public final class CatchUpService {
 
   private PositionResponse getPosition(PositionRequest request) throws IOException {
     if (request.getNonce() != 0) {
+      checkDiskUsable();
       awaitAppendedEntries(request.getNonce());
     }
     log.raiseLossTerms(new LossTerms(request.getAcceptedLossTerm(), request.getPossibleLossTerm()));
@@ -120,7 +121,8 @@ public final class CatchUpService {
           .setLastMoveTerm(movePosition.term())
           .setLastMoveIndex(movePosition.index())
           .setJoined(joined)
-          .setRecoveryStatus(recoveryStatus)
+          // Read after the position, so that only a leader's entry can have a later term.
+.setRecoveryStatus(recoveryStatus.toBuilder().setAcceptedLossTerm(log.getLossTerms().acceptedTerm()))
           .addAllMovingVoterNames(log.getVoterHistory().listMovingVoters())
           .build();
     }
@@ -135,7 +137,15 @@ public final class CatchUpService {
     log.awaitEntry(awaitedIndexByNonce.asMap().merge(nonce, lastIndex, Math::min), SYNC_TIMEOUT);
   }
 
+  private void checkDiskUsable() {
+    checkState(
+        !replica.isDiskRefused(),
+        "The disk of node=%s holds writes that were given up, and must be erased",
+        context.nodeName());
+  }
+
   private ReadLogResponse readLog(ReadLogRequest request) throws IOException {
+    checkDiskUsable();
     var response = ReadLogResponse.newBuilder();
     Map<Long, EntryLocation> locations;
     var target = new LogPosition(request.getTargetTerm(), request.getTargetIndex());
@@ -194,6 +204,7 @@ public final class CatchUpService {
   }
 
   private ReadHistoryResponse readHistories(ReadHistoryRequest request) {
+    checkDiskUsable();
     var response = ReadHistoryResponse.newBuilder();
     long sizeBytes = 0;
     // A view does not fill the block cache.

@@ -20,18 +20,18 @@ record LogVerifier(ShardLog log, CatchUpClient client) {
   private static final int MIN_RANGE_ENTRY_COUNT = 4;
 
   /**
-   * Blocks, and throws {@link CatchUpException} if the logs have diverged or a request fails.
+   * Blocks, and throws {@link RefusedDiskException} if the local log has diverged. {@link CatchUpException} means that a request failed, or that either of two logs has diverged.
    *
    * @param answersByVoter the answers of all other voters, or none if this replica is no voter
    */
   void verifyLog(Map<String, PositionResponse> answersByVoter) throws IOException {
     if (isAheadOfCurrentMajority(answersByVoter.values())) {
-      throw new CatchUpException(
-          "The local disk holds writes that nodes=%s have given up. Restart this server with an empty data directory."
+      throw new RefusedDiskException(
+          "The local disk holds writes that nodes=%s have given up."
               .formatted(answersByVoter.keySet()));
     }
     for (Map.Entry<String, PositionResponse> answer : answersByVoter.entrySet()) {
-      compareEntries(answer.getKey(), answer.getValue().getLastLogIndex());
+      compareEntries(answer.getKey(), answer.getValue());
     }
   }
 
@@ -46,8 +46,8 @@ record LogVerifier(ShardLog log, CatchUpClient client) {
   }
 
   /** Searches backward for data entries that have the same term in both logs, and compares them. */
-  private void compareEntries(String peerName, long lastPeerIndex) throws IOException {
-    long lastIndex = Math.min(log.getLastIndex(), lastPeerIndex);
+  private void compareEntries(String peerName, PositionResponse answer) throws IOException {
+    long lastIndex = Math.min(log.getLastIndex(), answer.getLastLogIndex());
     for (long entryCount = MIN_RANGE_ENTRY_COUNT;
         lastIndex >= log.getFirstIndex();
         entryCount *= 2) {
@@ -60,7 +60,7 @@ record LogVerifier(ShardLog log, CatchUpClient client) {
               .build();
       ReadLogResponse response =
           client.awaitResponse(client.sendBulkRequest(peerName, RpcMethod.READ_LOG, request));
-      if (compareRange(peerName, response) || response.getPreviousIndex() > previousIndex) {
+      if (compareRange(peerName, answer.getJoined(), response) || response.getPreviousIndex() > previousIndex) {
         return;
       }
       lastIndex = previousIndex;
@@ -68,7 +68,7 @@ record LogVerifier(ShardLog log, CatchUpClient client) {
   }
 
   /** Returns whether {@code response} has an entry that can be compared. */
-  private boolean compareRange(String peerName, ReadLogResponse response) throws IOException {
+  private boolean compareRange(String peerName, boolean hasPeerJoined, ReadLogResponse response) throws IOException {
     boolean hasCommonEntry = false;
     long index = response.getPreviousIndex();
     for (CopiedEntry entry : response.getEntriesList()) {
@@ -79,9 +79,12 @@ record LogVerifier(ShardLog log, CatchUpClient client) {
         continue;
       }
       if (!log.readPayload(index, location).equals(entry.getPayload().asReadOnlyByteBuffer())) {
-        throw new CatchUpException(
-            "The local log and that of node=%s have different entries with term=%d and index=%d, so one disk holds writes that were given up. Restart the server whose disk was put back last with an empty data directory."
-                .formatted(peerName, entry.getTerm(), index));
+        String reason =
+            "The local log and that of node=%s have different entries with term=%d and index=%d, so one holds writes that were given up."
+                .formatted(peerName, entry.getTerm(), index);
+        throw hasPeerJoined
+            ? new RefusedDiskException(reason)
+            : new CatchUpException(reason + " Erase the disk that was put back last.");
       }
       hasCommonEntry = true;
     }

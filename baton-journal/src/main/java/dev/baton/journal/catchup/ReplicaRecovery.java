@@ -48,6 +48,7 @@ public final class ReplicaRecovery {
   private volatile boolean awaitingLossAcceptance;
   private volatile VoterAssignment assignment;
   private volatile @Nullable LogPosition storePosition;
+  private volatile boolean diskRefused;
   private long lastWarningNanos = System.nanoTime();
 
   /**
@@ -97,8 +98,27 @@ public final class ReplicaRecovery {
     }
   }
 
-  /** Carries out the {@link RejoinProtocol}. */
+  /** See {@link ReplicaStatus#isDiskRefused}. Safe for use by any thread. */
+  public boolean isDiskRefused() {
+    return diskRefused;
+  }
+
+  /** Carries out the {@link RejoinProtocol}. With a refused disk it blocks until it is closed. */
   public void joinGroup() throws IOException {
+    try {
+      runProtocol();
+    } catch (RefusedDiskException e) {
+      diskRefused = true;
+      awaitingLossAcceptance = false;
+      logger.error("shard={} cannot join. {}", log.getShard(), e.getMessage());
+      while (true) {
+        client.checkOpen();
+        delayRetry(String.valueOf(e.getMessage()));
+      }
+    }
+  }
+
+  private void runProtocol() throws IOException {
     var protocol =
         new RejoinProtocol(
             context.nodeName(),
@@ -130,9 +150,12 @@ public final class ReplicaRecovery {
           storePosition = rebuilder.readStorePosition();
           protocol.recordStorePosition(context.nodeName(), storePosition);
           queryPeers(protocol, query);
+          // The terms of one peer would hide from checkDiskCoversAcceptedLoss what another shows.
           log.raiseLossTerms(
-              lossTermsByPeer.values().stream()
-                  .reduce(protocol.getLossTerms(), LossTerms::mergeWith));
+              protocol.hasFloor()
+                  ? lossTermsByPeer.values().stream()
+                      .reduce(protocol.getLossTerms(), LossTerms::mergeWith)
+                  : protocol.getLossTerms());
           if (protocol.isStoreSelected()) {
             rebuilder.saveStoreAsSnapshot();
           } else if (protocol.isConfigurationRequired()) {
@@ -166,17 +189,18 @@ public final class ReplicaRecovery {
     logCopier.copyLog(leaderName, snapshotPosition);
   }
 
-  private void queryPeers(RejoinProtocol protocol, RejoinAction.QueryPeers query) {
+  private void queryPeers(RejoinProtocol protocol, RejoinAction.QueryPeers query) throws RefusedDiskException {
     var responses = new LinkedHashMap<String, CompletableFuture<PositionResponse>>();
     query
         .peerNames()
         .forEach(name -> responses.put(name, context.queryPosition(name, query.nonce())));
     var failures = new ArrayList<String>();
-    responses.forEach(
-        (peerName, response) -> {
+    for (Map.Entry<String, CompletableFuture<PositionResponse>> response : responses.entrySet()) {
+      String peerName = response.getKey();
           try {
-            PositionResponse answer = client.awaitResponse(response);
+            PositionResponse answer = client.awaitResponse(response.getValue());
             checkDiskCoversAcceptedLoss(answer);
+            checkPeerCoversAcceptedLoss(answer);
             var position = new LogPosition(answer.getLastLogTerm(), answer.getLastLogIndex());
             RecoveryStatus status = answer.getRecoveryStatus();
             lossTermsByPeer.put(
@@ -204,7 +228,7 @@ public final class ReplicaRecovery {
           } catch (CatchUpException e) {
             failures.add("node=%s: %s".formatted(peerName, e.getMessage()));
           }
-        });
+        }
     awaitingLossAcceptance = !protocol.getLostVoterNames().isEmpty();
     if (awaitingLossAcceptance) {
       failures.addFirst(
@@ -217,11 +241,11 @@ public final class ReplicaRecovery {
   }
 
   /**
-   * Refuses {@code answer} if the local disk may hold writes that the peer has given up. Every
+   * Refuses the local disk if it may hold writes that the peer has given up. Every
    * voter saves an accepted loss before the next election, so a disk without it has been put back
    * since.
    */
-  private void checkDiskCoversAcceptedLoss(PositionResponse answer) throws CatchUpException {
+  private void checkDiskCoversAcceptedLoss(PositionResponse answer) throws RefusedDiskException {
     long acceptedTerm = answer.getRecoveryStatus().getAcceptedLossTerm();
     if (acceptedTerm <= log.getLossTerms().acceptedTerm()
         || answer.getLastLogTerm() <= acceptedTerm) {
@@ -232,9 +256,28 @@ public final class ReplicaRecovery {
     boolean retainsStore =
         log.getLastIndex() > 0 && storeDirectory.getStore().getAppliedIndex() != 0;
     if (hasEntries || retainsStore) {
-      throw new CatchUpException(
-          "The local disk predates the data loss that was accepted in term=%d. Restart this server with an empty data directory."
+      throw new RefusedDiskException(
+          "The local disk predates the data loss that was accepted in term=%d."
               .formatted(acceptedTerm));
+    }
+  }
+
+  /** The same check for a peer, which may have had no answer yet, but whose log could be the floor. */
+  private void checkPeerCoversAcceptedLoss(PositionResponse answer) throws CatchUpException {
+    if (answer.getJoined() || answer.getLastLogIndex() == 0) {
+      return;
+    }
+    long peerTerm = answer.getRecoveryStatus().getAcceptedLossTerm();
+    long localTerm = log.getLossTerms().acceptedTerm();
+    if ((peerTerm < localTerm && localTerm < log.getLastPosition().term())
+        || answersByPeer.values().stream()
+            .anyMatch(
+                other -> {
+                  long otherTerm = other.getRecoveryStatus().getAcceptedLossTerm();
+                  return peerTerm < otherTerm && otherTerm < other.getLastLogTerm();
+                })) {
+      throw new CatchUpException(
+          "Its disk predates an accepted data loss. Restart that server with an empty data directory.");
     }
   }
 

@@ -26,4 +26,7 @@ public interface ReplicaStatus {
    * is rejoining.
    */
   @Nullable LogPosition findStorePosition();
+
+  /** Returns whether the disk holds writes that were given up, which no peer may copy. */
+  boolean isDiskRefused();
 }

@@ -1,5 +1,6 @@
 package dev.baton.journal.log;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -21,12 +22,16 @@ import org.jspecify.annotations.Nullable;
  * joined. A log that still holds the recorded position has lost no vote and no acknowledged entry.
  *
  * <p>The file holds the nonce of the last segment (8 bytes), the synced position (8), their CRC32C
- * (4), one flag for each shard, and the kernel's boot ID. It is never synced, and vouches only for
+ * (4), one flag for each shard, the kernel's boot ID (up to 64), and the sync point of the log that the current one replaced. It is never synced, and vouches only for
  * that boot.
  */
 public final class Marker implements Closeable {
   private static final int CHECKSUM_OFFSET = 2 * Long.BYTES;
   private static final int FLAGS_OFFSET = CHECKSUM_OFFSET + Integer.BYTES;
+  private static final int MAX_BOOT_ID_BYTES = 64;
+
+  /** Stands for a missing sync point, which excludes no log. */
+  private static final SyncPoint UNKNOWN_POINT = new SyncPoint(0, -1);
 
   /** Stands for a damaged sync point. No log contains it, so every shard asks its peers. */
   private static final SyncPoint UNREACHABLE_POINT = new SyncPoint(0, Long.MAX_VALUE);
@@ -39,7 +44,9 @@ public final class Marker implements Closeable {
     UNKNOWN(0),
     JOINED(1),
     /** The log was found empty or damaged, which a later recovery can no longer detect. */
-    INCOMPLETE(2);
+    INCOMPLETE(2),
+    /** Like {@link #INCOMPLETE}, and the shard has not joined since its log was replaced. */
+    REPLACED(3);
 
     private final byte flag;
 
@@ -101,6 +108,22 @@ public final class Marker implements Closeable {
     if (buffer.flip().equals(ByteBuffer.allocate(FLAGS_OFFSET)) && !hasAnyFlag(shardCount)) {
       return null;
     }
+    return decodeSyncPoint(buffer);
+  }
+
+  /** Returns whether {@code scan} has the log that was in use before the last {@link #attachFile}. */
+  boolean matchesReplacedLog(LogScan scan, int shardCount) throws IOException {
+    ByteBuffer buffer = ByteBuffer.allocate(FLAGS_OFFSET);
+    channel.read(buffer, getReplacedPointOffset(shardCount));
+    SyncPoint point = decodeSyncPoint(buffer.clear());
+    return point.equals(UNKNOWN_POINT) || scan.containsSyncPoint(point);
+  }
+
+  private static long getReplacedPointOffset(int shardCount) {
+    return (long) FLAGS_OFFSET + shardCount + MAX_BOOT_ID_BYTES;
+  }
+
+  private static SyncPoint decodeSyncPoint(ByteBuffer buffer) {
     var point = new SyncPoint(buffer.getLong(0), buffer.getLong(Long.BYTES));
     return encodeSyncPoint(point).equals(buffer.rewind()) ? point : UNREACHABLE_POINT;
   }
@@ -128,8 +151,12 @@ public final class Marker implements Closeable {
   /** Ends {@link #detachFile}, so that the file describes this process's log. */
   synchronized void attachFile(int shardCount) throws IOException {
     if (detached) {
+      FileOperations.writeFully(
+          channel,
+          getReplacedPointOffset(shardCount),
+          encodeSyncPoint(requireNonNullElse(readSyncPoint(shardCount), UNKNOWN_POINT)));
       byte[] flags = new byte[shardCount];
-      Arrays.fill(flags, ShardStatus.INCOMPLETE.flag);
+      Arrays.fill(flags, ShardStatus.REPLACED.flag);
       FileOperations.writeFully(channel, FLAGS_OFFSET, ByteBuffer.wrap(flags));
       FileOperations.writeFully(channel, 0, encodeSyncPoint(requireNonNull(deferredSyncPoint)));
       detached = false;

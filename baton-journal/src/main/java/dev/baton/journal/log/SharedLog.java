@@ -261,9 +261,8 @@ public final class SharedLog implements Closeable {
   // Must precede the first write, which removes the evidence of a loss.
   private void validateMarker(LogScan scan) throws IOException {
     Marker.SyncPoint syncPoint = marker.readSyncPoint(shardLogs.size());
-    if (scan.corrupt()
-        || !bounds.isCoveredBy(scan)
-        || (syncPoint != null && !scan.containsSyncPoint(syncPoint))) {
+    boolean isDamaged = scan.corrupt() || !bounds.isCoveredBy(scan);
+    if (isDamaged || (syncPoint != null && !scan.containsSyncPoint(syncPoint))) {
       if (syncPoint != null || !store.listSegments().isEmpty()) {
         logger.warn(
             "The log has lost its records before position={} or after position={}. Every shard catches up from its peers before it votes.",
@@ -271,8 +270,14 @@ public final class SharedLog implements Closeable {
             scan.endPosition());
       }
       bounds.invalidateBounds();
+      // A disk that is put back lacks nothing of the shards that have not joined in its absence.
+      boolean isPutBack = !isDamaged && marker.matchesReplacedLog(scan, shardLogs.size());
+      for (ShardLog shardLog : shardLogs) {
+        if (!isPutBack || marker.readStatus(shardLog.getShard()) != Marker.ShardStatus.REPLACED) {
+          shardLog.markRecordsLost();
+        }
+      }
       marker.detachFile();
-      shardLogs.forEach(ShardLog::markRecordsLost);
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.baton.journal.log;
 
+import dev.baton.journal.file.FileOperations;
+import org.apache.commons.io.FileUtils;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -60,6 +62,35 @@ class LogDamageTest {
     openLog(false);
 
     assertThat(log.getShardLog(0).hasJoined()).isFalse();
+    assertThat(log.getShardLog(1).hasJoined()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void reportsLossOnlyForShardsThatJoinedWithAnotherLog(boolean isRebooted, boolean isRolledBack) throws IOException {
+    Path logDirectory = directory.resolve("log");
+    Path returningDirectory = directory.resolve("returning-log");
+    closeLog();
+    FileUtils.copyDirectory(logDirectory.toFile(), returningDirectory.toFile());
+    if (isRolledBack) {
+      openLog(false);
+      appendEntry(1, ENTRY_COUNT + 1);
+      closeLog();
+    }
+    if (isRebooted) {
+      Files.delete(directory.resolve("marker"));
+    }
+    FileOperations.deleteDirectory(logDirectory);
+    openLog(false);
+    log.getShardLog(0).markJoined();
+    closeLog();
+    FileOperations.deleteDirectory(logDirectory);
+    Files.move(returningDirectory, logDirectory);
+
+    openLog(true);
+
+    assertThat(log.getShardLog(0).getRecoveryStatus().getRecordsLost()).isTrue();
+    assertThat(log.getShardLog(1).getRecoveryStatus().getRecordsLost()).isEqualTo(isRolledBack);
     assertThat(log.getShardLog(1).hasJoined()).isFalse();
   }
 
