@@ -1,5 +1,7 @@
 package dev.baton.journal;
 
+import dev.baton.journal.format.PositionResponse;
+import dev.baton.journal.rpc.RpcDispatcher;
 import static dev.baton.journal.TestCluster.ELECTION_WINDOW;
 import static dev.baton.journal.TestCluster.NODE_NAMES;
 import static dev.baton.journal.TestCluster.awaitCondition;
@@ -278,6 +280,34 @@ class RejoinTest extends ClusterTestBase {
     }
     cluster.crashNode("a");
     cluster.commitValues(1);
+  }
+
+  @Test
+  void waitsAfterAcceptedLossForVoterThatCannotSaveIt() throws IOException {
+    NODE_NAMES.forEach(cluster::crashNode);
+    for (String name : List.of("a", "c")) {
+      FileOperations.deleteDirectory(cluster.getDataDirectory(name));
+      cluster.startNode(name);
+    }
+    // A server with data directory format 4 answers without a recovery status.
+    new RpcDispatcher(cluster.network.createTransport("b"))
+        .openChannel(0)
+        .setHandler(
+            RpcMethod.GET_POSITION,
+            (_, request) ->
+                CompletableFuture.completedFuture(
+                    PositionResponse.newBuilder().setNonce(request.getNonce()).setTerm(1).setJoined(true).build()));
+    cluster.network.reconnectNode("b");
+
+    for (String name : List.of("a", "c")) {
+      awaitCondition().until(cluster.getNode(name).journal::listLostShards, List.of(0)::equals);
+    }
+    List.of("a", "c").forEach(name -> cluster.getNode(name).journal.acceptDataLoss());
+
+    assertLogDoesNotJoin("a");
+    assertThat(cluster.hasJoinedLog("c")).isFalse();
+    cluster.startNode("b");
+    assertThat(cluster.awaitLeader().lossTerms.acceptedTerm()).isPositive();
   }
 
   @Test

@@ -305,7 +305,12 @@ public final class ReplicaRecovery {
     for (String peerName : protocol.getAnsweredVoterNames()) {
       try {
         if (!lossTermsByPeer.getOrDefault(peerName, LossTerms.NONE).covers(terms)) {
-          client.awaitResponse(context.queryPosition(peerName, request));
+          PositionResponse answer = client.awaitResponse(context.queryPosition(peerName, request));
+          // As the next leader, a server of an older release would send the lost calls again.
+          if (answer.getRecoveryStatus().getAcceptedLossTerm() < terms.acceptedTerm()
+              && log.getLastPosition().term() <= terms.acceptedTerm()) {
+            throw new CatchUpException("Its release cannot record the data loss. Upgrade it.");
+          }
         }
       } catch (CatchUpException e) {
         protocol.recordCopyFailure();

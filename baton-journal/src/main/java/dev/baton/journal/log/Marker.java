@@ -81,7 +81,8 @@ public final class Marker implements Closeable {
     long offset = (long) FLAGS_OFFSET + shardCount;
     ByteBuffer currentId = UTF_8.encode(bootId);
     ByteBuffer savedId = ByteBuffer.allocate(currentId.remaining());
-    if (channel.read(savedId, offset) > 0 && !savedId.flip().equals(currentId)) {
+    channel.read(savedId, offset);
+    if (savedId.clear().get(0) != 0 && !savedId.equals(currentId)) {
       for (int shard = 0; shard < shardCount; shard++) {
         if (readStatus(shard) == ShardStatus.JOINED) {
           writeStatus(shard, ShardStatus.UNKNOWN);
