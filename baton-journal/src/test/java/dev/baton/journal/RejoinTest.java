@@ -1,7 +1,5 @@
 package dev.baton.journal;
 
-import dev.baton.journal.format.PositionResponse;
-import dev.baton.journal.rpc.RpcDispatcher;
 import static dev.baton.journal.TestCluster.ELECTION_WINDOW;
 import static dev.baton.journal.TestCluster.NODE_NAMES;
 import static dev.baton.journal.TestCluster.awaitCondition;
@@ -13,6 +11,8 @@ import com.google.common.base.Splitter;
 import dev.baton.core.rejoin.LogPosition;
 import dev.baton.core.rejoin.VoterAssignment;
 import dev.baton.journal.file.FileOperations;
+import dev.baton.journal.format.PositionResponse;
+import dev.baton.journal.rpc.RpcDispatcher;
 import dev.baton.journal.rpc.RpcMethod;
 import dev.baton.journal.transport.Lane;
 import dev.baton.testsupport.ExpectedFailure;
@@ -296,7 +296,11 @@ class RejoinTest extends ClusterTestBase {
             RpcMethod.GET_POSITION,
             (_, request) ->
                 CompletableFuture.completedFuture(
-                    PositionResponse.newBuilder().setNonce(request.getNonce()).setTerm(1).setJoined(true).build()));
+                    PositionResponse.newBuilder()
+                        .setNonce(request.getNonce())
+                        .setTerm(1)
+                        .setJoined(true)
+                        .build()));
     cluster.network.reconnectNode("b");
 
     for (String name : List.of("a", "c")) {

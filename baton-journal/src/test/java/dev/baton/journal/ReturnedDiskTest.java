@@ -1,8 +1,6 @@
 package dev.baton.journal;
 
-import static dev.baton.journal.TestCluster.ELECTION_WINDOW;
 import static dev.baton.journal.TestCluster.NODE_NAMES;
-import static dev.baton.journal.TestCluster.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.journal.file.FileOperations;

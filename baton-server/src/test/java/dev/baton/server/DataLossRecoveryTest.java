@@ -1,7 +1,7 @@
 package dev.baton.server;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static dev.baton.server.InProcessCluster.TIMEOUT;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -93,13 +93,19 @@ class DataLossRecoveryTest extends ServerTestBase {
   void retainsMembershipChangeWhenLostVersionReturns() throws Exception {
     List<String> voterNames = List.of("a1", "b1", "c1");
     InProcessCluster cluster =
-        createCluster("cluster", InProcessCluster.allocateNodes("a1", "b1", "c1", "a2", "b2", "c2"));
+        createCluster(
+            "cluster", InProcessCluster.allocateNodes("a1", "b1", "c1", "a2", "b2", "c2"));
     cluster.startMembers(voterNames);
     cluster.stopServer("c1");
     addNode(cluster, "a2");
     addNode(cluster, "b2");
     Path membershipFile = cluster.getDataDirectory("a1").resolve("membership");
-    await().atMost(TIMEOUT).until(() -> Files.readString(membershipFile, ISO_8859_1).contains(cluster.getNode("b2").address().toString()));
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                Files.readString(membershipFile, ISO_8859_1)
+                    .contains(cluster.getNode("b2").address().toString()));
     byte[] lostMembership = Files.readAllBytes(membershipFile);
     for (String name : List.of("a1", "b1")) {
       cluster.stopServer(name);

@@ -122,7 +122,8 @@ public final class CatchUpService {
           .setLastMoveIndex(movePosition.index())
           .setJoined(joined)
           // Read after the position, so that only a leader's entry can have a later term.
-.setRecoveryStatus(recoveryStatus.toBuilder().setAcceptedLossTerm(log.getLossTerms().acceptedTerm()))
+          .setRecoveryStatus(
+              recoveryStatus.toBuilder().setAcceptedLossTerm(log.getLossTerms().acceptedTerm()))
           .addAllMovingVoterNames(log.getVoterHistory().listMovingVoters())
           .build();
     }

@@ -163,7 +163,8 @@ public final class CheckpointDownloader {
     byte[] unfinishedCursor = store.getBackfillCursor();
     if (store.getAppliedIndex() < 0) {
       cursor = requireNonNull(unfinishedCursor);
-    } else if (manifest.getLastFinishUnknown() || store.get(Keyspace.INDEX, lastFinishKey.toByteArray()) == null) {
+    } else if (manifest.getLastFinishUnknown()
+        || store.get(Keyspace.INDEX, lastFinishKey.toByteArray()) == null) {
       deletedRanges.add(KeyRange.forAllHistories());
     } else {
       HistoryCatalog.scanUnfinishedEvents(

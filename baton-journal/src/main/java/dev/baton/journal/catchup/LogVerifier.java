@@ -20,7 +20,8 @@ record LogVerifier(ShardLog log, CatchUpClient client) {
   private static final int MIN_RANGE_ENTRY_COUNT = 4;
 
   /**
-   * Blocks, and throws {@link RefusedDiskException} if the local log has diverged. {@link CatchUpException} means that a request failed, or that either of two logs has diverged.
+   * Blocks, and throws {@link RefusedDiskException} if the local log has diverged. {@link
+   * CatchUpException} means that a request failed, or that either of two logs has diverged.
    *
    * @param answersByVoter the answers of all other voters, or none if this replica is no voter
    */
@@ -60,7 +61,8 @@ record LogVerifier(ShardLog log, CatchUpClient client) {
               .build();
       ReadLogResponse response =
           client.awaitResponse(client.sendBulkRequest(peerName, RpcMethod.READ_LOG, request));
-      if (compareRange(peerName, answer.getJoined(), response) || response.getPreviousIndex() > previousIndex) {
+      if (compareRange(peerName, answer.getJoined(), response)
+          || response.getPreviousIndex() > previousIndex) {
         return;
       }
       lastIndex = previousIndex;
@@ -68,7 +70,8 @@ record LogVerifier(ShardLog log, CatchUpClient client) {
   }
 
   /** Returns whether {@code response} has an entry that can be compared. */
-  private boolean compareRange(String peerName, boolean hasPeerJoined, ReadLogResponse response) throws IOException {
+  private boolean compareRange(String peerName, boolean hasPeerJoined, ReadLogResponse response)
+      throws IOException {
     boolean hasCommonEntry = false;
     long index = response.getPreviousIndex();
     for (CopiedEntry entry : response.getEntriesList()) {

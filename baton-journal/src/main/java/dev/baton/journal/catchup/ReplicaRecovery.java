@@ -189,7 +189,8 @@ public final class ReplicaRecovery {
     logCopier.copyLog(leaderName, snapshotPosition);
   }
 
-  private void queryPeers(RejoinProtocol protocol, RejoinAction.QueryPeers query) throws RefusedDiskException {
+  private void queryPeers(RejoinProtocol protocol, RejoinAction.QueryPeers query)
+      throws RefusedDiskException {
     var responses = new LinkedHashMap<String, CompletableFuture<PositionResponse>>();
     query
         .peerNames()
@@ -197,38 +198,37 @@ public final class ReplicaRecovery {
     var failures = new ArrayList<String>();
     for (Map.Entry<String, CompletableFuture<PositionResponse>> response : responses.entrySet()) {
       String peerName = response.getKey();
-          try {
-            PositionResponse answer = client.awaitResponse(response.getValue());
-            checkDiskCoversAcceptedLoss(answer);
-            checkPeerCoversAcceptedLoss(answer);
-            var position = new LogPosition(answer.getLastLogTerm(), answer.getLastLogIndex());
-            RecoveryStatus status = answer.getRecoveryStatus();
-            lossTermsByPeer.put(
-                peerName,
-                new LossTerms(status.getAcceptedLossTerm(), status.getPossibleLossTerm()));
-            answersByPeer.put(peerName, answer);
-            protocol.recordStorePosition(
-                peerName,
-                answer.hasStorePosition()
-                    ? new LogPosition(
-                        answer.getStorePosition().getTerm(), answer.getStorePosition().getIndex())
-                    : null);
-            protocol.recordAnswer(
-                peerName,
-                answer.getNonce(),
-                new PeerAnswer(
-                    answer.getTerm(),
-                    position,
-                    answer.getCommittedIndex(),
-                    answer.getLastIndexByVoterMap(),
-                    answer.getJoined(),
-                    new LogPosition(answer.getLastMoveTerm(), answer.getLastMoveIndex()),
-                    status.getRecordsLost(),
-                    answer.getMovingVoterNamesList()));
-          } catch (CatchUpException e) {
-            failures.add("node=%s: %s".formatted(peerName, e.getMessage()));
-          }
-        }
+      try {
+        PositionResponse answer = client.awaitResponse(response.getValue());
+        checkDiskCoversAcceptedLoss(answer);
+        checkPeerCoversAcceptedLoss(answer);
+        var position = new LogPosition(answer.getLastLogTerm(), answer.getLastLogIndex());
+        RecoveryStatus status = answer.getRecoveryStatus();
+        lossTermsByPeer.put(
+            peerName, new LossTerms(status.getAcceptedLossTerm(), status.getPossibleLossTerm()));
+        answersByPeer.put(peerName, answer);
+        protocol.recordStorePosition(
+            peerName,
+            answer.hasStorePosition()
+                ? new LogPosition(
+                    answer.getStorePosition().getTerm(), answer.getStorePosition().getIndex())
+                : null);
+        protocol.recordAnswer(
+            peerName,
+            answer.getNonce(),
+            new PeerAnswer(
+                answer.getTerm(),
+                position,
+                answer.getCommittedIndex(),
+                answer.getLastIndexByVoterMap(),
+                answer.getJoined(),
+                new LogPosition(answer.getLastMoveTerm(), answer.getLastMoveIndex()),
+                status.getRecordsLost(),
+                answer.getMovingVoterNamesList()));
+      } catch (CatchUpException e) {
+        failures.add("node=%s: %s".formatted(peerName, e.getMessage()));
+      }
+    }
     awaitingLossAcceptance = !protocol.getLostVoterNames().isEmpty();
     if (awaitingLossAcceptance) {
       failures.addFirst(
@@ -241,9 +241,8 @@ public final class ReplicaRecovery {
   }
 
   /**
-   * Refuses the local disk if it may hold writes that the peer has given up. Every
-   * voter saves an accepted loss before the next election, so a disk without it has been put back
-   * since.
+   * Refuses the local disk if it may hold writes that the peer has given up. Every voter saves an
+   * accepted loss before the next election, so a disk without it has been put back since.
    */
   private void checkDiskCoversAcceptedLoss(PositionResponse answer) throws RefusedDiskException {
     long acceptedTerm = answer.getRecoveryStatus().getAcceptedLossTerm();
@@ -262,7 +261,9 @@ public final class ReplicaRecovery {
     }
   }
 
-  /** The same check for a peer, which may have had no answer yet, but whose log could be the floor. */
+  /**
+   * The same check for a peer, which may have had no answer yet, but whose log could be the floor.
+   */
   private void checkPeerCoversAcceptedLoss(PositionResponse answer) throws CatchUpException {
     if (answer.getJoined() || answer.getLastLogIndex() == 0) {
       return;

@@ -1,8 +1,8 @@
 package dev.baton.journal.log;
 
-import static java.util.Objects.requireNonNullElse;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.baton.journal.file.FileOperations;
 import java.io.Closeable;
@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * joined. A log that still holds the recorded position has lost no vote and no acknowledged entry.
  *
  * <p>The file holds the nonce of the last segment (8 bytes), the synced position (8), their CRC32C
- * (4), one flag for each shard, the kernel's boot ID (up to 64), and the sync point of the log that the current one replaced. It is never synced, and vouches only for
- * that boot.
+ * (4), one flag for each shard, the kernel's boot ID (up to 64), and the sync point of the log that
+ * the current one replaced. It is never synced, and vouches only for that boot.
  */
 public final class Marker implements Closeable {
   private static final int CHECKSUM_OFFSET = 2 * Long.BYTES;
@@ -112,7 +112,9 @@ public final class Marker implements Closeable {
     return decodeSyncPoint(buffer);
   }
 
-  /** Returns whether {@code scan} has the log that was in use before the last {@link #attachFile}. */
+  /**
+   * Returns whether {@code scan} has the log that was in use before the last {@link #attachFile}.
+   */
   boolean matchesReplacedLog(LogScan scan, int shardCount) throws IOException {
     ByteBuffer buffer = ByteBuffer.allocate(FLAGS_OFFSET);
     channel.read(buffer, getReplacedPointOffset(shardCount));

@@ -1,7 +1,5 @@
 package dev.baton.journal.log;
 
-import dev.baton.journal.file.FileOperations;
-import org.apache.commons.io.FileUtils;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,6 +8,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import dev.baton.journal.FaultySegmentStore;
+import dev.baton.journal.file.FileOperations;
 import dev.baton.journal.format.SnapshotDescriptor;
 import dev.baton.testsupport.ExpectedFailure;
 import java.io.IOException;
@@ -19,6 +18,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -67,7 +67,8 @@ class LogDamageTest {
 
   @ParameterizedTest
   @CsvSource({"false, false", "true, false", "false, true"})
-  void reportsLossOnlyForShardsThatJoinedWithAnotherLog(boolean isRebooted, boolean isRolledBack) throws IOException {
+  void reportsLossOnlyForShardsThatJoinedWithAnotherLog(boolean isRebooted, boolean isRolledBack)
+      throws IOException {
     Path logDirectory = directory.resolve("log");
     Path returningDirectory = directory.resolve("returning-log");
     closeLog();
