@@ -62,6 +62,21 @@ class CheckConfigTest {
         .isZero();
   }
 
+  @Test
+  void issuesCertificateForConfigurationWithWebhookToken() {
+    String path = directory.toString();
+    assertThat(
+            runCommand(
+                "cluster", "init", "--output-dir", path, "--provider", "card=https://card.test"))
+        .isZero();
+
+    int exitCode =
+        runCommand(
+            "cluster", "issue-certificate", "--config", path + "/cluster.yaml", "--node", "a1");
+
+    assertThat(exitCode).as("%s", errors).isZero();
+  }
+
   private int runCommand(String... arguments) {
     return BatonCommand.createCommandLine(arguments)
         .setOut(new PrintWriter(new StringWriter()))

@@ -12,6 +12,7 @@ import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.google.common.collect.Iterables;
 import com.google.common.net.HostAndPort;
 import dev.baton.protocol.Durations;
 import java.io.IOException;
@@ -38,9 +39,12 @@ public final class ConfigLoader {
     return bindDocument(file, new YamlDocument(file, environment, Set.of()));
   }
 
-  /** Reads {@code file} on a machine that lacks the providers' secrets. */
+  /** Reads {@code file} without its providers and their webhook tokens, and so needs no secret. */
   public static ClusterConfig loadConfigWithoutProviders(Path file) {
-    return bindDocument(file, new YamlDocument(file, System.getenv(), Set.of("providers")));
+    var document = new YamlDocument(file, System.getenv(), Set.of("providers"));
+    Iterables.removeIf(
+        document.getRoot().at("/security/tokens"), token -> token.hasNonNull("provider"));
+    return bindDocument(file, document);
   }
 
   private static ClusterConfig bindDocument(Path file, YamlDocument document) {
