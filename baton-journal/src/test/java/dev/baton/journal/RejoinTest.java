@@ -216,9 +216,9 @@ class RejoinTest extends ClusterTestBase {
     cluster.commitValues(TaskSequence.LIVE_TASK_COUNT + 10);
     cluster.commitUntilLogIsTruncated();
     cluster.crashNode("b");
+    long term = cluster.awaitLeader().leaderTerms.getLast();
     cluster.commitValues(5);
     Long[] storedValues = awaitValues("a").toArray(Long[]::new);
-    long term = cluster.awaitLeader().leaderTerms.getLast();
     for (String name : List.of("a", "c")) {
       awaitValues(name);
       cluster.saveSnapshot(name);

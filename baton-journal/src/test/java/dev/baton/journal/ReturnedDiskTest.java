@@ -60,6 +60,7 @@ class ReturnedDiskTest extends ClusterTestBase {
   @ParameterizedTest
   @ValueSource(ints = {0, 1000})
   void refusesDiskWithEntryThatNoLeaderOfItsPeersWrote(int termIncrease) throws IOException {
+    NODE_NAMES.forEach(cluster::awaitSyncedLog);
     cluster.cutPower(List.of("a"));
     try (var store = new FileSegmentStore(cluster.getDataDirectory("a").resolve("log"));
         var marker = new Marker(root.resolve("unused-marker"));

@@ -142,6 +142,12 @@ final class TestCluster implements AutoCloseable {
             });
   }
 
+  /** Returns once the node's synced log holds the entries that it has applied. */
+  void awaitSyncedLog(String name) {
+    long appliedIndex = getNode(name).getLastAppliedIndex();
+    awaitCondition().until(() -> queryPosition(name).getLastLogIndex() >= appliedIndex);
+  }
+
   private PositionResponse queryPosition(String name) {
     return new RpcDispatcher(network.createTransport("observer"))
         .openChannel(0)
