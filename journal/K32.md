@@ -6,6 +6,6 @@ A measurement on one large store showed 1 GB/s of reads on the shard threads.
 
 **Fix.** The number of open files is unlimited.
 
-**Test.** `StoreResourcesTest` checks the setting. The read rate was not measured again.
+**Test.** `StoreResourcesTest` checks the setting, and fails with 128. The read rate was not measured again.
 
 **Cost.** One file descriptor for each store file. The systemd unit allows 262,144.

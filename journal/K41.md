@@ -7,6 +7,6 @@ overwrote committed entries.
 
 **Fix.** The rule of [K4](K4.md) makes both wait. They keep querying, so they join without an operator once the membership names the new voter.
 
-**Test.** `RejoinTest.formsNoOldGroupAfterRemovedVoterAndAnotherLoseTheirDisks`.
+**Test.** `RejoinTest.formsNoOldGroupAfterRemovedVoterAndAnotherLoseTheirDisks`, which fails once that rule is disabled.
 
 **Cost.** None beyond that of K4.

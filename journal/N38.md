@@ -7,7 +7,8 @@ The tester of server leads saw 40 snapshot intervals on a server with one idle s
 **Fix.** Once the log exceeds three intervals and less than half of it is retained, `EntryRelocator` copies the entries of the oldest shards to
 its end. The copies have their own record types, so a crash during a relocation truncates nothing.
 
-**Test.** `LogDamageTest.boundsLogWhileOneShardReleasesNothing` and `retainsEntriesAfterCrashAtEveryStepOfRelocation`.
+**Test.** `LogDamageTest.boundsLogWhileOneShardReleasesNothing` and `retainsEntriesAfterCrashAtEveryStepOfRelocation`. `StoppedShardTest` covers running journals.
+All three fail once the relocation is disabled.
 
 **Cost.** Relocated entries are written again.
 

@@ -8,6 +8,6 @@ The replication tester and the tester of server leads injected EIO. A store file
 recovery. A failed write or sync deletes nothing.
 
 **Test.** `StoreExceptionTest`, which uses messages in the format of RocksDB and no real fault, and
-`LogDamageTest.requiresRejoinWithUnreadableSegment`.
+`LogDamageTest.requiresRejoinWithUnreadableSegment`. Each fails once its part of the fix is reverted.
 
 **Cost.** A transient read error causes a copy too.

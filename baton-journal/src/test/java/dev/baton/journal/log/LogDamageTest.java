@@ -258,12 +258,15 @@ class LogDamageTest {
   @EnumSource(FaultySegmentStore.UnsyncedData.class)
   void retainsEntriesAfterCrashAtEveryStepOfRelocation(FaultySegmentStore.UnsyncedData unsyncedData)
       throws IOException {
+    long initialPosition = log.getShardLog(0).getRetainedPosition();
+    int crashCount = 0;
     for (int crashIndex = 0; crashIndex < 15; crashIndex++) {
       appendReleasedEntries(100);
       store.failAfter(crashIndex);
       try {
         reclaimSegments();
       } catch (IOException e) {
+        crashCount++;
         assertThat(e).hasMessageContaining("Injected failure");
       }
       store.cutPower(unsyncedData);
@@ -273,6 +276,8 @@ class LogDamageTest {
 
       assertLogComplete();
     }
+    assertThat(crashCount).isPositive();
+    assertThat(log.getShardLog(0).getRetainedPosition()).isGreaterThan(initialPosition);
   }
 
   private void reclaimSegments() throws IOException {
