@@ -17,6 +17,8 @@ import dev.baton.gateway.limit.RequestLimiter;
 import dev.baton.gateway.spi.ProviderReply;
 import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.AttemptStatus;
+import dev.baton.protocol.Outcome;
+import dev.baton.protocol.StepResult;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
@@ -86,7 +88,7 @@ final class ProviderAdmission {
       slot.releaseSlot();
       return null;
     }
-    return new CallReservation(current, slot, ticket);
+    return new CallReservation(current, taskId, slot, ticket);
   }
 
   boolean isTaskThrottled(String taskId) {
@@ -173,15 +175,18 @@ final class ProviderAdmission {
   private final class CallReservation implements EffectGateway.Reservation {
     // The call goes to the endpoint whose policy its permit records, also after a reload.
     private final ProviderClient reservedClient;
+    private final String taskId;
     private final RequestLimiter.Slot slot;
     private final RateShare.@Nullable Ticket ticket;
     private boolean used;
 
     CallReservation(
         ProviderClient reservedClient,
+        String taskId,
         RequestLimiter.Slot slot,
         RateShare.@Nullable Ticket ticket) {
       this.reservedClient = reservedClient;
+      this.taskId = taskId;
       this.slot = slot;
       this.ticket = ticket;
     }
@@ -198,8 +203,31 @@ final class ProviderAdmission {
           result -> {
             recordResult(result, slot);
             releaseResources();
-            callback.accept(result);
+            if (!tryFetchDecline(call.effectKey(), result, callback)) {
+              callback.accept(result);
+            }
           });
+    }
+
+    /** Starts a status query for the omitted body of a decline, which stands in any case. */
+    private boolean tryFetchDecline(
+        String effectKey, AttemptResult result, Consumer<AttemptResult> callback) {
+      boolean isDecline =
+          result.getStatus() == AttemptStatus.ATTEMPT_STATUS_DECLINED
+              || result.getStatus() == AttemptStatus.ATTEMPT_STATUS_DECLINED_STORED;
+      return isDecline
+          && result.getResponse().getBodyOmitted()
+          && !effectKey.isEmpty()
+          && tryQueryStatus(
+              taskId,
+              effectKey,
+              answer ->
+                  callback.accept(
+                      answer instanceof StatusQueryResult.Completed(StepResult stored)
+                              && stored.getOutcome() == Outcome.OUTCOME_DECLINED
+                              && stored.hasResponse()
+                          ? result.toBuilder().setResponse(stored.getResponse()).build()
+                          : result));
     }
 
     @Override

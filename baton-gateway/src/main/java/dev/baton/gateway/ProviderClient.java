@@ -179,7 +179,7 @@ final class ProviderClient {
             callback.accept(
                 switch (result) {
                   case ExchangeResult.Replied(ProviderReply reply, boolean truncated) ->
-                      createResult(call.request(), reply, truncated, redactor);
+                      createResult(call, reply, truncated, redactor);
                   case ExchangeResult.NotSent(String reason) ->
                       AttemptResults.createResult(AttemptStatus.ATTEMPT_STATUS_NOT_SENT, reason);
                   case ExchangeResult.Unprocessed(String reason) ->
@@ -234,17 +234,16 @@ final class ProviderClient {
   }
 
   private AttemptResult createResult(
-      ProviderRequest request,
-      ProviderReply reply,
-      boolean truncated,
-      CredentialRedactor redactor) {
-    Classification outcome = classifyReply(request, reply);
+      ProviderCall call, ProviderReply reply, boolean truncated, CredentialRedactor redactor) {
+    Classification outcome = classifyReply(call.request(), reply);
+    boolean isQueryStep = call.effectKey().isEmpty();
     boolean needsWholeReply =
         switch (outcome) {
           case SUCCEEDED, ACCEPTED, UNKNOWN -> true;
           // A resend fetches the stored decline with its body.
-          case DECLINED_STORED -> config.deduplication() != null;
-          case DECLINED, NOT_APPLIED -> false;
+          case DECLINED_STORED -> isQueryStep || config.deduplication() != null;
+          case DECLINED -> isQueryStep;
+          case NOT_APPLIED -> false;
         };
     AttemptResult result =
         truncated && needsWholeReply

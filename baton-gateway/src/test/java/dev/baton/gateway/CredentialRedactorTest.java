@@ -74,6 +74,22 @@ class CredentialRedactorTest {
         .isEqualTo(createReply("offer123 ******** ******** ******** 1799460000 " + KEY));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      headers: {Authorization: 'Bearer AQEy/hm+f&x=='}                       | AQEy%2Fhm%2bf%26x%3D%3D
+      headers: {Authorization: 'Bearer AQEy/hm+f&x=='}                       | AQEy&#x2F;hm&#43;f&amp;x==
+      headers: {X-API-Key: 'AQEy/hm+f&x==012345'}                            | AQEy\\/hm\\u002Bf&x==012345
+      headers: {Authorization: Basic bWVyY2hhbnQxOnBhc3N3b3JkMQ==}           | password1
+      oauth2: {token_url: 'https://a.test', client_id: a, client_secret: geheimnis-1} | geheimnis-1
+      """)
+  void masksUnambiguousCredentialInSuccess(String settings, String echo) {
+    assertThat(createRedactor(settings).redactResponse(createReply(echo), /* isSuccessful= */ true))
+        .isEqualTo(createReply("********"));
+  }
+
   @Test
   void masksOnlyLabelledSecretsOfPluginInSuccess() {
     var redactor =

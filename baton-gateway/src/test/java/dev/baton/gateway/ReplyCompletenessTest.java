@@ -5,6 +5,7 @@ import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_UNKNOWN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.port.ProviderCall;
 import dev.baton.core.port.StatusQueryResult;
 import dev.baton.protocol.AttemptStatus;
 import io.netty.handler.ssl.JdkSslContext;
@@ -99,6 +100,50 @@ class ReplyCompletenessTest {
 
     assertThat(result.getStatus()).isEqualTo(expectedStatus);
     assertThat(result.getResponse().getBody().toStringUtf8()).isEqualTo(expectedBody);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      200 | {"state": "completed", "status_code": 422, "body": ["sold_out"]} | ["sold_out"]
+      200 | {"state": "completed", "status_code": 200, "body": ["booked"]}   | ''
+      404 | {"state": "not_found"}                                           | ''
+      """)
+  void fetchesBodyOfTruncatedDeclineByStatusQuery(
+      int queryStatusCode, String queryBody, String expectedBody) {
+    fixture.configureProvider(provider.getUrl(), "status_query: {path: '/effects/{key}'}");
+    provider.setHandler(
+        arrival -> {
+          if (arrival.request().path().startsWith("/effects/")) {
+            arrival.sendReply(queryStatusCode, queryBody);
+          } else {
+            sendTruncatedDecline(arrival);
+          }
+        });
+
+    var result = fixture.sendCall("/holds");
+
+    assertThat(result.getStatus()).isEqualTo(AttemptStatus.ATTEMPT_STATUS_DECLINED);
+    assertThat(result.getResponse().getStatusCode()).isEqualTo(422);
+    assertThat(result.getResponse().getBody().toStringUtf8()).isEqualTo(expectedBody);
+    assertThat(result.getResponse().getBodyOmitted()).isEqualTo(expectedBody.isEmpty());
+  }
+
+  @Test
+  void leavesTruncatedDeclineOfQueryStepToAResend() {
+    fixture.configureProvider(provider.getUrl());
+    provider.setHandler(ReplyCompletenessTest::sendTruncatedDecline);
+    var call = new ProviderCall(GatewayFixture.createPost("/fares", "{}").build(), "", 1, "");
+
+    assertThat(fixture.startCall(call, GatewayFixture.VALID_PERMIT).join().getStatus())
+        .isEqualTo(ATTEMPT_STATUS_UNKNOWN);
+  }
+
+  private static void sendTruncatedDecline(StubProvider.Arrival arrival) {
+    var response = arrival.addReplyHeader("Content-Length", "10").request().response();
+    response.setStatusCode(422).write("[").onComplete(_ -> arrival.request().connection().close());
   }
 
   @Test

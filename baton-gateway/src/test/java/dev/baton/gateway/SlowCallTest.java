@@ -5,17 +5,28 @@ import static dev.baton.gateway.GatewayFixture.createPost;
 import static dev.baton.gateway.GatewayFixture.waitUntil;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.awaitility.Awaitility.await;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.baton.core.port.ProviderCall;
 import dev.baton.gateway.config.ProviderConfig;
 import dev.baton.protocol.AttemptResult;
+import dev.baton.testsupport.ExpectedFailure;
 import io.vertx.core.http.HttpConnection;
+import io.vertx.core.http.StreamResetException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -95,6 +106,103 @@ class SlowCallTest {
     }
 
     assertThat(pingCounts.values()).singleElement().isIn(1, 2);
+  }
+
+  @Test
+  void opensNoFurtherConnectionsForSlowCalls() throws InterruptedException {
+    provider.setHandler(_ -> {});
+    fixture.configureProvider(provider.getUrl(), HTTP_2, "request_timeout: 10m");
+
+    startSlowCalls(12);
+
+    // After a stall of the machine, a call can also use the probe's connection.
+    assertThat(provider.countConnections()).isLessThanOrEqualTo(3);
+  }
+
+  @Test
+  void usesSilentConnectionIfProviderRefusesAnother() throws Exception {
+    try (var proxy = createSingleConnectionProxy(/* queuesOthers= */ false)) {
+      fixture.configureProvider(proxy.getUrl(), HTTP_2, "request_timeout: 10m");
+
+      startSlowCalls(5);
+
+      assertThat(fixture.gateway.getUnreachableProviders()).isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedFailure("T-provider-connection-limit")
+  void keepsProviderReachableIfItQueuesAnotherConnection() throws Exception {
+    try (var proxy = createSingleConnectionProxy(/* queuesOthers= */ true)) {
+      fixture.configureProvider(proxy.getUrl(), HTTP_2, "request_timeout: 10m");
+      startSlowCalls(1);
+
+      assertThatExceptionOfType(ConditionTimeoutException.class)
+          .isThrownBy(
+              () -> await().atMost(Duration.ofSeconds(20)).until(() -> !fixture.canReserve()));
+    }
+  }
+
+  @Test
+  void resetsTimedOutStreamWhileOtherCallsAreAnswered() {
+    var streamReset = new CompletableFuture<Boolean>();
+    provider.setHandler(
+        arrival -> {
+          if (arrival.request().path().equals("/unanswered")) {
+            arrival
+                .request()
+                .response()
+                .exceptionHandler(
+                    cause -> streamReset.complete(cause instanceof StreamResetException));
+          } else if (!arrival.request().path().equals("/slow")) {
+            arrival.sendReply(200, "{}");
+          }
+        });
+    fixture.configureProvider(
+        provider.getUrl(), HTTP_2, "request_timeout: 3s", "max_connections_per_server: 1");
+    var unanswered = fixture.startCall("/unanswered", VALID_PERMIT);
+
+    // The slow calls keep the connection from being closed for having no open call.
+    waitUntil(
+        () -> {
+          fixture.startCalls(8).forEach(CompletableFuture::join);
+          var _ = fixture.startCall("/slow", VALID_PERMIT);
+          Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(500));
+          return unanswered.isDone() && streamReset.isDone();
+        });
+
+    assertThat(streamReset).isCompletedWithValue(true);
+  }
+
+  /** Each pause is long enough for a PING. */
+  private void startSlowCalls(int callCount) throws InterruptedException {
+    for (int index = 1; index <= callCount; index++) {
+      var call = fixture.startCall("/slow", VALID_PERMIT);
+      int expectedCount = index;
+      waitUntil(() -> provider.arrivals.size() == expectedCount || call.isDone());
+      assertThat(provider.arrivals).hasSize(expectedCount);
+      Thread.sleep(600);
+    }
+  }
+
+  /** Forwards the first connection to a provider that never replies. */
+  private ScriptedSocketServer createSingleConnectionProxy(boolean queuesOthers)
+      throws IOException {
+    provider.setHandler(_ -> {});
+    var isConnected = new AtomicBoolean();
+    return new ScriptedSocketServer(
+        client -> {
+          if (!isConnected.getAndSet(true)) {
+            try (var upstream =
+                new Socket(InetAddress.ofLiteral("127.0.0.1"), provider.getPort())) {
+              ScriptedSocketServer.runScript(
+                  upstream, _ -> client.getInputStream().transferTo(upstream.getOutputStream()));
+              upstream.getInputStream().transferTo(client.getOutputStream());
+            }
+          } else if (queuesOthers) {
+            client.getInputStream().transferTo(OutputStream.nullOutputStream());
+          }
+        });
   }
 
   /** Holds one call to each server on each HTTP version for 7 s. */

@@ -7,7 +7,9 @@ import com.google.common.primitives.Ints;
 import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
+import java.net.ConnectException;
 import java.net.InetAddress;
+import java.net.SocketException;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,6 +25,10 @@ final class ConnectionPool {
   private static final Logger logger = LoggerFactory.getLogger(ConnectionPool.class);
   private static final int MIN_PARALLEL_CONNECT_COUNT = 16;
   private static final int MAX_PARALLEL_CONNECT_COUNT = 256;
+
+  /** Slow calls exhaust the PINGs of any number of connections, and providers limit that number. */
+  private static final int MAX_CONNECTION_COUNT_FOR_PINGS = 2;
+
   private static final long RECONNECT_DELAY_NANOS = MILLISECONDS.toNanos(200);
   private static final long RECENT_READ_NANOS = SECONDS.toNanos(2);
   private static final long PROBE_AFTER_SILENCE_NANOS = SECONDS.toNanos(1);
@@ -36,6 +42,8 @@ final class ConnectionPool {
   // A superset of the connections that can send.
   private final SequencedSet<HttpConnection> candidates = new LinkedHashSet<>();
   private int connectingCount;
+  // The server itself has refused the latest connection attempt.
+  private boolean connectRefused;
   // An estimate at first, then the limit of the latest connection.
   private volatile int exchangesPerConnection;
   private long nextConnectAtNanos = System.nanoTime();
@@ -226,13 +234,12 @@ final class ConnectionPool {
 
   private void addConnection(HttpConnection connection) {
     markReachable();
+    connectRefused = false;
     exchangesPerConnection = connection.getMaxExchangeCount();
     connections.add(connection);
     addresses.preferAddress(connection.address);
     var _ = connection.certificateRejection.thenAccept(this::handleCertificateRejection);
-    connection.joinPool(
-        () -> offerConnection(connection),
-        () -> connections.size() >= endpoint.maxConnectionCount());
+    connection.joinPool(() -> offerConnection(connection), this::isFullForPings);
     var _ =
         connection
             .channel
@@ -245,6 +252,13 @@ final class ConnectionPool {
                   changeListener.run();
                 });
     offerConnection(connection);
+  }
+
+  /** Returns whether a request must use a connection that has no PING left. */
+  private boolean isFullForPings() {
+    return connectRefused
+        || connections.size()
+            >= Math.min(endpoint.maxConnectionCount(), MAX_CONNECTION_COUNT_FOR_PINGS);
   }
 
   private void offerConnection(HttpConnection connection) {
@@ -270,10 +284,14 @@ final class ConnectionPool {
   private void handleConnectFailure(Throwable cause) {
     long nowNanos = System.nanoTime();
     nextConnectAtNanos = nowNanos + RECONNECT_DELAY_NANOS;
+    boolean isTimeout = cause instanceof ConnectTimeoutException;
+    boolean isRoutingFailure =
+        cause instanceof SocketException && !(cause instanceof ConnectException);
+    connectRefused = !isTimeout && !isRoutingFailure;
     if (eventLoop.isShuttingDown() || hasReadWithin(RECENT_READ_NANOS, nowNanos)) {
       return;
     }
-    boolean isTimeout = cause instanceof ConnectTimeoutException;
+    connections.forEach(this::offerConnection);
     // A server at its connection limit refuses probes, but still serves the open connections.
     if (!isTimeout && findWritableConnection(nowNanos) != null) {
       return;

@@ -21,8 +21,10 @@ import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 
 /** An HTTP/2 connection, which carries one exchange on each stream. */
@@ -35,6 +37,7 @@ final class Http2Connection extends HttpConnection {
   private static final int RECEIVE_WINDOW_BYTES = 4 << 20;
   private static final int MIN_SEND_WINDOW_BYTES = 16 << 10;
   private static final int KEEP_ALIVE_INTERVAL_SECONDS = 1;
+  private static final int MIN_REPLIES_PER_RESET = 8;
   private static final long PING_TIMEOUT_NANOS = SECONDS.toNanos(6);
 
   // By stream ID, in the order of the writes and so of the request timeouts.
@@ -43,6 +46,9 @@ final class Http2Connection extends HttpConnection {
   private final Http2ConnectionHandler codec;
   private final ChannelHandlerContext codecContext;
   private final PingSchedule pings = new PingSchedule();
+  // They have timed out without a reset, and still count toward the server's stream limit.
+  private final SequencedSet<Integer> abandonedStreamIds = new LinkedHashSet<>();
+  private long repliesSinceResetCount;
   private int unwrittenBodyBytes;
 
   /**
@@ -158,6 +164,10 @@ final class Http2Connection extends HttpConnection {
     while (hasExchanges() && isRequestTimeoutExpired(exchanges.firstEntry().getValue(), nowNanos)) {
       abandonStream(exchanges.firstEntry().getKey(), nowNanos);
     }
+    // Servers tolerate resets that are rare among the requests.
+    if (!abandonedStreamIds.isEmpty() && repliesSinceResetCount >= MIN_REPLIES_PER_RESET) {
+      cancelStream(abandonedStreamIds.removeFirst());
+    }
     if (pings.getPingWaitNanos(nowNanos) > PING_TIMEOUT_NANOS) {
       abortConnection(CONNECTION_LOST);
     } else if (!hasExchanges() && codec.connection().numActiveStreams() > 0) {
@@ -169,8 +179,8 @@ final class Http2Connection extends HttpConnection {
   }
 
   /**
-   * Resets the stream only if it still transfers data. Servers treat many resets as an attack, and
-   * close the connection with its other streams.
+   * Resets the stream at once only if it still transfers data. Servers treat many resets as an
+   * attack, and close the connection with its other streams.
    */
   private void abandonStream(int streamId, long nowNanos) {
     Exchange expired = requireNonNull(exchanges.get(streamId));
@@ -183,6 +193,8 @@ final class Http2Connection extends HttpConnection {
     removeExchange(streamId, exchange -> exchange.abortReply(REQUEST_TIMEOUT));
     if (isReceiving || isSending(streamId)) {
       cancelStream(streamId);
+    } else {
+      abandonedStreamIds.add(streamId);
     }
   }
 
@@ -232,6 +244,7 @@ final class Http2Connection extends HttpConnection {
   }
 
   private void cancelStream(int streamId) {
+    repliesSinceResetCount = 0;
     var _ =
         codec.resetStream(codecContext, streamId, Http2Error.CANCEL.code(), channel.newPromise());
     channel.flush();
@@ -284,6 +297,7 @@ final class Http2Connection extends HttpConnection {
       boolean startsReply = statusCode >= 200;
       if (startsReply) {
         pings.recordReply();
+        repliesSinceResetCount++;
       }
       Exchange exchange = exchanges.get(streamId);
       if (exchange == null) {
@@ -354,6 +368,7 @@ final class Http2Connection extends HttpConnection {
 
     @Override
     public void onStreamClosed(Http2Stream stream) {
+      abandonedStreamIds.remove(stream.id());
       removeExchange(
           stream.id(),
           exchange -> exchange.abortReply(channel.isActive() ? "stream_reset" : CONNECTION_LOST));

@@ -67,7 +67,7 @@ final class PingSchedule {
 
   /**
    * Returns whether a request may be written. Without a PING left, the loss of the connection would
-   * go unnoticed, so the request needs another connection unless the pool can open none.
+   * go unnoticed, so the request needs another connection unless the pool opens none for it.
    */
   boolean allowsRequest(long nowNanos, boolean isPoolFull) {
     if (pingCount >= MAX_PINGS_BETWEEN_REPLIES) {
