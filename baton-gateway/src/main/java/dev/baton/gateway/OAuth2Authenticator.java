@@ -1,6 +1,7 @@
 package dev.baton.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -28,8 +29,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Adds a bearer token from the client credentials grant. Concurrent requests share one token
  * request, and a token is replaced in the background before it expires. A 401 need not mean that
- * the token is invalid, so rejections cause at most one replacement in an interval, unless the
- * rejected request has been accepted since.
+ * the token is invalid, so rejections cause at most one replacement in an interval, unless other
+ * replies show that the token was revoked.
  */
 final class OAuth2Authenticator implements RequestAuthenticator {
   private static final Logger logger = LoggerFactory.getLogger(OAuth2Authenticator.class);
@@ -42,7 +43,11 @@ final class OAuth2Authenticator implements RequestAuthenticator {
 
   private record Token(String authorization, long requestedAtNanos, long lifetimeNanos) {
     boolean isOlderThan(double lifetimeFraction) {
-      return System.nanoTime() - requestedAtNanos > lifetimeFraction * lifetimeNanos;
+      return getAgeNanos() > lifetimeFraction * lifetimeNanos;
+    }
+
+    long getAgeNanos() {
+      return System.nanoTime() - requestedAtNanos;
     }
   }
 
@@ -55,6 +60,8 @@ final class OAuth2Authenticator implements RequestAuthenticator {
   private @Nullable CompletableFuture<Token> refresh;
   private long refreshStartedAtNanos;
   private boolean tokenRejected;
+  private boolean tokenAccepted;
+  private long consecutiveRejectionCount;
   private long nextRejectionAtNanos = System.nanoTime();
   // The request whose 401 caused the latest replacement, until it is accepted.
   private @Nullable OutboundRequest lastRejectedRequest;
@@ -74,9 +81,15 @@ final class OAuth2Authenticator implements RequestAuthenticator {
 
   @Override
   public synchronized void invalidateCredentials(OutboundRequest rejectedRequest) {
-    if (token != null
-        && System.nanoTime() - nextRejectionAtNanos >= 0
-        && token.authorization().equals(rejectedRequest.headers().get(AUTHORIZATION))) {
+    if (!hasCurrentToken(rejectedRequest)) {
+      return;
+    }
+    // A token that was accepted and now fails repeatedly has probably been revoked.
+    boolean isRevoked =
+        ++consecutiveRejectionCount > 1
+            && tokenAccepted
+            && requireNonNull(token).getAgeNanos() >= RETRY_DELAY_NANOS;
+    if (isRevoked || System.nanoTime() - nextRejectionAtNanos >= 0) {
       tokenRejected = true;
       nextRejectionAtNanos = System.nanoTime() + REJECTION_INTERVAL_NANOS;
       lastRejectedRequest = rejectedRequest;
@@ -85,6 +98,10 @@ final class OAuth2Authenticator implements RequestAuthenticator {
 
   /** A resend that only a new token made acceptable shows that the provider revokes tokens. */
   synchronized void recordAcceptance(OutboundRequest request) {
+    if (hasCurrentToken(request)) {
+      tokenAccepted = true;
+      consecutiveRejectionCount = 0;
+    }
     OutboundRequest rejected = lastRejectedRequest;
     if (rejected != null
         && rejected.target().equals(request.target())
@@ -92,6 +109,10 @@ final class OAuth2Authenticator implements RequestAuthenticator {
       lastRejectedRequest = null;
       nextRejectionAtNanos = System.nanoTime();
     }
+  }
+
+  private boolean hasCurrentToken(OutboundRequest request) {
+    return token != null && token.authorization().equals(request.headers().get(AUTHORIZATION));
   }
 
   /** Must be called before this authenticator's first request. */
@@ -152,6 +173,8 @@ final class OAuth2Authenticator implements RequestAuthenticator {
 
   private synchronized void storeToken(Token newToken) {
     token = newToken;
+    tokenAccepted = false;
+    consecutiveRejectionCount = 0;
     tokenRejected = false;
     refresh = null;
   }

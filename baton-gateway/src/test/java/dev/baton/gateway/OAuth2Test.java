@@ -89,6 +89,26 @@ class OAuth2Test {
   }
 
   @Test
+  void replacesAcceptedTokenAfterConsecutiveRejections() throws InterruptedException {
+    configureOAuth2("basic", 3_600);
+    provider.setHandler(
+        arrival -> arrival.sendReply(arrival.request().path().equals("/admin") ? 401 : 200, "{}"));
+    fixture.sendCall("/admin");
+    fixture.sendCall("/first");
+    provider.setHandler(
+        arrival ->
+            arrival.sendReply(
+                "Bearer token-2".equals(arrival.request().getHeader("Authorization")) ? 401 : 200,
+                "{}"));
+
+    fixture.sendCall("/second");
+    Thread.sleep(1_100);
+    fixture.sendCall("/third");
+
+    assertThat(fixture.sendCall("/fourth").getStatus()).isEqualTo(ATTEMPT_STATUS_SUCCEEDED);
+  }
+
+  @Test
   void fetchesOneTokenForRejectionsBetweenOtherRequestsSuccesses() {
     configureOAuth2("basic", 3_600);
     provider.setHandler(
