@@ -198,6 +198,27 @@ class ConsoleTest {
   }
 
   @Test
+  void reportsEarlierBatchesOfAResolutionThatFails() {
+    api.cluster.effects = Samples.createEffects("trip", 600);
+    browser.openPage(api.resolvePath("/#unresolved"));
+    browser.executeScript(
+        """
+        const send = fetch;
+        let postCount = 0;
+        window.fetch = async (path, options) => {
+          if (options.method === "POST" && ++postCount > 1) throw new TypeError("connection lost");
+          return send(path, options);
+        };
+        """);
+    browser.clickLabel("Select all 600");
+    browser.clickLabel("Resolve 600 selected");
+
+    confirmResolution();
+
+    browser.waitForText("500 of 600 were saved", "may have been saved");
+  }
+
+  @Test
   void reportsThatAConflictingOutcomeIsFinal() {
     api.cluster.commandCode = ResultCode.RESULT_CODE_OUTCOME_CONFLICT;
     openTask();

@@ -95,20 +95,33 @@ async function resolveEffects(effectKeys, values, reportProgress) {
       `Saved ${formatCount(offset - failures.length)} of ${formatCount(effectKeys.length)}…`,
     );
     request.effect_keys = effectKeys.slice(offset, offset + batchSize);
-    const { results } = await postJson("v1/effects/outcomes", request);
+    const { results } = await postJson("v1/effects/outcomes", request).catch((cause) => {
+      if (offset === 0) {
+        throw cause;
+      }
+      const progress =
+        `${formatCount(offset - failures.length)} of ${formatCount(effectKeys.length)} were saved ` +
+        `before a request failed: ${cause.message}`;
+      const earlierFailures = failures.length > 0 ? ` ${describeFailures(failures, offset)}` : "";
+      throw new Error(progress + earlierFailures, { cause });
+    });
     failures.push(...results.filter((result) => !result.saved));
   }
   if (failures.length > 0) {
-    const conflicts = failures.filter((failure) => failure.code === "OUTCOME_CONFLICT");
-    const first = conflicts[0] ?? failures[0];
-    const advice =
-      conflicts.length > 0
-        ? `${formatCount(conflicts.length)} had another outcome, which is final. ` +
-          "Check the conflicted effects."
-        : "It is safe to confirm again.";
-    throw new Error(
-      `${formatCount(failures.length)} of ${formatCount(effectKeys.length)} were not confirmed. ` +
-        `${advice} The first is ${first.effect_key}: ${first.code}: ${first.detail}`,
-    );
+    throw new Error(describeFailures(failures, effectKeys.length));
   }
+}
+
+function describeFailures(failures, submittedCount) {
+  const conflicts = failures.filter((failure) => failure.code === "OUTCOME_CONFLICT");
+  const first = conflicts[0] ?? failures[0];
+  const advice =
+    conflicts.length > 0
+      ? `${formatCount(conflicts.length)} had another outcome, which is final. ` +
+        "Check the conflicted effects."
+      : "It is safe to confirm again.";
+  return (
+    `${formatCount(failures.length)} of ${formatCount(submittedCount)} were not confirmed. ` +
+    `${advice} The first is ${first.effect_key}: ${first.code}: ${first.detail}`
+  );
 }
