@@ -6,7 +6,7 @@
 - **Cause.** Jackson's defaults, and a check for omitted bodies that ran only after a mapping failure.
 - **Fix.** A missing or null primitive and reading an omitted body are errors. Jackson checks only constructor parameters, so
   `RequiredPrimitivesModifier` checks fields, setters and builders. `ZeroChecks` tells a declared default from 0:
-  - Without a getter it reads the field of that name, or else the fields of that type that no other property maps.
+  - Without a getter it reads the field of that name, or else the only field of that type that no other property maps.
   - For a builder it reads the built object, or else a new builder.
 
   A local step's value keeps its zone; [other values](T-zoned-input.md) do not. A task's first step records which checks apply, so tasks in flight keep their mapping.

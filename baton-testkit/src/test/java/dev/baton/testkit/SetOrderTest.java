@@ -4,6 +4,8 @@ import static dev.baton.protocol.TaskState.TASK_STATE_CANCELLED;
 import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.json.JsonCodec;
 import dev.baton.sdk.JsonPayload;
@@ -11,7 +13,11 @@ import dev.baton.sdk.TaskContext;
 import dev.baton.testsupport.ExpectedFailure;
 import java.time.DayOfWeek;
 import java.time.Duration;
+import java.time.LocalDate;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +25,8 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replays of requests that a worker with the lenient mapping built from its sets' hash order. */
 class SetOrderTest extends EnvironmentFixture {
@@ -130,6 +138,67 @@ class SetOrderTest extends EnvironmentFixture {
 
     assertThat(task.awaitResult(JsonPayload.class).bytes())
         .isEqualTo(JsonCodec.PAYLOAD.writeValue(Map.of("nights", nights)));
+  }
+
+  record Slot(int room, int day) {
+    @JsonCreator
+    static Slot parseKey(String key) {
+      return new Slot(Integer.parseInt(key), -31 * Integer.parseInt(key));
+    }
+  }
+
+  @Test
+  void hashMapOfCollidingKeysKeepsTheOrderOfItsJson() {
+    record Rates(HashMap<Slot, Integer> centsBySlot) {}
+    List<Integer> rooms = IntStream.range(0, 40).boxed().toList();
+    TestTask task =
+        startTask(
+            (context, input) -> context.awaitSignal("rates", Rates.class).centsBySlot().values());
+    task.sendSignal("rates", Map.of("centsBySlot", Maps.toMap(rooms, room -> room)));
+
+    assertThat(task.awaitResult(Integer[].class)).containsExactlyElementsOf(rooms);
+  }
+
+  @Test
+  void hashMapWithoutCollisionsKeepsItsHashOrder() {
+    record Rates(HashMap<LocalDate, Integer> centsByDate) {}
+    ByteString json =
+        createPayload("{'centsByDate':{'2030-01-03':3,'2030-01-01':1,'2030-01-02':2}}").bytes();
+
+    assertThat(JsonCodec.TYPED_VALUE.readValue(json, Rates.class).centsByDate())
+        .isExactlyInstanceOf(HashMap.class)
+        .containsExactlyEntriesOf(JsonCodec.PAYLOAD.readValue(json, Rates.class).centsByDate());
+  }
+
+  /** Elements that share a bin keep their insertion order, so equal sets can differ in order. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replaysEqualSetsThatWereRecordedInDifferentOrders(boolean usesOneBody) {
+    List<List<String>> orders =
+        List.of(
+            List.of("SUNDAY", "MONDAY", "FRIDAY"),
+            List.of("MONDAY", "FRIDAY", "SUNDAY"),
+            List.of("FRIDAY", "SUNDAY", "MONDAY"),
+            List.of("SUNDAY", "MONDAY", "FRIDAY"));
+    List<?> bodies = orders.stream().map(days -> Map.of("days", days)).toList();
+    environment.deployTaskType(
+        "test",
+        1,
+        JsonPayload.class,
+        (context, input) -> sendBodies(context, usesOneBody ? List.of(bodies) : bodies));
+    TestTask task = environment.startTask("task-1", "test", Collections.nCopies(4, bodies.get(1)));
+    environment.advanceTime(Duration.ofMinutes(1));
+    environment.deployTaskType(
+        "test",
+        1,
+        Shift[].class,
+        (context, shifts) -> {
+          sendBodies(context, usesOneBody ? List.of(List.of(shifts)) : List.of(shifts));
+          return Arrays.stream(shifts).map(Shift::days).toList();
+        });
+    task.sendSignal("confirm", true);
+
+    assertThat(task.awaitResult(Object.class)).isEqualTo(orders);
   }
 
   /** Like an enum's hash order in another JVM, this is neither the JSON's order nor this JVM's. */

@@ -106,6 +106,34 @@ class ValueMappingTest extends EnvironmentFixture {
     assertThat(task.awaitResult(Object.class)).isEqualTo(List.of(expected, expected));
   }
 
+  record Visit(ZonedDateTime checkIn) {
+    public ZonedDateTime getCheckOut() {
+      return checkIn.plusDays(3);
+    }
+  }
+
+  @Test
+  void localStepKeepsTheZoneBesideADerivedGetterAndInASet() {
+    record Flight(int number, ZonedDateTime departure) {}
+    record Timetable(Set<Flight> flights) {}
+    var time = ZonedDateTime.parse("2030-03-30T12:00:00+01:00[Europe/Zurich]");
+    var timetable = new Timetable(new HashSet<>());
+    for (int number = 0; number < 20; number++) {
+      timetable.flights().add(new Flight(number, time.plusMinutes(number)));
+    }
+    TestTask task =
+        startTask(
+            (context, input) ->
+                List.of(
+                    context.runLocalStep("visit", Visit.class, () -> new Visit(time)).getCheckOut(),
+                    context
+                        .runLocalStep("flights", Timetable.class, () -> timetable)
+                        .equals(timetable)));
+
+    assertThat(task.awaitResult(Object.class))
+        .isEqualTo(List.of("2030-04-02T12:00:00+02:00", true));
+  }
+
   /** The previous SDK rewrote a number that preceded the type property of a polymorphic value. */
   @Test
   void replaysANumberThatWasRecordedInAnotherNotation() {

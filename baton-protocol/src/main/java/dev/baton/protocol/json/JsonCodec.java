@@ -51,12 +51,15 @@ public final class JsonCodec {
   /** For the tasks that began with the rules of {@link #PAYLOAD}. */
   public static final JsonCodec LENIENT_VALUE =
       new JsonCodec(
-          PAYLOAD.parsers, PAYLOAD.mapper.rebuild().addModule(new SetOrderModule()).build());
+          PAYLOAD.parsers, PAYLOAD.mapper.rebuild().addModule(new SetOrderModule()).build(), null);
 
   private final JsonParserFactory parsers;
   private final JsonMapper mapper;
+  private final @Nullable PrimitiveChecker primitiveChecker;
 
-  private JsonCodec(JsonParserFactory parsers, JsonMapper mapper) {
+  private JsonCodec(
+      JsonParserFactory parsers, JsonMapper mapper, @Nullable PrimitiveChecker primitiveChecker) {
+    this.primitiveChecker = primitiveChecker;
     this.parsers = parsers;
     this.mapper = mapper;
   }
@@ -72,6 +75,7 @@ public final class JsonCodec {
             // thread. This one takes no lock, and grows only to the number of concurrent users.
             .recyclerPool(JsonRecyclerPools.sharedConcurrentDequePool())
             .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8);
+    primitiveChecker = null;
     parsers = new JsonParserFactory(settings);
     mapper =
         JsonMapper.builder(settings.build())
@@ -90,20 +94,34 @@ public final class JsonCodec {
   }
 
   private static JsonCodec createStrictCodec(boolean checksHiddenPrimitives) {
-    return new JsonCodec(
-        PAYLOAD.parsers,
+    JsonMapper checkingMapper =
         PAYLOAD
             .mapper
             .rebuild()
-            .addModule(new OrderedCollectionsModule())
-            .addModule(new SetOrderModule())
             .addModule(
                 new SimpleModule("required-primitives")
                     .setDeserializerModifier(
                         new RequiredPrimitivesModifier(checksHiddenPrimitives)))
             .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
-            .enable(SerializationFeature.WRITE_DATES_WITH_ZONE_ID)
-            .build());
+            .build();
+    JsonMapper.Builder valueMapper =
+        PAYLOAD
+            .mapper
+            .rebuild()
+            .addModule(new OrderedCollectionsModule())
+            .addModule(new SetOrderModule())
+            .enable(SerializationFeature.WRITE_DATES_WITH_ZONE_ID);
+    if (!checksHiddenPrimitives) {
+      // These tasks have read an absent optional parameter as 0 even if it has its own
+      // deserializer.
+      valueMapper.addModule(
+          new SimpleModule("optional-parameters")
+              .setDeserializerModifier(RequiredPrimitivesModifier.createParameterModifier()));
+    }
+    return new JsonCodec(
+        PAYLOAD.parsers,
+        valueMapper.build(),
+        new PrimitiveChecker(new JsonCodec(PAYLOAD.parsers, checkingMapper, null)));
   }
 
   /** Parses exactly one JSON value. */
@@ -118,15 +136,24 @@ public final class JsonCodec {
 
   /** As {@link #readValue(ByteString, Class)}. The codecs for task code apply {@code setOrder}. */
   public <T> T readValue(ByteString json, Class<T> type, @Nullable SetOrder setOrder) {
+    if (primitiveChecker != null) {
+      primitiveChecker.checkPrimitives(json, type);
+    }
+    try {
+      return mapValue(json, type, setOrder);
+    } catch (IOException | RuntimeException e) {
+      // Jackson does not wrap the exception of a root value's deserializer.
+      throw new InvalidJsonException(e);
+    }
+  }
+
+  <T> T mapValue(ByteString json, Class<T> type, @Nullable SetOrder setOrder) throws IOException {
     try (JsonParser parser =
         new ExactNumberParser(
             createParser(json.toByteArray()), /* acceptsAnyExponent= */ equals(ENVELOPE))) {
       return setOrder == null
           ? mapper.readValue(parser, type)
           : mapper.reader().withAttribute(SetOrder.class, setOrder).readValue(parser, type);
-    } catch (IOException | RuntimeException e) {
-      // Jackson does not wrap the exception of a root value's deserializer.
-      throw new InvalidJsonException(e);
     }
   }
 

@@ -45,6 +45,11 @@ final class OrderedCollectionsModule extends SimpleModule {
     private static final long serialVersionUID = 1;
   }
 
+  /** Tells a replaced hash map whose keys have stable hash codes from a {@link LinkedHashMap}. */
+  static final class JsonOrderMap<K, V> extends LinkedHashMap<K, V> {
+    private static final long serialVersionUID = 1;
+  }
+
   /** Returns whether {@code type} is a hash set that this module replaces, or the replacement. */
   static boolean isReplacedSet(JavaType type) {
     return (type.hasRawClass(HashSet.class) || type.hasRawClass(JsonOrderSet.class))
@@ -61,6 +66,14 @@ final class OrderedCollectionsModule extends SimpleModule {
     return elementType == String.class || Primitives.isWrapperType(elementType);
   }
 
+  /** A map of such values cannot be copied, because Jackson adds forward references later. */
+  private static boolean hasObjectId(DeserializationConfig config, JavaType type) {
+    return config
+            .getAnnotationIntrospector()
+            .findObjectIdInfo(config.introspectClassAnnotations(type).getClassInfo())
+        != null;
+  }
+
   @Override
   public void setupModule(SetupContext context) {
     context.addAbstractTypeResolver(
@@ -68,13 +81,15 @@ final class OrderedCollectionsModule extends SimpleModule {
           @Override
           public @Nullable JavaType findTypeMapping(DeserializationConfig config, JavaType type) {
             Class<?> orderedType = ORDERED_TYPES.get(type.getRawClass());
-            boolean keepsHashOrder =
-                type.isMapLikeType()
-                    ? hasStableHashCode(config, type.containedTypeOrUnknown(0))
-                    : hasComparableElements(type);
-            return orderedType == null || keepsHashOrder
-                ? null
-                : config.constructSpecializedType(type, orderedType);
+            if (orderedType == null || hasComparableElements(type)) {
+              return null;
+            }
+            if (type.isMapLikeType() && hasStableHashCode(config, type.getKeyType())) {
+              return hasObjectId(config, type.getContentType())
+                  ? null
+                  : config.constructSpecializedType(type, JsonOrderMap.class);
+            }
+            return config.constructSpecializedType(type, orderedType);
           }
         });
   }

@@ -38,7 +38,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Refuses an object that leaves a primitive field or setter property at 0 or false by omitting it.
  * Jackson checks only constructor parameters. Any other initial value is a declared default. A
- * property that serialization omits is optional, so that a type can read its own JSON.
+ * property that serialization omits is optional, so that a type can read its own JSON. See {@link
+ * PrimitiveChecker}.
  */
 @SuppressWarnings("serial") // A mapper is never serialized.
 final class RequiredPrimitivesModifier extends BeanDeserializerModifier {
@@ -52,8 +53,26 @@ final class RequiredPrimitivesModifier extends BeanDeserializerModifier {
     this.checksHiddenPrimitives = checksHiddenPrimitives;
   }
 
+  /** Returns a modifier that checks nothing, and only supplies absent optional parameters. */
+  static BeanDeserializerModifier createParameterModifier() {
+    return new BeanDeserializerModifier() {
+      @Override
+      public BeanDeserializerBuilder updateBuilder(
+          DeserializationConfig config,
+          BeanDescription description,
+          BeanDeserializerBuilder builder) {
+        return allowAbsentParameters(config, description, builder);
+      }
+    };
+  }
+
   @Override
   public BeanDeserializerBuilder updateBuilder(
+      DeserializationConfig config, BeanDescription description, BeanDeserializerBuilder builder) {
+    return allowAbsentParameters(config, description, builder);
+  }
+
+  private static BeanDeserializerBuilder allowAbsentParameters(
       DeserializationConfig config, BeanDescription description, BeanDeserializerBuilder builder) {
     ValueInstantiator instantiator = builder.getValueInstantiator();
     if (instantiator != null && instantiator.canCreateFromObjectWith()) {
@@ -67,7 +86,9 @@ final class RequiredPrimitivesModifier extends BeanDeserializerModifier {
   public JsonDeserializer<?> modifyDeserializer(
       DeserializationConfig config, BeanDescription description, JsonDeserializer<?> deserializer) {
     boolean isBuilder = checksHiddenPrimitives && deserializer instanceof BuilderBasedDeserializer;
-    if (!(isBuilder || deserializer instanceof BeanDeserializer)) {
+    // Jackson cannot instantiate an inner class through a wrapped deserializer.
+    if (!(isBuilder || deserializer instanceof BeanDeserializer)
+        || description.isNonStaticInnerClass()) {
       return deserializer;
     }
     var bean = (BeanDeserializerBase) deserializer;
@@ -143,7 +164,13 @@ final class RequiredPrimitivesModifier extends BeanDeserializerModifier {
       this.requiredNames = requiredNames;
     }
 
-    // The superclass does not delegate these two.
+    // The superclass does not delegate these three.
+    @Override
+    public Object createUsingDefaultOrWithoutArguments(DeserializationContext context)
+        throws IOException {
+      return delegate().createUsingDefaultOrWithoutArguments(context);
+    }
+
     @Override
     public boolean canCreateFromBigInteger() {
       return delegate().canCreateFromBigInteger();
@@ -162,6 +189,7 @@ final class RequiredPrimitivesModifier extends BeanDeserializerModifier {
         throws IOException {
       for (SettableBeanProperty parameter : parameters) {
         if (parameter.getType().isPrimitive()
+            && !parameter.isRequired()
             && !buffer.hasParameter(parameter)
             && !requiredNames.contains(parameter.getName())) {
           buffer.assignParameter(
@@ -254,8 +282,12 @@ final class RequiredPrimitivesModifier extends BeanDeserializerModifier {
       Object enclosingNames = context.getAttribute(AssignedNames.class);
       var assigned = new AssignedNames(new HashSet<>());
       context.setAttribute(AssignedNames.class, assigned);
-      Object value = super.deserialize(parser, context);
-      context.setAttribute(AssignedNames.class, enclosingNames);
+      Object value;
+      try {
+        value = super.deserialize(parser, context);
+      } finally {
+        context.setAttribute(AssignedNames.class, enclosingNames);
+      }
       for (var entry : checksByName.entrySet()) {
         if (value != null
             && !assigned.names().contains(entry.getKey())

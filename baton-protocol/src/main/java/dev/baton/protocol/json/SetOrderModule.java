@@ -10,17 +10,22 @@ import com.fasterxml.jackson.databind.deser.std.ContainerDeserializerBase;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.type.CollectionType;
+import com.fasterxml.jackson.databind.type.MapType;
+import dev.baton.protocol.json.OrderedCollectionsModule.JsonOrderMap;
 import dev.baton.protocol.json.OrderedCollectionsModule.JsonOrderSet;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
 /**
- * Gives a hash set its hash order if all JVMs agree on that, and else applies the reader's {@link
- * SetOrder}. A declared order is never changed.
+ * Gives a hash set or map its hash order if all JVMs agree on that, and else applies the reader's
+ * {@link SetOrder}. A declared order is never changed.
  */
 @SuppressWarnings("serial") // A mapper is never serialized.
 final class SetOrderModule extends SimpleModule {
@@ -42,6 +47,17 @@ final class SetOrderModule extends SimpleModule {
                 ? new OrderingDeserializer(
                     deserializer,
                     OrderedCollectionsModule.hasStableHashCode(config, type.getContentType()))
+                : deserializer;
+          }
+
+          @Override
+          public JsonDeserializer<?> modifyMapDeserializer(
+              DeserializationConfig config,
+              MapType type,
+              BeanDescription description,
+              JsonDeserializer<?> deserializer) {
+            return type.hasRawClass(JsonOrderMap.class)
+                ? new OrderingDeserializer(deserializer, /* hasStableHashCodes= */ true)
                 : deserializer;
           }
         });
@@ -90,6 +106,9 @@ final class SetOrderModule extends SimpleModule {
     public Object deserialize(JsonParser parser, DeserializationContext context)
         throws IOException {
       Object value = super.deserialize(parser, context);
+      if (value instanceof JsonOrderMap<?, ?> map && !mayReceiveForwardReferences()) {
+        return orderMap(map, context);
+      }
       if (!(value instanceof HashSet<?> set) || mayReceiveForwardReferences()) {
         return value;
       }
@@ -101,6 +120,17 @@ final class SetOrderModule extends SimpleModule {
       return context.getAttribute(SetOrder.class) instanceof SetOrder order
           ? order.orderSet(standardSet)
           : standardSet;
+    }
+
+    private static Map<?, ?> orderMap(Map<?, ?> map, DeserializationContext context) {
+      Set<?> keys = map.keySet();
+      boolean keepsHashOrder = !mayOrderByIdentity(keys);
+      if (!keepsHashOrder && context.getAttribute(SetOrder.class) instanceof SetOrder order) {
+        keys = order.orderSet(new LinkedHashSet<>(keys));
+      }
+      Map<Object, Object> copy = keepsHashOrder ? new HashMap<>() : new LinkedHashMap<>();
+      keys.forEach(key -> copy.put(key, map.get(key)));
+      return copy;
     }
 
     /** Jackson adds those later, to the instance that it created. */

@@ -39,7 +39,17 @@ final class ZeroChecks {
       return createCheck(List.of(), property);
     }
     List<? extends AnnotatedMember> members = findMembers(bean, property, property);
-    return createCheck(members.isEmpty() ? unmappedFields : members, property);
+    boolean hasOnlyOneTarget =
+        unmappedFields.size() == 1 && countFieldlessSetters(bean, property) == 1;
+    return createCheck(members.isEmpty() && hasOnlyOneTarget ? unmappedFields : members, property);
+  }
+
+  /** Counts the setters with the type of {@code property} that have neither getter nor field. */
+  private static long countFieldlessSetters(BeanDescription bean, BeanPropertyDefinition property) {
+    return bean.findProperties().stream()
+        .filter(other -> other.getRawPrimaryType() == property.getRawPrimaryType())
+        .filter(other -> findMembers(bean, other, other).isEmpty())
+        .count();
   }
 
   /** Returns true if {@code property} has no field, and another property has one of its type. */

@@ -119,7 +119,14 @@ class PresentPrimitivesTest {
   @Test
   void appliesTheConverterOfAnOptionalComponent() {
     assertThat(readJson("{'cents':199}", Fare.class).cents()).isEqualTo(19_900);
-    assertThat(readJson("{}", Fare.class).cents()).isZero();
+  }
+
+  /** 866e7f8 refused it, and b04c882 read it as 0. */
+  @Test
+  void absentComponentWithAConverterIsZeroOnlyInTasksThatBeganSo() {
+    assertThatThrownBy(() -> readJson("{}", Fare.class)).isInstanceOf(InvalidJsonException.class);
+    assertThat(JsonCodec.GETTER_CHECKED_VALUE.readValue(ByteString.copyFromUtf8("{}"), Fare.class))
+        .isEqualTo(new Fare(0));
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.baton.protocol.json.InvalidJsonException;
 import dev.baton.protocol.json.JsonCodec;
 import dev.baton.protocol.json.SetOrder;
 import dev.baton.sdk.JsonPayload;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between task code's values and payload bytes. */
@@ -15,6 +16,9 @@ public final class Payloads {
 
   /** Records of short strings measured 1.8 times the size of their JSON. */
   private static final long MAPPED_SIZE_FACTOR = 2;
+
+  /** The end of a time's offset, and the start of the zone ID that follows it. */
+  private static final Pattern ZONE_ID_START = Pattern.compile("[0-9Z]\\[[A-Za-z]");
 
   private record Mapping(JsonCodec codec, @Nullable SetOrder setOrder) {}
 
@@ -46,7 +50,7 @@ public final class Payloads {
     }
     try {
       return type != JsonPayload.class
-              && rewriteJson(zonedJson, type, codec).equals(rewriteJson(plainJson, type, codec))
+              && countZoneIds(rewriteJson(zonedJson, type, codec)) <= countZoneIds(plainJson)
           ? zonedJson
           : plainJson;
     } catch (InvalidJsonException e) {
@@ -54,6 +58,11 @@ public final class Payloads {
     }
   }
 
+  private static long countZoneIds(ByteString json) {
+    return ZONE_ID_START.matcher(json.toStringUtf8()).results().count();
+  }
+
+  /** The result has only the zone IDs that a request with the mapped value would have. */
   private static ByteString rewriteJson(ByteString json, Class<?> type, JsonCodec codec) {
     return JsonCodec.PAYLOAD.writeValue(codec.readValue(json, type));
   }

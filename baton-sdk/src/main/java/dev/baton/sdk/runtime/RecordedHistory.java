@@ -84,6 +84,10 @@ final class RecordedHistory {
         .anyMatch(name -> name.startsWith(StepScheduler.VERSION_STEP_PREFIX));
   }
 
+  int getUnmatchedStepCount() {
+    return stepsByName.size();
+  }
+
   boolean hasStep(String stepName) {
     return stepsByName.containsKey(stepName);
   }

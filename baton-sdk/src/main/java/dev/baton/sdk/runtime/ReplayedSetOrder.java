@@ -1,9 +1,14 @@
 package dev.baton.sdk.runtime;
 
+import static dev.baton.sdk.runtime.BodyArrays.compareArrays;
+import static dev.baton.sdk.runtime.BodyArrays.listArrays;
+import static dev.baton.sdk.runtime.BodyArrays.normalizeJson;
+import static dev.baton.sdk.runtime.BodyArrays.parseBody;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Multiset;
-import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.json.InvalidJsonException;
 import dev.baton.protocol.json.JsonCodec;
@@ -25,24 +30,61 @@ import org.jspecify.annotations.Nullable;
  * hash order of its JVM, so a replay that does not match is repeated with the orders that such a
  * worker may have seen. Requests are still compared exactly.
  *
- * <p>Invariant: each repetition adds a recorded order or selects the hash order, so they end.
+ * <p>A recorded order applies to all sets with its elements. Equal sets can differ in order,
+ * because elements that share a bin keep their insertion order. So it is then tried on each alone,
+ * and kept where the replay gets further.
+ *
+ * <p>Invariant: each repetition adds a recorded order, selects the hash order, gets further, or
+ * uses up a candidate of a {@link Search}, so they end.
  */
 final class ReplayedSetOrder implements SetOrder {
-  /** The elements of recorded arrays, as {@link #normalizeJson} returns them. */
+  /** Bounds the replays for one array. The candidates are the sets that were mapped last. */
+  private static final int MAX_CANDIDATE_COUNT = 32;
+
+  /** {@code index} counts the earlier sets of the execution that have the same elements. */
+  private record Occurrence(Multiset<Object> elements, int index) {}
+
+  /** The position of a mismatch in the history and in its step's body. */
+  private record Progress(int unmatchedStepCount, int matchedArrayCount) {
+    boolean isAfter(Progress other) {
+      return unmatchedStepCount == other.unmatchedStepCount
+          ? matchedArrayCount > other.matchedArrayCount
+          : unmatchedStepCount < other.unmatchedStepCount;
+    }
+  }
+
+  /** The search for the set that was recorded as {@code order}, at the mismatch {@code start}. */
+  private record Search(
+      String difference,
+      Progress start,
+      Map<Occurrence, List<Object>> confirmedOrders,
+      List<Object> order,
+      int firstIndex) {}
+
+  /** The elements of recorded arrays, as {@link BodyArrays#normalizeJson} returns them. */
   private final Map<Multiset<Object>, List<Object>> recordedOrders;
+
+  /** The exceptions to {@link #recordedOrders}. */
+  private final Map<Occurrence, List<Object>> occurrenceOrders;
 
   /** The mismatch after which the hash order was selected, or null before that. */
   private final @Nullable String originalDifference;
 
+  private final Multiset<Multiset<Object>> occurrenceCounts = HashMultiset.create();
+  private @Nullable Search search;
+  private int candidateIndex;
   private boolean hasMappedSet;
 
   ReplayedSetOrder() {
-    this(Map.of(), null);
+    this(Map.of(), Map.of(), null);
   }
 
   private ReplayedSetOrder(
-      Map<Multiset<Object>, List<Object>> recordedOrders, @Nullable String originalDifference) {
+      Map<Multiset<Object>, List<Object>> recordedOrders,
+      Map<Occurrence, List<Object>> occurrenceOrders,
+      @Nullable String originalDifference) {
     this.recordedOrders = recordedOrders;
+    this.occurrenceOrders = occurrenceOrders;
     this.originalDifference = originalDifference;
   }
 
@@ -65,24 +107,64 @@ final class ReplayedSetOrder implements SetOrder {
    * bodies are empty unless the mismatch is between two requests.
    */
   @Nullable ReplayedSetOrder findNextOrder(
-      String difference, ByteString recordedBody, ByteString requestedBody) {
+      String difference,
+      int unmatchedStepCount,
+      ByteString recordedBody,
+      ByteString requestedBody) {
     if (!hasMappedSet) {
       return null;
     }
-    Set<List<Object>> requestedArrays = new HashSet<>(listArrays(requestedBody));
+    JsonNode recorded = parseBody(recordedBody);
+    JsonNode requested = parseBody(requestedBody);
+    List<List<Object>> reorderedArrays = new ArrayList<>();
+    int matchedArrayCount = compareArrays(recorded, requested, reorderedArrays);
+    var progress =
+        new Progress(
+            unmatchedStepCount, recordedBody.isEmpty() ? Integer.MAX_VALUE : matchedArrayCount);
+    if (search != null && !progress.isAfter(search.start())) {
+      return tryCandidate(search, candidateIndex - 1);
+    }
+    Set<List<Object>> requestedArrays = new HashSet<>(listArrays(requested));
     Set<Multiset<Object>> requestedElements =
         requestedArrays.stream().map(ImmutableMultiset::copyOf).collect(Collectors.toSet());
     Map<Multiset<Object>, List<Object>> orders = new HashMap<>(recordedOrders);
-    for (List<Object> array : listArrays(recordedBody)) {
+    for (List<Object> array : listArrays(recorded)) {
       Multiset<Object> elements = ImmutableMultiset.copyOf(array);
       if (requestedElements.contains(elements) && !requestedArrays.contains(array)) {
         orders.putIfAbsent(elements, array);
       }
     }
+    reorderedArrays.forEach(array -> orders.putIfAbsent(ImmutableMultiset.copyOf(array), array));
     if (orders.size() > recordedOrders.size()) {
-      return new ReplayedSetOrder(orders, originalDifference);
+      return new ReplayedSetOrder(orders, occurrenceOrders, originalDifference);
     }
-    return originalDifference == null ? new ReplayedSetOrder(orders, difference) : null;
+    if (reorderedArrays.isEmpty()) {
+      return selectHashOrder(occurrenceOrders, difference);
+    }
+    List<Object> order = reorderedArrays.getFirst();
+    int setCount = occurrenceCounts.count(ImmutableMultiset.copyOf(order));
+    int firstIndex = Math.max(0, setCount - MAX_CANDIDATE_COUNT);
+    return tryCandidate(
+        new Search(difference, progress, occurrenceOrders, order, firstIndex), setCount - 1);
+  }
+
+  private @Nullable ReplayedSetOrder tryCandidate(Search search, int index) {
+    if (index < search.firstIndex()) {
+      return selectHashOrder(search.confirmedOrders(), search.difference());
+    }
+    Map<Occurrence, List<Object>> orders = new HashMap<>(search.confirmedOrders());
+    orders.put(new Occurrence(ImmutableMultiset.copyOf(search.order()), index), search.order());
+    var next = new ReplayedSetOrder(recordedOrders, orders, originalDifference);
+    next.search = search;
+    next.candidateIndex = index;
+    return next;
+  }
+
+  private @Nullable ReplayedSetOrder selectHashOrder(
+      Map<Occurrence, List<Object>> confirmedOrders, String difference) {
+    return originalDifference == null
+        ? new ReplayedSetOrder(recordedOrders, confirmedOrders, difference)
+        : null;
   }
 
   /** The hash order is a guess, so a mismatch that it causes is not the one to report. */
@@ -101,10 +183,13 @@ final class ReplayedSetOrder implements SetOrder {
     } catch (InvalidJsonException e) {
       return null; // No request can have contained this set.
     }
-    List<Object> order = recordedOrders.get(ImmutableMultiset.copyOf(jsonByElement.values()));
+    Multiset<Object> elements = ImmutableMultiset.copyOf(jsonByElement.values());
+    List<Object> order = recordedOrders.get(elements);
     if (order == null) {
       return null;
     }
+    int earlierSetCount = occurrenceCounts.add(elements, 1);
+    order = occurrenceOrders.getOrDefault(new Occurrence(elements, earlierSetCount), order);
     Map<Object, Integer> indexesByJson = new HashMap<>();
     for (Object json : order) {
       indexesByJson.putIfAbsent(json, indexesByJson.size());
@@ -114,35 +199,5 @@ final class ReplayedSetOrder implements SetOrder {
             Comparator.comparingInt(
                 element -> indexesByJson.getOrDefault(jsonByElement.get(element), 0)))
         .toList();
-  }
-
-  /** Returns the normalized elements of each array in {@code body}, at any depth. */
-  private static List<List<Object>> listArrays(ByteString body) {
-    List<List<Object>> arrays = new ArrayList<>();
-    try {
-      collectArrays(JsonCodec.PAYLOAD.readTree(body), arrays);
-    } catch (InvalidJsonException e) {
-      // The body is empty or has another content type.
-    }
-    return arrays;
-  }
-
-  private static void collectArrays(JsonNode node, List<List<Object>> arrays) {
-    if (node.isArray()) {
-      arrays.add(Streams.stream(node).map(ReplayedSetOrder::normalizeJson).toList());
-    }
-    node.forEach(child -> collectArrays(child, arrays));
-  }
-
-  /** Returns a value whose equality ignores the order of every array in {@code node}. */
-  private static Object normalizeJson(JsonNode node) {
-    if (node.isArray()) {
-      return ImmutableMultiset.copyOf(
-          Streams.stream(node).map(ReplayedSetOrder::normalizeJson).toList());
-    }
-    return node.isObject()
-        ? node.properties().stream()
-            .collect(Collectors.toMap(Map.Entry::getKey, entry -> normalizeJson(entry.getValue())))
-        : node;
   }
 }

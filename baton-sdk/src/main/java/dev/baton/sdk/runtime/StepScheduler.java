@@ -157,7 +157,9 @@ final class StepScheduler {
   private ExecutionEndedError handleMismatch(
       String difference, ByteString recordedBody, ByteString requestedBody) {
     ReplayedSetOrder order = execution.getSetOrder();
-    ReplayedSetOrder nextOrder = order.findNextOrder(difference, recordedBody, requestedBody);
+    ReplayedSetOrder nextOrder =
+        order.findNextOrder(
+            difference, history.getUnmatchedStepCount(), recordedBody, requestedBody);
     if (nextOrder == null) {
       failures.suspendTask(MISMATCH_PREFIX + order.selectDifference(difference), null);
     } else {

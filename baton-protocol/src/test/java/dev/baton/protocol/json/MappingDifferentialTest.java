@@ -1,0 +1,123 @@
+package dev.baton.protocol.json;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.NullNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import com.google.protobuf.ByteString;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Compares the codecs of task code with {@link JsonCodec#PAYLOAD}, the mapping of 866e7f8. */
+class MappingDifferentialTest {
+  private static final List<JsonCodec> CODECS =
+      List.of(JsonCodec.TYPED_VALUE, JsonCodec.GETTER_CHECKED_VALUE, JsonCodec.LENIENT_VALUE);
+
+  static Stream<MappingSamples.Sample> listSamples() {
+    return MappingSamples.SAMPLES.stream();
+  }
+
+  private static ByteString encodeJson(String json) {
+    return ByteString.copyFromUtf8(json.replace('\'', '"'));
+  }
+
+  private static void assertSameValue(Object actual, Object expected) {
+    assertThat(Optional.ofNullable(actual))
+        .usingRecursiveComparison()
+        .withEqualsForType(BigDecimal::equals, BigDecimal.class)
+        .ignoringCollectionOrderInFieldsMatchingRegexes(".*Set")
+        .isEqualTo(Optional.ofNullable(expected));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSamples")
+  void mapsACompleteDocumentToTheSameValue(MappingSamples.Sample sample) {
+    ByteString json = encodeJson(sample.json());
+    Object expected = JsonCodec.PAYLOAD.readValue(json, sample.type());
+
+    CODECS.forEach(codec -> assertSameValue(codec.readValue(json, sample.type()), expected));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSamples")
+  void differsOnlyByRefusingAMissingPrimitive(MappingSamples.Sample sample) {
+    JsonNode root = JsonCodec.PAYLOAD.readTree(encodeJson(sample.json()));
+    // See PresentPrimitivesTest.absentComponentWithAConverterIsZeroOnlyInTasksThatBeganSo.
+    List<JsonCodec> codecs =
+        sample.type() == PresentPrimitivesTest.Fare.class
+            ? List.of(JsonCodec.TYPED_VALUE, JsonCodec.LENIENT_VALUE)
+            : CODECS;
+    for (JsonNode mutation : listMutations(root)) {
+      codecs.forEach(codec -> compareMappings(codec, mutation, sample.type()));
+    }
+  }
+
+  private static void compareMappings(JsonCodec codec, JsonNode document, Class<?> type) {
+    ByteString json = JsonCodec.PAYLOAD.writeValue(document);
+    Object expected;
+    try {
+      expected = JsonCodec.PAYLOAD.readValue(json, type);
+    } catch (InvalidJsonException e) {
+      assertThatThrownBy(() -> codec.readValue(json, type), "%s", document)
+          .isInstanceOf(InvalidJsonException.class);
+      return;
+    }
+    try {
+      assertSameValue(codec.readValue(json, type), expected);
+    } catch (InvalidJsonException e) {
+      assertThat(codec).isNotSameAs(JsonCodec.LENIENT_VALUE);
+      assertThat(e)
+          .as("%s", document)
+          .hasMessageFindingMatch("Expected one value of type (long|int|boolean|double|\\[[JI]) ");
+    }
+  }
+
+  /** Returns the copies of {@code node} in which one value is removed, null or a string. */
+  private static List<JsonNode> listMutations(JsonNode node) {
+    List<JsonNode> mutations = new ArrayList<>(List.of(NullNode.instance, new TextNode("x")));
+    if (node instanceof ObjectNode object) {
+      for (Map.Entry<String, JsonNode> property : object.properties()) {
+        mutations.add(object.deepCopy().without(property.getKey()));
+        for (JsonNode child : listMutations(property.getValue())) {
+          mutations.add(object.deepCopy().set(property.getKey(), child));
+        }
+      }
+    } else if (node instanceof ArrayNode array) {
+      for (int index = 0; index < array.size(); index++) {
+        for (JsonNode child : listMutations(array.get(index))) {
+          ArrayNode copy = array.deepCopy();
+          copy.set(index, child);
+          mutations.add(copy);
+        }
+      }
+    }
+    return mutations;
+  }
+
+  @Test
+  void refusesAMissingPrimitiveBesideEachFeature() {
+    for (String json :
+        List.of("{'inner':{'price':{'cents':1}}}", "{'empty':{'contact':null}}", "{}")) {
+      assertThatThrownBy(
+              () -> JsonCodec.TYPED_VALUE.readValue(encodeJson(json), MappingSamples.Reply.class))
+          .hasMessageContaining("/amount");
+    }
+  }
+
+  @Test
+  void refusesANullElementOfAPrimitiveArray() {
+    assertThatThrownBy(() -> JsonCodec.TYPED_VALUE.readValue(encodeJson("[null]"), long[].class))
+        .isInstanceOf(InvalidJsonException.class);
+  }
+}
