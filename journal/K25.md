@@ -16,4 +16,20 @@ stream: Vert.x's future chain retains the producer too.
 **Test.** `OffloadingTest`, `ShardClientTest`, `TaskApiTest.retainsNoEventThatAnOpenStreamHasWritten` and
 `InboundConnectionFuzzTest.boundsTheQueuedRepliesToRequestsThatArrivedTogether`.
 
-**Cost.** As for N30. A history is still read whole, on each of the store's read threads, before a budget applies.
+**Cost.** As for N30.
+
+## With many cores
+
+**How it showed.** The same streams still ended a server that had 24 cores. With 2 cores and `-XX:ActiveProcessorCount=24` they did not, so the causes
+were found in the code, without a heap dump.
+
+**Cause.** A routed request retained its result, outside every budget: until the router's next tick, and for as long as another attempt was unanswered.
+A read that takes over 600 ms is also sent to the leader, so under load each waiting attempt could retain a whole history. In addition, up to nine
+read threads each held a history before a budget applied, whatever the heap's size.
+
+**Fix.** `RoutedRequest` drops its result when it delivers it. A server has at most one read thread for each 512 MiB of heap, but at least two.
+
+**Test.** `ClusterRouterTest.retainsNoResultWhileAnotherAttemptIsUnanswered` and `LocalShardsTest`.
+
+**Cost.** Fewer concurrent reads and history loads on a server with many cores and a heap under 4.5 GiB. A history is still read whole, so a heap
+must have room for two of the largest beside its budgets.

@@ -73,7 +73,6 @@ public final class ClusterRouter implements ShardRouter {
   private <R> void startRequest(RoutedRequest<R> request, int payloadBytes, Consumer<R> callback) {
     long sizeBytes = (long) payloadBytes + REQUEST_OVERHEAD_BYTES;
     pendingBytes.addAndGet(sizeBytes);
-    pendingRequests.add(request);
     var _ =
         request
             .getResult()
@@ -82,13 +81,14 @@ public final class ClusterRouter implements ShardRouter {
                   pendingBytes.addAndGet(-sizeBytes);
                   callback.accept(result);
                 });
+    pendingRequests.add(request);
     request.advance(clock.getNanos());
   }
 
   /** Retries and times out pending requests. */
   public void tick() {
     long nowNanos = clock.getNanos();
-    pendingRequests.removeIf(request -> request.getResult().isDone());
+    pendingRequests.removeIf(RoutedRequest::isDone);
     pendingRequests.forEach(request -> request.advance(nowNanos));
   }
 }

@@ -4,6 +4,7 @@ import static dev.baton.protocol.ResultCode.RESULT_CODE_COMMIT_UNKNOWN;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_NOT_LEADER;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_NO_QUORUM;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_OVERLOADED;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import dev.baton.journal.transport.PeerUnreachableException;
@@ -30,10 +31,12 @@ abstract class RoutedRequest<R> {
   final int shard;
   final ShardLocator locator;
   private final long submittedAtNanos;
-  private final CompletableFuture<R> result = new CompletableFuture<>();
   private final List<String> unansweredNodeNames = new ArrayList<>(1);
   private int failureCount;
   private boolean hasUnknownAttempt;
+
+  /** Null once completed: an unanswered attempt retains this request, outside any memory budget. */
+  private volatile @Nullable CompletableFuture<R> pendingResult = new CompletableFuture<>();
 
   RoutedRequest(int shard, ShardLocator locator, long submittedAtNanos) {
     this.shard = shard;
@@ -51,18 +54,23 @@ abstract class RoutedRequest<R> {
 
   abstract R buildTimeoutResult(boolean mayHaveApplied);
 
+  /** Must be called before the first {@link #advance}. */
   final CompletableFuture<R> getResult() {
-    return result;
+    return requireNonNull(pendingResult);
+  }
+
+  final boolean isDone() {
+    return pendingResult == null;
   }
 
   /** Ends the request if it has timed out, and otherwise sends an attempt if one is due. */
   final synchronized void advance(long nowNanos) {
-    if (result.isDone()) {
+    if (isDone()) {
       return;
     }
     Duration elapsed = Duration.ofNanos(nowNanos - submittedAtNanos);
     if (hasTimedOut(elapsed)) {
-      result.complete(buildTimeoutResult(mayHaveApplied()));
+      completeRequest(buildTimeoutResult(mayHaveApplied()));
       return;
     }
     String nodeName = selectTarget(failureCount, elapsed);
@@ -92,9 +100,17 @@ abstract class RoutedRequest<R> {
           default -> true;
         };
     if (isFinal) {
-      result.complete(reply);
+      completeRequest(reply);
     } else {
       failureCount++;
+    }
+  }
+
+  private void completeRequest(R result) {
+    CompletableFuture<R> future = pendingResult;
+    pendingResult = null;
+    if (future != null) {
+      future.complete(result);
     }
   }
 

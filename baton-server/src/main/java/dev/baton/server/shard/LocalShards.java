@@ -56,6 +56,9 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
   private static final int MAX_THREAD_COUNT = 8;
   private static final int MAX_QUEUED_READ_COUNT = 8_192;
 
+  /** A read thread can hold the largest history twice: as it is read, and as a peer's reply. */
+  private static final long HEAP_BYTES_PER_READ_THREAD = 512 << 20;
+
   private final Map<Integer, ShardHost> hosts = new ConcurrentHashMap<>();
   private final OverloadDetector overloadDetector;
   private final List<ShardThread> threads;
@@ -68,14 +71,19 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
         Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREAD_COUNT);
     var threadFactory = new DefaultThreadFactory("shard", true);
     threads = Stream.generate(() -> new ShardThread(threadFactory)).limit(threadCount).toList();
+    int readThreadCount = computeReadThreadCount(threadCount, Runtime.getRuntime().maxMemory());
     readExecutor =
         new ThreadPoolExecutor(
-            threadCount + 1,
-            threadCount + 1,
+            readThreadCount,
+            readThreadCount,
             0,
             SECONDS,
             new LinkedBlockingQueue<>(MAX_QUEUED_READ_COUNT),
             new DefaultThreadFactory("shard-read", true));
+  }
+
+  static int computeReadThreadCount(int shardThreadCount, long heapBytes) {
+    return Math.clamp(heapBytes / HEAP_BYTES_PER_READ_THREAD, 2, shardThreadCount + 1);
   }
 
   /** Starts a replica on the thread that has the fewest. See {@link Journal#startReplica}. */

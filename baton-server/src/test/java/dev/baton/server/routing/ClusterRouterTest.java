@@ -9,6 +9,7 @@ import static dev.baton.protocol.ResultCode.RESULT_CODE_OVERLOADED;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_TASK_ID_CONFLICT;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import dev.baton.journal.transport.Lane;
@@ -22,6 +23,7 @@ import dev.baton.protocol.ResultCode;
 import dev.baton.protocol.SignalTask;
 import dev.baton.protocol.StartTask;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +32,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterRouterTest {
   private static final Command START =
@@ -169,6 +172,26 @@ class ClusterRouterTest {
     runForMillis(1_000);
 
     assertThat(attempts).map(Attempt::nodeName).containsExactly("a1", "b1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void retainsNoResultWhileAnotherAttemptIsUnanswered(int answeredIndex) {
+    List<WeakReference<QueryResult>> references = new ArrayList<>();
+    router.submitQuery(0, QUERY, result -> references.add(new WeakReference<>(result)));
+    runForMillis(1_000);
+
+    attempts.remove(answeredIndex).reply().accept(RESULT_CODE_OK);
+
+    assertThat(attempts).hasSize(1);
+    assertThat(references).hasSize(1);
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .until(
+            () -> {
+              System.gc();
+              return references.getFirst().refersTo(null);
+            });
   }
 
   @Test
