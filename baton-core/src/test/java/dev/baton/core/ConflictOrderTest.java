@@ -53,6 +53,31 @@ final class ConflictOrderTest extends ShardFixture {
     assertThat(listConflictReasons()).containsExactly("late_success");
   }
 
+  @Test
+  void keepsListedSuccessAfterRepeatedAcknowledgementOfAcceptance() {
+    reportAcceptance();
+    executeCommand(buildAcknowledgement().setRequestId(1));
+    executeCommand(buildResolution(OUTCOME_SUCCEEDED));
+
+    executeCommand(buildAcknowledgement().setRequestId(1));
+
+    assertThat(listConflictReasons()).containsExactly("late_success");
+    executeCommand(buildAcknowledgement().setRequestId(2));
+    assertThat(listConflictReasons()).isEmpty();
+  }
+
+  @Test
+  void keepsListedSuccessAfterRepetitionOfRedundantAcknowledgement() {
+    reportAcceptance();
+    acknowledgeConflict();
+    executeCommand(buildAcknowledgement().setRequestId(1));
+    executeCommand(buildResolution(OUTCOME_SUCCEEDED));
+
+    executeCommand(buildAcknowledgement().setRequestId(1));
+
+    assertThat(listConflictReasons()).containsExactly("late_success");
+  }
+
   private void reportAcceptance() {
     call.completeWith(ATTEMPT_STATUS_ACCEPTED);
     settle();
@@ -60,9 +85,13 @@ final class ConflictOrderTest extends ShardFixture {
 
   private void acknowledgeConflict() {
     assertThat(listConflictReasons()).hasSize(1);
+    executeCommand(buildAcknowledgement());
+  }
+
+  private Command.Builder buildAcknowledgement() {
     Command.Builder command = buildResolution(OUTCOME_NOT_APPLIED);
     command.getResolveEffectBuilder().clearResult().setAcknowledgeConflict(true);
-    executeCommand(command);
+    return command;
   }
 
   private List<String> listConflictReasons() {

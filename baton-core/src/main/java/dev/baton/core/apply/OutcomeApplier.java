@@ -30,6 +30,7 @@ import dev.baton.protocol.StepCompleted;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.StepResult;
 import dev.baton.protocol.TaskProgress;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Applies outcomes that do not come from an open attempt. The first final outcome stands. */
@@ -58,8 +59,11 @@ final class OutcomeApplier {
     return CommandResults.OK;
   }
 
-  CommandResult applyResolution(ResolveEffect command) {
+  CommandResult applyResolution(ResolveEffect command, long requestId) {
     StepId stepId = command.getStep();
+    if (command.getAcknowledgeConflict() && !recordAcknowledgementId(stepId, requestId)) {
+      return CommandResults.DUPLICATE;
+    }
     if (command.getAcknowledgeConflict() && acknowledgeConflict(command)) {
       return CommandResults.OK;
     }
@@ -217,6 +221,25 @@ final class OutcomeApplier {
         RESULT_CODE_OUTCOME_CONFLICT,
         "The effect has already completed with outcome=%s.",
         CommandResults.formatConstant(savedOutcome, "OUTCOME_"));
+  }
+
+  /** Returns false for a repeated request, which must not remove a conflict that is newer. */
+  private boolean recordAcknowledgementId(StepId stepId, long requestId) {
+    EffectSummary saved = state.isBeforeFormat5() ? null : findSavedOutcome(stepId);
+    if (requestId == 0 || saved == null || saved.getReason().isEmpty()) {
+      return true;
+    }
+    List<Long> earlierIds = saved.getAcknowledgementIdsList();
+    if (earlierIds.contains(requestId)) {
+      return false;
+    }
+    EffectSummary updated =
+        saved.toBuilder()
+            .clearAcknowledgementIds()
+            .addAllAcknowledgementIds(RequestDeduplicator.prependId(requestId, earlierIds))
+            .build();
+    state.getTransaction().putValue(Keyspace.INDEX, encodeOutcomeKey(stepId), updated.toByteArray());
+    return true;
   }
 
   /** Returns false if the effect is not listed. A conflict can be newer than its task's expiry. */

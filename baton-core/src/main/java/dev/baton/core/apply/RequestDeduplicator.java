@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies a request once, although a router or a client delivers it again. */
 record RequestDeduplicator(ShardState state) {
-  /** For a task's retries, for its other commands, and for all pauses of the shard. */
+  /** For a task's retries, its other commands, an effect's acknowledgements, a shard's pauses. */
   private static final int MAX_REQUEST_ID_COUNT = 16;
 
   CommandResult applyOnce(Command command, Function<Command, CommandResult> applier) {
@@ -61,7 +61,7 @@ record RequestDeduplicator(ShardState state) {
     return applier.apply(command);
   }
 
-  private static List<Long> prependId(long requestId, List<Long> earlierIds) {
+  static List<Long> prependId(long requestId, List<Long> earlierIds) {
     return Stream.concat(Stream.of(requestId), earlierIds.stream())
         .limit(MAX_REQUEST_ID_COUNT)
         .toList();

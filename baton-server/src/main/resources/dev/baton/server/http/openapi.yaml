@@ -248,6 +248,7 @@ paths:
       x-roles: [operator]
       parameters:
         - $ref: "#/components/parameters/EffectKey"
+        - $ref: "#/components/parameters/RequestId"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/OperatorRequest"}}}

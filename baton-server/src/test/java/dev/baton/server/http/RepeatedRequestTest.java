@@ -28,7 +28,7 @@ class RepeatedRequestTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"/v1/providers/card/resume", "/v1/tasks/trip/retry"})
+  @ValueSource(strings = {"/v1/providers/card/resume", "/v1/tasks/trip/retry", "/v1/effects/" + Samples.CAPTURE_KEY + "/acknowledge"})
   void derivesRequestIdFromTheHeader(String path) throws Exception {
     assertThat(sendWithRequestId(path, "first"))
         .isEqualTo(sendWithRequestId(path, "first"))

@@ -1,6 +1,7 @@
 package dev.baton.server.http.endpoint;
 
 import com.google.protobuf.TextFormat;
+import dev.baton.core.query.Resolutions;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.Limits;
 import dev.baton.protocol.ListEffects;
@@ -116,7 +117,13 @@ public final class EffectEndpoints {
             .build();
     return findEffect(effectKey)
         .onSuccess(effect -> logIfExpired(effect, acknowledgement))
-        .compose(new EffectResolver(shards, acknowledgement)::resolveEffect)
+        .compose(
+            effect ->
+                shards
+                    .submitCommand(
+                        effect.getStep().getTaskId(),
+                        request.addRequestId(Resolutions.buildCommand(effect, acknowledgement)))
+                    .map(new EffectResolver.Result(effect.getStep(), /* isSaved= */ true)))
         .map(result -> renderResolved(effectKey, result));
   }
 

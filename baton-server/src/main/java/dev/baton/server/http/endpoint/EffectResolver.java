@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Submits one request's outcome or acknowledgement for its effects. */
+/** Submits one request's outcome for its effects. */
 record EffectResolver(ShardClient shards, ResolveEffect resolution) {
   private static final Pattern XML_TYPE =
       Pattern.compile("[^;]*[/+]xml(?=\\s*(;|$))", Pattern.CASE_INSENSITIVE);
