@@ -197,6 +197,11 @@ public final class Shard {
     }
   }
 
+  /** Returns the log entry format that a replica needs for the applied state, or 0 without one. */
+  public int getFormatVersion() {
+    return loaded == null ? 0 : loaded.state().getRecord().getFormatVersion();
+  }
+
   public long getLiveHistoryBytes() {
     return loaded == null ? 0 : loaded.state().getTasks().getLiveHistoryBytes();
   }

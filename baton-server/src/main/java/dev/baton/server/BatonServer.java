@@ -265,7 +265,9 @@ public final class BatonServer implements Closeable {
                 new ReplicaReconciler(node.region(), membership, client, shards, dependencies)
                     ::tick,
             "move-coordinator",
-                new MoveCoordinator(membership, client, shards, exchange::getStatus)::tick,
+                new MoveCoordinator(
+                        membership, client, shards, exchange::getStatus, samples::getEntryFormat)
+                    ::tick,
             "move-executor", new MoveExecutor(node.name(), membership, client, shards)::tick);
     tasks.forEach(
         (name, task) ->

@@ -238,7 +238,9 @@ final class OutcomeApplier {
             .clearAcknowledgementIds()
             .addAllAcknowledgementIds(RequestDeduplicator.prependId(requestId, earlierIds))
             .build();
-    state.getTransaction().putValue(Keyspace.INDEX, encodeOutcomeKey(stepId), updated.toByteArray());
+    state
+        .getTransaction()
+        .putValue(Keyspace.INDEX, encodeOutcomeKey(stepId), updated.toByteArray());
     return true;
   }
 

@@ -94,7 +94,8 @@ public final class StateMachine {
       case CANCEL_TASK -> tasks.applyCancel(command.getCancelTask());
       case RETRY_TASK -> tasks.applyRetry(command.getRetryTask());
       case TERMINATE_TASK -> tasks.applyTerminate(command.getTerminateTask());
-      case RESOLVE_EFFECT -> outcomes.applyResolution(command.getResolveEffect(), command.getRequestId());
+      case RESOLVE_EFFECT ->
+          outcomes.applyResolution(command.getResolveEffect(), command.getRequestId());
       case SET_PROVIDER_PAUSED -> calls.applyProviderPause(command.getSetProviderPaused());
       case GATEWAY_REPORT -> calls.applyGatewayReport(command.getGatewayReport());
       case UPDATE_MEMBERSHIP -> MembershipApplier.applyUpdate(state, command.getUpdateMembership());

@@ -71,16 +71,19 @@ public final class PeerSampleExchange {
         if (findReceipt(name, REFRESH_INTERVAL) == null && pendingNames.add(name)) {
           requestSample(name);
         }
-        Receipt receipt = findReceipt(name, MAX_SAMPLE_AGE);
-        format =
-            Math.min(
-                format,
-                receipt == null
-                    ? FormatVersions.OLDEST_LOG_ENTRY
-                    : receipt.sample().getEntryFormat());
+        format = Math.min(format, getEntryFormat(name));
       }
     }
     commonEntryFormat = format;
+  }
+
+  /** Returns the newest log entry format that the server {@code name} is known to apply. */
+  public int getEntryFormat(String name) {
+    if (name.equals(localNode.name())) {
+      return FormatVersions.LOG_ENTRY;
+    }
+    Receipt receipt = findReceipt(name, MAX_SAMPLE_AGE);
+    return receipt == null ? FormatVersions.OLDEST_LOG_ENTRY : receipt.sample().getEntryFormat();
   }
 
   public PeerSampler createSampler(int shard) {

@@ -5,6 +5,7 @@ import dev.baton.protocol.NodeStatus;
 import dev.baton.server.shard.LocalShards;
 import dev.baton.server.shard.ShardHost;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 
 /** Saves the steps of the {@link MovePlanner} while this server leads the membership's shard. */
 public final class MoveCoordinator {
@@ -12,17 +13,20 @@ public final class MoveCoordinator {
   private final MembershipClient client;
   private final LocalShards shards;
   private final Function<String, NodeStatus> statuses;
+  private final ToIntFunction<String> entryFormats;
   private long balancedVersion;
 
   public MoveCoordinator(
       LocalMembership local,
       MembershipClient client,
       LocalShards shards,
-      Function<String, NodeStatus> statuses) {
+      Function<String, NodeStatus> statuses,
+      ToIntFunction<String> entryFormats) {
     this.local = local;
     this.client = client;
     this.shards = shards;
     this.statuses = statuses;
+    this.entryFormats = entryFormats;
   }
 
   /** Blocks. */
@@ -40,18 +44,27 @@ public final class MoveCoordinator {
   }
 
   private Membership planSteps(Membership membership) {
-    return planSteps(membership, statuses);
+    // All leaders adopt a format at about the same time, so the local replicas represent all
+    // shards.
+    int requiredFormat =
+        shards.getHosts().stream().mapToInt(ShardHost::getFormatVersion).max().orElse(0);
+    return planSteps(membership, statuses, entryFormats, requiredFormat);
   }
 
-  static Membership planSteps(Membership membership, Function<String, NodeStatus> statuses) {
+  static Membership planSteps(
+      Membership membership,
+      Function<String, NodeStatus> statuses,
+      ToIntFunction<String> entryFormats,
+      int requiredFormat) {
     var placement = new Placement(membership);
     return MovePlanner.planSteps(
         membership,
-        // A server gets no replica while its own configuration names another region. Releases with
-        // log entry format 3 report none.
+        // A server gets no replica while its own configuration names another region, or it cannot
+        // apply the shards' entries. Releases with log entry format 3 report no region.
         name -> {
           NodeStatus status = statuses.apply(name);
           return status.getMembershipVersion() > 0
+              && entryFormats.applyAsInt(name) >= requiredFormat
               && (status.getRegion().isEmpty()
                   || status.getRegion().equals(placement.getRegion(name)));
         },

@@ -53,6 +53,7 @@ public final class ShardHost {
   private volatile boolean handingOver;
   private volatile boolean drained;
   private volatile long liveHistoryBytes;
+  private volatile int formatVersion;
 
   /** Confined to the shard's thread. It must not overlap a handover. */
   private CompletableFuture<LogPosition> voterChange =
@@ -76,6 +77,7 @@ public final class ShardHost {
           runGuarded(shard::tick);
           drained = shard.isDrained();
           liveHistoryBytes = shard.getLiveHistoryBytes();
+          formatVersion = shard.getFormatVersion();
         };
     thread.addTickListener(tickListener);
   }
@@ -134,6 +136,11 @@ public final class ShardHost {
   /** As {@link #checkDrained}, without waiting for the shard's thread. */
   public boolean wasDrainedAtLastTick() {
     return drained;
+  }
+
+  /** See {@link Shard#getFormatVersion}. */
+  public int getFormatVersion() {
+    return formatVersion;
   }
 
   long getLiveHistoryBytes() {

@@ -28,7 +28,12 @@ class RepeatedRequestTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"/v1/providers/card/resume", "/v1/tasks/trip/retry", "/v1/effects/" + Samples.CAPTURE_KEY + "/acknowledge"})
+  @ValueSource(
+      strings = {
+        "/v1/providers/card/resume",
+        "/v1/tasks/trip/retry",
+        "/v1/effects/" + Samples.CAPTURE_KEY + "/acknowledge"
+      })
   void derivesRequestIdFromTheHeader(String path) throws Exception {
     assertThat(sendWithRequestId(path, "first"))
         .isEqualTo(sendWithRequestId(path, "first"))

@@ -12,6 +12,18 @@ class MoveCoordinatorTest {
   @ParameterizedTest
   @CsvSource({"a, 2", "'', 2", "b, 0"})
   void rebuildsReplicasUnlessTargetReportsAnotherRegion(String region, int expectedMoveCount) {
+    assertThat(countMoves(region, /* targetFormat= */ 3, /* requiredFormat= */ 3))
+        .isEqualTo(expectedMoveCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', 3, 5, 0", "a, 4, 5, 0", "a, 4, 4, 2", "a, 5, 4, 2", "a, 5, 5, 2"})
+  void rebuildsReplicasOnlyOnTargetThatAppliesTheirFormat(
+      String region, int targetFormat, int requiredFormat, int expectedMoveCount) {
+    assertThat(countMoves(region, targetFormat, requiredFormat)).isEqualTo(expectedMoveCount);
+  }
+
+  private static int countMoves(String region, int targetFormat, int requiredFormat) {
     Membership membership =
         MembershipChanges.removeNode(
             InitialMembership.createProposal(TestNodes.createNodes(2, 1, 1), 4), "a1");
@@ -20,9 +32,12 @@ class MoveCoordinatorTest {
 
     Membership plan =
         MoveCoordinator.planSteps(
-            membership, name -> statuses.getOrDefault(name, NodeStatus.getDefaultInstance()));
+            membership,
+            name -> statuses.getOrDefault(name, NodeStatus.getDefaultInstance()),
+            name -> name.equals("a2") ? targetFormat : 5,
+            requiredFormat);
 
-    assertThat(new Placement(plan).listMovingShards()).hasSize(expectedMoveCount);
+    return new Placement(plan).listMovingShards().size();
   }
 
   private static NodeStatus createStatus(String region) {
