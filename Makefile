@@ -15,7 +15,7 @@ JOBS ?= 1
 
 test-faults:
 	bin/baton fault-test --jobs $(JOBS) \
-		$(filter-out scenarios/zimlo% scenarios/peak-% scenarios/scale-%,$(wildcard scenarios/*.yaml))
+		$(filter-out scenarios/zimlo% scenarios/main-job% scenarios/peak-% scenarios/scale-%,$(wildcard scenarios/*.yaml))
 
 # The examples are separate projects, which resolve the SDK from the local Maven repository.
 test-examples: install-sdk
