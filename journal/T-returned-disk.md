@@ -13,7 +13,7 @@
 - **Tests:** `ReturnedDiskTest`, `RejoinTest.refusesDiskFromBeforeAcceptedLossUntilItIsErased` and `takesNoFloorFromDiskThatPredatesAcceptedLoss` failed before their fixes.
   The first versions of the last two passed without them, because the old disk had neither the highest term nor only indexes that the peers had released.
 - **Cost:** a rejoin reads a few entries from each peer, and an import scans the queue of finished tasks once. A peer that reboots waits until the refused disk is erased.
-  A harmless copy from before an acceptance is refused too. So is, after its next reboot, a move's target that was running but no voter yet at the acceptance.
+  A harmless copy from before an acceptance is refused too.
 - **Rejected fixes:** deleting a refused disk automatically cannot be undone if the condition is wrong. A restore cannot be recognized by its term, which the lost writes have used too.
 - **Open:**
   - A disk that returns with its marker joins without a query, as a restart during an outage must (`ReturnedDiskTest.refusesDiskThatReturnsWithItsMarker`).

@@ -9,6 +9,7 @@ import dev.baton.journal.catchup.CheckpointDownloader;
 import dev.baton.journal.catchup.CheckpointExporter;
 import dev.baton.journal.catchup.HistoryBackfill;
 import dev.baton.journal.catchup.LogRetention;
+import dev.baton.journal.catchup.OutdatedCopyException;
 import dev.baton.journal.catchup.ReplicaRecovery;
 import dev.baton.journal.catchup.ReplicaStatus;
 import dev.baton.journal.log.SnapshotPolicy;
@@ -77,7 +78,8 @@ final class SupervisedReplica implements Replica, ReplicaStatus {
   }
 
   void start(Semaphore uploadPermits) {
-    new CatchUpService(context, storeDirectory, this).registerHandlers(exporter, uploadPermits);
+    new CatchUpService(context, storeDirectory, this, failure -> stopReason.complete(failure))
+        .registerHandlers(exporter, uploadPermits);
     supervisorThread.start();
   }
 
@@ -225,7 +227,9 @@ final class SupervisedReplica implements Replica, ReplicaStatus {
       if (System.nanoTime() - startNanos > MAX_RESTART_DELAY.toNanos()) {
         restartDelay = MIN_RESTART_DELAY;
       }
-      if (!isClosed() && !(reason instanceof SnapshotRequiredException)) {
+      if (!isClosed()
+          && !(reason instanceof SnapshotRequiredException
+              || reason instanceof OutdatedCopyException)) {
         logger.error(
             "The replica of shard={} has stopped, and restarts in {} ms",
             context.getShard(),
@@ -241,6 +245,9 @@ final class SupervisedReplica implements Replica, ReplicaStatus {
   private void recoverStorage(@Nullable Throwable lastStopReason) throws IOException {
     context.log().discardCorruptEntries();
     storeDirectory.openStore();
+    if (lastStopReason instanceof OutdatedCopyException outdatedCopy) {
+      recovery.discardCopyBefore(outdatedCopy.getAcceptedTerm());
+    }
     recovery.joinGroup();
     if (lastStopReason instanceof SnapshotRequiredException request) {
       recovery.copySnapshot(request.getLeaderName(), request.getSnapshotPosition());

@@ -38,6 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /** Serves peers that are catching up. It answers whether or not this replica has joined. */
 public final class CatchUpService {
@@ -54,16 +55,21 @@ public final class CatchUpService {
   private final ShardLog log;
   private final StoreDirectory storeDirectory;
   private final ReplicaStatus replica;
+  private final Consumer<OutdatedCopyException> outdatedCopyHandler;
   private final Cache<Long, Long> awaitedIndexByNonce =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAX_QUERY_ROUND_COUNT).build();
 
   /** Creates a service that answers once its handlers are registered. */
   public CatchUpService(
-      ReplicaContext context, StoreDirectory storeDirectory, ReplicaStatus replica) {
+      ReplicaContext context,
+      StoreDirectory storeDirectory,
+      ReplicaStatus replica,
+      Consumer<OutdatedCopyException> outdatedCopyHandler) {
     this.context = context;
     this.log = context.log();
     this.storeDirectory = storeDirectory;
     this.replica = replica;
+    this.outdatedCopyHandler = outdatedCopyHandler;
   }
 
   /** {@code readPermits} limits the concurrent reads of chunks and histories of all shards. */
@@ -90,6 +96,9 @@ public final class CatchUpService {
     // Read before the position, which is complete once these say so.
     RecoveryStatus recoveryStatus = log.getRecoveryStatus();
     boolean joined = log.hasJoined();
+    if (joined && log.getLossTerms().acceptedTerm() < request.getRequiredLossTerm()) {
+      outdatedCopyHandler.accept(new OutdatedCopyException(request.getRequiredLossTerm()));
+    }
     var response =
         PositionResponse.newBuilder()
             .setLeading(context.nodeName().equals(replica.getLeaderName()));

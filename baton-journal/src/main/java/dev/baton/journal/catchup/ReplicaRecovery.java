@@ -150,6 +150,7 @@ public final class ReplicaRecovery {
           storePosition = rebuilder.readStorePosition();
           protocol.recordStorePosition(context.nodeName(), storePosition);
           queryPeers(protocol, query);
+          checkCopyOfNonVoter(protocol);
           // The terms of one peer would hide from checkDiskCoversAcceptedLoss what another shows.
           log.raiseLossTerms(
               protocol.hasFloor()
@@ -181,6 +182,20 @@ public final class ReplicaRecovery {
           }
         }
       }
+    }
+  }
+
+  /**
+   * Empties the log of a replica that is no voter, unless it records the loss of {@code
+   * acceptedTerm}. The next {@link #joinGroup} then deletes the store.
+   */
+  public void discardCopyBefore(long acceptedTerm) throws IOException {
+    if (log.getLossTerms().acceptedTerm() < acceptedTerm) {
+      logger.warn(
+          "shard={} is copied again, because of the data loss that was accepted in term={}",
+          log.getShard(),
+          acceptedTerm);
+      log.discardLog();
     }
   }
 
@@ -279,6 +294,18 @@ public final class ReplicaRecovery {
                 })) {
       throw new CatchUpException(
           "Its disk predates an accepted data loss. Restart that server with an empty data directory.");
+    }
+  }
+
+  /** A replica that is no voter has no part in the floor, so the floor may lack what it copied. */
+  private void checkCopyOfNonVoter(RejoinProtocol protocol) throws OutdatedCopyException {
+    long acceptedTerm =
+        lossTermsByPeer.values().stream().mapToLong(LossTerms::acceptedTerm).max().orElse(0);
+    if (protocol.hasFloor()
+        && protocol.getAnsweredVoterNames().isEmpty()
+        && log.getLastIndex() > 0
+        && log.getLossTerms().acceptedTerm() < acceptedTerm) {
+      throw new OutdatedCopyException(acceptedTerm);
     }
   }
 

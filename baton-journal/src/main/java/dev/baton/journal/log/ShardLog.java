@@ -264,6 +264,14 @@ public final class ShardLog {
     }
   }
 
+  /** Removes the snapshot and every entry. The shard then joins again, as after a lost log. */
+  public void discardLog() throws IOException {
+    marker.writeStatus(shard, Marker.ShardStatus.INCOMPLETE);
+    updateRecoveryStatus(status -> status.setRecordsLost(true));
+    sharedLog.writeRecords(
+        List.of(createSnapshotRecord(RecordType.RESET, SnapshotDescriptor.getDefaultInstance())));
+  }
+
   public void truncateSuffix(long lastRetainedIndex) throws IOException {
     sharedLog.writeRecords(
         List.of(

@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.Node;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.conf.Configuration;
 import dev.baton.core.rejoin.LogPosition;
+import dev.baton.journal.format.PositionRequest;
 import dev.baton.journal.format.PositionResponse;
 import dev.baton.journal.format.SnapshotDescriptor;
 import java.util.ArrayList;
@@ -118,11 +119,15 @@ record VoterReplacement(
         context.getPeerNames().stream().anyMatch(isFollowerCurrent),
         "No follower of shard=%s is current",
         context.getShard());
-    return queryPosition(newName)
+    long acceptedTerm = context.log().getLossTerms().acceptedTerm();
+    return context
+        .queryPosition(
+            newName, PositionRequest.newBuilder().setRequiredLossTerm(acceptedTerm).build())
         .thenAccept(
             answer ->
                 checkState(
-                    answer.getJoined(),
+                    answer.getJoined()
+                        && answer.getRecoveryStatus().getAcceptedLossTerm() >= acceptedTerm,
                     "node=%s is still copying shard=%s",
                     newName,
                     context.getShard()));

@@ -1,0 +1,87 @@
+package dev.baton.journal;
+
+import static dev.baton.journal.TestCluster.NODE_NAMES;
+import static dev.baton.journal.TestCluster.awaitCondition;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.rejoin.VoterAssignment;
+import dev.baton.journal.file.FileOperations;
+import dev.baton.journal.rpc.RpcMethod;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Node d copies the shard before an accepted loss, and replaces node c after it. */
+class MoveAfterLossTest extends ClusterTestBase {
+  @Test
+  void rejoinsAfterRebootWithTargetThatCopiedOnlySurvivingWrites() throws IOException {
+    copyShardToTarget();
+    cluster.crashNode("b");
+    acceptLossOfTwoDisks();
+
+    assertMoveSurvivesReboot();
+  }
+
+  @Test
+  void discardsLostWritesOfRunningTarget() throws IOException {
+    cluster.crashNode("b");
+    cluster.commitUntilLogIsTruncated();
+    copyShardToTarget();
+    acceptLossOfTwoDisks();
+
+    assertMoveSurvivesReboot();
+  }
+
+  @Test
+  void discardsLostWritesOfTargetThatRejoinsBeforeFirstElection() throws IOException {
+    cluster.crashNode("b");
+    cluster.commitUntilLogIsTruncated();
+    copyShardToTarget();
+    cluster.cutPower(List.of("d"));
+    cluster.network.setFilter(
+        (_, _, _, serviceId) -> serviceId != RpcMethod.REQUEST_VOTE.serviceId());
+    acceptLossOfTwoDisks();
+    cluster.startNode("d");
+    awaitCondition().until(() -> cluster.hasJoinedLog("d"));
+    cluster.network.clearFilter();
+
+    assertMoveSurvivesReboot();
+  }
+
+  private void copyShardToTarget() throws IOException {
+    cluster.startNode("d");
+    awaitCondition().until(cluster.getNode("d").replica::hasState);
+  }
+
+  /** Continues from the log of b, which must be stopped. */
+  private void acceptLossOfTwoDisks() throws IOException {
+    for (String name : List.of("a", "c")) {
+      cluster.crashNode(name);
+      FileOperations.deleteDirectory(cluster.getDataDirectory(name));
+    }
+    cluster.startAllNodes();
+    awaitCondition()
+        .until(
+            () -> {
+              NODE_NAMES.forEach(name -> cluster.getNode(name).journal.acceptDataLoss());
+              return NODE_NAMES.stream().allMatch(cluster::hasJoinedLog);
+            });
+  }
+
+  private void assertMoveSurvivesReboot() throws IOException {
+    cluster.commitValues(1);
+    List<String> voterNames = List.of("a", "b", "d");
+    var assignment = new VoterAssignment(voterNames, cluster.replaceVoter("c", "d"));
+    cluster.crashNode("c");
+    cluster.commitValues(1);
+    List<Long> expectedValues = awaitValues("b");
+    assertThat(awaitValues("d")).isEqualTo(expectedValues);
+
+    cluster.cutPower(voterNames);
+    for (String name : voterNames) {
+      cluster.startNode(name, assignment);
+    }
+
+    voterNames.forEach(name -> assertThat(awaitValues(name)).isEqualTo(expectedValues));
+  }
+}
