@@ -85,6 +85,40 @@ final class ClockTest extends ShardFixture {
     assertSleepEndsOnTime();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void countsDowntimeWithARegionThatStoppedFirstWhileAnotherClockIsAhead(boolean changesLeader) {
+    peerClockErrors.put("b", LARGE_ERROR);
+    runFor(Duration.ofSeconds(3));
+    startSleep();
+    peerClockErrors.remove("c");
+    if (changesLeader) {
+      takeOver();
+    }
+    stopRegionCBeforeOutage();
+
+    peerClockErrors.put("c", Duration.ZERO);
+    takeOver();
+
+    assertSleepEndsOnTime();
+  }
+
+  @Test
+  void keepsTimerIfAClockJumpsBackAtATakeoverWhileARegionIsDown() {
+    runFor(Duration.ofSeconds(3));
+    startSleep();
+    peerClockErrors.remove("c");
+    wallClockOffsetMillis -= LARGE_ERROR.toMillis();
+    takeOver();
+    runFor(Duration.ofSeconds(3));
+
+    wallClockOffsetMillis += LARGE_ERROR.toMillis();
+    peerClockErrors.put("c", Duration.ZERO);
+    takeOver();
+
+    assertSleepEndsOnTime();
+  }
+
   @Test
   void ignoresCorrectedClockBesideARegionThatStoppedFirst() {
     wallClockOffsetMillis -= LARGE_ERROR.toMillis();
