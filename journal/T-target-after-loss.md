@@ -13,7 +13,6 @@ or from the leader, which adds no target that lacks the accepted term.
 
 **Rejected.** Sending the term to the target without a new copy. It would vouch for the lost writes, and the leader cannot compare entries that it has released.
 
-**Test.** All three cases of `MoveAfterLossTest` failed before the fix. With lost writes in the copy, the move never completed.
+**Test.** All four cases of `MoveAfterLossTest` failed before their fixes. With lost writes in the copy, the move never completed.
 
 **Cost.** A second copy, and one field in position requests. After an accepted loss, the move to a target of an older release can wait until that server is upgraded.
-A target that has not finished its log copy, or reboots, and first hears of the loss after the next election, still refuses its disk. It is no voter, so only the move waits.

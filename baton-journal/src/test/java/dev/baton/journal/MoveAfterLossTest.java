@@ -48,6 +48,19 @@ class MoveAfterLossTest extends ClusterTestBase {
     assertMoveSurvivesReboot();
   }
 
+  @Test
+  void discardsLostWritesOfTargetThatRejoinsAfterFirstElection() throws IOException {
+    cluster.crashNode("b");
+    cluster.commitUntilLogIsTruncated();
+    copyShardToTarget();
+    cluster.cutPower(List.of("d"));
+    acceptLossOfTwoDisks();
+    cluster.commitValues(1);
+    cluster.startNode("d");
+
+    assertMoveSurvivesReboot();
+  }
+
   private void copyShardToTarget() throws IOException {
     cluster.startNode("d");
     awaitCondition().until(cluster.getNode("d").replica::hasState);

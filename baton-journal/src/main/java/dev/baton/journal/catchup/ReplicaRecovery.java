@@ -205,7 +205,7 @@ public final class ReplicaRecovery {
   }
 
   private void queryPeers(RejoinProtocol protocol, RejoinAction.QueryPeers query)
-      throws RefusedDiskException {
+      throws RefusedDiskException, OutdatedCopyException {
     var responses = new LinkedHashMap<String, CompletableFuture<PositionResponse>>();
     query
         .peerNames()
@@ -257,9 +257,11 @@ public final class ReplicaRecovery {
 
   /**
    * Refuses the local disk if it may hold writes that the peer has given up. Every voter saves an
-   * accepted loss before the next election, so a disk without it has been put back since.
+   * accepted loss before the next election, so a disk without it has been put back since. A move's
+   * target is not told, so its copy is discarded instead.
    */
-  private void checkDiskCoversAcceptedLoss(PositionResponse answer) throws RefusedDiskException {
+  private void checkDiskCoversAcceptedLoss(PositionResponse answer)
+      throws RefusedDiskException, OutdatedCopyException {
     long acceptedTerm = answer.getRecoveryStatus().getAcceptedLossTerm();
     if (acceptedTerm <= log.getLossTerms().acceptedTerm()
         || answer.getLastLogTerm() <= acceptedTerm) {
@@ -270,6 +272,9 @@ public final class ReplicaRecovery {
     boolean retainsStore =
         log.getLastIndex() > 0 && storeDirectory.getStore().getAppliedIndex() != 0;
     if (hasEntries || retainsStore) {
+      if (!context.getCurrentVoterNames().contains(context.nodeName())) {
+        throw new OutdatedCopyException(acceptedTerm);
+      }
       throw new RefusedDiskException(
           "The local disk predates the data loss that was accepted in term=%d."
               .formatted(acceptedTerm));
