@@ -11,4 +11,4 @@
   and with `JsonCodec.PAYLOAD`, which has the settings of 866e7f8.
 - **Cost.** Each value is parsed and constructed twice; the time was not measured. An absent `NON_DEFAULT` component with a converter is an error again,
   as in 866e7f8, except in tasks that began on b04c882.
-- **Limits.** If the check's pass fails for another reason, the rest of that document is not checked. Primitive fields of a non-static inner class are not checked.
+- **Limits.** If the check's pass fails for another reason, or for a primitive that has a value, the rest of that document is not checked. Primitive fields of a non-static inner class are not checked.

@@ -210,4 +210,27 @@ class SetOrderTest extends EnvironmentFixture {
 
     assertThat(task.awaitResult(String.class)).isEqualTo("[2, 3, 1]");
   }
+
+  /** Like b04c882 with a large map and a set of enums, this mixes hash order and JSON order. */
+  @Test
+  @ExpectedFailure("N10")
+  void replaysStepsThatFollowHashOrderAndJsonOrder() {
+    record Floors(Set<Object> lower, Set<Object> upper) {}
+    environment.deployTaskType(
+        "test", 1, JsonPayload.class, (context, input) -> sendBodies(context, List.of(1, 6)));
+    TestTask task =
+        environment.startTask("task-1", "test", createPayload("{'lower':[3,1],'upper':[6,4]}"));
+    environment.advanceTime(Duration.ofMinutes(1));
+    environment.deployTaskType(
+        "test",
+        1,
+        Floors.class,
+        (context, floors) ->
+            sendBodies(
+                context,
+                List.of(floors.lower().iterator().next(), floors.upper().iterator().next())));
+    task.sendSignal("confirm", true);
+
+    assertThat(task.awaitResult(String.class)).isEqualTo("[1, 6]");
+  }
 }

@@ -3,9 +3,13 @@ package dev.baton.protocol.json;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.google.common.base.Throwables;
+import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses JSON that lacks or nulls a primitive. The check replaces parts of Jackson's
@@ -20,13 +24,24 @@ final class PrimitiveChecker {
   }
 
   void checkPrimitives(ByteString json, Class<?> type) {
+    Exception mismatch = findPrimitiveMismatch(json, type);
+    // A primitive that is read as an object ID or type ID, or that the parent ignores, fails like
+    // a missing one.
+    if (mismatch != null
+        && !(mismatch instanceof JsonMappingException failure
+            && hasValueAtPath(json, type, failure))) {
+      throw new InvalidJsonException(mismatch);
+    }
+  }
+
+  private @Nullable Exception findPrimitiveMismatch(ByteString json, Class<?> type) {
     try {
       checkingCodec.mapValue(json, type, null);
+      return null;
     } catch (IOException | RuntimeException e) {
-      if (Throwables.getCausalChain(e).stream().anyMatch(PrimitiveChecker::isPrimitiveMismatch)
-          && !(e instanceof JsonMappingException failure && hasValueAtPath(json, failure))) {
-        throw new InvalidJsonException(e);
-      }
+      return Throwables.getCausalChain(e).stream().anyMatch(PrimitiveChecker::isPrimitiveMismatch)
+          ? e
+          : null;
     }
   }
 
@@ -36,19 +51,54 @@ final class PrimitiveChecker {
     return type != null && (type.isArray() ? type.getComponentType() : type).isPrimitive();
   }
 
-  private static boolean hasValueAtPath(ByteString json, JsonMappingException failure) {
-    JsonNode node;
+  private boolean hasValueAtPath(ByteString json, Class<?> type, JsonMappingException failure) {
+    JsonNode root;
     try {
-      node = JsonCodec.ENVELOPE.readTree(json);
+      root = JsonCodec.ENVELOPE.readTree(json);
     } catch (InvalidJsonException e) {
       return false;
     }
+    JsonNode node = root;
     for (JsonMappingException.Reference segment : failure.getPath()) {
       String name = segment.getFieldName();
-      node = name == null ? node.path(segment.getIndex()) : node.path(name);
+      if (name == null && node instanceof ArrayNode array) {
+        node = array.path(findFailedIndex(root, type, failure, array, segment.getIndex()));
+      } else {
+        node = name == null ? node.path(segment.getIndex()) : node.path(name);
+      }
     }
     // Jackson reads a blank string and the string "null" as null.
     String text = node.asText().trim();
     return node.isValueNode() && !text.isEmpty() && !text.equals("null");
+  }
+
+  /**
+   * Returns the index of the element that causes {@code failure}, by bisecting the length of {@code
+   * array}, a node of {@code root}. {@code reportedIndex} is only a lower bound, because Jackson
+   * does not count duplicates in a set or skipped nulls.
+   */
+  private int findFailedIndex(
+      JsonNode root,
+      Class<?> type,
+      JsonMappingException failure,
+      ArrayNode array,
+      int reportedIndex) {
+    List<JsonNode> elements = ImmutableList.copyOf(array);
+    int lowIndex = reportedIndex;
+    int highIndex = elements.size() - 1;
+    for (int index = lowIndex;
+        lowIndex >= 0 && lowIndex < highIndex;
+        index = (lowIndex + highIndex) >>> 1) {
+      array.removeAll().addAll(elements.subList(0, index + 1));
+      if (findPrimitiveMismatch(JsonCodec.ENVELOPE.writeValue(root), type)
+              instanceof JsonMappingException repeated
+          && repeated.getPathReference().equals(failure.getPathReference())) {
+        highIndex = index;
+      } else {
+        lowIndex = index + 1;
+      }
+    }
+    array.removeAll().addAll(elements);
+    return lowIndex;
   }
 }

@@ -25,6 +25,7 @@ import com.fasterxml.jackson.databind.introspect.AnnotatedField;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.google.common.base.Defaults;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import dev.baton.protocol.json.ZeroChecks.ZeroCheck;
 import java.io.IOException;
 import java.lang.reflect.Modifier;
@@ -187,11 +188,13 @@ final class RequiredPrimitivesModifier extends BeanDeserializerModifier {
         SettableBeanProperty[] parameters,
         PropertyValueBuffer buffer)
         throws IOException {
+      // Unlike the names of parameters, these lack the prefix and suffix of @JsonUnwrapped.
+      SettableBeanProperty[] declared = getFromObjectArguments(context.getConfig());
       for (SettableBeanProperty parameter : parameters) {
         if (parameter.getType().isPrimitive()
             && !parameter.isRequired()
             && !buffer.hasParameter(parameter)
-            && !requiredNames.contains(parameter.getName())) {
+            && !requiredNames.contains(declared[parameter.getCreatorIndex()].getName())) {
           buffer.assignParameter(
               parameter, Defaults.defaultValue(parameter.getType().getRawClass()));
         }
@@ -295,10 +298,22 @@ final class RequiredPrimitivesModifier extends BeanDeserializerModifier {
           throw JsonMappingException.wrapWithPath(
               MismatchedInputException.from(parser, entry.getValue().type(), "Missing primitive"),
               value,
-              entry.getKey());
+              findJsonName(entry.getKey()));
         }
       }
       return value;
+    }
+
+    /** Returns {@code propertyName} with the prefix and suffix of {@code @JsonUnwrapped}. */
+    private String findJsonName(String propertyName) {
+      return Streams.stream(((BeanDeserializerBase) getDelegatee()).properties())
+          .filter(
+              property ->
+                  property.getValueDeserializer() instanceof PrimitiveRecorder recorder
+                      && recorder.propertyName.equals(propertyName))
+          .map(SettableBeanProperty::getName)
+          .findFirst()
+          .orElse(propertyName);
     }
   }
 }

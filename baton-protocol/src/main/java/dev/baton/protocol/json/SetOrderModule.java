@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.deser.std.ContainerDeserializerBase;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
@@ -105,7 +106,15 @@ final class SetOrderModule extends SimpleModule {
     @Override
     public Object deserialize(JsonParser parser, DeserializationContext context)
         throws IOException {
-      Object value = super.deserialize(parser, context);
+      return applyOrder(super.deserialize(parser, context), context);
+    }
+
+    @Override
+    public Object getEmptyValue(DeserializationContext context) throws JsonMappingException {
+      return applyOrder(super.getEmptyValue(context), context);
+    }
+
+    private Object applyOrder(Object value, DeserializationContext context) {
       if (value instanceof JsonOrderMap<?, ?> map && !mayReceiveForwardReferences()) {
         return orderMap(map, context);
       }

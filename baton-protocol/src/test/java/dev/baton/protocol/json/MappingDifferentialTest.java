@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.protobuf.ByteString;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -112,6 +113,37 @@ class MappingDifferentialTest {
       assertThatThrownBy(
               () -> JsonCodec.TYPED_VALUE.readValue(encodeJson(json), MappingSamples.Reply.class))
           .hasMessageContaining("/amount");
+    }
+  }
+
+  static Stream<MappingSamples.Sample> listIncompleteSamples() {
+    return Stream.of(
+        new MappingSamples.Sample(
+            MappingSamples.HashCollections.class, "{'amountSet':[{'cents':1},{'cents':1},{}]}"),
+        new MappingSamples.Sample(
+            MappingSamples.HashCollections.class,
+            "{'amountSet':[{'cents':1},{'cents':1},{'cents':1},{'cents':null},{'cents':2}]}"),
+        new MappingSamples.Sample(
+            MappingSamples.SparseLists.class, "{'amounts':[null,{'cents':1},{}]}"),
+        new MappingSamples.Sample(MappingSamples.PrefixedTotal.class, "{'tax_cents':1,'cents':1}"),
+        new MappingSamples.Sample(MappingSamples.PrefixedTotal.class, "{'net_cents':1,'cents':1}"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listIncompleteSamples")
+  void refusesAMissingPrimitiveWhoseNameHasAValueElsewhere(MappingSamples.Sample sample) {
+    for (JsonCodec codec : List.of(JsonCodec.TYPED_VALUE, JsonCodec.GETTER_CHECKED_VALUE)) {
+      assertThatThrownBy(() -> codec.readValue(encodeJson(sample.json()), sample.type()))
+          .hasMessageContaining("Expected one value of type long");
+    }
+  }
+
+  @Test
+  void mapsANullDeclaredAsEmptyToAHashMap() {
+    ByteString json = encodeJson("{'centsByDate':null}");
+    for (JsonCodec codec : CODECS) {
+      assertThat(codec.readValue(json, MappingSamples.EmptyCalendar.class).centsByDate())
+          .isExactlyInstanceOf(HashMap.class);
     }
   }
 

@@ -168,6 +168,22 @@ final class MappingSamples {
     public HashMap<LocalDate, Object> typed;
   }
 
+  record SparseLists(
+      @JsonSetter(contentNulls = Nulls.SKIP) List<Amount> amounts,
+      @JsonSetter(contentNulls = Nulls.SKIP) List<Room> rooms) {}
+
+  static class PrefixedTotal {
+    @JsonUnwrapped(prefix = "net_")
+    public Price net;
+
+    @JsonUnwrapped(prefix = "tax_")
+    public Amount tax;
+
+    public long cents;
+  }
+
+  record EmptyCalendar(@JsonSetter(nulls = Nulls.AS_EMPTY) HashMap<LocalDate, Long> centsByDate) {}
+
   record Scalars(ZonedDateTime time, BigDecimal rate, Long limit, boolean paid, DayOfWeek day) {}
 
   static final List<Sample> SAMPLES =
@@ -180,6 +196,11 @@ final class MappingSamples {
           new Sample(Parent.class, "{'children':[{'age':0}],'count':0}"),
           new Sample(Merged.class, "{'price':{'cents':0},'count':0}"),
           new Sample(Prefixed.class, "{'net_cents':0,'tax_cents':0}"),
+          new Sample(PrefixedTotal.class, "{'net_cents':0,'tax_cents':0,'cents':0}"),
+          new Sample(SparseLists.class, "{'amounts':[null,{'cents':1},{'cents':0}]}"),
+          new Sample(
+              SparseLists.class,
+              "{'rooms':[null,null,{'id':0,'occupied':false},{'id':1,'occupied':false}]}"),
           new Sample(Point.class, "[0,0]"),
           new Sample(Named.class, "{'net_cents':0,'vat':0}"),
           new Sample(CaseInsensitive.class, "{'price':{'CENTS':0}}"),
