@@ -16,4 +16,13 @@
 - **Tests:** `ReplyConfidentialityTest.masksShortOrAmbiguousCredentialThatTheReplyLabels` and `keepsDeclineWithValueOfAmbiguousSetting`, which failed before.
 - **Cost:** A decline that quotes the value of `X-Key` without any label now keeps it.
 - **Open:** `{"caller": "s3cr3t-42"}` under `X-Key: s3cr3t-42` has the same form as `{"partner": "zimlotravel"}` under `X-Partner-Key: zimlotravel`, and only the first must be masked.
-  No rule on the configuration and the reply separates them. Masking both was the first fix, and gave tasks wrong data. `masksAmbiguousCredentialWithoutLabel` is expected to fail.
+  No rule on the configuration and the reply separates them. Masking both was the first fix, and gave tasks wrong data. `masksAmbiguousCredentialWithoutLabel` and `masksAmbiguousCredentialWithoutLabelInDecline` are expected to fail.
+
+## A field that resembles a header
+
+- **Found by:** the gateway tester.
+- **Symptom:** Under `Account-Key: zimlotravel`, a success's `account_key` was masked, and the next step sent `********`.
+- **Cause:** The label treated `-` and `_` as equal everywhere, to match the CGI form.
+- **Fix:** The label is the name itself, or its CGI form with the prefix `HTTP_`.
+- **Test:** `CredentialRedactorTest.keepsFieldOfSuccessWhoseNameOnlyResemblesHeaderName`, which failed before.
+- **Cost:** A success's `api_key` keeps a value of `Api-Key` that is under 16 characters.

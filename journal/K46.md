@@ -5,14 +5,14 @@
 
 | Cause | Fix | Test |
 |---|---|---|
-| The kernel retransmitted from the socket of a killed server, which was the observed case. | Every provider socket has `SO_LINGER=0` from its start, so any close discards its data. | `LateDeliveryTest.resetsConnectionWithOpenCallWhenTheGatewayEnds` |
+| The kernel retransmitted from the socket of a killed server, which was the observed case. | A provider socket has `SO_LINGER=0` while a request is unanswered, so any close discards its data. [T-early-success](T-early-success.md) has the exception. | `LateDeliveryTest.resetsConnectionWithOpenCallWhenTheGatewayEnds` |
 | An HTTP/2 connection was closed with a FIN after a request's timeout, and the kernel kept retransmitting. | Only a connection whose requests were all answered gets a FIN. | `resetsHttp2ConnectionWithTimedOutCall` |
 | A full pool kept using a lost HTTP/2 connection that had no PING left. | A timeout without a read since the write retires the connection. | `retiresHttp2ConnectionThatIsSilentForTheRequestTimeout` |
 | `not_applied` was saved while a former leader, alive or back in the cluster, still had the call open. | The leader refuses it with 429 while that server holds the permit, and for 2 s after each report of open calls in that term. A success that arrives meanwhile stands. | `EffectListingTest.refusesNotAppliedWhileAReturnedFormerLeaderHasOpenCalls`, `refusesOnlyNotAppliedWhileALiveFormerLeaderHoldsThePermit` |
 
 These tests failed before. The first three observe connections on loopback, and lose no packets. A running server that is cut off now stops retransmitting after at most three times `request_timeout`.
 
-**Cost.** Providers see a reset instead of a FIN when a server ends. After a change of leader, `not_applied` can be refused for about `request_timeout`.
+**Cost.** Providers see a reset instead of a FIN when a server ends during a call. After a change of leader, `not_applied` can be refused for about `request_timeout`.
 A client that repeats it without a new lookup can still miss an attempt that arrived and was not answered. The current leader's own open call does not prevent it.
 
 **What no sender can prevent.** The check and the write are two steps, and a process can be frozen between them for any time. A frozen process's kernel also

@@ -6,3 +6,5 @@
 - **Fix:** Only a repeated member on the path that is read is refused. A cut-off refusal is classified without its body. Any encoding but gzip and the names of no encoding omits the body.
 - **Tests:** `ReplyClassificationTest`, `ConnectionFailureTest`, `ReplyCompletenessTest`.
 - **Cost:** One more parse of a status reply that has a result.
+- **Open:** If the provider has a status query but stores no declines, and the first query after a cut-off decline fails or exceeds the limit, the attempt stays unknown. Saving the decline instead lost stored bodies
+  ([T-truncated-decline](T-truncated-decline.md)). `ReplyCompletenessTest.savesTruncatedDeclineThatIsNotStoredAfterOneFailedStatusQuery` is expected to fail.

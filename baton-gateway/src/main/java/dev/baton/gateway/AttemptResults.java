@@ -1,18 +1,22 @@
 package dev.baton.gateway;
 
 import com.google.common.primitives.Longs;
+import dev.baton.core.port.StatusQueryResult;
 import dev.baton.gateway.spi.Classification;
 import dev.baton.gateway.spi.ProviderReply;
 import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.AttemptStatus;
 import dev.baton.protocol.Limits;
+import dev.baton.protocol.Outcome;
 import dev.baton.protocol.ProviderResponse;
+import dev.baton.protocol.StepResult;
 import io.netty.handler.codec.DateFormatter;
 import java.time.Duration;
 import java.time.Instant;
 
 /** Builds the results that the gateway reports to the core. */
 final class AttemptResults {
+  static final String RESPONSE_TRUNCATED = "response_truncated";
 
   /** Netty's date parser throws for a longer value. */
   private static final int MAX_RETRY_AFTER_LENGTH = 64;
@@ -50,6 +54,29 @@ final class AttemptResults {
           result.setStatus(AttemptStatus.ATTEMPT_STATUS_UNKNOWN).setReason("ambiguous_response");
     }
     return result.build();
+  }
+
+  /**
+   * The decline is final if {@code answer} has the stored decline or shows that there is none.
+   * Otherwise the attempt is unknown, so that reconciliation repeats the status query.
+   */
+  static AttemptResult resolveTruncatedDecline(AttemptResult decline, StatusQueryResult answer) {
+    AttemptResult.Builder result = decline.toBuilder();
+    if (answer instanceof StatusQueryResult.Completed(StepResult stored)
+        && stored.getOutcome() == Outcome.OUTCOME_DECLINED) {
+      if (!stored.getResponse().getBody().isEmpty()) {
+        result.setResponse(stored.getResponse());
+      }
+      return result.clearReason().build();
+    }
+    if (answer instanceof StatusQueryResult.NotFound) {
+      return result.clearReason().build();
+    }
+    return result
+        .setStatus(AttemptStatus.ATTEMPT_STATUS_UNKNOWN)
+        .setResponse(
+            ProviderResponse.newBuilder().setStatusCode(decline.getResponse().getStatusCode()))
+        .build();
   }
 
   /** Returns the delay in the Retry-After header, which holds seconds or a date, or else zero. */

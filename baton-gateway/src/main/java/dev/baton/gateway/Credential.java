@@ -2,7 +2,6 @@ package dev.baton.gateway;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
@@ -97,12 +96,8 @@ final class Credential {
 
   /** Matches {@code name}, also in its CGI form, with punctuation and a scheme before the value. */
   private static Pattern compileNameLabel(String name) {
-    String words =
-        Splitter.on(CharMatcher.anyOf("-_"))
-            .splitToStream(name)
-            .map(Pattern::quote)
-            .collect(joining("[-_]"));
-    return Pattern.compile("(?i)((?<![\\w-])|\\\\n)(http_)?" + words + "\\W{1,8}(\\w+ )?\\z");
+    String names = Pattern.quote(name) + "|" + Pattern.quote("http_" + name.replace('-', '_'));
+    return Pattern.compile("(?i)((?<![\\w-])|\\\\n)(" + names + ")\\W{1,8}(\\w+ )?\\z");
   }
 
   private Pattern compilePattern() {

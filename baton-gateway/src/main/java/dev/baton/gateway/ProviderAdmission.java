@@ -17,8 +17,6 @@ import dev.baton.gateway.limit.RequestLimiter;
 import dev.baton.gateway.spi.ProviderReply;
 import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.AttemptStatus;
-import dev.baton.protocol.Outcome;
-import dev.baton.protocol.StepResult;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
@@ -203,31 +201,22 @@ final class ProviderAdmission {
           result -> {
             recordResult(result, slot);
             releaseResources();
-            if (!tryFetchDecline(call.effectKey(), result, callback)) {
+            if (result.getStatus() != AttemptStatus.ATTEMPT_STATUS_UNKNOWN
+                && result.getReason().equals(AttemptResults.RESPONSE_TRUNCATED)) {
+              fetchTruncatedDecline(call.effectKey(), result, callback);
+            } else {
               callback.accept(result);
             }
           });
     }
 
-    /** Starts a status query for the omitted body of a decline, which stands in any case. */
-    private boolean tryFetchDecline(
-        String effectKey, AttemptResult result, Consumer<AttemptResult> callback) {
-      boolean isDecline =
-          result.getStatus() == AttemptStatus.ATTEMPT_STATUS_DECLINED
-              || result.getStatus() == AttemptStatus.ATTEMPT_STATUS_DECLINED_STORED;
-      return isDecline
-          && result.getResponse().getBodyOmitted()
-          && !effectKey.isEmpty()
-          && tryQueryStatus(
-              taskId,
-              effectKey,
-              answer ->
-                  callback.accept(
-                      answer instanceof StatusQueryResult.Completed(StepResult stored)
-                              && stored.getOutcome() == Outcome.OUTCOME_DECLINED
-                              && stored.hasResponse()
-                          ? result.toBuilder().setResponse(stored.getResponse()).build()
-                          : result));
+    private void fetchTruncatedDecline(
+        String effectKey, AttemptResult decline, Consumer<AttemptResult> callback) {
+      Consumer<StatusQueryResult> queryCallback =
+          answer -> callback.accept(AttemptResults.resolveTruncatedDecline(decline, answer));
+      if (!tryQueryStatus(taskId, effectKey, queryCallback)) {
+        queryCallback.accept(new StatusQueryResult.Inconclusive());
+      }
     }
 
     @Override

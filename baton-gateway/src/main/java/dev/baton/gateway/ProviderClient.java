@@ -245,15 +245,17 @@ final class ProviderClient {
           case DECLINED -> isQueryStep;
           case NOT_APPLIED -> false;
         };
-    AttemptResult result =
-        truncated && needsWholeReply
-            ? AttemptResults.createResult(Classification.UNKNOWN, reply).toBuilder()
-                .setReason("response_truncated")
-                .build()
-            : AttemptResults.createResult(outcome, reply);
+    AttemptResult.Builder result =
+        AttemptResults.createResult(
+            truncated && needsWholeReply ? Classification.UNKNOWN : outcome, reply)
+            .toBuilder();
+    boolean canQueryDecline = ReplyClassifier.isDecline(outcome) && config.statusQuery() != null;
+    if (truncated && (needsWholeReply || canQueryDecline)) {
+      result.setReason(AttemptResults.RESPONSE_TRUNCATED);
+    }
     ProviderResponse response = redactor.redactResponse(result.getResponse(), isPositive(outcome));
     replyMemory.retainBody(response.getBody());
-    return result.toBuilder().setResponse(response).build();
+    return result.setResponse(response).build();
   }
 
   private static boolean isPositive(Classification outcome) {

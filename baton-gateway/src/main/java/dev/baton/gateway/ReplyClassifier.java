@@ -116,7 +116,7 @@ final class ReplyClassifier {
         : Classification.UNKNOWN;
   }
 
-  private static boolean isDecline(Classification outcome) {
+  static boolean isDecline(Classification outcome) {
     return outcome == Classification.DECLINED || outcome == Classification.DECLINED_STORED;
   }
 

@@ -103,6 +103,17 @@ class CredentialRedactorTest {
   }
 
   @Test
+  void keepsFieldOfSuccessWhoseNameOnlyResemblesHeaderName() {
+    var redactor = createRedactor("headers: {Account-Key: zimlotravel}");
+
+    assertThat(
+            redactor.redactResponse(
+                createReply("account_key=zimlotravel&HTTP_ACCOUNT_KEY=zimlotravel"),
+                /* isSuccessful= */ true))
+        .isEqualTo(createReply("account_key=zimlotravel&HTTP_ACCOUNT_KEY=********"));
+  }
+
+  @Test
   void keepsOtherBytesOfBinaryBody() {
     ByteString prefix = ByteString.fromHex("00ff80c3");
     var reply =

@@ -1,6 +1,7 @@
 package dev.baton.gateway;
 
 import static dev.baton.gateway.GatewayFixture.VALID_PERMIT;
+import static dev.baton.gateway.GatewayFixture.createPost;
 import static dev.baton.gateway.GatewayFixture.waitUntil;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_UNKNOWN;
@@ -11,22 +12,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.SocketException;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** After a FIN the kernel retransmits an unacknowledged request. A reset discards it. */
 class LateDeliveryTest {
   private static final String HTTP_2 = "http_version: '2'";
+  private static final String NO_CONTENT_RESPONSE = "HTTP/1.1 204 No Content\r\n\r\n";
   private static final byte[] EMPTY_SETTINGS_FRAME = HexFormat.of().parseHex("000000040000000000");
 
   @AutoClose final GatewayFixture fixture = new GatewayFixture();
 
   private final CompletableFuture<Boolean> requestRead = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> secondRequestRead = new CompletableFuture<>();
   private final CompletableFuture<Boolean> connectionReset = new CompletableFuture<>();
 
   /** Like the end of the process, the event loop's shutdown only closes the file descriptor. */
@@ -56,12 +63,82 @@ class LateDeliveryTest {
 
   @Test
   void closesIdleConnectionWithoutReset() throws IOException {
-    try (var server = createServer(new byte[0], "HTTP/1.1 204 No Content\r\n\r\n")) {
+    try (var server = createServer(new byte[0], NO_CONTENT_RESPONSE)) {
       fixture.configureProvider(server.getUrl());
 
       assertThat(fixture.sendCall("/holds").getStatus()).isEqualTo(ATTEMPT_STATUS_SUCCEEDED);
 
       assertThat(connectionReset.orTimeout(30, SECONDS).join()).isFalse();
+    }
+  }
+
+  @Test
+  void closesAnsweredConnectionWithoutResetWhenTheGatewayEnds() throws IOException {
+    try (var server = createServer(new byte[0], NO_CONTENT_RESPONSE)) {
+      fixture.configureProvider(server.getUrl(), "idle_timeout: 10m");
+      assertThat(fixture.sendCall("/holds").getStatus()).isEqualTo(ATTEMPT_STATUS_SUCCEEDED);
+
+      fixture.close();
+
+      assertThat(connectionReset.orTimeout(30, SECONDS).join()).isFalse();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, true", "8193, false"})
+  void resetsConnectionWithOpenCallOnlyIfEarlierSuccessWasSmall(int bodyBytes, boolean isReset)
+      throws IOException {
+    try (var server = createServer(new byte[0], NO_CONTENT_RESPONSE)) {
+      fixture.configureProvider(server.getUrl(), "idle_timeout: 10m");
+      assertThat(
+              fixture.sendCall(createPost("/holds", " ".repeat(bodyBytes - 2) + "{}")).getStatus())
+          .isEqualTo(ATTEMPT_STATUS_SUCCEEDED);
+      var _ = fixture.startCall("/holds", VALID_PERMIT);
+      waitUntil(secondRequestRead::isDone);
+
+      fixture.close();
+
+      assertThat(connectionReset.orTimeout(30, SECONDS).join()).isEqualTo(isReset);
+    }
+  }
+
+  /** The request exceeds the provider's receive buffer, so its end is in the gateway's socket. */
+  @Test
+  void deliversRestOfRequestAfterEarlySuccessAndHalfClose() throws IOException {
+    int bodyBytes = 12_000;
+    var mayRead = new CompletableFuture<Boolean>();
+    var receivedBytes = new CompletableFuture<Integer>();
+    var listener = new ServerSocket();
+    listener.setReceiveBufferSize(1024);
+    listener.bind(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0));
+    ScriptedSocketServer.Script script =
+        socket -> {
+          InputStream input = socket.getInputStream();
+          if (!skipThrough(input, '{')) {
+            return;
+          }
+          socket.getOutputStream().write("HTTP/1.1 200 OK\r\n\r\n{}".getBytes(UTF_8));
+          socket.shutdownOutput();
+          mayRead.join();
+          try {
+            receivedBytes.complete(1 + input.readAllBytes().length);
+          } catch (SocketException e) {
+            receivedBytes.completeExceptionally(e);
+          }
+        };
+    try (var server = new ScriptedSocketServer(listener, script)) {
+      fixture.configureProvider(server.getUrl());
+
+      var result = fixture.sendCall(createPost("/holds", "{" + " ".repeat(bodyBytes - 2) + "}"));
+      fixture.close();
+      mayRead.complete(true);
+
+      // The outcome is unknown if the kernel had not accepted the whole request before the reply.
+      if (result.getStatus() == ATTEMPT_STATUS_SUCCEEDED) {
+        assertThat(receivedBytes.orTimeout(30, SECONDS).join()).isEqualTo(bodyBytes);
+      } else {
+        assertThat(result.getReason()).isEqualTo("request_truncated");
+      }
     }
   }
 
@@ -88,21 +165,30 @@ class LateDeliveryTest {
     }
   }
 
+  /** Returns false if {@code input} ends before {@code delimiter}. */
+  private static boolean skipThrough(InputStream input, char delimiter) throws IOException {
+    int next = input.read();
+    while (next >= 0 && next != delimiter) {
+      next = input.read();
+    }
+    return next >= 0;
+  }
+
   /** Writes {@code preface}, reads a request with the body {}, and writes {@code response}. */
   private ScriptedSocketServer createServer(byte[] preface, String response) throws IOException {
     return new ScriptedSocketServer(
         socket -> {
           socket.getOutputStream().write(preface);
           InputStream input = socket.getInputStream();
-          for (int next = input.read(); next != '}'; next = input.read()) {
-            if (next < 0) {
-              return;
-            }
+          if (!skipThrough(input, '}')) {
+            return;
           }
           requestRead.complete(true);
           socket.getOutputStream().write(response.getBytes(UTF_8));
           try {
-            input.transferTo(OutputStream.nullOutputStream());
+            while (skipThrough(input, '}')) {
+              secondRequestRead.complete(true);
+            }
             connectionReset.complete(false);
           } catch (SocketException _) {
             connectionReset.complete(true);

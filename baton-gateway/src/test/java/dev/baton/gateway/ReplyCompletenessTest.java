@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.port.ProviderCall;
 import dev.baton.core.port.StatusQueryResult;
+import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.AttemptStatus;
+import dev.baton.testsupport.ExpectedFailure;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -16,6 +18,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.GZIPOutputStream;
 import javax.net.ssl.SSLSocketFactory;
@@ -108,27 +112,69 @@ class ReplyCompletenessTest {
       textBlock =
           """
       200 | {"state": "completed", "status_code": 422, "body": ["sold_out"]} | ["sold_out"]
-      200 | {"state": "completed", "status_code": 200, "body": ["booked"]}   | ''
+      200 | {"state": "completed", "status_code": 422}                       | ''
       404 | {"state": "not_found"}                                           | ''
       """)
   void fetchesBodyOfTruncatedDeclineByStatusQuery(
       int queryStatusCode, String queryBody, String expectedBody) {
-    fixture.configureProvider(provider.getUrl(), "status_query: {path: '/effects/{key}'}");
-    provider.setHandler(
-        arrival -> {
-          if (arrival.request().path().startsWith("/effects/")) {
-            arrival.sendReply(queryStatusCode, queryBody);
-          } else {
-            sendTruncatedDecline(arrival);
-          }
-        });
-
-    var result = fixture.sendCall("/holds");
+    var result = sendCallWithTruncatedDecline(query -> query.sendReply(queryStatusCode, queryBody));
 
     assertThat(result.getStatus()).isEqualTo(AttemptStatus.ATTEMPT_STATUS_DECLINED);
     assertThat(result.getResponse().getStatusCode()).isEqualTo(422);
     assertThat(result.getResponse().getBody().toStringUtf8()).isEqualTo(expectedBody);
     assertThat(result.getResponse().getBodyOmitted()).isEqualTo(expectedBody.isEmpty());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      503 | {}
+      200 | {"state": "in_progress"}
+      200 | {"state": "completed", "status_code": 200, "body": ["booked"]}
+      """)
+  void leavesTruncatedDeclineToReconciliationIfStatusQueryDoesNotConfirmIt(
+      int queryStatusCode, String queryBody) {
+    var result = sendCallWithTruncatedDecline(query -> query.sendReply(queryStatusCode, queryBody));
+
+    assertThat(result.getStatus()).isEqualTo(ATTEMPT_STATUS_UNKNOWN);
+    assertThat(result.getReason()).isEqualTo("response_truncated");
+  }
+
+  @Test
+  @ExpectedFailure("N22")
+  void savesTruncatedDeclineThatIsNotStoredAfterOneFailedStatusQuery() {
+    var hasFailed = new AtomicBoolean();
+
+    var result =
+        sendCallWithTruncatedDecline(
+            query ->
+                query.sendReply(
+                    hasFailed.getAndSet(true) ? 404 : 503, "{\"state\": \"not_found\"}"));
+
+    assertThat(result.getStatus()).isEqualTo(ATTEMPT_STATUS_DECLINED);
+  }
+
+  @Test
+  void keepsCompleteDeclineWithUnsupportedEncoding() {
+    fixture.configureProvider(
+        provider.getUrl(),
+        "status_query: {path: '/effects/{key}', rules: [{when: {status_codes: [200]}, state: declined}]}");
+    provider.setHandler(
+        arrival -> {
+          if (arrival.request().path().startsWith("/effects/")) {
+            arrival.sendReply(200, "{}");
+          } else {
+            arrival.addReplyHeader("Content-Encoding", "br").sendReply(402, "{}");
+          }
+        });
+
+    var result = fixture.sendCall("/holds");
+
+    assertThat(result.getStatus()).isEqualTo(ATTEMPT_STATUS_DECLINED);
+    assertThat(result.getResponse().getStatusCode()).isEqualTo(402);
+    assertThat(result.getResponse().getBodyOmitted()).isTrue();
   }
 
   @Test
@@ -139,6 +185,19 @@ class ReplyCompletenessTest {
 
     assertThat(fixture.startCall(call, GatewayFixture.VALID_PERMIT).join().getStatus())
         .isEqualTo(ATTEMPT_STATUS_UNKNOWN);
+  }
+
+  private AttemptResult sendCallWithTruncatedDecline(Consumer<StubProvider.Arrival> queryHandler) {
+    fixture.configureProvider(provider.getUrl(), "status_query: {path: '/effects/{key}'}");
+    provider.setHandler(
+        arrival -> {
+          if (arrival.request().path().startsWith("/effects/")) {
+            queryHandler.accept(arrival);
+          } else {
+            sendTruncatedDecline(arrival);
+          }
+        });
+    return fixture.sendCall("/holds");
   }
 
   private static void sendTruncatedDecline(StubProvider.Arrival arrival) {

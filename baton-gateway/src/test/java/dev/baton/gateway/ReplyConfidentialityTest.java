@@ -248,6 +248,16 @@ class ReplyConfidentialityTest {
         .doesNotContain("s3cr3t-42");
   }
 
+  @Test
+  @ExpectedFailure("K37")
+  void masksAmbiguousCredentialWithoutLabelInDecline() {
+    fixture.configureProvider(provider.getUrl(), "headers: {X-Key: s3cr3t-42}");
+    provider.setHandler(arrival -> arrival.sendReply(402, "{\"caller\": \"s3cr3t-42\"}"));
+
+    assertThat(fixture.sendCall("/captures").getResponse().getBody().toStringUtf8())
+        .doesNotContain("s3cr3t-42");
+  }
+
   private StatusQueryResult.Completed queryStoredReply(String body) {
     provider.setHandler(
         arrival ->

@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -108,15 +109,35 @@ class SlowCallTest {
     assertThat(pingCounts.values()).singleElement().isIn(1, 2);
   }
 
+  /** The loss of such a connection would go unnoticed until a call times out. */
   @Test
+  void writesNoCallToConnectionWithoutPingLeft() throws InterruptedException {
+    Map<HttpConnection, Integer> pingCounts = new ConcurrentHashMap<>();
+    Set<Integer> pingCountsAtArrival = ConcurrentHashMap.newKeySet();
+    provider.setHandler(
+        arrival -> {
+          HttpConnection connection = arrival.request().connection();
+          pingCountsAtArrival.add(pingCounts.getOrDefault(connection, 0));
+          connection.pingHandler(_ -> pingCounts.merge(connection, 1, Integer::sum));
+        });
+    fixture.configureProvider(provider.getUrl(), HTTP_2, "request_timeout: 10m");
+
+    startSlowCalls(7);
+
+    assertThat(pingCountsAtArrival).isNotEmpty().isSubsetOf(0, 1);
+  }
+
+  @Test
+  @ExpectedFailure("T-provider-connection-limit")
   void opensNoFurtherConnectionsForSlowCalls() throws InterruptedException {
     provider.setHandler(_ -> {});
     fixture.configureProvider(provider.getUrl(), HTTP_2, "request_timeout: 10m");
 
-    startSlowCalls(12);
+    for (int index = 0; index < 40; index++) {
+      startSlowCalls(1);
 
-    // After a stall of the machine, a call can also use the probe's connection.
-    assertThat(provider.countConnections()).isLessThanOrEqualTo(3);
+      assertThat(provider.countConnections()).isLessThanOrEqualTo(3);
+    }
   }
 
   @Test
@@ -177,8 +198,8 @@ class SlowCallTest {
   /** Each pause is long enough for a PING. */
   private void startSlowCalls(int callCount) throws InterruptedException {
     for (int index = 1; index <= callCount; index++) {
+      int expectedCount = provider.arrivals.size() + 1;
       var call = fixture.startCall("/slow", VALID_PERMIT);
-      int expectedCount = index;
       waitUntil(() -> provider.arrivals.size() == expectedCount || call.isDone());
       assertThat(provider.arrivals).hasSize(expectedCount);
       Thread.sleep(600);

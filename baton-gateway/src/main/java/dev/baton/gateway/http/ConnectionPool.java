@@ -25,10 +25,6 @@ final class ConnectionPool {
   private static final Logger logger = LoggerFactory.getLogger(ConnectionPool.class);
   private static final int MIN_PARALLEL_CONNECT_COUNT = 16;
   private static final int MAX_PARALLEL_CONNECT_COUNT = 256;
-
-  /** Slow calls exhaust the PINGs of any number of connections, and providers limit that number. */
-  private static final int MAX_CONNECTION_COUNT_FOR_PINGS = 2;
-
   private static final long RECONNECT_DELAY_NANOS = MILLISECONDS.toNanos(200);
   private static final long RECENT_READ_NANOS = SECONDS.toNanos(2);
   private static final long PROBE_AFTER_SILENCE_NANOS = SECONDS.toNanos(1);
@@ -256,9 +252,7 @@ final class ConnectionPool {
 
   /** Returns whether a request must use a connection that has no PING left. */
   private boolean isFullForPings() {
-    return connectRefused
-        || connections.size()
-            >= Math.min(endpoint.maxConnectionCount(), MAX_CONNECTION_COUNT_FOR_PINGS);
+    return connectRefused || connections.size() >= endpoint.maxConnectionCount();
   }
 
   private void offerConnection(HttpConnection connection) {

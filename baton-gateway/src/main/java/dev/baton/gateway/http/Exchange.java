@@ -37,10 +37,14 @@ final class Exchange {
   private static final ImmutableSet<String> IDENTITY_ENCODINGS =
       ImmutableSet.of("", "identity", "none", "utf-8", "utf8", "us-ascii", "iso-8859-1");
 
+  // With its headers, such a body fits TCP's initial window, so it leaves the socket at once.
+  private static final int MAX_SMALL_BODY_BYTES = 8 << 10;
+
   private final SendPermit permit;
   private final Consumer<ExchangeResult> callback;
   private final ReplyMemory.Quota quota;
   private final boolean isHeadRequest;
+  private final boolean isLargeRequest;
   // Null after the write, so that a call in flight does not retain its headers.
   private @Nullable OutboundRequest request;
   private long phaseStartedAtNanos = System.nanoTime();
@@ -62,6 +66,7 @@ final class Exchange {
     this.callback = callback;
     this.quota = quota;
     isHeadRequest = request.method().equals("HEAD");
+    isLargeRequest = request.body().size() > MAX_SMALL_BODY_BYTES;
   }
 
   SendPermit.Decision tryConsumePermit() {
@@ -102,6 +107,10 @@ final class Exchange {
 
   boolean isReplyComplete() {
     return replyComplete;
+  }
+
+  boolean isLargeSuccessfulRequest() {
+    return isLargeRequest && statusCode / 100 == 2;
   }
 
   /** A server can acknowledge a request that it is still reading. */

@@ -64,6 +64,11 @@ final class Http1Connection extends HttpConnection {
   }
 
   @Override
+  boolean hasUnansweredExchange() {
+    return currentExchange != null && !currentExchange.hasStatus();
+  }
+
+  @Override
   boolean hasCapacity(long nowNanos) {
     return currentExchange == null && keepAlive;
   }
@@ -139,6 +144,7 @@ final class Http1Connection extends HttpConnection {
       closeDelimited =
           !HttpUtil.isContentLengthSet(response) && !HttpUtil.isTransferEncodingChunked(response);
       exchange.startReply(response.status().code(), response.headers());
+      recordReplyStart(exchange);
     }
     if (!(part instanceof HttpContent content) || !exchange.hasStatus()) {
       return;

@@ -85,6 +85,11 @@ final class Http2Connection extends HttpConnection {
   }
 
   @Override
+  boolean hasUnansweredExchange() {
+    return !exchanges.values().stream().allMatch(Exchange::hasStatus);
+  }
+
+  @Override
   boolean hasCapacity(long nowNanos) {
     var connection = codec.connection();
     int sendWindowBytes =
@@ -308,6 +313,7 @@ final class Http2Connection extends HttpConnection {
         exchange.addGrpcStatus(headers.get(GrpcStatus.FIELD_NAME));
       } else if (startsReply) {
         exchange.startReply(statusCode, headers);
+        recordReplyStart(exchange);
       }
       if (endOfStream && exchange.hasStatus()) {
         finishStream(streamId);

@@ -37,12 +37,11 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
   private boolean used;
   private boolean retired;
   private boolean hasAbandonedRequest;
+  // The JDK cannot tell whether the end of that request is still in the socket.
+  private boolean hasLargeSuccessfulRequest;
+  private boolean resetsOnClose;
 
-  /**
-   * TCP keep-alive detects a lost connection without a frame that the HTTP server could count.
-   * SO_LINGER=0 makes the kernel discard unacknowledged requests when the socket closes, also if
-   * the process is killed. It would otherwise retransmit them after the takeover.
-   */
+  /** TCP keep-alive detects a lost connection without a frame that the HTTP server could count. */
   HttpConnection(Channel channel, Endpoint endpoint, int keepAliveIntervalSeconds) {
     this.channel = channel;
     this.endpoint = endpoint;
@@ -52,8 +51,6 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
         .config()
         .setOptions(
             Map.of(
-                ChannelOption.SO_LINGER,
-                0,
                 ChannelOption.SO_KEEPALIVE,
                 true,
                 NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE),
@@ -68,6 +65,9 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
   abstract int getMaxExchangeCount();
 
   abstract boolean hasExchanges();
+
+  /** Returns whether the reply of an open exchange has not started. */
+  abstract boolean hasUnansweredExchange();
 
   abstract boolean hasCapacity(long nowNanos);
 
@@ -104,6 +104,7 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
   /** Encodes the request of {@code exchange}. The caller flushes the channel. */
   final void writeRequest(Exchange exchange, long nowNanos) {
     used = true;
+    setResetOnClose(!hasLargeSuccessfulRequest);
     encodeRequest(exchange, nowNanos);
   }
 
@@ -139,10 +140,29 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
     hasAbandonedRequest = true;
   }
 
+  /** A server can reply before it has read the request, whose end must then survive a close. */
+  final void recordReplyStart(Exchange exchange) {
+    hasLargeSuccessfulRequest |= exchange.isLargeSuccessfulRequest();
+    if (hasLargeSuccessfulRequest || (!hasAbandonedRequest && !hasUnansweredExchange())) {
+      setResetOnClose(false);
+    }
+  }
+
+  /**
+   * SO_LINGER=0 makes the kernel discard unacknowledged bytes when the socket closes, also if the
+   * process is killed. It would otherwise retransmit an unanswered request after the takeover.
+   */
+  private void setResetOnClose(boolean isEnabled) {
+    if (resetsOnClose != isEnabled && channel.isOpen()) {
+      resetsOnClose = isEnabled;
+      channel.config().setOption(ChannelOption.SO_LINGER, isEnabled ? 0 : -1);
+    }
+  }
+
   /** Closes a connection that has no exchanges, with a FIN if every request was answered. */
   final void closeConnection() {
-    if (channel.isOpen() && !hasAbandonedRequest) {
-      channel.config().setOption(ChannelOption.SO_LINGER, -1);
+    if (!hasAbandonedRequest) {
+      setResetOnClose(false);
     }
     var _ = channel.close();
   }
@@ -154,6 +174,7 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
   final void abortConnection(String reason) {
     abortExchanges(reason);
     if (channel.isOpen()) {
+      setResetOnClose(true);
       // The first context skips the handlers that would wait to flush GOAWAY or close_notify.
       var _ = channel.pipeline().firstContext().close();
     }
