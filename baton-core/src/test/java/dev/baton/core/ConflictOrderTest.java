@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.protocol.Command;
 import dev.baton.protocol.EffectSummary;
+import dev.baton.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -71,6 +72,18 @@ final class ConflictOrderTest extends ShardFixture {
     reportAcceptance();
     acknowledgeConflict();
     executeCommand(buildAcknowledgement().setRequestId(1));
+    executeCommand(buildResolution(OUTCOME_SUCCEEDED));
+
+    executeCommand(buildAcknowledgement().setRequestId(1));
+
+    assertThat(listConflictReasons()).containsExactly("late_success");
+  }
+
+  @Test
+  @ExpectedFailure("T-repeated-acknowledgement")
+  void keepsListedSuccessThatArrivedAfterTheOperatorReadTheAcceptance() {
+    reportAcceptance();
+    assertThat(listConflictReasons()).containsExactly("late_acceptance");
     executeCommand(buildResolution(OUTCOME_SUCCEEDED));
 
     executeCommand(buildAcknowledgement().setRequestId(1));
