@@ -25,8 +25,7 @@ final class PrimitiveChecker {
 
   void checkPrimitives(ByteString json, Class<?> type) {
     Exception mismatch = findPrimitiveMismatch(json, type);
-    // A primitive that is read as an object ID or type ID, or that the parent ignores, fails like
-    // a missing one.
+    // A primitive that is read as a type ID fails like a missing one.
     if (mismatch != null
         && !(mismatch instanceof JsonMappingException failure
             && hasValueAtPath(json, type, failure))) {

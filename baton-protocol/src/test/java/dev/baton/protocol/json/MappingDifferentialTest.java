@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.protobuf.ByteString;
+import dev.baton.testsupport.ExpectedFailure;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -136,6 +137,16 @@ class MappingDifferentialTest {
       assertThatThrownBy(() -> codec.readValue(encodeJson(sample.json()), sample.type()))
           .hasMessageContaining("Expected one value of type long");
     }
+  }
+
+  @Test
+  @ExpectedFailure("K44")
+  void refusesAMissingPrimitiveAfterAPrimitiveTypeId() {
+    record Order(MappingSamples.Discriminated item, long total) {}
+    ByteString json = encodeJson("{'item':{'value':{'cents':1}}}");
+
+    assertThatThrownBy(() -> JsonCodec.TYPED_VALUE.readValue(json, Order.class))
+        .hasMessageContaining("/total");
   }
 
   @Test
