@@ -1,4 +1,4 @@
-# `zimlo` completes 10% fewer calls with the fixes (open)
+# `zimlo` completes 10% fewer calls on a disk of 80 GiB
 
 **Found by** six alternating runs of the unchanged `scenarios/zimlo.yaml` on 32 AMD EPYC cores. None had a violation. The scenario requires 28,500 calls/s.
 
@@ -9,8 +9,14 @@
 
 In all six the harness lagged, so latencies are imprecise.
 
-**Cause.** Unknown, and no fix was tried. The rate is the same in all three runs while delays are lower, which suggests refused starts.
-The disk had 80 GiB free where the scenario asks for 100, so the larger reserve of [K31](K31.md) is the first thing to check.
-The per-parser tables of [N8](N8.md) may explain some of the CPU.
+**Cause.** The three servers share a disk with 80 GiB free, where the scenario asks for 100. In a run at 19396fa they completed 29,809 calls/s before the crash and 29,487 after it.
+The free space then fell to 14 GiB, which is the reserve of [K31](K31.md) at this load, and from that moment they refused starts. The previous reserve was 2 GiB.
+
+**Fix.** None: the reserve lets the live tasks finish, and this is its cost. No run with 100 GiB has confirmed that the scenario passes there.
+
+**Failed control.** With a retention of 15 s, the free space still fell to 13.1 GiB, and 9efd0ef completed 26,132 calls/s.
+
+**Wrong guess.** That the fixes cost much CPU. One profiled run each at 15,000 calls/s took 1,098 µs for a call at 6ae2547 and 1,123 µs at 866e7f8.
+The [second pass](T-strict-mapping.md) over typed values came later, and is not measured.
 
 **Test.** `scenarios/zimlo.yaml`.

@@ -35,6 +35,24 @@ class CallFairnessTest extends ShardFixture {
   }
 
   @Test
+  void sendsWaitingCallsAtTheSameRateWhenTicksAreRare() {
+    gateway.hasCapacity = false;
+    scheduleCalls(BULK_TASK_ID, PLAIN, BULK_CALL_COUNT);
+    gateway.hasCapacity = true;
+
+    // A provider that has refused a call is tried again within 50 ms.
+    for (int tick = 0; tick < 7 && gateway.openReservationCount == 0; tick++) {
+      advanceClock(Duration.ofMillis(8));
+      proposeCommands();
+    }
+    assertThat(gateway.openReservationCount).isEqualTo(64);
+
+    advanceClock(Duration.ofMillis(200));
+    proposeCommands();
+    assertThat(gateway.openReservationCount).isEqualTo(BULK_CALL_COUNT);
+  }
+
+  @Test
   void sendsOtherCallsWhileOneTaskIsThrottled() {
     gateway.throttledTaskId = BULK_TASK_ID;
     scheduleCalls(BULK_TASK_ID, PLAIN, BULK_CALL_COUNT);

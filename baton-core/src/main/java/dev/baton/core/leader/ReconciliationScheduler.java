@@ -1,5 +1,6 @@
 package dev.baton.core.leader;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.ImmutableList;
@@ -29,7 +30,12 @@ import java.util.concurrent.Executor;
 final class ReconciliationScheduler {
   private static final long TRANSFER_RECHECK_MILLIS = 20;
   private static final long CONFIGURATION_RECHECK_MILLIS = 10_000;
-  private static final int MAX_ACTIONS_PER_QUEUE_AND_TICK = 64;
+
+  /** Paces each queue by time, because an overloaded thread ticks only a few times a second. */
+  private static final long ACTION_INTERVAL_NANOS = MICROSECONDS.toNanos(125);
+
+  private static final int MIN_QUEUE_QUOTA = 64;
+  private static final int MAX_QUEUE_QUOTA = 2_048;
   private static final long MAX_QUERY_ROUND_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
   /**
@@ -52,6 +58,7 @@ final class ReconciliationScheduler {
   private final InheritedCalls inheritedCalls;
   private final ActionSelector selector;
   private long nextQueryRoundNanos;
+  private long lastTickNanos;
 
   ReconciliationScheduler(LeaderContext context, OwnerNotifier owners, CallDispatcher dispatcher) {
     this.context = context;
@@ -60,6 +67,7 @@ final class ReconciliationScheduler {
     jitter = new SplittableRandom(context.settings().shard());
     backoff = new RetryBackoff(jitter);
     nextQueryRoundNanos = context.getNanos();
+    lastTickNanos = nextQueryRoundNanos;
     inheritedCalls = new InheritedCalls(context.state().getTimeMillis(), nextQueryRoundNanos);
     selector = new ActionSelector(context.clock(), inheritedCalls);
     for (OpenStep step : context.state().getSteps().getCalls()) {
@@ -83,10 +91,14 @@ final class ReconciliationScheduler {
   }
 
   void startDueActions() {
+    long nowNanos = context.getNanos();
+    int quota =
+        Math.clamp(
+            (nowNanos - lastTickNanos) / ACTION_INTERVAL_NANOS, MIN_QUEUE_QUOTA, MAX_QUEUE_QUOTA);
+    lastTickNanos = nowNanos;
     if (waitingCalls.isEmpty()) {
       return;
     }
-    long nowNanos = context.getNanos();
     for (Ticket ticket; (ticket = waitingCalls.findDueTicket(nowNanos)) != null; ) {
       enqueueAction(ticket);
     }
@@ -105,7 +117,7 @@ final class ReconciliationScheduler {
           && !saturatedProviders.contains(provider)) {
         for (Action action : wasSaturated && jitter.nextBoolean() ? RESENDS_FIRST : SENDS_FIRST) {
           if (action != Action.QUERY || isQueryRoundDue) {
-            drainQueue(provider, policy, action, inheritedQuota);
+            drainQueue(provider, policy, action, quota, inheritedQuota);
           }
         }
       }
@@ -130,9 +142,9 @@ final class ReconciliationScheduler {
   }
 
   private void drainQueue(
-      String provider, ProviderPolicy policy, Action action, double inheritedQuota) {
+      String provider, ProviderPolicy policy, Action action, int quota, double inheritedQuota) {
     int count = 0;
-    while (count < MAX_ACTIONS_PER_QUEUE_AND_TICK) {
+    while (count < quota) {
       Ticket ticket = waitingCalls.findFirstTicket(provider, action);
       if (ticket == null
           || (action != Action.QUERY

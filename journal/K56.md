@@ -1,0 +1,39 @@
+# K56: fault scenarios miss their time limits now and then (open)
+
+**Found by** earlier runs of the scenarios on 2 cores and on busy machines.
+
+## Runs
+
+All are unchanged scenarios on one virtual machine with 32 cores. None had a violation of P1 to P5.
+
+| Commit | Cores for a scenario | Scenario | Result | Steal time |
+|---|---|---|---|---|
+| 19396fa | 2 | `region-crash`, twice | A takeover of 13.0 s; passed | 1.1%; 0.1% |
+| 19396fa | 2 | `region-partition` | Passed | 0.3% |
+| 19396fa | 2 | `corrupt-log`, `long-outage`, `random-faults`, with seed 2 | Takeovers of 29, 47 and 51 s. Each stalled before its first fault. | 7.3%, 3.2%, 2.7% |
+| 19396fa, 866e7f8 | 8 | `server-loss` and `grow-and-shrink`, twice each | All eight passed | Not recorded |
+| 0c90c01 | 8 | The 41 small scenarios, four at a time | 35 passed | 0.1 to 21.7% |
+
+The six failures at 0c90c01:
+
+| Scenario | Takeover s | Limit s | Longest call delay ms | Steal time |
+|---|---|---|---|---|
+| `corrupt-snapshot` | 32.2 | 10 | 2,353 | 21.6% |
+| `corrupt-log` | 26.6 | 10 | 2,933 | 21.3% |
+| `server-loss` | 23.4 | 10 | 3,144 | 11.7% |
+| `crash-during-move` | 16.8 | 10 | 1,525 | 5.5% |
+| `overload` | 31.0 | 30 | 4,678 | 0.6% |
+| `grow-and-shrink` | 4.7 | 0 | 1,047 | 0.4% |
+
+## Cause
+
+With 300 live tasks, one call that is 1 s late is a stall, and a takeover lasts until the last stall. No call above was 5 s late.
+Four failures coincide with steal time. In `grow-and-shrink`, one call took 1,047 ms during the first handover to a new server, whose code is cold.
+In `crash-during-move`, two calls took 1,014 ms after a restart. Two cores cannot run the eight JVMs of a scenario at 300 calls/s without stalls.
+16 copies of `short/partition-then-crash` once had request latencies of over 1 s in their warm-up, and two listed effects after a change of leader there.
+
+## Fix
+
+None was tried. Warming up a new leader's code is speed work, and the limits stay as they are. One cause of failures was a [wrong test](T-stale-coverage.md).
+
+**Test.** The scenarios. No test shows it reliably.
