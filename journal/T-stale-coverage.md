@@ -8,13 +8,13 @@
 count of withheld calls had a mean of 6.1 in 30 runs, with a minimum of 1, and of 6.2 in 17 runs of 866e7f8. A Poisson count with that mean is 0 in
 one of 450 runs.
 
-**Fix.** The test was wrong, and is replaced: the airline is slow for the 2 s before the isolation, as in `host-pause`, so more calls are open. The
-seed, the other faults and every limit are unchanged.
+**Fix.** The test was wrong, and is replaced: two providers take 1 s instead of 0.3 s, so more calls are open, and the tasks are 6 s longer. The seed,
+the faults and every limit are unchanged.
 
 **Rejected.** Counting calls that become ready after a sleep would weaken the check, because the checker cannot know that region a still owned their
-tasks.
+tasks. A slow provider as a fault before the isolation raised the count, but a second tester showed that the checker then excuses that provider's
+earlier calls. A third showed that the latency alone shortens the sleeps and signal waits, hence the longer tasks.
 
-**Test.** The scenario. In 12 runs the count was 9 to 22, with a mean of 13.3, and all passed. In 16 earlier copies that shared all 32 cores of a
-disturbed machine, 14 passed. The other two listed effects when leaders changed during the warm-up, before any fault (see [K56](K56.md)).
+**Test.** The scenario. In ten runs the count was 6 to 13, with a mean of 10.1, and all passed. That mean gives 0 in one of 24,000 runs.
 
-**Cost.** None.
+**Cost.** The scenario takes a few seconds longer.

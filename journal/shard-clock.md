@@ -22,5 +22,5 @@ Within one task it never decreases.
 **Key retention is the exception.** There a clock that is behind is the unsafe one. A resend must be within the window by log time, and by
 the median wall clock, or the later one if only two are known.
 
-**Cost.** Each leader change delays running timers by up to about a round trip. A region without a record
+**Cost.** Each leader change delays running timers by up to about a round trip. A region that the last leader had not sampled
 [can only confirm another's estimate](T-staggered-stop.md).

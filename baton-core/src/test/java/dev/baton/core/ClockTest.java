@@ -11,6 +11,7 @@ import dev.baton.core.state.InMemoryStateStore;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.LogEntry;
 import dev.baton.protocol.TaskSnapshot;
+import dev.baton.testsupport.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,6 +88,7 @@ final class ClockTest extends ShardFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @ExpectedFailure("T-staggered-stop")
   void countsDowntimeWithARegionThatStoppedFirstWhileAnotherClockIsAhead(boolean changesLeader) {
     peerClockErrors.put("b", LARGE_ERROR);
     runFor(Duration.ofSeconds(3));

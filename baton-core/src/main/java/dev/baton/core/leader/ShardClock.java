@@ -1,6 +1,5 @@
 package dev.baton.core.leader;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.baton.core.port.PeerSampler;
@@ -10,8 +9,6 @@ import dev.baton.protocol.ClockOffsets;
 import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.LogEntry;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,20 +30,16 @@ final class ShardClock {
   /** An upper bound of real time minus log time, unless two wall clocks are behind. */
   private long maxCalendarOffsetMillis;
 
-  /** By region. Until the first sampling, they are relative to the previous term's log time. */
-  private Map<String, Long> maxWallOffsetsMillis;
-
   private @Nullable ClockOffsets unproposedOffsets;
   private long nextSamplingMillis;
   private long lastStampNanos;
 
   ShardClock(
-      String region, ShardEnvironment environment, long startMillis, ClockOffsets previousOffsets) {
+      String region, ShardEnvironment environment, long startMillis, long calendarOffsetMillis) {
     this.region = region;
     this.environment = environment;
     this.startMillis = startMillis;
-    calendarOffsetMillis = previousOffsets.getCalendarOffsetMillis();
-    maxWallOffsetsMillis = previousOffsets.getMaxWallOffsetsMillisMap();
+    this.calendarOffsetMillis = calendarOffsetMillis;
     startNanos = environment.monotonicClock().getNanos();
     lastStampNanos = startNanos;
     nextSamplingMillis = startMillis;
@@ -86,7 +79,6 @@ final class ShardClock {
     if (beforeMillis < nextSamplingMillis) {
       return;
     }
-    boolean isFirstSampling = nextSamplingMillis == startMillis;
     List<PeerSampler.ClockSample> samples = WallClocks.listSamples(region, environment);
     long afterMillis = getMillis();
     nextSamplingMillis = afterMillis + SAMPLING_INTERVAL_MILLIS;
@@ -105,33 +97,11 @@ final class ShardClock {
         && calendarOffsetMillis > maxCalendarOffsetMillis + MAX_CALENDAR_LEAD_MILLIS) {
       calendarOffsetMillis = maxCalendarOffsetMillis;
     }
-    Map<String, Long> offsets = new TreeMap<>();
-    samples.forEach(sample -> offsets.put(sample.region(), sample.latestMillis() - beforeMillis));
-    addSilentRegion(offsets, isFirstSampling);
-    maxWallOffsetsMillis = offsets;
-    unproposedOffsets =
-        ClockOffsets.newBuilder()
-            .setCalendarOffsetMillis(calendarOffsetMillis)
-            .putAllMaxWallOffsetsMillis(offsets)
-            .build();
-  }
-
-  /**
-   * Keeps the offset of the one region that does not answer. The log time that a change of term has
-   * lost is the larger change of the other two offsets, so one clock's jump cannot lower it.
-   */
-  private void addSilentRegion(Map<String, Long> offsets, boolean isFirstSampling) {
-    Map<String, Long> previous = maxWallOffsetsMillis;
-    if (offsets.size() != 2 || !previous.keySet().containsAll(offsets.keySet())) {
-      return;
-    }
-    long lostMillis =
-        isFirstSampling
-            ? offsets.entrySet().stream()
-                .mapToLong(entry -> entry.getValue() - requireNonNull(previous.get(entry.getKey())))
-                .max()
-                .orElseThrow()
-            : 0;
-    previous.forEach((name, offsetMillis) -> offsets.putIfAbsent(name, offsetMillis + lostMillis));
+    ClockOffsets.Builder offsets =
+        ClockOffsets.newBuilder().setCalendarOffsetMillis(calendarOffsetMillis);
+    samples.forEach(
+        sample ->
+            offsets.putMaxWallOffsetsMillis(sample.region(), sample.latestMillis() - beforeMillis));
+    unproposedOffsets = offsets.build();
   }
 }

@@ -41,7 +41,7 @@ public final class TermStartClock {
             ? environment.wallClock().millis()
             : Math.max(estimateFromWallClocks(state), estimateFromLastEntry(state, election));
     lastLocalClock =
-        new ShardClock(region, environment, timeMillis, state.getRecord().getClockOffsets());
+        new ShardClock(region, environment, timeMillis, state.getCalendarOffsetMillis());
     return lastLocalClock;
   }
 
@@ -59,8 +59,8 @@ public final class TermStartClock {
    * Counts the time that two regions' wall clocks have both advanced. Each clock is compared with
    * its own earlier reading, so a constant error has no effect. Format 3 has no such readings.
    *
-   * <p>A region may have no reading, if no recent leader has sampled it. Its clock is compared with
-   * the later of theirs, and can only confirm the estimate of a region that has one.
+   * <p>A region that stopped before the others has no reading. Its clock is compared with the later
+   * of theirs, and can only confirm the estimate of a region that has one.
    */
   private long estimateFromWallClocks(ShardState state) {
     Map<String, Long> offsets = state.getRecord().getClockOffsets().getMaxWallOffsetsMillisMap();
