@@ -62,6 +62,21 @@ class LateDeliveryTest {
   }
 
   @Test
+  void resetsHttp2ConnectionWithTimedOutCallAfterLargeSuccess() throws IOException {
+    // HEADERS with END_STREAM for stream 3, with the literal ":status: 204".
+    var response = new String(HexFormat.of().parseHex("0000050105000000030803323034"), UTF_8);
+    try (var server = createServer(EMPTY_SETTINGS_FRAME, response)) {
+      fixture.configureProvider(server.getUrl(), HTTP_2, "request_timeout: 4s");
+      assertThat(fixture.sendCall(createPost("/holds", " ".repeat(9_000) + "{}")).getStatus())
+          .isEqualTo(ATTEMPT_STATUS_SUCCEEDED);
+
+      assertThat(fixture.sendCall("/holds").getStatus()).isEqualTo(ATTEMPT_STATUS_UNKNOWN);
+
+      assertThat(connectionReset.orTimeout(30, SECONDS).join()).isTrue();
+    }
+  }
+
+  @Test
   void closesIdleConnectionWithoutReset() throws IOException {
     try (var server = createServer(new byte[0], NO_CONTENT_RESPONSE)) {
       fixture.configureProvider(server.getUrl());

@@ -161,9 +161,7 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
 
   /** Closes a connection that has no exchanges, with a FIN if every request was answered. */
   final void closeConnection() {
-    if (!hasAbandonedRequest) {
-      setResetOnClose(false);
-    }
+    setResetOnClose(hasAbandonedRequest);
     var _ = channel.close();
   }
 
