@@ -196,12 +196,17 @@ class MoveFaultTest extends ClusterTestBase {
     cluster.startNode(name);
   }
 
+  /** Does not wait for a leader, because none can be elected during some outages. */
   private boolean tryCompleteMove() {
     try {
       if (movePosition == null) {
-        movePosition = cluster.tryReplaceVoter(sourceName, TARGET_NAME);
+        movePosition =
+            cluster
+                .findLeader()
+                .map(leader -> cluster.tryReplaceVoter(leader, sourceName, TARGET_NAME))
+                .orElse(null);
       }
-      return true;
+      return movePosition != null;
     } catch (CompletionException _) {
       return false;
     }

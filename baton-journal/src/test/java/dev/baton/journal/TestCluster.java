@@ -166,14 +166,13 @@ final class TestCluster implements AutoCloseable {
 
   /** Returns the leader with the highest term. */
   TestNode awaitLeader() {
-    return awaitCondition()
-        .until(
-            () ->
-                nodes.values().stream()
-                    .filter(TestNode::isLeader)
-                    .max(Comparator.comparing(node -> node.leaderTerms.getLast())),
-            Optional::isPresent)
-        .orElseThrow();
+    return awaitCondition().until(this::findLeader, Optional::isPresent).orElseThrow();
+  }
+
+  Optional<TestNode> findLeader() {
+    return nodes.values().stream()
+        .filter(TestNode::isLeader)
+        .max(Comparator.comparing(node -> node.leaderTerms.getLast()));
   }
 
   static List<String> getOtherNames(String name) {
@@ -253,7 +252,10 @@ final class TestCluster implements AutoCloseable {
   }
 
   LogPosition tryReplaceVoter(String oldName, String newName) {
-    TestNode leader = awaitLeader();
+    return tryReplaceVoter(awaitLeader(), oldName, newName);
+  }
+
+  LogPosition tryReplaceVoter(TestNode leader, String oldName, String newName) {
     if (leader.name.equals(oldName)) {
       leader.replica.getVoterNames().stream()
           .filter(leader.replica::isFollowerCurrent)
