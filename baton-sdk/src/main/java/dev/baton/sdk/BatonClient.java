@@ -6,6 +6,12 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.protocol.PathTemplate;
 import dev.baton.protocol.json.JsonCodec;
 import dev.baton.sdk.runtime.Payloads;
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.baton.protocol.json.InvalidJsonException;
+import java.net.HttpURLConnection;
+import java.net.http.HttpResponse;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +25,8 @@ import java.util.concurrent.TimeoutException;
  * timeout it is repeated at the next server. Refusals are thrown as {@link BatonException}.
  */
 public final class BatonClient implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(BatonClient.class);
+
   private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(30);
   private static final long MIN_POLL_INTERVAL_MILLIS = 20;
   private static final long MAX_POLL_INTERVAL_MILLIS = 1_000;
@@ -44,8 +52,19 @@ public final class BatonClient implements AutoCloseable {
     startTask(taskId, type, input, StartOptions.DEFAULT);
   }
 
+  /** Logs a warning if the labels are {@link LabelStatus#NOT_SAVED}. */
   public void startTask(String taskId, String type, Object input, StartOptions options)
       throws InterruptedException {
+    if (startTaskAndCheckLabels(taskId, type, input, options) == LabelStatus.NOT_SAVED) {
+      logger.warn(
+          "PUT {} did not save its labels: the task was already started with other labels",
+          createTaskPath(taskId));
+    }
+  }
+
+  /** As {@code startTask}. The task is saved whichever status is returned. */
+  public LabelStatus startTaskAndCheckLabels(
+      String taskId, String type, Object input, StartOptions options) throws InterruptedException {
     Map<String, Object> body = new LinkedHashMap<>();
     body.put("type", type);
     ByteString inputJson = Payloads.encodeValue(input);
@@ -58,7 +77,11 @@ public final class BatonClient implements AutoCloseable {
     if (options.typeVersion() != 0) {
       body.put("type_version", options.typeVersion());
     }
-    httpClient.sendRequest("PUT", createTaskPath(taskId), JsonCodec.ENVELOPE.writeValue(body));
+    HttpResponse<byte[]> reply =
+        httpClient.sendRequest("PUT", createTaskPath(taskId), JsonCodec.ENVELOPE.writeValue(body));
+    return reply.statusCode() == HttpURLConnection.HTTP_CREATED || Map.of().equals(options.labels())
+        ? LabelStatus.SAVED
+        : parseLabelStatus(reply.body());
   }
 
   /** Saves the task's only signal of this name. */
@@ -130,6 +153,23 @@ public final class BatonClient implements AutoCloseable {
   private TaskStatus fetchStatus(String path) throws InterruptedException {
     byte[] body = httpClient.sendRequest("GET", path, ByteString.EMPTY).body();
     return JsonCodec.ENVELOPE.readValue(UnsafeByteOperations.unsafeWrap(body), TaskStatus.class);
+  }
+
+  /** The start is saved, so an unreadable reply is not an error. */
+  private static LabelStatus parseLabelStatus(byte[] replyBody) {
+    JsonNode labelsSaved;
+    try {
+      labelsSaved =
+          JsonCodec.ENVELOPE
+              .readTree(UnsafeByteOperations.unsafeWrap(replyBody))
+              .path("labels_saved");
+    } catch (InvalidJsonException e) {
+      return LabelStatus.UNKNOWN;
+    }
+    if (!labelsSaved.isBoolean()) {
+      return LabelStatus.UNKNOWN;
+    }
+    return labelsSaved.booleanValue() ? LabelStatus.SAVED : LabelStatus.NOT_SAVED;
   }
 
   /** A number in a duration has at most ten digits, which is 115 days in milliseconds. */

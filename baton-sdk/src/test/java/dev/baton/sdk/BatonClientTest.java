@@ -20,6 +20,8 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BatonClientTest extends ServerFixture {
   private final List<String> requests = new CopyOnWriteArrayList<>();
@@ -80,6 +82,33 @@ class BatonClientTest extends ServerFixture {
         .singleElement()
         .asString()
         .endsWith("\"labels\":{\"tier\":\"gold\"},\"timeout\":\"3000ms\",\"type_version\":2}");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      201 | {"id": "trip"}          | true  | SAVED
+      200 | {"id": "trip"}          | false | SAVED
+      200 | {"labels_saved": true}  | true  | SAVED
+      200 | {"labels_saved": false} | true  | NOT_SAVED
+      200 | {"labels_saved": null}  | true  | UNKNOWN
+      200 | {"id": "trip"}          | true  | UNKNOWN
+      200 | null                    | true  | UNKNOWN
+      200 | ''                      | true  | UNKNOWN
+      """)
+  void reportsWhetherTheLabelsOfAStartAreSaved(
+      int statusCode, String replyBody, boolean hasLabels, LabelStatus expectedStatus)
+      throws Exception {
+    String url = startRecordingServer(statusCode, () -> replyBody);
+    var options = StartOptions.DEFAULT.withLabels(hasLabels ? Map.of("tier", "gold") : Map.of());
+
+    try (var client = new BatonClient(ClusterEndpoint.of(url))) {
+      assertThat(client.startTaskAndCheckLabels("trip", "book", 1, options))
+          .isEqualTo(expectedStatus);
+    }
+    assertThat(requests).hasSize(1);
   }
 
   @Test
