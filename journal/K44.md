@@ -15,9 +15,21 @@
 - **Limits.** A setter without a getter that stores its value in another object is not checked: `RequiredPrimitivesTest.refusesAMissingAmountThatASetterForwards`
   is expected to fail. Requiring every such setter would refuse types whose second setter is an alternative to the first.
 
+## Primitives that are not checked
+
+| Case | Why it is open | Expected failure |
+|---|---|---|
+| A setter that forwards its value | See the limits above. | `refusesAMissingAmountThatASetterForwards` |
+| Several setters without getters, whose fields have other names | Nothing tells which field a setter assigns. A guess [refused a present 0](T-strict-mapping.md). | `refusesAMissingAmountWhoseSetterMatchesSeveralFields` |
+| A field of a non-static inner class | Jackson passes the enclosing instance only to an unwrapped bean deserializer. Wrapping it [suspended valid tasks](T-strict-mapping.md). | `refusesAMissingAmountInANonStaticInnerClass` |
+| A primitive after one that is read as a type ID | The check ends at its [first failure](T-primitive-path.md). | `refusesAMissingPrimitiveAfterAPrimitiveTypeId` |
+
+Refusing these types was rejected. 866e7f8 maps their complete documents correctly, and a refusal would suspend those tasks too, for a reply type after its effect has applied.
+Any stricter check also needs a further flag in a task's first step, because a task that has read such a 0 must still replay. That was not built.
+
 ## The zone of an input, signal or result
 
-`ValueMappingTest.zonedInputKeepsItsZone` is expected to fail. Writing the zone was tried, and [undone](T-zoned-input.md).
+`ValueMappingTest.zonedInputKeepsItsZone`, `zonedSignalKeepsItsZone` and `zonedResultKeepsItsZone` are expected to fail. Writing the zone was tried, and [undone](T-zoned-input.md).
 
 No other encoding can work either. A start that an upgraded client repeats must have the same JSON value as before, or it is a conflict, and a relayed
 input must stay RFC 3339. So 12:00 in Zurich and in Paris must remain the same JSON, from which no reader can recover the zone.

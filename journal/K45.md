@@ -14,3 +14,5 @@
   `OmittedReplyTest` shows that, and needed no change.
 - **Open:** a reply's size is unknown until the effect has applied, so any bound on the history must drop some body. `savesEveryReplyOfParallelEffectsAtTheHistoryLimit` is expected to fail.
 - **Rejected:** calling the compensation function with `null`, which could send `DELETE /holds/null` and count as a reversal. Reserving 2 MiB for each open call, which would limit a task to 40 parallel calls.
+- **Open in the gateway:** `ReplyCompletenessTest.savesBodyOfReplyOverPayloadLimit` and `decompressesBrotliBody` are expected to fail. A larger payload limit only moves the boundary.
+  The gateway sends no `Accept-Encoding` unless it is configured. The JDK has no decoder for Brotli or Zstandard, and adding one was not tried.

@@ -20,8 +20,14 @@ goes on retransmitting, and a proxy can hold a request. To the other servers, a 
 which leaves a destroyed machine's effects unresolvable, or accept it while the call can still arrive. Only the provider can refuse that call, by `Baton-Owner-Epoch`.
 If the sender survives, its report lists the effect as conflicted. `EffectListingTest.savesNoNotAppliedWhileAnAttemptCanStillArrive` is expected to fail.
 
+**Also open.** These tests in `LateDeliveryTest` are expected to fail:
+
+- `discardsUnacknowledgedRequestWhenItsPermitIsRevoked`: a server that is cut off retransmits until a timeout resets the connection. The first two rejected changes below would end that.
+- `resetsConnectionWithOpenCallAfterLargeSuccess`: `SO_LINGER` applies to the whole socket, so a reset that discards the open call can also discard the end of the confirmed one.
+
 **Rejected.**
 
 - Resetting all connections when the send lease lapses. The JDK does not tell acknowledged requests from others, so a short isolation would lose every open reply.
 - `TCP_USER_TIMEOUT`, which the JDK's sockets do not offer.
 - A fixed delay before `not_applied` is accepted. It would follow every lost region and cover no pause, and the operator's lookup can precede it.
+- Closing the connection after each success with a body over 8 KiB. Each such call would need a handshake and leave a port in `TIME_WAIT`, and an HTTP/2 connection can already have other open calls.

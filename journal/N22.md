@@ -7,4 +7,7 @@
 - **Tests:** `ReplyClassificationTest`, `ConnectionFailureTest`, `ReplyCompletenessTest`.
 - **Cost:** One more parse of a status reply that has a result.
 - **Open:** If the provider has a status query but stores no declines, and the first query after a cut-off decline fails or exceeds the limit, the attempt stays unknown. Saving the decline instead lost stored bodies
-  ([T-truncated-decline](T-truncated-decline.md)). `ReplyCompletenessTest.savesTruncatedDeclineThatIsNotStoredAfterOneFailedStatusQuery` is expected to fail.
+  ([T-truncated-decline](T-truncated-decline.md)). `ReplyCompletenessTest.savesTruncatedDeclineThatIsNotStoredAfterOneFailedStatusQuery` and
+  `savesTruncatedDeclineThatIsNotStoredWhileStatusQueriesAreRateLimited` are expected to fail.
+- **Rejected:** Repeating the query in the gateway, which would keep the decline only in memory for as long as the queries fail. For reconciliation to finish it, the log must record that the attempt was a decline,
+  and the core must then end the step on `not_found`. That was not built.

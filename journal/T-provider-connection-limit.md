@@ -10,3 +10,4 @@
   Preferring a connection with a PING left would not help, because slow calls exhaust the PINGs of both. `writesNoCallToConnectionWithoutPingLeft` failed with the limit.
 - **Open:** Slow calls need many connections. A provider that leaves a further one unanswered counts as unreachable, because without a PING that looks like a cut,
   and more PINGs make Tomcat and gRPC servers close the connection. `opensNoFurtherConnectionsForSlowCalls` and `keepsProviderReachableIfItQueuesAnotherConnection` are expected to fail.
+  So is `writesNoCallToConnectionWithoutPingLeftAtConnectionLimit`, which shows the cost above. Holding such calls back would let a slow provider at its limit receive none until a reply arrives.

@@ -35,7 +35,7 @@ class DocumentedProvidersTest {
 
   private record Reply(int statusCode, String body) {}
 
-  @AutoClose final GatewayFixture fixture = new GatewayFixture();
+  @AutoClose final GatewayFixture fixture = GatewayFixture.createWithStubCoordinator();
   @AutoClose final StubProvider provider = new StubProvider();
   @TempDir Path pluginDirectory;
 

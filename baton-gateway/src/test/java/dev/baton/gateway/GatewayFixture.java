@@ -12,12 +12,16 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.baton.core.port.ProviderCall;
 import dev.baton.core.port.SendPermit;
 import dev.baton.core.port.StatusQueryResult;
 import dev.baton.gateway.config.ProviderConfig;
+import dev.baton.gateway.limit.RateCoordinatorClient;
 import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.ProviderRequest;
+import dev.baton.protocol.RateShareGrant;
+import dev.baton.protocol.RateShareRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -28,12 +32,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
-/** A gateway with one provider, which coordinates its own rate limits. */
+/** A gateway with one provider, which by default coordinates its own rate limits. */
 final class GatewayFixture implements AutoCloseable {
   static final String PROVIDER = "card";
   static final String KEY = "k7f3k7f3k7f3k7f3k7f3";
   static final SendPermit VALID_PERMIT = () -> SendPermit.Decision.SEND;
 
+  private static final long MAX_REPLY_BYTES = 256 << 20;
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final ObjectMapper YAML =
       YAMLMapper.builder()
@@ -47,12 +52,38 @@ final class GatewayFixture implements AutoCloseable {
   private final AtomicInteger taskCount = new AtomicInteger();
 
   GatewayFixture() {
-    this(256 << 20);
+    this(MAX_REPLY_BYTES);
   }
 
   GatewayFixture(long maxReplyBytes) {
     gateway = new HttpEffectGateway(Map.of(), this::handleRateRequest, maxReplyBytes);
     gateway.startRateCoordination();
+  }
+
+  private GatewayFixture(RateCoordinatorClient coordinatorClient) {
+    gateway = new HttpEffectGateway(Map.of(), coordinatorClient, MAX_REPLY_BYTES);
+  }
+
+  /**
+   * Grants each rate limit in full, without the 2.5 s for which a new coordinator grants nothing.
+   * For tests that send status queries but do not test their limits.
+   */
+  static GatewayFixture createWithStubCoordinator() {
+    return new GatewayFixture(GatewayFixture::grantFullShare);
+  }
+
+  private static CompletableFuture<ByteString> grantFullShare(ByteString requestBytes) {
+    try {
+      var request = RateShareRequest.parseFrom(requestBytes);
+      return CompletableFuture.completedFuture(
+          RateShareGrant.newBuilder()
+              .setSequence(request.getSequence())
+              .setShare(request.getMaxPerSecond())
+              .build()
+              .toByteString());
+    } catch (InvalidProtocolBufferException e) {
+      return CompletableFuture.failedFuture(e);
+    }
   }
 
   static ProviderConfig parseConfig(String yaml) {

@@ -6,10 +6,14 @@ import static dev.baton.gateway.GatewayFixture.waitUntil;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_UNKNOWN;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.baton.core.port.ProviderCall;
+import dev.baton.core.port.SendPermit;
+import dev.baton.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -19,6 +23,7 @@ import java.net.SocketException;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,6 +108,17 @@ class LateDeliveryTest {
   @CsvSource({"2, true", "8193, false"})
   void resetsConnectionWithOpenCallOnlyIfEarlierSuccessWasSmall(int bodyBytes, boolean isReset)
       throws IOException {
+    assertThat(closeGatewayWithOpenCallAfterSuccess(bodyBytes)).isEqualTo(isReset);
+  }
+
+  @Test
+  @ExpectedFailure("K46")
+  void resetsConnectionWithOpenCallAfterLargeSuccess() throws IOException {
+    assertThat(closeGatewayWithOpenCallAfterSuccess(8193)).isTrue();
+  }
+
+  /** Returns whether the connection was reset. */
+  private boolean closeGatewayWithOpenCallAfterSuccess(int bodyBytes) throws IOException {
     try (var server = createServer(new byte[0], NO_CONTENT_RESPONSE)) {
       fixture.configureProvider(server.getUrl(), "idle_timeout: 10m");
       assertThat(
@@ -113,7 +129,44 @@ class LateDeliveryTest {
 
       fixture.close();
 
-      assertThat(connectionReset.orTimeout(30, SECONDS).join()).isEqualTo(isReset);
+      return connectionReset.orTimeout(30, SECONDS).join();
+    }
+  }
+
+  /** A full receive buffer keeps the request's end in the gateway's socket, as packet loss does. */
+  @Test
+  @ExpectedFailure("K46")
+  void discardsUnacknowledgedRequestWhenItsPermitIsRevoked() throws IOException {
+    var decision = new AtomicReference<>(SendPermit.Decision.SEND);
+    var mayRead = new CompletableFuture<Boolean>();
+    var isDelivered = new CompletableFuture<Boolean>();
+    ScriptedSocketServer.Script script =
+        socket -> {
+          InputStream input = socket.getInputStream();
+          if (!skipThrough(input, '{')) {
+            return;
+          }
+          requestRead.complete(true);
+          mayRead.join();
+          try {
+            isDelivered.complete(skipThrough(input, '}'));
+          } catch (SocketException _) {
+            isDelivered.complete(false);
+          }
+        };
+    try (var server = new ScriptedSocketServer(createSmallBufferListener(), script)) {
+      fixture.configureProvider(server.getUrl(), "request_timeout: 10m");
+      var request = createPost("/holds", "{" + " ".repeat(12_000) + "}").build();
+      var call =
+          fixture.startCall(new ProviderCall(request, GatewayFixture.KEY, 1, ""), decision::get);
+      waitUntil(requestRead::isDone);
+
+      decision.set(SendPermit.Decision.DROP);
+      var _ = call.thenApply(_ -> true).completeOnTimeout(false, 500, MILLISECONDS).join();
+      mayRead.complete(true);
+
+      waitUntil(isDelivered::isDone);
+      assertThat(isDelivered).isCompletedWithValue(false);
     }
   }
 
@@ -123,9 +176,6 @@ class LateDeliveryTest {
     int bodyBytes = 12_000;
     var mayRead = new CompletableFuture<Boolean>();
     var receivedBytes = new CompletableFuture<Integer>();
-    var listener = new ServerSocket();
-    listener.setReceiveBufferSize(1024);
-    listener.bind(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0));
     ScriptedSocketServer.Script script =
         socket -> {
           InputStream input = socket.getInputStream();
@@ -141,7 +191,7 @@ class LateDeliveryTest {
             receivedBytes.completeExceptionally(e);
           }
         };
-    try (var server = new ScriptedSocketServer(listener, script)) {
+    try (var server = new ScriptedSocketServer(createSmallBufferListener(), script)) {
       fixture.configureProvider(server.getUrl());
 
       var result = fixture.sendCall(createPost("/holds", "{" + " ".repeat(bodyBytes - 2) + "}"));
@@ -178,6 +228,13 @@ class LateDeliveryTest {
           .as("requests before the retirement; the server's stream limit is 100")
           .hasSizeLessThan(100);
     }
+  }
+
+  private static ServerSocket createSmallBufferListener() throws IOException {
+    var listener = new ServerSocket();
+    listener.setReceiveBufferSize(1024);
+    listener.bind(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0));
+    return listener;
   }
 
   /** Returns false if {@code input} ends before {@code delimiter}. */

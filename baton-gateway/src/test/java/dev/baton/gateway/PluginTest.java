@@ -63,7 +63,7 @@ class PluginTest {
 
   private static Path jarFile;
 
-  @AutoClose final GatewayFixture fixture = new GatewayFixture();
+  @AutoClose final GatewayFixture fixture = GatewayFixture.createWithStubCoordinator();
   @AutoClose final StubProvider provider = new StubProvider();
 
   @BeforeAll

@@ -9,6 +9,7 @@ import dev.baton.core.port.ProviderCall;
 import dev.baton.core.port.StatusQueryResult;
 import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.AttemptStatus;
+import dev.baton.protocol.Limits;
 import dev.baton.testsupport.ExpectedFailure;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -18,6 +19,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.zip.DeflaterOutputStream;
@@ -33,7 +35,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ReplyCompletenessTest {
   private static TestCertificate certificate;
 
-  @AutoClose final GatewayFixture fixture = new GatewayFixture();
+  @AutoClose final GatewayFixture fixture = GatewayFixture.createWithStubCoordinator();
   @AutoClose final StubProvider provider = new StubProvider();
 
   @BeforeAll
@@ -154,6 +156,41 @@ class ReplyCompletenessTest {
                     hasFailed.getAndSet(true) ? 404 : 503, "{\"state\": \"not_found\"}"));
 
     assertThat(result.getStatus()).isEqualTo(ATTEMPT_STATUS_DECLINED);
+  }
+
+  @Test
+  @ExpectedFailure("N22")
+  void savesTruncatedDeclineThatIsNotStoredWhileStatusQueriesAreRateLimited() {
+    fixture.configureProvider(provider.getUrl(), "status_query: {path: '/effects/{key}'}");
+    provider.setHandler(query -> query.addReplyHeader("Retry-After", "20").sendReply(429, "{}"));
+    fixture.queryStatus(GatewayFixture.KEY);
+
+    var result =
+        sendCallWithTruncatedDecline(query -> query.sendReply(404, "{\"state\": \"not_found\"}"));
+
+    assertThat(result.getStatus()).isEqualTo(ATTEMPT_STATUS_DECLINED);
+  }
+
+  @Test
+  @ExpectedFailure("K45")
+  void savesBodyOfReplyOverPayloadLimit() {
+    fixture.configureProvider(provider.getUrl());
+    provider.setHandler(
+        arrival -> arrival.sendReply(200, "{}" + " ".repeat(Limits.MAX_PAYLOAD_BYTES)));
+
+    assertThat(fixture.sendCall("/holds").getResponse().getBodyOmitted()).isFalse();
+  }
+
+  @Test
+  @ExpectedFailure("K45")
+  void decompressesBrotliBody() {
+    // One uncompressed meta-block with the text {}, and an empty last one (RFC 7932).
+    Buffer body = Buffer.buffer(HexFormat.of().parseHex("8b00807b7d03"));
+    fixture.configureProvider(provider.getUrl());
+    provider.setHandler(
+        arrival -> arrival.addReplyHeader("Content-Encoding", "br").request().response().end(body));
+
+    assertThat(fixture.sendCall("/holds").getResponse().getBody().toStringUtf8()).isEqualTo("{}");
   }
 
   @Test

@@ -52,7 +52,7 @@ class ReplyConfidentialityTest {
 
   private static Path jarFile;
 
-  @AutoClose final GatewayFixture fixture = new GatewayFixture();
+  @AutoClose final GatewayFixture fixture = GatewayFixture.createWithStubCoordinator();
   @AutoClose final StubProvider provider = new StubProvider();
   @AutoClose final LogCapture log = new LogCapture();
 

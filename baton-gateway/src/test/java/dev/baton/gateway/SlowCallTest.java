@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -125,6 +126,26 @@ class SlowCallTest {
     startSlowCalls(7);
 
     assertThat(pingCountsAtArrival).isNotEmpty().isSubsetOf(0, 1);
+  }
+
+  @Test
+  @ExpectedFailure("T-provider-connection-limit")
+  void writesNoCallToConnectionWithoutPingLeftAtConnectionLimit() {
+    var pingCount = new AtomicInteger();
+    provider.setHandler(
+        arrival -> arrival.request().connection().pingHandler(_ -> pingCount.incrementAndGet()));
+    fixture.configureProvider(
+        provider.getUrl(), HTTP_2, "request_timeout: 10m", "max_connections_per_server: 1");
+    for (int expectedPingCount : new int[] {1, 2}) {
+      var _ = fixture.startCall("/slow", VALID_PERMIT);
+      waitUntil(() -> pingCount.get() == expectedPingCount);
+    }
+
+    var _ = fixture.startCall("/unmonitored", VALID_PERMIT);
+
+    assertThatExceptionOfType(ConditionTimeoutException.class)
+        .isThrownBy(
+            () -> await().atMost(Duration.ofSeconds(20)).until(() -> provider.arrivals.size() > 2));
   }
 
   @Test

@@ -18,6 +18,7 @@ import dev.baton.sdk.TaskDefinition;
 import dev.baton.sdk.TaskFailedException;
 import dev.baton.testsupport.ExpectedFailure;
 import java.time.DayOfWeek;
+import java.time.Duration;
 import java.time.ZonedDateTime;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -166,6 +167,32 @@ class ValueMappingTest extends EnvironmentFixture {
 
     assertThat(environment.startTask("task-1", "zone", departure).awaitResult(String.class))
         .isEqualTo("Europe/Zurich");
+  }
+
+  @Test
+  @ExpectedFailure("K44")
+  void zonedSignalKeepsItsZone() {
+    TestTask task =
+        startTask(
+            (context, input) ->
+                context
+                    .awaitSignal("departure", ZonedDateTime.class, Duration.ofHours(1))
+                    .getZone()
+                    .getId());
+
+    task.sendSignal("departure", ZonedDateTime.parse("2030-03-30T12:00:00+01:00[Europe/Zurich]"));
+
+    assertThat(task.awaitResult(String.class)).isEqualTo("Europe/Zurich");
+  }
+
+  @Test
+  @ExpectedFailure("K44")
+  void zonedResultKeepsItsZone() {
+    var departure = ZonedDateTime.parse("2030-03-30T12:00:00+01:00[Europe/Zurich]");
+
+    TestTask task = startTask((context, input) -> departure);
+
+    assertThat(task.awaitResult(ZonedDateTime.class).getZone()).isEqualTo(departure.getZone());
   }
 
   @Test

@@ -43,6 +43,19 @@ class RequiredPrimitivesTest {
     }
   }
 
+  static class TaxedPayment {
+    long netCents;
+    long taxCents;
+
+    public void setAmount(long amount) {
+      netCents = amount;
+    }
+
+    public void setTax(long tax) {
+      taxCents = tax;
+    }
+  }
+
   static class WriteOnlyOrder {
     private int quantity = 1;
     public long amount;
@@ -173,6 +186,20 @@ class RequiredPrimitivesTest {
   void refusesAMissingAmountThatASetterForwards() {
     assertThatThrownBy(() -> readJson("{}", ForwardingPayment.class))
         .isInstanceOf(InvalidJsonException.class);
+  }
+
+  @Test
+  @ExpectedFailure("K44")
+  void refusesAMissingAmountWhoseSetterMatchesSeveralFields() {
+    assertThatThrownBy(() -> readJson("{'tax':1}", TaxedPayment.class))
+        .isInstanceOf(InvalidJsonException.class);
+  }
+
+  @Test
+  @ExpectedFailure("K44")
+  void refusesAMissingAmountInANonStaticInnerClass() {
+    assertThatThrownBy(() -> readJson("{'price':{}}", MappingSamples.InnerReply.class))
+        .hasMessageContaining("/price/cents");
   }
 
   @Test
