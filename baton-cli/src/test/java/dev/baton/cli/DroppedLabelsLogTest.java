@@ -11,6 +11,7 @@ import dev.baton.sdk.BatonClient;
 import dev.baton.sdk.ClusterEndpoint;
 import dev.baton.sdk.StartOptions;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,7 +44,8 @@ class DroppedLabelsLogTest {
   }
 
   private static HttpServer startServer(String replyBody) throws IOException {
-    HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     server.createContext(
         "/",
         exchange -> {
