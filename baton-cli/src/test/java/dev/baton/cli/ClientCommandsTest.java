@@ -323,6 +323,21 @@ class ClientCommandsTest {
         .isEqualTo("ana");
   }
 
+  @Test
+  void showsAndNamesTheConflictOfAnEffect() {
+    addReply(200, "{'task_id':'trip','conflict':'late_success','step':{'name':'capture'}}");
+    addReply(200, "{'task_id':'trip','step':{'name':'capture'}}");
+    addReply(200, "{}");
+    addReply(200, "{}");
+
+    assertThat(runClient("effect status key").output()).containsPattern("conflict: +late_success");
+    assertThat(runClient("effect status key").output()).doesNotContain("conflict");
+    runClient("effect acknowledge key --conflict late_success --reason refunded");
+    assertThat(requests.getLast()).contains("\"conflict\":\"late_success\"");
+    runClient("effect acknowledge key --reason refunded");
+    assertThat(requests.getLast()).contains("refunded").doesNotContain("conflict");
+  }
+
   private void addReply(int statusCode, String singleQuotedJson) {
     replies.add(new Reply(statusCode, singleQuotedJson.replace('\'', '"')));
   }

@@ -88,7 +88,6 @@ final class ClockTest extends ShardFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedFailure("T-staggered-stop")
   void countsDowntimeWithARegionThatStoppedFirstWhileAnotherClockIsAhead(boolean changesLeader) {
     peerClockErrors.put("b", LARGE_ERROR);
     runFor(Duration.ofSeconds(3));
@@ -100,6 +99,34 @@ final class ClockTest extends ShardFixture {
     stopRegionCBeforeOutage();
 
     peerClockErrors.put("c", Duration.ZERO);
+    takeOver();
+
+    assertSleepEndsOnTime();
+  }
+
+  @Test
+  @ExpectedFailure("T-staggered-stop")
+  void countsDowntimeIfAClockJumpsAheadAfterARegionHasStopped() {
+    startSleep();
+    peerClockErrors.remove("c");
+    peerClockErrors.put("b", LARGE_ERROR);
+    stopRegionCBeforeOutage();
+
+    peerClockErrors.put("c", Duration.ZERO);
+    takeOver();
+
+    assertSleepEndsOnTime();
+  }
+
+  @Test
+  void keepsTimerIfAClockJumpsBesideAStoppedRegionThatIsConstantlyAhead() {
+    peerClockErrors.put("c", LARGE_ERROR);
+    runFor(Duration.ofSeconds(3));
+    startSleep();
+    stopRegionCBeforeOutage();
+
+    wallClockOffsetMillis += LARGE_ERROR.toMillis();
+    peerClockErrors.put("c", LARGE_ERROR);
     takeOver();
 
     assertSleepEndsOnTime();

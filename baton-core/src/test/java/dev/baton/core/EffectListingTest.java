@@ -105,6 +105,13 @@ final class EffectListingTest extends ShardFixture {
   }
 
   @Test
+  void findsNoEffectForAWebhookAfterTheTasksExpiry() {
+    RecordingGateway.Call call = expireTaskWithOpenAttempt();
+
+    assertThat(findEffects(List.of(call.call().effectKey()))).isEmpty();
+  }
+
+  @Test
   void removesOutcomeOfAnOpenAttemptWithTheTaskId() {
     expireTaskWithOpenAttempt();
 

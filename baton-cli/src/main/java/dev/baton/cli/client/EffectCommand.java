@@ -45,7 +45,8 @@ public final class EffectCommand {
           "attempt_count",
           "result",
           "resolved_by",
-          "conflicted");
+          "conflicted",
+          "conflict");
 
   @Command(name = "list", description = "Lists the effects that may need an operator.")
   int listEffects(
@@ -83,6 +84,7 @@ public final class EffectCommand {
       JsonNode effect = client.getJson(ApiPath.of("/v1/effects/{effect_key}", effectKey));
       ObjectNode fields = effect.path("step").deepCopy();
       fields.set("task_id", effect.path("task_id"));
+      fields.set("conflict", effect.get("conflict"));
       output.printDocument(
           effect,
           () -> {
@@ -151,10 +153,21 @@ public final class EffectCommand {
   void acknowledgeConflict(
       @Mixin ClientOptions options,
       @Parameters(paramLabel = "KEY") String effectKey,
+      @Option(
+              names = "--conflict",
+              paramLabel = "CONFLICT",
+              description =
+                  "The listed reason that you have dealt with, such as late_success. Another one is"
+                      + " not removed. Default: the effect's first conflict.")
+          @Nullable String conflict,
       @Mixin ReasonOption reason)
       throws InterruptedException {
+    ObjectNode request = reason.createBody();
+    if (conflict != null) {
+      request.put("conflict", conflict);
+    }
     ApiPath path = ApiPath.of("/v1/effects/{effect_key}/acknowledge", effectKey);
-    options.submitChange("POST", path, reason.createBody(), "Acknowledged effect " + effectKey);
+    options.submitChange("POST", path, request, "Acknowledged effect " + effectKey);
   }
 
   /** The server's limit applies to the copies of {@code body} for all keys together. */

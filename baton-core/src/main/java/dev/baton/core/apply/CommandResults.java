@@ -15,7 +15,7 @@ import java.util.Locale;
 /** Builds command results. */
 public final class CommandResults {
   public static final CommandResult OK = CommandResult.newBuilder().setCode(RESULT_CODE_OK).build();
-  static final CommandResult DUPLICATE =
+  public static final CommandResult DUPLICATE =
       CommandResult.newBuilder().setCode(RESULT_CODE_DUPLICATE).build();
   static final CommandResult STALE =
       CommandResult.newBuilder().setCode(RESULT_CODE_STALE_COMMAND).build();

@@ -14,11 +14,11 @@ import dev.baton.protocol.ReportAttempt;
 import org.jspecify.annotations.Nullable;
 
 /** Compares a gateway's report with the saved outcome of an effect that has completed. */
-final class LateReports {
+public final class LateReports {
   // The reasons of a conflict.
-  static final String SUCCESS = "late_success";
-  static final String DECLINE = "late_decline";
-  static final String ACCEPTANCE = "late_acceptance";
+  public static final String SUCCESS = "late_success";
+  public static final String DECLINE = "late_decline";
+  public static final String ACCEPTANCE = "late_acceptance";
 
   private LateReports() {}
 

@@ -15,6 +15,8 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Packs a leader's commands into pipelined log entries, and returns each command's result. */
 final class ProposalQueue {
@@ -94,6 +96,13 @@ final class ProposalQueue {
   /** Returns the recent commit latency above its minimum, or 0 if nothing awaits a commit. */
   long getQueueingDelayNanos() {
     return isIdle() ? 0 : pacer.getExcessLatencyNanos();
+  }
+
+  /** Scans the commands that are queued or in flight. */
+  boolean hasUnappliedCommand(Predicate<Command> filter) {
+    return Stream.concat(inFlight.stream(), queued.stream())
+        .map(Proposal::command)
+        .anyMatch(filter);
   }
 
   boolean isIdle() {

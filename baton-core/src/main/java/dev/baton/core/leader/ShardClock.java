@@ -6,9 +6,12 @@ import dev.baton.core.port.PeerSampler;
 import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.state.OpenStep;
 import dev.baton.protocol.ClockOffsets;
+import dev.baton.protocol.ClockReading;
 import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.LogEntry;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardClock {
   private static final long SAMPLING_INTERVAL_MILLIS = 1_000;
+  private static final int REGION_COUNT = 3;
 
   /** Keeps the samples' rounding errors from moving the calendar time backward. */
   private static final long MAX_CALENDAR_LEAD_MILLIS = 100;
@@ -30,16 +34,18 @@ final class ShardClock {
   /** An upper bound of real time minus log time, unless two wall clocks are behind. */
   private long maxCalendarOffsetMillis;
 
+  private Map<String, ClockReading> jointReadings;
   private @Nullable ClockOffsets unproposedOffsets;
   private long nextSamplingMillis;
   private long lastStampNanos;
 
   ShardClock(
-      String region, ShardEnvironment environment, long startMillis, long calendarOffsetMillis) {
+      String region, ShardEnvironment environment, long startMillis, ClockOffsets previousOffsets) {
     this.region = region;
     this.environment = environment;
     this.startMillis = startMillis;
-    this.calendarOffsetMillis = calendarOffsetMillis;
+    calendarOffsetMillis = previousOffsets.getCalendarOffsetMillis();
+    jointReadings = previousOffsets.getJointReadingsMap();
     startNanos = environment.monotonicClock().getNanos();
     lastStampNanos = startNanos;
     nextSamplingMillis = startMillis;
@@ -97,11 +103,31 @@ final class ShardClock {
         && calendarOffsetMillis > maxCalendarOffsetMillis + MAX_CALENDAR_LEAD_MILLIS) {
       calendarOffsetMillis = maxCalendarOffsetMillis;
     }
+    if (samples.size() >= REGION_COUNT) {
+      jointReadings = convertToReadings(samples, afterMillis + 1 - beforeMillis);
+    }
     ClockOffsets.Builder offsets =
-        ClockOffsets.newBuilder().setCalendarOffsetMillis(calendarOffsetMillis);
+        ClockOffsets.newBuilder()
+            .setCalendarOffsetMillis(calendarOffsetMillis)
+            .putAllJointReadings(jointReadings);
     samples.forEach(
         sample ->
             offsets.putMaxWallOffsetsMillis(sample.region(), sample.latestMillis() - beforeMillis));
     unproposedOffsets = offsets.build();
+  }
+
+  /** Returns bounds for the start of a sampling that took at most {@code durationMillis}. */
+  private static Map<String, ClockReading> convertToReadings(
+      List<PeerSampler.ClockSample> samples, long durationMillis) {
+    Map<String, ClockReading> readings = new TreeMap<>();
+    for (PeerSampler.ClockSample sample : samples) {
+      readings.put(
+          sample.region(),
+          ClockReading.newBuilder()
+              .setEarliestMillis(sample.earliestMillis() - durationMillis)
+              .setLatestMillis(sample.latestMillis())
+              .build());
+    }
+    return readings;
   }
 }

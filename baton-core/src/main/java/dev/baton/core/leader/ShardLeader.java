@@ -165,7 +165,10 @@ public final class ShardLeader implements ApplyObserver {
     Command versioned = command.hasStartTask() ? assigner.selectVersion(command) : command;
     CommandResult refusal = admission.findRefusal(versioned, assigner.getWorkers());
     if (refusal == null && command.hasResolveEffect()) {
-      refusal = inheritedPermits.findRefusal(command.getResolveEffect());
+      refusal =
+          command.getResolveEffect().getAcknowledgeConflict()
+              ? new AcknowledgementValidator(context).findRefusal(command)
+              : inheritedPermits.findRefusal(command.getResolveEffect());
     }
     if (refusal != null) {
       callback.accept(refusal);

@@ -6,8 +6,9 @@ import dev.baton.core.port.Election;
 import dev.baton.core.port.PeerSampler;
 import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.state.ShardState;
+import dev.baton.protocol.ClockOffsets;
+import dev.baton.protocol.ClockReading;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
@@ -41,7 +42,7 @@ public final class TermStartClock {
             ? environment.wallClock().millis()
             : Math.max(estimateFromWallClocks(state), estimateFromLastEntry(state, election));
     lastLocalClock =
-        new ShardClock(region, environment, timeMillis, state.getCalendarOffsetMillis());
+        new ShardClock(region, environment, timeMillis, state.getRecord().getClockOffsets());
     return lastLocalClock;
   }
 
@@ -59,11 +60,12 @@ public final class TermStartClock {
    * Counts the time that two regions' wall clocks have both advanced. Each clock is compared with
    * its own earlier reading, so a constant error has no effect. Format 3 has no such readings.
    *
-   * <p>A region that stopped before the others has no reading. Its clock is compared with the later
-   * of theirs, and can only confirm the estimate of a region that has one.
+   * <p>A region that stopped before the others has no reading. Its offset is derived from theirs,
+   * so it can only confirm the estimate of a region that has one.
    */
   private long estimateFromWallClocks(ShardState state) {
-    Map<String, Long> offsets = state.getRecord().getClockOffsets().getMaxWallOffsetsMillisMap();
+    ClockOffsets clocks = state.getRecord().getClockOffsets();
+    Map<String, Long> offsets = clocks.getMaxWallOffsetsMillisMap();
     if (offsets.size() < 2) {
       return Long.MIN_VALUE;
     }
@@ -73,11 +75,37 @@ public final class TermStartClock {
     if (recorded.isEmpty() || samples.size() < 2) {
       return Long.MIN_VALUE;
     }
-    long maxOffsetMillis = Collections.max(offsets.values());
     ToLongFunction<PeerSampler.ClockSample> estimator =
-        sample -> sample.earliestMillis() - offsets.getOrDefault(sample.region(), maxOffsetMillis);
+        sample -> sample.earliestMillis() - computeMaxOffsetMillis(clocks, sample.region());
     return recorded.size() >= 2
         ? WallClocks.computeLowMedian(recorded.stream().mapToLong(estimator))
         : samples.stream().mapToLong(estimator).min().orElseThrow();
+  }
+
+  /**
+   * Returns an upper bound of the wall clock of {@code region} minus log time. Each recorded region
+   * gives one for an unrecorded region, and the highest holds if either of their clocks is correct.
+   */
+  private static long computeMaxOffsetMillis(ClockOffsets clocks, String region) {
+    Map<String, Long> offsets = clocks.getMaxWallOffsetsMillisMap();
+    Long recordedMillis = offsets.get(region);
+    return recordedMillis != null
+        ? recordedMillis
+        : offsets.entrySet().stream()
+            .mapToLong(other -> other.getValue() + getMaxSkewMillis(clocks, region, other.getKey()))
+            .max()
+            .orElseThrow();
+  }
+
+  /**
+   * Returns an upper bound of the wall clock of {@code region} minus that of {@code otherRegion} at
+   * their last joint sampling, or 0 without one.
+   */
+  private static long getMaxSkewMillis(ClockOffsets clocks, String region, String otherRegion) {
+    ClockReading reading = clocks.getJointReadingsMap().get(region);
+    ClockReading otherReading = clocks.getJointReadingsMap().get(otherRegion);
+    return reading == null || otherReading == null
+        ? 0
+        : reading.getLatestMillis() - otherReading.getEarliestMillis();
   }
 }

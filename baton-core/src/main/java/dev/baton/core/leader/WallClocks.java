@@ -15,7 +15,8 @@ final class WallClocks {
       String localRegion, ShardEnvironment environment) {
     List<PeerSampler.ClockSample> samples = new ArrayList<>(environment.peers().getClockSamples());
     long wallMillis = environment.wallClock().millis();
-    samples.add(new PeerSampler.ClockSample(localRegion, wallMillis, wallMillis));
+    // The upper bound covers the truncation of wallMillis.
+    samples.add(new PeerSampler.ClockSample(localRegion, wallMillis, wallMillis + 1));
     return samples;
   }
 

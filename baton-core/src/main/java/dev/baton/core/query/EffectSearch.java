@@ -124,7 +124,20 @@ final class EffectSearch {
             .setSavedStatusCode(response.getStatusCode())
             .setSavedBodyDigest(Resolutions.computeBodyDigest(response));
       }
+      EffectSummary.Builder conflicted =
+          effectsByStepIndex.get(event.getEffectConflicted().getStepIndex());
+      if (event.hasEffectConflicted() && conflicted != null) {
+        conflicted.setListedConflict(readListedConflict(conflicted.getStep()));
+      }
     }
+  }
+
+  /** Returns the empty string if the effect is not listed as conflicted. */
+  private String readListedConflict(StepId step) {
+    byte[] value =
+        store.get(
+            Keyspace.INDEX, StateKeys.encodeConflictKey(step.getInstance(), step.getStepIndex()));
+    return value == null ? "" : StoredValues.parseValue(EffectSummary.parser(), value).getReason();
   }
 
   /** Finds the effects that were contradicted after their task's expiry. */
@@ -138,7 +151,7 @@ final class EffectSearch {
           EffectSummary effect = StoredValues.parseValue(EffectSummary.parser(), value);
           if (missingKeysBySlot.remove(
               EffectKeys.getSlot(effect.getEffectKey()), effect.getEffectKey())) {
-            effects.addEffects(effect);
+            effects.addEffects(effect.toBuilder().setListedConflict(effect.getReason()));
           }
           return !missingKeysBySlot.isEmpty();
         });

@@ -251,10 +251,10 @@ paths:
         - $ref: "#/components/parameters/RequestId"
       requestBody:
         required: true
-        content: {application/json: {schema: {$ref: "#/components/schemas/OperatorRequest"}}}
+        content: {application/json: {schema: {$ref: "#/components/schemas/AcknowledgementRequest"}}}
       responses:
         "200":
-          description: The effect is not listed as conflicted.
+          description: The conflict is acknowledged.
           content: {application/json: {schema: {$ref: "#/components/schemas/OutcomeResult"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/providers:
@@ -488,6 +488,17 @@ components:
       required: [reason]
       properties:
         reason: {type: string}
+    AcknowledgementRequest:
+      type: object
+      required: [reason]
+      properties:
+        conflict:
+          type: string
+          enum: [late_success, late_acceptance, late_decline]
+          description: >-
+            The conflict that the operator has read. Another one is not removed. It is required for
+            a late_success that follows an earlier late reply.
+        reason: {type: string}
     RetryRequest:
       type: object
       required: [reason]
@@ -665,6 +676,7 @@ components:
       required: [task_id, step, events]
       properties:
         task_id: {type: string}
+        conflict: {type: string, description: The reason with which the effect is listed as conflicted.}
         step: {$ref: "#/components/schemas/Step"}
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
     OutcomeResult:

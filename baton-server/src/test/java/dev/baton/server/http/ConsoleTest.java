@@ -7,15 +7,19 @@ import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.Outcome;
 import dev.baton.protocol.ResolveEffect;
 import dev.baton.protocol.ResultCode;
+import dev.baton.protocol.TaskSnapshot;
 import dev.baton.server.config.SecurityConfig.Mode;
 import dev.baton.server.http.exchange.HttpLimits;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.Keys;
 
 /** Drives the console in a browser, and saves screenshots in target/screenshots. */
@@ -236,6 +240,35 @@ class ConsoleTest {
     browser.openPage(api.resolvePath("/#effect?key=" + Samples.CAPTURE_KEY));
 
     browser.waitForText("Provider card is paused");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/#conflicted", "/#effect?key=" + Samples.CAPTURE_KEY})
+  void acknowledgesTheConflictThatItHasShown(String path) {
+    TaskSnapshot.Builder task = api.cluster.task.toBuilder();
+    task.addEventsBuilder().setSequence(5).getEffectConflictedBuilder().setStepIndex(1);
+    api.cluster.task = task.build();
+    listConflict("late_acceptance");
+    browser.openPage(api.resolvePath(path));
+    browser.clickLabel("Acknowledge");
+    browser.waitForText("Acknowledge the late_acceptance of");
+
+    listConflict("late_success");
+    browser.typeText("dialog [name=reason]", "no charge" + Keys.ENTER);
+
+    browser.waitUntil(() -> assertThat(api.cluster.commands).hasSize(1));
+    assertThat(api.cluster.commands.getLast().getResolveEffect().getExpectedConflict())
+        .isEqualTo("late_acceptance");
+  }
+
+  private void listConflict(String reason) {
+    api.cluster.foundEffectFields = EffectSummary.newBuilder().setListedConflict(reason).build();
+    api.cluster.effects =
+        List.of(
+            Samples.createEffects("trip", 1).getFirst().toBuilder()
+                .setReason(reason)
+                .setSavedOutcome(Outcome.OUTCOME_NOT_APPLIED)
+                .build());
   }
 
   private void openTask() {

@@ -46,6 +46,9 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
   /** A conflict that was saved after the expiry of its task, or null. */
   volatile EffectSummary expiredConflict;
 
+  /** Fields that a search returns for every effect of {@link #task}. */
+  volatile EffectSummary foundEffectFields = EffectSummary.getDefaultInstance();
+
   volatile List<EffectSummary> effects = List.of();
   volatile Set<Integer> unreachableShards = Set.of();
   volatile String notReadyReason;
@@ -91,6 +94,7 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
             result
                 .getEffectsBuilder()
                 .addEffectsBuilder()
+                .mergeFrom(foundEffectFields)
                 .setEffectKey(key)
                 .setProvider("card")
                 .setStep(StepId.newBuilder().setTaskId(taskId).setStepIndex(1));

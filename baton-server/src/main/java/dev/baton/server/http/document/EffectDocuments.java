@@ -31,6 +31,7 @@ public final class EffectDocuments {
   public static void writeExpiredConflict(JsonOutput json, EffectSummary effect)
       throws IOException {
     json.writeStringField("task_id", effect.getStep().getTaskId());
+    json.writeStringField("conflict", effect.getReason());
     json.writeObjectFieldStart("step");
     json.writeStringField("name", effect.getStepName());
     json.writeStringField("kind", EnumNames.STEP_KINDS.getName(StepKind.STEP_KIND_EFFECT));
@@ -47,9 +48,10 @@ public final class EffectDocuments {
     json.writeScalars("events", List.of());
   }
 
-  /** Writes the state of step {@code stepIndex} and its events, which include the request. */
-  public static void writeEvidence(JsonOutput json, TaskSnapshot task, int stepIndex)
+  /** Writes the state of the step of {@code found} and its events, which include the request. */
+  public static void writeEvidence(JsonOutput json, TaskSnapshot task, EffectSummary found)
       throws IOException {
+    int stepIndex = found.getStep().getStepIndex();
     List<HistoryEvent> events =
         task.getEventsList().stream()
             .filter(event -> EventDocuments.getStepIndex(event) == stepIndex)
@@ -64,6 +66,7 @@ public final class EffectDocuments {
       }
     }
     json.writeStringField("task_id", task.getSummary().getTaskId());
+    json.writeOptionalText("conflict", step.isConflicted() ? found.getListedConflict() : "");
     json.writeObjectFieldStart("step");
     step.writeFields(json, true);
     json.writeEndObject();

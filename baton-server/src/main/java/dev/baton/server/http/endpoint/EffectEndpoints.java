@@ -2,6 +2,7 @@ package dev.baton.server.http.endpoint;
 
 import com.google.protobuf.TextFormat;
 import dev.baton.core.query.Resolutions;
+import dev.baton.protocol.Command;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.Limits;
 import dev.baton.protocol.ListEffects;
@@ -85,12 +86,13 @@ public final class EffectEndpoints {
       return Future.succeededFuture(
           ApiResponse.createJson(200, json -> EffectDocuments.writeExpiredConflict(json, effect)));
     }
-    StepId step = effect.getStep();
-    return shards.readTask(step.getTaskId()).compose(task -> renderEvidence(task, step));
+    return shards
+        .readTask(effect.getStep().getTaskId())
+        .compose(task -> renderEvidence(task, effect));
   }
 
   /** A search returns a conflict's record, which has a reason, only if no history has the key. */
-  private static boolean isExpiredConflict(EffectSummary effect) {
+  static boolean isExpiredConflict(EffectSummary effect) {
     return effect.getSavedOutcome() != Outcome.OUTCOME_UNSPECIFIED && !effect.getReason().isEmpty();
   }
 
@@ -109,22 +111,37 @@ public final class EffectEndpoints {
 
   public Future<ApiResponse> acknowledgeConflict(ApiRequest request) {
     String effectKey = request.getPathParameter("effect_key");
-    String reason = request.parseFields(List.of("reason")).getText("reason");
-    ResolveEffect acknowledgement =
+    JsonBody body = request.parseFields(List.of("conflict", "reason"));
+    ResolveEffect.Builder builder =
         ResolveEffect.newBuilder()
             .setAcknowledgeConflict(true)
-            .setAttribution(request.createAttribution(reason))
-            .build();
+            .setAttribution(request.createAttribution(body.getText("reason")));
+    if (body.hasField("conflict")) {
+      builder.setExpectedConflict(ExpectedConflicts.parseConflict(body));
+    }
+    ResolveEffect acknowledgement = builder.build();
     return findEffect(effectKey)
         .onSuccess(effect -> logIfExpired(effect, acknowledgement))
-        .compose(
-            effect ->
-                shards
-                    .submitCommand(
-                        effect.getStep().getTaskId(),
-                        request.addRequestId(Resolutions.buildCommand(effect, acknowledgement)))
-                    .map(new EffectResolver.Result(effect.getStep(), /* isSaved= */ true)))
+        .compose(effect -> submitAcknowledgement(request, effect, acknowledgement))
         .map(result -> renderResolved(effectKey, result));
+  }
+
+  private Future<EffectResolver.Result> submitAcknowledgement(
+      ApiRequest request, EffectSummary effect, ResolveEffect acknowledgement) {
+    // The request ID must not depend on the default, which can differ between two attempts.
+    Command.Builder command =
+        request.addRequestId(Resolutions.buildCommand(effect, acknowledgement));
+    Future<String> expectedConflict =
+        acknowledgement.hasExpectedConflict()
+            ? Future.succeededFuture(acknowledgement.getExpectedConflict())
+            : ExpectedConflicts.findDefaultConflict(shards, effect);
+    return expectedConflict
+        .compose(
+            conflict -> {
+              command.getResolveEffectBuilder().setExpectedConflict(conflict);
+              return shards.submitCommand(effect.getStep().getTaskId(), command);
+            })
+        .map(new EffectResolver.Result(effect.getStep(), /* isSaved= */ true));
   }
 
   /** No history can record this acknowledgement. The text format escapes the operator's reason. */
@@ -201,7 +218,8 @@ public final class EffectEndpoints {
         .build();
   }
 
-  private static Future<ApiResponse> renderEvidence(TaskSnapshot task, StepId step) {
+  private static Future<ApiResponse> renderEvidence(TaskSnapshot task, EffectSummary effect) {
+    StepId step = effect.getStep();
     if (task.getSummary().getInstance() != step.getInstance()) {
       throw new ApiException(
           ErrorCode.TASK_NOT_FOUND,
@@ -211,8 +229,7 @@ public final class EffectEndpoints {
     return Offloading.processBytes(
         task.getSerializedSize(),
         () ->
-            ApiResponse.createJson(
-                200, json -> EffectDocuments.writeEvidence(json, task, step.getStepIndex())));
+            ApiResponse.createJson(200, json -> EffectDocuments.writeEvidence(json, task, effect)));
   }
 
   private static ApiResponse renderResolved(String effectKey, EffectResolver.Result result) {

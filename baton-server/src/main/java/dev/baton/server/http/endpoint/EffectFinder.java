@@ -54,7 +54,9 @@ final class EffectFinder {
               EffectSummary effect = effectsByKey.get(effectKey);
               if (effect == null) {
                 throw new ApiException(
-                    ErrorCode.EFFECT_NOT_FOUND, "There is no effect with effect_key=" + effectKey);
+                    ErrorCode.EFFECT_NOT_FOUND,
+                    "There is no effect with effect_key=%s, or its task's retention has passed"
+                        .formatted(effectKey));
               }
               return effect;
             });

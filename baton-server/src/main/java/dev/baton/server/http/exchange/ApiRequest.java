@@ -123,7 +123,7 @@ public final class ApiRequest {
     return value;
   }
 
-  private static ApiException rejectChoice(String name, String value, Collection<String> choices) {
+  public static ApiException rejectChoice(String name, String value, Collection<String> choices) {
     return ApiException.rejectRequest("%s=%s must be one of %s".formatted(name, value, choices));
   }
 }

@@ -179,7 +179,7 @@ class EffectList {
       return {
         ...sharedColumns,
         "Saved outcome": (effect) => createBadge(effect.saved_outcome),
-        Actions: (effect) => createAcknowledgeButton(effect.effect_key),
+        Actions: (effect) => createAcknowledgeButton(effect.effect_key, effect.reason),
       };
     }
     return {

@@ -20,7 +20,7 @@ export function showEffect(page, { key }) {
   const updateEffect = async () => {
     const effect = await getJson(encodePath`v1/effects/${key}`);
     const notice = effect.step.state !== "completed" && (await loadPauseNotice(effect.step.provider));
-    updateChildren(summary, notice, renderSummary(effect.task_id, effect.step));
+    updateChildren(summary, notice, renderSummary(effect.task_id, effect.step, effect.conflict));
     timeline.setEvents(effect.events);
   };
   page.pollTask(updateEffect, [summary, timeline.element]);
@@ -38,10 +38,11 @@ async function loadPauseNotice(providerName) {
   );
 }
 
-function renderSummary(taskId, step) {
+function renderSummary(taskId, step, conflict) {
   return [
     createProperties({
       State: renderStepState(step),
+      Conflict: conflict,
       Task: createTaskLink(taskId),
       Step: step.name,
       Request: formatRequest(step),
@@ -52,7 +53,7 @@ function renderSummary(taskId, step) {
     createToolbar(
       step.state !== "completed" &&
         createResolveButton("Resolve", [describeStep(taskId, step)], { className: "primary" }),
-      step.conflicted && createAcknowledgeButton(step.effect_key),
+      step.conflicted && createAcknowledgeButton(step.effect_key, conflict),
     ),
   ];
 }

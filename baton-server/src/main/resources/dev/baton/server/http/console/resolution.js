@@ -21,15 +21,17 @@ export function createResolveButton(label, effects, properties) {
   return createButton(label, () => openResolveDialog(effects), properties);
 }
 
-export function createAcknowledgeButton(effectKey) {
+/** `conflict` is the reason that the page shows. The server refuses to remove another one. */
+export function createAcknowledgeButton(effectKey, conflict) {
   return createButton("Acknowledge", () =>
     openActionDialog({
-      title: `Acknowledge the conflict of ${effectKey}`,
+      title: `Acknowledge the ${conflict ?? "conflict"} of ${effectKey}`,
       description:
         "The provider's result contradicts the saved outcome: it applied this effect " +
-        "(late_success) or declined it (late_decline). Correct that at the provider first. " +
-        "Acknowledging only removes the effect from the list.",
-      submit: (values) => postJson(encodePath`v1/effects/${effectKey}/acknowledge`, values),
+        "(late_success), accepted it (late_acceptance) or declined it (late_decline). Correct " +
+        "that at the provider first. Acknowledging only removes the effect from the list.",
+      submit: (values) =>
+        postJson(encodePath`v1/effects/${effectKey}/acknowledge`, { ...values, conflict }),
     }),
   );
 }
