@@ -35,6 +35,7 @@ abstract class ServerTestBase {
   private final Closer resources = Closer.create();
   final Queue<String> receivedKeys = new ConcurrentLinkedQueue<>();
   final Semaphore replyPermits = new Semaphore(0);
+  volatile int replyStatusCode = 200;
   private URI providerUrl;
 
   @BeforeEach
@@ -58,7 +59,7 @@ abstract class ServerTestBase {
       receivedKeys.add(exchange.getRequestHeaders().getFirst("Idempotency-Key"));
       replyPermits.acquireUninterruptibly();
       exchange.getResponseHeaders().set("Content-Type", "application/json");
-      exchange.sendResponseHeaders(200, body.length);
+      exchange.sendResponseHeaders(replyStatusCode, body.length);
       exchange.getResponseBody().write(body);
     }
   }
