@@ -22,6 +22,7 @@
 | A setter that forwards its value | See the limits above. | `refusesAMissingAmountThatASetterForwards` |
 | Several setters without getters, whose fields have other names | Nothing tells which field a setter assigns. A guess [refused a present 0](T-strict-mapping.md). | `refusesAMissingAmountWhoseSetterMatchesSeveralFields` |
 | A field of a non-static inner class | Jackson passes the enclosing instance only to an unwrapped bean deserializer. Wrapping it [suspended valid tasks](T-strict-mapping.md). | `refusesAMissingAmountInANonStaticInnerClass` |
+| A field of a `@JsonMerge` property | Jackson updates the existing object, which the check does not intercept. | `refusesAMissingPrimitiveInAMergedObject` |
 | A primitive after one that is read as a type ID | The check ends at its [first failure](T-primitive-path.md). | `refusesAMissingPrimitiveAfterAPrimitiveTypeId` |
 
 Refusing these types was rejected. 866e7f8 maps their complete documents correctly, and a refusal would suspend those tasks too, for a reply type after its effect has applied.

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.TaskSnapshot;
 import dev.baton.protocol.json.JsonCodec;
@@ -224,6 +226,36 @@ class ValueMappingTest extends EnvironmentFixture {
 
     assertThatThrownBy(
             () -> HistoryReplayer.replayHistory(task.exportHistory(), WriteOnlyPayment.class, code))
+        .hasMessageContaining("Expected one value of type long");
+  }
+
+  @Test
+  void historyWithoutTheProbeOfMissingPropertiesReplaysWithoutIt() throws Exception {
+    record Refund(long cents) {}
+    record Order(
+        long cents,
+        @JsonTypeInfo(
+                use = JsonTypeInfo.Id.NAME,
+                include = JsonTypeInfo.As.EXTERNAL_PROPERTY,
+                property = "type")
+            @JsonSubTypes(@JsonSubTypes.Type(value = Refund.class, name = "refund"))
+            Object details) {}
+    TestTask task =
+        recordRequest(
+            "task-1", "{\"type\":\"refund\",\"cents\":199,\"details\":{}}", "{\"cents\":0}");
+    TaskDefinition<Order, ?> code =
+        (context, order) ->
+            context.runEffect("seat", createRequest("seat").withJsonBody(order.details()));
+    TaskSnapshot.Builder snapshot = TaskSnapshot.parseFrom(task.exportHistory()).toBuilder();
+    snapshot
+        .getEventsBuilder(1)
+        .getStepScheduledBuilder()
+        .getDefinitionBuilder()
+        .clearProbesMissingProperties();
+
+    HistoryReplayer.replayHistory(snapshot.build().toByteArray(), Order.class, code);
+
+    assertThatThrownBy(() -> HistoryReplayer.replayHistory(task.exportHistory(), Order.class, code))
         .hasMessageContaining("Expected one value of type long");
   }
 

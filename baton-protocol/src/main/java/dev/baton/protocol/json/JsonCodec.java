@@ -1,5 +1,7 @@
 package dev.baton.protocol.json;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -44,9 +46,12 @@ public final class JsonCodec {
    */
   public static final JsonCodec TYPED_VALUE = createStrictCodec(/* checksHiddenPrimitives= */ true);
 
+  /** For the tasks that began without {@link MissingPropertyProbe}. */
+  public static final JsonCodec PATH_CHECKED_VALUE = TYPED_VALUE.withoutProbe();
+
   /** For the tasks that began without a check of builders and of setters that have no getter. */
   public static final JsonCodec GETTER_CHECKED_VALUE =
-      createStrictCodec(/* checksHiddenPrimitives= */ false);
+      createStrictCodec(/* checksHiddenPrimitives= */ false).withoutProbe();
 
   /** For the tasks that began with the rules of {@link #PAYLOAD}. */
   public static final JsonCodec LENIENT_VALUE =
@@ -121,7 +126,13 @@ public final class JsonCodec {
     return new JsonCodec(
         PAYLOAD.parsers,
         valueMapper.build(),
-        new PrimitiveChecker(new JsonCodec(PAYLOAD.parsers, checkingMapper, null)));
+        new PrimitiveChecker(
+            new JsonCodec(PAYLOAD.parsers, checkingMapper, null),
+            /* probesMissingProperties= */ true));
+  }
+
+  private JsonCodec withoutProbe() {
+    return new JsonCodec(parsers, mapper, requireNonNull(primitiveChecker).withoutProbe());
   }
 
   /** Parses exactly one JSON value. */

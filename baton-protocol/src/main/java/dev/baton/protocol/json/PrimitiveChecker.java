@@ -18,19 +18,37 @@ import org.jspecify.annotations.Nullable;
  */
 final class PrimitiveChecker {
   private final JsonCodec checkingCodec;
+  private final boolean probesMissingProperties;
 
-  PrimitiveChecker(JsonCodec checkingCodec) {
+  PrimitiveChecker(JsonCodec checkingCodec, boolean probesMissingProperties) {
     this.checkingCodec = checkingCodec;
+    this.probesMissingProperties = probesMissingProperties;
+  }
+
+  PrimitiveChecker withoutProbe() {
+    return new PrimitiveChecker(checkingCodec, /* probesMissingProperties= */ false);
   }
 
   void checkPrimitives(ByteString json, Class<?> type) {
     Exception mismatch = findPrimitiveMismatch(json, type);
     // A primitive that is read as a type ID fails like a missing one.
     if (mismatch != null
-        && !(mismatch instanceof JsonMappingException failure
-            && hasValueAtPath(json, type, failure))) {
+        && !(mismatch instanceof JsonMappingException failure && isPresent(json, type, failure))) {
       throw new InvalidJsonException(mismatch);
     }
+  }
+
+  private boolean isPresent(ByteString json, Class<?> type, JsonMappingException failure) {
+    JsonNode root;
+    try {
+      root = JsonCodec.ENVELOPE.readTree(json);
+    } catch (InvalidJsonException e) {
+      return false;
+    }
+    var probe =
+        new MissingPropertyProbe(root, markedJson -> findPrimitiveMismatch(markedJson, type));
+    return hasValueAtPath(root, type, failure)
+        && !(probesMissingProperties && probe.confirmsFailure(failure));
   }
 
   private @Nullable Exception findPrimitiveMismatch(ByteString json, Class<?> type) {
@@ -50,13 +68,7 @@ final class PrimitiveChecker {
     return type != null && (type.isArray() ? type.getComponentType() : type).isPrimitive();
   }
 
-  private boolean hasValueAtPath(ByteString json, Class<?> type, JsonMappingException failure) {
-    JsonNode root;
-    try {
-      root = JsonCodec.ENVELOPE.readTree(json);
-    } catch (InvalidJsonException e) {
-      return false;
-    }
+  private boolean hasValueAtPath(JsonNode root, Class<?> type, JsonMappingException failure) {
     JsonNode node = root;
     for (JsonMappingException.Reference segment : failure.getPath()) {
       String name = segment.getFieldName();
@@ -66,9 +78,7 @@ final class PrimitiveChecker {
         node = name == null ? node.path(segment.getIndex()) : node.path(name);
       }
     }
-    // Jackson reads a blank string and the string "null" as null.
-    String text = node.asText().trim();
-    return node.isValueNode() && !text.isEmpty() && !text.equals("null");
+    return MissingPropertyProbe.hasValue(node);
   }
 
   /**

@@ -129,9 +129,12 @@ final class RecordedHistory {
     if (!firstStep.getUsesStrictMapping()) {
       return JsonCodec.LENIENT_VALUE;
     }
-    return firstStep.getChecksHiddenPrimitives()
+    if (!firstStep.getChecksHiddenPrimitives()) {
+      return JsonCodec.GETTER_CHECKED_VALUE;
+    }
+    return firstStep.getProbesMissingProperties()
         ? JsonCodec.TYPED_VALUE
-        : JsonCodec.GETTER_CHECKED_VALUE;
+        : JsonCodec.PATH_CHECKED_VALUE;
   }
 
   private void addStep(StepDefinition definition, Step step) {

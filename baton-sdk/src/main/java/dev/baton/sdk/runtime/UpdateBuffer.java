@@ -57,6 +57,7 @@ final class UpdateBuffer {
                 ? definition.toBuilder()
                     .setUsesStrictMapping(true)
                     .setChecksHiddenPrimitives(true)
+                    .setProbesMissingProperties(true)
                     .build()
                 : definition);
     byteCount += stepBytes;
