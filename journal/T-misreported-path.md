@@ -10,4 +10,5 @@
 - **Cost.** Two bytes for each task. A document whose refusal would be discarded is mapped up to 32 more times, and other documents are not affected. The time was not measured.
 - **Rejected.** Discarding a refusal only for a type ID. A component that the parent property ignores also fails although it is present.
 - **Open** (K44). The probe gives up after 32 mappings, which many maps of numbers or objects before the primitive can use up.
-  `MisreportedPathTest.refusesAMissingPrimitiveAfterManyMaps` is expected to fail. It also proves nothing for a primitive whose own deserializer accepts the marker or throws another exception.
+  It also proves nothing for a primitive whose own deserializer accepts the marker or throws another exception.
+  `MisreportedPathTest.refusesAMissingPrimitiveAfterManyMaps` and `refusesAMissingPrimitiveWithItsOwnDeserializer` are expected to fail.

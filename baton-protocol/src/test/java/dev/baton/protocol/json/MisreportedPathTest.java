@@ -43,6 +43,7 @@ class MisreportedPathTest {
             @JsonSubTypes.Type(value = Amount.class, name = "record"),
             @JsonSubTypes.Type(value = MappingSamples.Price.class, name = "bean"),
             @JsonSubTypes.Type(value = RequiredPrimitivesTest.Invoice.class, name = "builder"),
+            @JsonSubTypes.Type(value = Fare.class, name = "fare"),
             @JsonSubTypes.Type(value = Refund.class, name = "refund"),
             @JsonSubTypes.Type(value = Discount.class, name = "discount")
           })
@@ -58,6 +59,18 @@ class MisreportedPathTest {
       return new Envelope(
           context.readTreeAsValue(context.readTree(parser).get("details"), Amount.class));
     }
+  }
+
+  static final class CentsDeserializer extends JsonDeserializer<Long> {
+    @Override
+    public Long deserialize(JsonParser parser, DeserializationContext context) throws IOException {
+      return Long.parseLong(parser.getText());
+    }
+  }
+
+  static class Fare {
+    @JsonDeserialize(using = CentsDeserializer.class)
+    public long cents;
   }
 
   record Batches(Set<Set<Amount>> batches) {}
@@ -135,6 +148,15 @@ class MisreportedPathTest {
 
     assertThat((Object) JsonCodec.TYPED_VALUE.readValue(json, sample.type()))
         .isEqualTo(JsonCodec.PAYLOAD.readValue(json, sample.type()));
+  }
+
+  @Test
+  @ExpectedFailure("K44")
+  void refusesAMissingPrimitiveWithItsOwnDeserializer() {
+    ByteString json = encodeJson("{'type':'fare','cents':199,'details':{}}");
+
+    assertThatThrownBy(() -> JsonCodec.TYPED_VALUE.readValue(json, Order.class))
+        .hasMessageContaining("Expected one value of type long");
   }
 
   @Test
