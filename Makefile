@@ -49,9 +49,9 @@ dist:
 clean:
 	rm -rf target baton-*/target examples/*/target
 
-# Negative seeds also move replicas between machines.
-FIRST_SEED ?= 0
+# Only negative seeds move replicas between machines, so half of the default range is negative.
 SEED_COUNT ?= 10000
+FIRST_SEED ?= $$((-$(SEED_COUNT) / 2))
 
 .PHONY: simulate
 simulate:

@@ -2,6 +2,9 @@ package dev.baton.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Multiset;
 import dev.baton.core.apply.ApplyObserver;
 import dev.baton.core.apply.CommandResults;
 import dev.baton.core.apply.StateMachine;
@@ -32,6 +35,7 @@ final class CommittedLog {
   private final InMemoryStateStore store = new InMemoryStateStore();
   private final ShardState state = new ShardState(store);
   private final Deque<Command> unappliedCommands = new ArrayDeque<>();
+  private final Multiset<Command.KindCase> appliedKinds = EnumMultiset.create(Command.KindCase.class);
   private final StateMachine stateMachine =
       new StateMachine(
           Cluster.NAME,
@@ -40,6 +44,9 @@ final class CommittedLog {
             @Override
             public void onCommandApplied(CommandResult result) {
               Command command = unappliedCommands.remove();
+              if (CommandResults.isOk(result)) {
+                appliedKinds.add(command.getKindCase());
+              }
               if (command.hasUpdateTask() && CommandResults.isOk(result)) {
                 ExecutionId execution = command.getUpdateTask().getUpdate().getExecution();
                 checkEpoch(execution.getTaskId(), execution.getEpoch());
@@ -61,6 +68,10 @@ final class CommittedLog {
 
   int getElectionCount() {
     return termsWithLeader.size();
+  }
+
+  ImmutableMultiset<Command.KindCase> getAppliedKinds() {
+    return ImmutableMultiset.copyOf(appliedKinds);
   }
 
   TaskSnapshot readTask(String taskId) {

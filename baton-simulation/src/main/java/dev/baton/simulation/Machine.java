@@ -38,6 +38,10 @@ final class Machine {
     return Instant.ofEpochMilli(cluster.scheduler.getMillis() + wallOffsetMillis);
   }
 
+  long getClockErrorMillis() {
+    return Math.abs(wallOffsetMillis - INITIAL_WALL_MILLIS);
+  }
+
   void shiftWallClock(long shiftMillis) {
     wallOffsetMillis += shiftMillis;
   }

@@ -4,10 +4,12 @@ import static dev.baton.protocol.StepState.STEP_STATE_UNRESOLVED;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Throwables;
+import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Iterables;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.Task;
 import dev.baton.core.state.TaskTable;
+import dev.baton.protocol.Command;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -34,7 +36,7 @@ public final class Simulation {
 
   /** What a run did. Equal seeds give equal summaries. */
   public record Summary(
-      long eventCount, int electionCount, int moveCount, int effectCount, long stateDigest) {}
+      long eventCount, int electionCount, int moveCount, int effectCount, ImmutableMultiset<Command.KindCase> appliedKinds, long expiredHistoryCount, long maxClockErrorMillis, long stateDigest) {}
 
   private final Cluster cluster;
   private final Scheduler scheduler;
@@ -127,6 +129,9 @@ public final class Simulation {
         cluster.committedLog.getElectionCount(),
         cluster.mover.getMoveCount(),
         cluster.providers.values().stream().mapToInt(SimulatedProvider::getApplicationCount).sum(),
+        cluster.committedLog.getAppliedKinds(),
+        clients.getTaskIds().stream().filter(taskId -> state.getTasks().findRetainedTask(taskId) == null).count(),
+        cluster.machines.stream().mapToLong(Machine::getClockErrorMillis).max().orElse(0),
         FinalStateChecker.computeDigest(cluster.committedLog.getStore()));
   }
 
