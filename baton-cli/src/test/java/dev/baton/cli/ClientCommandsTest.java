@@ -239,6 +239,17 @@ class ClientCommandsTest {
   }
 
   @Test
+  void clusterStatusIsNotHealthyWhileRebalancingIsBlocked() {
+    addReply(200, "{'nodes':[{'reachable':true,'ready':true}],'rebalancing':true,'moves':[]}");
+    addReply(200, "{}");
+
+    Result result = runClient("cluster status");
+
+    assertThat(result.output()).contains(": the rebalancing is pending").doesNotContain("healthy");
+    assertThat(result.exitCode()).isZero();
+  }
+
+  @Test
   void addNodeFailsIfTheServerHasAnotherRegion() {
     addReply(202, "{'membership_version':2}");
     addReply(200, "{'membership_version':2,'nodes':[{'name':'b2','configured_region':'b'}]}");

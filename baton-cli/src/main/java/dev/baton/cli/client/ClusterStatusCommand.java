@@ -52,6 +52,10 @@ final class ClusterStatusCommand implements Callable<Integer> {
       List<String> findings =
           new ArrayList<>(
               problems.isEmpty() && !output.printsJson() ? fetchTaskWarnings(client) : problems);
+      if (cluster.path("rebalancing").asBoolean() && cluster.path("moves").isEmpty()) {
+        findings.add(
+            "the rebalancing is pending without a move; an added server gets replicas only with the cluster's release and the right region");
+      }
       findings.addAll(findCertificateWarnings(cluster));
       output.printDocument(cluster, () -> printCluster(output, cluster, findings));
       return problems.isEmpty() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
