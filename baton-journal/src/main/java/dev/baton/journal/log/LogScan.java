@@ -24,6 +24,7 @@ record LogScan(
     boolean corrupt,
     boolean invalidRecordFollows) {
   private static final Logger logger = LoggerFactory.getLogger(LogScan.class);
+  private static final int SECTOR_BYTES = 512;
 
   /** Passes each record of the prefix and its position to {@code visitor}. */
   static LogScan scanSegments(SegmentStore store, ObjLongConsumer<LogRecord> visitor)
@@ -59,7 +60,21 @@ record LogScan(
         position += record.getSizeBytes();
       }
     }
-    return new LogScan(segmentNonces, position, false, !LogRecord.isIncomplete(buffer));
+    return new LogScan(segmentNonces, position, false, !isTornWrite(buffer));
+  }
+
+  /**
+   * Returns whether the rest of {@code segmentBuffer} is less than one record, apart from sectors
+   * of zeros. A file system can save a file's new size before its data.
+   */
+  private static boolean isTornWrite(ByteBuffer segmentBuffer) {
+    int dataEnd = segmentBuffer.limit();
+    while (dataEnd > segmentBuffer.position() && segmentBuffer.get(dataEnd - 1) == 0) {
+      dataEnd--;
+    }
+    int sectorEnd = Math.ceilDiv(dataEnd, SECTOR_BYTES) * SECTOR_BYTES;
+    return dataEnd == segmentBuffer.position()
+        || LogRecord.isIncomplete(segmentBuffer.limit(Math.min(sectorEnd, segmentBuffer.limit())));
   }
 
   boolean containsSyncPoint(Marker.SyncPoint point) {

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damages the files of a log with two shards, whose entries alternate. */
 class LogDamageTest {
@@ -148,6 +149,25 @@ class LogDamageTest {
     assertThatThrownBy(() -> appendEntry(1, ENTRY_COUNT + 1)).isInstanceOf(IOException.class);
     store.cutPower(FaultySegmentStore.UnsyncedData.TORN);
     rebootMachine();
+
+    openLog(true);
+
+    assertLogComplete();
+  }
+
+  /** The file's size has reached the disk, but only the first sectors of its data. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void acceptsConfirmationWithZeroFilledTornWrite(int writtenSectorCount) throws IOException {
+    rebootMachine();
+    Path file = listSegmentFiles().getLast();
+    int syncedBytes = (int) Files.size(file);
+    var record = new LogRecord(RecordType.DATA, 1, ENTRY_COUNT + 1, 1, ByteString.copyFromUtf8("x".repeat(4096)));
+    ByteBuffer tail = ByteBuffer.allocate(record.getSizeBytes());
+    record.encode(tail, log.getSyncedPosition());
+    int writtenBytes = Math.max(0, writtenSectorCount * 512 - syncedBytes % 512);
+    Arrays.fill(tail.array(), writtenBytes, tail.capacity(), (byte) 0);
+    Files.write(file, tail.array(), StandardOpenOption.APPEND);
 
     openLog(true);
 
