@@ -15,7 +15,29 @@
 - **Cost:** a rejoin reads a few entries from each peer, and an import scans the queue of finished tasks once. A peer that reboots waits until the refused disk is erased.
   A harmless copy from before an acceptance is refused too.
 - **Rejected fixes:** deleting a refused disk automatically cannot be undone if the condition is wrong. A restore cannot be recognized by its term, which the lost writes have used too.
-- **Open:**
-  - A disk that returns with its marker joins without a query, as a restart during an outage must (`ReturnedDiskTest.refusesDiskThatReturnsWithItsMarker`).
-  - After a restore, a disk that returns while the other servers reboot too is refused only if the logs overlap in one term.
-  - Its `membership` file replaces later changes that have a lower version (`DataLossRecoveryTest.retainsMembershipChangeWhenLostVersionReturns`).
+
+## A returned marker, peers that reboot too, and the membership file
+
+- **Cause:** a disk with its marker joined without a query. Logs that did not overlap in one term could not be compared. Membership versions are used again after a loss.
+- **Fix:**
+  - Each replica saves the first committed entry of its last 16 terms: term, index, previous term and the checksum of the first data entry. These and the snapshot
+    are in every position answer. Two disks conflict if no single log can hold the positions of both. An old or lagging disk holds a prefix, so it never conflicts.
+  - A conflicting answer does not count. A replica refuses its own disk only if two joined peers conflict with it.
+  - A replica with a marker waits at the start of its process for one answer without a conflict. It needs one peer for a quorum anyway.
+  - Each membership change has a time above that of the version before it, and the later time wins. Without a loss that is the order of the versions, whatever the clocks show.
+    The leader of shard 0 compares each version that it adopts with the saved one.
+- **Tests:** `ReturnedDiskTest.refusesDiskThatReturnsWithItsMarker`, `refusesDiskThatReturnsWithItsMarkerAfterAcceptedLoss`, `retainsNewWritesIfDiskReturnsWhileItsPeersReboot`,
+  `CommitEvidenceTest`, `DataLossRecoveryTest.retainsMembershipChangeWhenLostVersionReturns` and `LocalMembershipTest`.
+  `MembershipTest.restartsWithMarkerWhileOnlyUnknownVoterRuns` shows that the answer can come from a voter that the replica does not know yet.
+- **Cost:** one round trip at a restart, one log record for each term and replica, and one read for each membership version. The new fields are optional, so no format version changes.
+- **Failed attempts:** saving only the current term's start missed the terms through which a replica catches up. The times alone did not suffice
+  when the proposer stopped before any peer had learned of its change.
+- **Rejected:** an identifier for each recovery, which every voter must hold. A move's target or a server of an older release can lack it, so its absence would refuse current disks.
+
+## Open
+
+- The evidence must exist on both disks. It is missing if the one peer that answers has missed every write since the restore
+  (`ReturnedDiskTest.refusesDiskWithMarkerWhoseOnlyPeerHasMissedEveryNewWrite` is expected to fail). It can be missing on a disk of an older release, or 16 terms after the restore.
+  Waiting for both peers would stop a shard whenever a server restarts during an outage.
+- A process that ran on, cut off, while another server took its name makes no query.
+- A lost membership version still wins if its proposer's clock was ahead of the later changes, or if those were made by an older release.

@@ -13,6 +13,7 @@ import dev.baton.journal.catchup.OutdatedCopyException;
 import dev.baton.journal.catchup.ReplicaRecovery;
 import dev.baton.journal.catchup.ReplicaStatus;
 import dev.baton.journal.log.SnapshotPolicy;
+import dev.baton.journal.log.TermStartRecorder;
 import dev.baton.journal.raft.DivergedLogException;
 import dev.baton.journal.raft.RaftNode;
 import dev.baton.journal.raft.ReplicaContext;
@@ -48,6 +49,7 @@ final class SupervisedReplica implements Replica, ReplicaStatus {
   private final CheckpointExporter exporter;
   private final ReplicaRecovery recovery;
   private final LogRetention retention;
+  private final TermStartRecorder termStartRecorder;
   private final Semaphore downloadPermits;
   private final Thread supervisorThread;
   private final CountDownLatch closeSignal = new CountDownLatch(1);
@@ -70,6 +72,7 @@ final class SupervisedReplica implements Replica, ReplicaStatus {
 
     recovery = new ReplicaRecovery(context, storeDirectory, assignment, this::isClosed);
     retention = new LogRetention(context);
+    termStartRecorder = new TermStartRecorder(context.log(), context.blockingExecutor());
     supervisorThread =
         Thread.ofPlatform()
             .name("replica-" + context.getShard())
@@ -128,6 +131,7 @@ final class SupervisedReplica implements Replica, ReplicaStatus {
     if (node == null) {
       return;
     }
+    termStartRecorder.recordNextTerm(node.getLastAppliedIndex());
     retention.releaseEntries(node, findStateIndex().orElse(0), policy);
     if (policy.isSnapshotDue(context.log(), node.getLastAppliedIndex())
         || context.log().isSnapshotBefore(expiredPosition)) {

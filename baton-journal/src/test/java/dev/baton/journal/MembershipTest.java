@@ -147,6 +147,22 @@ class MembershipTest extends ClusterTestBase {
   }
 
   @Test
+  void restartsWithMarkerWhileOnlyUnknownVoterRuns() throws IOException {
+    cluster.startNode("d");
+    awaitCondition().until(cluster.getNode("d").replica::hasJoined);
+    cluster.crashNode("a");
+    cluster.replaceVoter("c", "d");
+    cluster.crashNode("c");
+    cluster.commitValues(5);
+    cluster.crashNode("b");
+
+    cluster.startNode("a");
+
+    cluster.commitValues(5);
+    cluster.assertNoLossOnAnyNode();
+  }
+
+  @Test
   void refusesReadThatOnlyNewVoterConfirmsDuringJointConsensus() throws IOException {
     TestNode leader = cluster.awaitLeader();
     cluster.startNode("d");

@@ -1,8 +1,10 @@
 package dev.baton.journal;
 
 import static dev.baton.journal.TestCluster.NODE_NAMES;
+import static dev.baton.journal.TestCluster.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.journal.catchup.ReplicaStatus;
 import dev.baton.journal.file.FileOperations;
 import dev.baton.journal.log.FileSegmentStore;
 import dev.baton.journal.log.LogRecord;
@@ -35,9 +37,14 @@ class ReturnedDiskTest extends ClusterTestBase {
     cluster.cutPower(List.of("a"));
     // The tasks with reused instances finish, so a checkpoint omits their histories.
     cluster.commitValues(originalValueCount + TaskSequence.LIVE_TASK_COUNT);
-    // A disk with a later term than its peers would be refused.
-    advanceToTerm(originalTerm + 1);
+    // The disk would be refused with a later term than its peers, or by their term starts.
+    advanceToTerm(Math.max(originalTerm, cluster.awaitLeader().leaderTerms.getLast()) + 1);
     cluster.commitUntilLogIsTruncated();
+    for (String name : List.of("b", "c")) {
+      cluster.crashNode(name);
+      clearTermStarts(name);
+      cluster.startNode(name);
+    }
 
     startWithOriginalDisk();
 
@@ -84,20 +91,110 @@ class ReturnedDiskTest extends ClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure("T-returned-disk")
   void refusesDiskThatReturnsWithItsMarker() throws IOException {
     backUpAllDisks();
+    cluster.awaitTermStart("a");
     cluster.commitUntilLogIsTruncated();
     cluster.crashNode("a");
     Path originalMarker = Files.move(root.resolve("a-marker"), root.resolve("a-original-marker"));
     cluster.cutPower(List.of("b", "c"));
     restoreAllDisks();
+    NODE_NAMES.forEach(cluster::awaitTermStart);
     cluster.cutPower(List.of("a"));
     Files.move(originalMarker, root.resolve("a-marker"));
 
     startWithOriginalDisk();
 
-    assertThat(cluster.hasJoinedLog("a")).isFalse();
+    awaitRefusal();
+    assertRefusedUntilErased();
+  }
+
+  @Test
+  void refusesDiskThatReturnsWithItsMarkerAfterAcceptedLoss() throws IOException {
+    cluster.crashNode("b");
+    cluster.commitValues(5);
+    cluster.crashNode("a");
+    cluster.crashNode("c");
+    Path originalMarker = Files.move(root.resolve("a-marker"), root.resolve("a-original-marker"));
+    Files.move(cluster.getDataDirectory("a"), root.resolve("a-original"));
+    FileOperations.deleteDirectory(cluster.getDataDirectory("c"));
+    cluster.startAllNodes();
+    awaitCondition()
+        .until(
+            () -> {
+              NODE_NAMES.forEach(name -> cluster.getNode(name).journal.acceptDataLoss());
+              return NODE_NAMES.stream().allMatch(cluster::hasJoinedLog);
+            });
+    cluster.cutPower(List.of("a"));
+    cluster.commitValues(1);
+    Files.move(originalMarker, root.resolve("a-marker"));
+
+    startWithOriginalDisk();
+
+    awaitRefusal();
+    assertRefusedUntilErased();
+  }
+
+  @Test
+  void retainsNewWritesIfDiskReturnsWhileItsPeersReboot() throws IOException {
+    backUpAllDisks();
+    // The lost log is ahead in term and index, and has released every entry that could be compared.
+    cluster.commitValues(200);
+    advanceToTerm(cluster.awaitLeader().leaderTerms.getLast() + 2);
+    cluster.awaitTermStart("a");
+    cluster.commitUntilLogIsTruncated();
+    cluster.cutPower(NODE_NAMES);
+    restoreAllDisks();
+    NODE_NAMES.forEach(cluster::awaitTermStart);
+    List<Long> expectedValues = awaitValues("b");
+    cluster.cutPower(NODE_NAMES);
+
+    startWithOriginalDisk();
+    cluster.startNode("b");
+    cluster.startNode("c");
+
+    assertLogDoesNotJoin("b");
+    cluster.crashNode("a");
+    FileOperations.deleteDirectory(cluster.getDataDirectory("a"));
+    cluster.startNode("a");
+    NODE_NAMES.forEach(name -> assertThat(awaitValues(name)).isEqualTo(expectedValues));
+  }
+
+  @Test
+  @ExpectedFailure("T-returned-disk")
+  void refusesDiskWithMarkerWhoseOnlyPeerHasMissedEveryNewWrite() throws IOException {
+    backUpAllDisks();
+    cluster.awaitTermStart("a");
+    cluster.crashNode("a");
+    Path originalMarker = Files.move(root.resolve("a-marker"), root.resolve("a-original-marker"));
+    cluster.cutPower(List.of("b", "c"));
+    restoreAllDisks();
+    cluster.crashNode("c");
+    cluster.awaitTermStart("b");
+    cluster.cutPower(List.of("a"));
+    cluster.crashNode("b");
+    Files.move(originalMarker, root.resolve("a-marker"));
+
+    startWithOriginalDisk();
+    cluster.startNode("c");
+
+    Replica replica = cluster.getNode("a").replica;
+    awaitCondition().until(() -> replica.hasJoined() || ((ReplicaStatus) replica).isDiskRefused());
+    assertThat(replica.hasJoined()).as("joined without the writes on node b").isFalse();
+  }
+
+  /** Gives a stopped node the log of a release that saved no term starts. */
+  private void clearTermStarts(String name) throws IOException {
+    try (var store = new FileSegmentStore(cluster.getDataDirectory(name).resolve("log"));
+        var marker = new Marker(root.resolve(name + "-unused-marker"));
+        var sharedLog = new SharedLog(store, marker, 1, 1 << 20, false)) {
+      sharedLog.getShardLog(0).clearTermStarts();
+    }
+  }
+
+  private void awaitRefusal() {
+    Replica replica = cluster.getNode("a").replica;
+    awaitCondition().failFast(replica::hasJoined).until(((ReplicaStatus) replica)::isDiskRefused);
   }
 
   private void backUpAllDisks() throws IOException {

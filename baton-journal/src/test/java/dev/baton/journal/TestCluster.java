@@ -148,6 +148,18 @@ final class TestCluster implements AutoCloseable {
     awaitCondition().until(() -> queryPosition(name).getLastLogIndex() >= appliedIndex);
   }
 
+  /** Returns once the node has saved the start of the term of its last entry. */
+  void awaitTermStart(String name) {
+    awaitCondition()
+        .until(
+            () -> {
+              commitValues(1);
+              PositionResponse position = queryPosition(name);
+              return position.getRecoveryStatus().getTermStartsList().stream()
+                  .anyMatch(start -> start.getTerm() == position.getLastLogTerm());
+            });
+  }
+
   private PositionResponse queryPosition(String name) {
     return new RpcDispatcher(network.createTransport("observer"))
         .openChannel(0)

@@ -89,7 +89,6 @@ class DataLossRecoveryTest extends ServerTestBase {
   }
 
   @Test
-  @ExpectedFailure("T-returned-disk")
   void retainsMembershipChangeWhenLostVersionReturns() throws Exception {
     List<String> voterNames = List.of("a1", "b1", "c1");
     InProcessCluster cluster =
@@ -120,7 +119,15 @@ class DataLossRecoveryTest extends ServerTestBase {
     cluster.startServer("a1", cluster.createConfig(voterNames));
     cluster.waitUntilReady("a1");
 
-    assertThat(cluster.fetchPath("a1", "/v1/cluster").body()).contains("\"c2\"");
+    for (String name : voterNames) {
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThat(cluster.fetchPath(name, "/v1/cluster").body())
+                      .contains("\"c2\"")
+                      .doesNotContain("\"a2\""));
+    }
   }
 
   @Test

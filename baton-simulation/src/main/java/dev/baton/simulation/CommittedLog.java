@@ -35,7 +35,8 @@ final class CommittedLog {
   private final InMemoryStateStore store = new InMemoryStateStore();
   private final ShardState state = new ShardState(store);
   private final Deque<Command> unappliedCommands = new ArrayDeque<>();
-  private final Multiset<Command.KindCase> appliedKinds = EnumMultiset.create(Command.KindCase.class);
+  private final Multiset<Command.KindCase> appliedKinds =
+      EnumMultiset.create(Command.KindCase.class);
   private final StateMachine stateMachine =
       new StateMachine(
           Cluster.NAME,

@@ -36,7 +36,14 @@ public final class Simulation {
 
   /** What a run did. Equal seeds give equal summaries. */
   public record Summary(
-      long eventCount, int electionCount, int moveCount, int effectCount, ImmutableMultiset<Command.KindCase> appliedKinds, long expiredHistoryCount, long maxClockErrorMillis, long stateDigest) {}
+      long eventCount,
+      int electionCount,
+      int moveCount,
+      int effectCount,
+      ImmutableMultiset<Command.KindCase> appliedKinds,
+      long expiredHistoryCount,
+      long maxClockErrorMillis,
+      long stateDigest) {}
 
   private final Cluster cluster;
   private final Scheduler scheduler;
@@ -130,7 +137,9 @@ public final class Simulation {
         cluster.mover.getMoveCount(),
         cluster.providers.values().stream().mapToInt(SimulatedProvider::getApplicationCount).sum(),
         cluster.committedLog.getAppliedKinds(),
-        clients.getTaskIds().stream().filter(taskId -> state.getTasks().findRetainedTask(taskId) == null).count(),
+        clients.getTaskIds().stream()
+            .filter(taskId -> state.getTasks().findRetainedTask(taskId) == null)
+            .count(),
         cluster.machines.stream().mapToLong(Machine::getClockErrorMillis).max().orElse(0),
         FinalStateChecker.computeDigest(cluster.committedLog.getStore()));
   }

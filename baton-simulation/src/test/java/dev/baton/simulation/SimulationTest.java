@@ -21,17 +21,20 @@ class SimulationTest {
         .isGreaterThan(3 * SEED_COUNT);
     assertThat(summaries.stream().mapToInt(Simulation.Summary::effectCount).sum())
         .isGreaterThan(50 * SEED_COUNT);
-    assertThat(summaries.stream().filter(summary -> summary.expiredHistoryCount() > 0).count()).isBetween(SEED_COUNT / 10L, SEED_COUNT / 2L);
+    assertThat(summaries.stream().filter(summary -> summary.expiredHistoryCount() > 0).count())
+        .isBetween(SEED_COUNT / 10L, SEED_COUNT / 2L);
     for (Command.KindCase kind :
         List.of(
             Command.KindCase.RETRY_TASK,
             Command.KindCase.TERMINATE_TASK,
             Command.KindCase.SET_PROVIDER_PAUSED)) {
-      assertThat(summaries.stream().filter(summary -> summary.appliedKinds().contains(kind)).count())
+      assertThat(
+              summaries.stream().filter(summary -> summary.appliedKinds().contains(kind)).count())
           .as("seeds that applied %s", kind)
           .isGreaterThan(SEED_COUNT / 10);
     }
-    assertThat(summaries.stream().mapToLong(Simulation.Summary::maxClockErrorMillis).max().orElse(0))
+    assertThat(
+            summaries.stream().mapToLong(Simulation.Summary::maxClockErrorMillis).max().orElse(0))
         .isGreaterThan(Duration.ofDays(365).toMillis());
   }
 

@@ -95,7 +95,7 @@ public final class CatchUpService {
     log.raiseLossTerms(new LossTerms(request.getAcceptedLossTerm(), request.getPossibleLossTerm()));
     // Read before the position, which is complete once these say so.
     RecoveryStatus recoveryStatus = log.getRecoveryStatus();
-    boolean joined = log.hasJoined();
+    boolean joined = log.hasJoined() && !replica.isDiskRefused();
     if (joined && log.getLossTerms().acceptedTerm() < request.getRequiredLossTerm()) {
       outdatedCopyHandler.accept(new OutdatedCopyException(request.getRequiredLossTerm()));
     }
@@ -129,6 +129,8 @@ public final class CatchUpService {
           .putAllLastIndexByVoter(log.getVoterHistory().getLastIndexByVoter(position.index()))
           .setLastMoveTerm(movePosition.term())
           .setLastMoveIndex(movePosition.index())
+          .setSnapshotTerm(log.getSnapshot().getTerm())
+          .setSnapshotIndex(log.getSnapshot().getIndex())
           .setJoined(joined)
           // Read after the position, so that only a leader's entry can have a later term.
           .setRecoveryStatus(

@@ -42,6 +42,7 @@ public final class ReplicaRecovery {
   private final CatchUpClient client;
 
   private final LogCopier logCopier;
+  private final DiskVerifier diskVerifier;
   private final Map<String, LossTerms> lossTermsByPeer = new HashMap<>();
   private final Map<String, PositionResponse> answersByPeer = new HashMap<>();
   private final AtomicBoolean lossAccepted = new AtomicBoolean();
@@ -49,6 +50,7 @@ public final class ReplicaRecovery {
   private volatile VoterAssignment assignment;
   private volatile @Nullable LogPosition storePosition;
   private volatile boolean diskRefused;
+  private boolean hasJoinedOnce;
   private long lastWarningNanos = System.nanoTime();
 
   /**
@@ -70,6 +72,7 @@ public final class ReplicaRecovery {
     this.client = new CatchUpClient(context.channel(), closed);
 
     this.logCopier = new LogCopier(context, client);
+    this.diskVerifier = new DiskVerifier(context, storeDirectory);
   }
 
   /** Passes a newer assignment to {@link #joinGroup}. Safe for use by any thread. */
@@ -106,7 +109,11 @@ public final class ReplicaRecovery {
   /** Carries out the {@link RejoinProtocol}. With a refused disk it blocks until it is closed. */
   public void joinGroup() throws IOException {
     try {
+      if (!hasJoinedOnce && log.hasJoined()) {
+        awaitConfirmation();
+      }
       runProtocol();
+      hasJoinedOnce = true;
     } catch (RefusedDiskException e) {
       diskRefused = true;
       awaitingLossAcceptance = false;
@@ -115,6 +122,14 @@ public final class ReplicaRecovery {
         client.checkOpen();
         delayRetry(String.valueOf(e.getMessage()));
       }
+    }
+  }
+
+  private void awaitConfirmation() throws IOException {
+    for (String reason;
+        (reason = diskVerifier.findMissingConfirmation(assignment.voterNames())) != null; ) {
+      client.checkOpen();
+      logWait("because none has confirmed the local disk. " + reason);
     }
   }
 
@@ -151,7 +166,7 @@ public final class ReplicaRecovery {
           protocol.recordStorePosition(context.nodeName(), storePosition);
           queryPeers(protocol, query);
           checkCopyOfNonVoter(protocol);
-          // The terms of one peer would hide from checkDiskCoversAcceptedLoss what another shows.
+          // The terms of one peer would hide from the DiskVerifier what another shows.
           log.raiseLossTerms(
               protocol.hasFloor()
                   ? lossTermsByPeer.values().stream()
@@ -215,7 +230,7 @@ public final class ReplicaRecovery {
       String peerName = response.getKey();
       try {
         PositionResponse answer = client.awaitResponse(response.getValue());
-        checkDiskCoversAcceptedLoss(answer);
+        diskVerifier.verifyAnswer(peerName, answer);
         checkPeerCoversAcceptedLoss(answer);
         var position = new LogPosition(answer.getLastLogTerm(), answer.getLastLogIndex());
         RecoveryStatus status = answer.getRecoveryStatus();
@@ -255,35 +270,7 @@ public final class ReplicaRecovery {
     }
   }
 
-  /**
-   * Refuses the local disk if it may hold writes that the peer has given up. Every voter saves an
-   * accepted loss before the next election, so a disk without it has been put back since. A move's
-   * target is not told, so its copy is discarded instead.
-   */
-  private void checkDiskCoversAcceptedLoss(PositionResponse answer)
-      throws RefusedDiskException, OutdatedCopyException {
-    long acceptedTerm = answer.getRecoveryStatus().getAcceptedLossTerm();
-    if (acceptedTerm <= log.getLossTerms().acceptedTerm()
-        || answer.getLastLogTerm() <= acceptedTerm) {
-      return;
-    }
-    boolean hasEntries = log.getFirstIndex() <= log.getLastIndex();
-    // discardStoreWithLostWrites deletes a store whose log is empty.
-    boolean retainsStore =
-        log.getLastIndex() > 0 && storeDirectory.getStore().getAppliedIndex() != 0;
-    if (hasEntries || retainsStore) {
-      if (!context.getCurrentVoterNames().contains(context.nodeName())) {
-        throw new OutdatedCopyException(acceptedTerm);
-      }
-      throw new RefusedDiskException(
-          "The local disk predates the data loss that was accepted in term=%d."
-              .formatted(acceptedTerm));
-    }
-  }
-
-  /**
-   * The same check for a peer, which may have had no answer yet, but whose log could be the floor.
-   */
+  /** Refuses a peer that predates an accepted loss, because its log could be the floor. */
   private void checkPeerCoversAcceptedLoss(PositionResponse answer) throws CatchUpException {
     if (answer.getJoined() || answer.getLastLogIndex() == 0) {
       return;
@@ -380,13 +367,14 @@ public final class ReplicaRecovery {
   }
 
   private void delayRetry(String reason) {
+    logWait("because no marker shows that the local disk is current. " + reason);
+    Uninterruptibles.sleepUninterruptibly(QUERY_RETRY_INTERVAL);
+  }
+
+  private void logWait(String reason) {
     if (System.nanoTime() - lastWarningNanos > WARNING_INTERVAL_NANOS) {
       lastWarningNanos = System.nanoTime();
-      logger.warn(
-          "shard={} waits for its peers, because no marker shows that the local disk is current. {}",
-          log.getShard(),
-          reason);
+      logger.warn("shard={} waits for its peers, {}", log.getShard(), reason);
     }
-    Uninterruptibles.sleepUninterruptibly(QUERY_RETRY_INTERVAL);
   }
 }

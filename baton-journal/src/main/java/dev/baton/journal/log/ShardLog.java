@@ -7,6 +7,7 @@ import dev.baton.core.rejoin.LogPosition;
 import dev.baton.core.rejoin.LossTerms;
 import dev.baton.journal.format.RecoveryStatus;
 import dev.baton.journal.format.SnapshotDescriptor;
+import dev.baton.journal.format.TermStart;
 import dev.baton.journal.format.VoterConfiguration;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -35,6 +36,8 @@ public final class ShardLog {
   /** Fills a gap that a repair or a relocation left, until recovery has read the later records. */
   private static final EntryLocation MISSING_ENTRY =
       new EntryLocation(RecordType.PADDING, UNKNOWN_TERM, -1, 0);
+
+  private static final int MAX_TERM_START_COUNT = 16;
 
   private final int shard;
   private final SharedLog sharedLog;
@@ -94,6 +97,22 @@ public final class ShardLog {
                 .setPossibleLossTerm(terms.possibleTerm());
           });
     }
+  }
+
+  /** Saves {@code start}, and drops the oldest one beyond {@link #MAX_TERM_START_COUNT}. */
+  void addTermStart(TermStart start) throws IOException {
+    updateRecoveryStatus(
+        status -> {
+          status.addTermStarts(start);
+          return status.getTermStartsCount() > MAX_TERM_START_COUNT
+              ? status.removeTermStarts(0)
+              : status;
+        });
+  }
+
+  /** Precedes every removal of committed entries that no snapshot covers. */
+  public void clearTermStarts() throws IOException {
+    updateRecoveryStatus(RecoveryStatus.Builder::clearTermStarts);
   }
 
   /** Returns whether the disk has left a write unfinished for several seconds. */
@@ -253,6 +272,7 @@ public final class ShardLog {
    */
   public void writeTombstone() throws IOException {
     marker.writeStatus(shard, Marker.ShardStatus.INCOMPLETE);
+    clearTermStarts();
     if (getFirstIndex() <= getLastIndex()) {
       SnapshotDescriptor tombstone =
           getSnapshot().toBuilder()
@@ -267,7 +287,7 @@ public final class ShardLog {
   /** Removes the snapshot and every entry. The shard then joins again, as after a lost log. */
   public void discardLog() throws IOException {
     marker.writeStatus(shard, Marker.ShardStatus.INCOMPLETE);
-    updateRecoveryStatus(status -> status.setRecordsLost(true));
+    updateRecoveryStatus(status -> status.setRecordsLost(true).clearTermStarts());
     sharedLog.writeRecords(
         List.of(createSnapshotRecord(RecordType.RESET, SnapshotDescriptor.getDefaultInstance())));
   }
@@ -337,7 +357,7 @@ public final class ShardLog {
       truncatePrefix(index + 1);
     } else {
       marker.writeStatus(shard, Marker.ShardStatus.INCOMPLETE);
-      updateRecoveryStatus(status -> status.setRecordsLost(true));
+      updateRecoveryStatus(status -> status.setRecordsLost(true).clearTermStarts());
       truncateSuffix(index - 1);
     }
   }

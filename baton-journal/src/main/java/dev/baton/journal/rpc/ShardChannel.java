@@ -7,6 +7,7 @@ import dev.baton.journal.transport.PeerTransport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
@@ -26,6 +27,7 @@ public final class ShardChannel {
   private final ByteString requestPrefix;
   private final PeerTransport transport;
   private final Map<Integer, PeerTransport.Handler> handlers = new ConcurrentHashMap<>();
+  private final Set<String> unservedSenderNames = ConcurrentHashMap.newKeySet();
   private volatile long suspendedUntilNanos = System.nanoTime();
 
   ShardChannel(int shard, ByteString requestPrefix, PeerTransport transport) {
@@ -64,6 +66,11 @@ public final class ShardChannel {
                 .thenApply(Message::toByteString));
   }
 
+  /** Returns the nodes that have sent a request before its handler was set. */
+  public Set<String> getUnservedSenderNames() {
+    return Set.copyOf(unservedSenderNames);
+  }
+
   public Duration getSilenceDuration(String nodeName) {
     return transport.getSilenceDuration(nodeName);
   }
@@ -79,6 +86,7 @@ public final class ShardChannel {
       int serviceId, String senderName, ByteString request) {
     PeerTransport.Handler handler = handlers.get(serviceId);
     if (handler == null) {
+      unservedSenderNames.add(senderName);
       throw new IllegalStateException("The replica of shard=%d has not joined".formatted(shard));
     }
     return handler.handleRequest(senderName, request);

@@ -162,7 +162,9 @@ class LogDamageTest {
     rebootMachine();
     Path file = listSegmentFiles().getLast();
     int syncedBytes = (int) Files.size(file);
-    var record = new LogRecord(RecordType.DATA, 1, ENTRY_COUNT + 1, 1, ByteString.copyFromUtf8("x".repeat(4096)));
+    var record =
+        new LogRecord(
+            RecordType.DATA, 1, ENTRY_COUNT + 1, 1, ByteString.copyFromUtf8("x".repeat(4096)));
     ByteBuffer tail = ByteBuffer.allocate(record.getSizeBytes());
     record.encode(tail, log.getSyncedPosition());
     int writtenBytes = Math.max(0, writtenSectorCount * 512 - syncedBytes % 512);

@@ -117,6 +117,7 @@ public final class NodeMonitor implements ClusterMonitor {
         Lists.transform(placement.listMembers(), Member::getName),
         status
             .setMembershipVersion(placement.membership().getVersion())
+            .setMembershipChangedAtMillis(placement.membership().getChangedAtMillis())
             .setRunningReplicaCount(countRunningReplicas(placement))
             .setReady(findNotReadyReason() == null)
             .setDraining(draining)

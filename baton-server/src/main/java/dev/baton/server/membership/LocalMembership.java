@@ -19,7 +19,7 @@ public final class LocalMembership implements MembershipHolder {
   private final MembershipFile file;
   private final Consumer<Membership> listener;
   private volatile Placement placement;
-  private volatile long savedVersion;
+  private volatile Membership savedMembership = Membership.getDefaultInstance();
   private volatile @Nullable String clusterConflict;
 
   /** {@code listener} receives each adopted version, in order, and must not block. */
@@ -35,7 +35,7 @@ public final class LocalMembership implements MembershipHolder {
     if (saved == null) {
       listener.accept(placement.membership());
     } else {
-      savedVersion = saved.getVersion();
+      savedMembership = saved;
       adoptIfNewer(saved);
     }
   }
@@ -67,8 +67,15 @@ public final class LocalMembership implements MembershipHolder {
     return clusterConflict;
   }
 
+  /** Without a data loss, this is the order of the version numbers, whatever the clocks show. */
+  static boolean isNewer(Membership membership, Membership other) {
+    return membership.getChangedAtMillis() == other.getChangedAtMillis()
+        ? membership.getVersion() > other.getVersion()
+        : membership.getChangedAtMillis() > other.getChangedAtMillis();
+  }
+
   synchronized void adoptIfNewer(Membership membership) {
-    if (membership.getVersion() > placement.membership().getVersion()) {
+    if (isNewer(membership, placement.membership())) {
       listener.accept(membership);
       placement = new Placement(membership);
     }
@@ -77,13 +84,13 @@ public final class LocalMembership implements MembershipHolder {
   /** Returns the latest version once it is on disk. Blocks, and is called by one thread only. */
   Placement savePlacement() {
     Placement current = placement;
-    if (current.membership().getVersion() > savedVersion) {
+    if (isNewer(current.membership(), savedMembership)) {
       try {
         file.writeMembership(current.membership());
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
-      savedVersion = current.membership().getVersion();
+      savedMembership = current.membership();
     }
     return current;
   }

@@ -47,22 +47,27 @@ public final class MembershipClient implements MembershipUpdater {
                 RESULT_CODE_NO_QUORUM, "This server has not joined the cluster.");
           }
           // Version 1 is never saved.
+          if (known.getVersion() <= 1 || !LocalMembership.isNewer(known, result.getMembership())) {
+            return CompletableFuture.completedFuture(local.getPlacement());
+          }
           long savedVersion = Math.max(result.getMembership().getVersion(), 1);
           return restoreLostVersions(known, savedVersion).thenApply(_ -> local.getPlacement());
         });
   }
 
   /**
-   * Saves {@code known}, on which the servers act, under each version that the shard has lost. The
-   * shard accepts only consecutive versions.
+   * Saves {@code known}, on which the servers act, under the next version and each further one that
+   * the shard has lost. The shard accepts only consecutive versions.
    */
   private CompletableFuture<Void> restoreLostVersions(Membership known, long savedVersion) {
-    if (savedVersion >= known.getVersion()) {
-      return CompletableFuture.completedFuture(null);
-    }
-    return submitUpdate(known.toBuilder().setVersion(savedVersion + 1).build())
+    long version = savedVersion + 1;
+    return submitUpdate(known.toBuilder().setVersion(version).build())
         // After a stale update another server is ahead, and the next version may still be missing.
-        .thenCompose(_ -> restoreLostVersions(known, savedVersion + 1));
+        .thenCompose(
+            _ ->
+                version < known.getVersion()
+                    ? restoreLostVersions(known, version)
+                    : CompletableFuture.completedFuture(null));
   }
 
   @Override
@@ -95,7 +100,12 @@ public final class MembershipClient implements MembershipUpdater {
     if (changed.equals(expected)) {
       return CompletableFuture.completedFuture(Optional.of(expected));
     }
-    return submitUpdate(changed.toBuilder().setVersion(expected.getVersion() + 1).build());
+    return submitUpdate(
+        changed.toBuilder()
+            .setVersion(expected.getVersion() + 1)
+            .setChangedAtMillis(
+                Math.max(expected.getChangedAtMillis() + 1, System.currentTimeMillis()))
+            .build());
   }
 
   private CompletableFuture<Optional<Membership>> submitUpdate(Membership update) {

@@ -70,12 +70,16 @@ public final class MembershipGossip {
       return;
     }
     Stream.concat(placement.listMembers().stream().map(Member::getName), seedNames.stream())
-        .filter(
-            name ->
-                statuses.apply(name).getMembershipVersion() > placement.membership().getVersion())
+        .filter(name -> mayHaveNewerVersion(statuses.apply(name), placement.membership()))
         .findFirst()
         .flatMap(this::fetchMembership)
         .ifPresent(local::offerMembership);
+  }
+
+  /** An older release reports no time. */
+  private static boolean mayHaveNewerVersion(NodeStatus status, Membership membership) {
+    return status.getMembershipVersion() > membership.getVersion()
+        || status.getMembershipChangedAtMillis() > membership.getChangedAtMillis();
   }
 
   private void establishMembership(Membership proposal) {

@@ -14,7 +14,8 @@ public final class MoveCoordinator {
   private final LocalShards shards;
   private final Function<String, NodeStatus> statuses;
   private final ToIntFunction<String> entryFormats;
-  private long balancedVersion;
+  private Membership verifiedMembership = Membership.getDefaultInstance();
+  private Membership balancedMembership = Membership.getDefaultInstance();
 
   public MoveCoordinator(
       LocalMembership local,
@@ -33,11 +34,18 @@ public final class MoveCoordinator {
   public void tick() {
     ShardHost host = shards.findHost(MembershipClient.SHARD);
     Membership membership = local.getPlacement().membership();
-    if (host == null || !host.isActiveLeader() || membership.getVersion() == balancedVersion) {
+    if (host == null || !host.isActiveLeader() || membership.equals(balancedMembership)) {
       return;
     }
+    // A returned disk can spread a lost version while only the shard holds the later one.
+    if (!membership.equals(verifiedMembership)) {
+      if (!RetriedSteps.awaitSuccess(client.readPlacement())) {
+        return;
+      }
+      verifiedMembership = membership;
+    }
     if (!MovePlanner.isRebalancing(membership)) {
-      balancedVersion = membership.getVersion();
+      balancedMembership = membership;
     } else if (!planSteps(membership).equals(membership)) {
       var _ = RetriedSteps.awaitSuccess(client.updateMembership(this::planSteps));
     }

@@ -3,11 +3,40 @@ package dev.baton.server.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.protocol.Membership;
+import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class LocalMembershipTest {
+  @Test
+  void replacesLostVersionOnDiskWithLaterChange(@TempDir Path directory) throws IOException {
+    Membership proposal = InitialMembership.createProposal(TestNodes.createNodes(1, 1, 1), 1);
+    Membership lost = proposal.toBuilder().setVersion(5).setChangedAtMillis(1000).build();
+    Membership current = proposal.toBuilder().setVersion(2).setChangedAtMillis(2000).build();
+    new MembershipFile(directory).writeMembership(lost);
+    var local = new LocalMembership(proposal, directory, _ -> {});
+    local.loadFile();
+
+    local.offerMembership(current);
+    local.offerMembership(lost);
+    local.savePlacement();
+
+    assertThat(new MembershipFile(directory).readMembership()).isEqualTo(current);
+  }
+
+  @Test
+  void adoptsNextVersionFromReleaseThatSetsNoTime(@TempDir Path directory) {
+    Membership proposal = InitialMembership.createProposal(TestNodes.createNodes(1, 1, 1), 1);
+    Membership previous = proposal.toBuilder().setVersion(2).setChangedAtMillis(1000).build();
+    var local = new LocalMembership(proposal, directory, _ -> {});
+    local.offerMembership(previous);
+
+    local.offerMembership(previous.toBuilder().setVersion(3).build());
+
+    assertThat(local.getMembership().getVersion()).isEqualTo(3);
+  }
+
   @Test
   void reportsAnotherClusterInsteadOfAdoptingItsMembership(@TempDir Path directory) {
     Membership proposal = InitialMembership.createProposal(TestNodes.createNodes(1, 1, 1), 1);
