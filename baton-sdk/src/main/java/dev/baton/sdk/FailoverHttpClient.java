@@ -74,6 +74,9 @@ public final class FailoverHttpClient implements AutoCloseable {
     RequestAttempts.DefiniteReply reply = null;
     while (reply == null) {
       for (URI serverUrl : serverUrls) {
+        if (attempts.getRetryAfter(serverUrl).isPositive()) {
+          continue;
+        }
         attempts.startAttemptUnlessOpen(
             serverUrl, request.uri(URI.create(serverUrl + path)).build());
         reply = awaitServer(attempts, serverUrl);
@@ -83,7 +86,7 @@ public final class FailoverHttpClient implements AutoCloseable {
       }
       Duration backoff =
           Comparators.max(
-              attempts.getRetryAfter(),
+              Collections.min(serverUrls.stream().map(attempts::getRetryAfter).toList()),
               Duration.ofMillis(ThreadLocalRandom.current().nextLong(MAX_BACKOFF_MILLIS)));
       if (retryTimeout.minusNanos(System.nanoTime() - startNanos).compareTo(backoff) <= 0) {
         return null;

@@ -2,6 +2,7 @@ package dev.baton.sdk;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import java.net.URI;
@@ -38,7 +39,9 @@ final class RequestAttempts implements AutoCloseable {
   private final BlockingQueue<URI> finishedServers = new LinkedBlockingQueue<>();
   private final Map<URI, String> failuresByServer = new LinkedHashMap<>();
   private final Set<URI> serversWithProgress = ConcurrentHashMap.newKeySet();
-  private Duration retryAfter = Duration.ZERO;
+  private final Map<URI, RetryAfter> retryAftersByServer = new HashMap<>();
+
+  private record RetryAfter(Duration delay, long receivedAtNanos) {}
 
   /** A reply that repeating the request would not change. */
   record DefiniteReply(URI serverUrl, HttpResponse<byte[]> response) {}
@@ -73,13 +76,14 @@ final class RequestAttempts implements AutoCloseable {
           return new DefiniteReply(serverUrl, response);
         }
         failuresByServer.put(serverUrl, BatonException.parseProblem(response).getCode());
-        retryAfter =
+        Duration delay =
             response
                 .headers()
                 .firstValue("Retry-After")
                 .map(Longs::tryParse)
                 .map(Duration::ofSeconds)
-                .orElse(retryAfter);
+                .orElse(Duration.ZERO);
+        retryAftersByServer.put(serverUrl, new RetryAfter(delay, System.nanoTime()));
       } catch (ExecutionException e) {
         failuresByServer.put(serverUrl, String.valueOf(e.getCause()));
       }
@@ -95,9 +99,14 @@ final class RequestAttempts implements AutoCloseable {
     return serversWithProgress.remove(serverUrl) && openAttemptsByServer.containsKey(serverUrl);
   }
 
-  /** Returns the delay that a server has last requested, or zero. */
-  Duration getRetryAfter() {
-    return retryAfter;
+  /** Returns what remains of the delay that {@code serverUrl} has requested, or zero. */
+  Duration getRetryAfter(URI serverUrl) {
+    RetryAfter retryAfter = retryAftersByServer.get(serverUrl);
+    if (retryAfter == null) {
+      return Duration.ZERO;
+    }
+    Duration elapsed = Duration.ofNanos(System.nanoTime() - retryAfter.receivedAtNanos());
+    return Comparators.max(retryAfter.delay(), elapsed).minus(elapsed);
   }
 
   String describeFailures() {

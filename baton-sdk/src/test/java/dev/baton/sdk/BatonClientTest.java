@@ -16,12 +16,14 @@ import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BatonClientTest extends ServerFixture {
   private final List<String> requests = new CopyOnWriteArrayList<>();
@@ -156,6 +158,74 @@ class BatonClientTest extends ServerFixture {
     try (var client = new BatonClient(ClusterEndpoint.of(stalledUrl, nextUrl))) {
       assertThat(client.getStatus("trip").state()).isEqualTo("running");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {3_600, Long.MAX_VALUE})
+  void appliesRetryAfterOnlyToTheServerThatSentIt(long retryAfterSeconds) throws Exception {
+    var proxyRequestCount = new AtomicInteger();
+    var serverRequestCount = new AtomicInteger();
+    String proxyUrl = startUnavailableServer(retryAfterSeconds, proxyRequestCount);
+    String serverUrl =
+        startServer(
+            request ->
+                request
+                    .response()
+                    .setStatusCode(serverRequestCount.incrementAndGet() < 3 ? 503 : 200)
+                    .end("{}"));
+
+    try (var client = new BatonClient(ClusterEndpoint.of(proxyUrl, serverUrl))) {
+      client.cancelTask("trip");
+    }
+    assertThat(proxyRequestCount).hasValue(1);
+    assertThat(serverRequestCount).hasValue(3);
+  }
+
+  @Test
+  void repeatsARequestOnlyAfterRetryAfter() throws Exception {
+    List<Long> arrivalNanos = new CopyOnWriteArrayList<>();
+    String url =
+        startServer(
+            request -> {
+              arrivalNanos.add(System.nanoTime());
+              int statusCode = arrivalNanos.size() == 1 ? 429 : 200;
+              request.response().setStatusCode(statusCode).putHeader("Retry-After", "1").end("{}");
+            });
+
+    try (var client = new BatonClient(ClusterEndpoint.of(url))) {
+      client.cancelTask("trip");
+    }
+    assertThat(arrivalNanos).hasSize(2);
+    assertThat(Duration.ofNanos(arrivalNanos.getLast() - arrivalNanos.getFirst()))
+        .isGreaterThanOrEqualTo(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void failsWithoutWaitingIfEveryRetryAfterExceedsTheRetryTimeout() {
+    var requestCount = new AtomicInteger();
+    var endpoint =
+        ClusterEndpoint.of(
+            startUnavailableServer(3_600, requestCount),
+            startUnavailableServer(7_200, requestCount));
+
+    // A wait for the retry timeout would exceed the test's timeout.
+    try (var client = new BatonClient(endpoint, Duration.ofMinutes(10))) {
+      assertThatThrownBy(() -> client.cancelTask("trip"))
+          .hasMessageContaining(BatonException.UNAVAILABLE);
+    }
+    assertThat(requestCount).hasValue(2);
+  }
+
+  private String startUnavailableServer(long retryAfterSeconds, AtomicInteger requestCount) {
+    return startServer(
+        request -> {
+          requestCount.incrementAndGet();
+          request
+              .response()
+              .setStatusCode(503)
+              .putHeader("Retry-After", Long.toString(retryAfterSeconds))
+              .end();
+        });
   }
 
   @Test
