@@ -30,6 +30,7 @@ import dev.baton.testsupport.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A shard whose log may lack acknowledged writes repeats no effect. */
@@ -134,20 +135,79 @@ final class DataLossTest extends ShardFixture {
     assertThat(getOutcomes()).containsExactly(OUTCOME_SUCCEEDED);
   }
 
-  @Test
-  void sendsDeduplicatedEffectOnlyWithinKeyRetentionOfLastSurvivingEntry() {
+  @ParameterizedTest
+  @CsvSource({"0, 1", "1, 0"})
+  void resendsOpenEffectOnlyWithinKeyRetentionOfLastSurvivingEntry(
+      int retentionCount, int expectedCallCount) {
+    gateway.hasCapacity = false;
     startTask(TASK_ID);
-    acceptLoss();
     scheduleStep(TASK_ID, 0, buildEffect(DEDUPLICATING));
-    runFor(Duration.ofSeconds(1));
-    getOnlyElement(gateway.calls).sendAndCompleteWith(ATTEMPT_STATUS_SUCCEEDED);
+    gateway.hasCapacity = true;
+    advanceClock(RecordingGateway.KEY_RETENTION.multipliedBy(retentionCount));
 
-    runFor(RecordingGateway.KEY_RETENTION);
-    scheduleStep(TASK_ID, 1, buildEffect(DEDUPLICATING).setName("ticket"));
+    acceptLoss();
     runFor(Duration.ofSeconds(30));
 
-    assertThat(gateway.calls).hasSize(1);
+    assertThat(gateway.calls).hasSize(expectedCallCount);
+    if (expectedCallCount == 0) {
+      assertListedReason("data_loss");
+    }
+  }
+
+  @Test
+  void repeatsNoDeduplicatedEffectUnderAnotherKeyAfterRestore() {
+    startTask(TASK_ID);
+    shard.saveState();
+    InMemoryStateStore backup = store.createCopy();
+    int backupEntryCount = committedEntries.size();
+    scheduleStep(TASK_ID, 0, buildSleep(Duration.ofSeconds(1)));
+    runFor(Duration.ofSeconds(2));
+    scheduleStep(TASK_ID, 1, buildEffect(DEDUPLICATING));
+    RecordingGateway.Call lostCall = gateway.calls.removeFirst();
+    lostCall.sendAndCompleteWith(ATTEMPT_STATUS_SUCCEEDED);
+    settle();
+    shard.saveState();
+    shard = null;
+    store = backup;
+    committedEntries.subList(backupEntryCount, committedEntries.size()).clear();
+
+    acceptLoss();
+    scheduleStep(TASK_ID, 0, buildEffect(DEDUPLICATING));
+    runFor(Duration.ofSeconds(30));
+    takeOver();
+    runFor(Duration.ofSeconds(30));
+
+    assertThat(gateway.calls).isEmpty();
     assertListedReason("data_loss");
+    assertThat(listEffects(false).getFirst().getEffectKey())
+        .isNotEqualTo(lostCall.call().effectKey());
+  }
+
+  @Test
+  void holdsLaterDeduplicatedEffectOfSurvivingTaskUntilDisksAreConfirmed() {
+    gateway.keyRetention = Duration.ofDays(1);
+    startTask(TASK_ID);
+    restartMachines(LONG_DOWNTIME);
+
+    scheduleStep(TASK_ID, 0, buildEffect(DEDUPLICATING));
+    runFor(Duration.ofSeconds(30));
+
+    assertThat(gateway.calls).isEmpty();
+    assertListedReason("disks_unconfirmed");
+    decideLoss(false);
+    runFor(Duration.ofMillis(200));
+    assertThat(gateway.calls).hasSize(1);
+  }
+
+  @Test
+  void resendsDeduplicatedEffectOfTaskThatStartsAfterLoss() {
+    startTask("survivor");
+    acceptLoss();
+
+    startEffect(DEDUPLICATING).sendAndCompleteWith(ATTEMPT_STATUS_UNKNOWN);
+    runFor(Duration.ofSeconds(30));
+
+    assertThat(gateway.calls).hasSize(2);
   }
 
   /** The lost writes may have sent the effect before the task was cancelled or timed out. */

@@ -45,6 +45,7 @@ final class RecordingGateway implements EffectGateway {
   int reservationBudget = Integer.MAX_VALUE;
   int releasedResponseCount;
   String throttledTaskId = "";
+  Duration keyRetention = KEY_RETENTION;
   boolean hasCapacity = true;
   boolean hasProviders = true;
   int openReservationCount;
@@ -57,7 +58,7 @@ final class RecordingGateway implements EffectGateway {
     boolean hasBoth = provider.equals(DEDUPLICATING_AND_QUERYABLE);
     return new ProviderPolicy(
         endpointFingerprint,
-        hasBoth || provider.equals(DEDUPLICATING) ? KEY_RETENTION : Duration.ZERO,
+        hasBoth || provider.equals(DEDUPLICATING) ? keyRetention : Duration.ZERO,
         hasBoth || provider.equals(QUERYABLE),
         strategy);
   }

@@ -5,11 +5,13 @@ import dev.baton.core.port.ProviderPolicy;
 import dev.baton.core.port.ReconciliationStrategy;
 import dev.baton.core.port.StatusQueryResult;
 import dev.baton.core.state.OpenStep;
+import dev.baton.core.state.ShardState;
 import dev.baton.protocol.Interruption;
+import dev.baton.protocol.StepKind;
 import org.jspecify.annotations.Nullable;
 
 /** Decides from a provider's policy whether a waiting call is sent, resent or queried. */
-record ActionSelector(ShardClock clock, InheritedCalls inheritedCalls) {
+record ActionSelector(ShardState state, ShardClock clock, InheritedCalls inheritedCalls) {
   /** Returns null if neither an attempt nor a status query is permitted. */
   @Nullable Action selectAction(OpenStep step, ProviderPolicy policy) {
     if (!step.mayHaveApplied()) {
@@ -40,7 +42,22 @@ record ActionSelector(ShardClock clock, InheritedCalls inheritedCalls) {
             && step.getRecord().getInterruption() != Interruption.INTERRUPTION_NONE;
     return !step.getTask().getProgress().getTerminated()
         && !isInterruptedBeforeFirstAttempt
+        && !mayHaveAnotherKey(step)
         && step.allowsAttempt(CallDispatcher.buildSendPolicy(policy), clock.getLatestMillis(step));
+  }
+
+  /**
+   * Returns whether a task that survived a data loss has scheduled this effect since. The lost
+   * writes may have sent it at another step index, so under a key that no resend would repeat.
+   */
+  private boolean mayHaveAnotherKey(OpenStep step) {
+    return state.getRecord().getDataLossesCount() > 0
+        && step.getRecord().getKind() == StepKind.STEP_KIND_EFFECT
+        && state.getRecord().getDataLossesList().stream()
+            .anyMatch(
+                loss ->
+                    step.getTask().getInstance() <= loss.getLastInstance()
+                        && step.getRecord().getScheduledAtMillis() > loss.getTimeMillis());
   }
 
   static boolean needsResend(StatusQueryResult result, ProviderPolicy policy) {
