@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>If two voters have lost records, the floor may lack what they committed together. They then
  * wait until an operator accepts the loss. A store that is ahead of every log then becomes the
- * floor.
+ * floor. Beside a log without lost records, such a store becomes the floor at once.
  */
 public final class RejoinProtocol {
   // One round is not enough. After follower F has answered, the leader can commit an entry with the
@@ -115,7 +115,7 @@ public final class RejoinProtocol {
   }
 
   /**
-   * Records the position of the store of a voter that has lost records, this one included.
+   * Records the position of the store of a voter that has not joined, this one included.
    *
    * @param position {@link LogPosition#EMPTY} unless the store is ahead of that voter's log, or
    *     null if the voter did not report it
@@ -130,7 +130,7 @@ public final class RejoinProtocol {
     }
   }
 
-  /** Returns whether the loss is accepted, and the local log must restart at the local store. */
+  /** Returns whether the local log must restart at the local store. */
   public boolean isStoreSelected() {
     return storeSelected;
   }
@@ -288,6 +288,9 @@ public final class RejoinProtocol {
   /** Returns whether the answers of all other {@code voterNames} let this voter join. */
   private boolean assessLoss(Collection<String> voterNames) {
     Map<String, PeerAnswer> voterAnswers = Maps.filterKeys(answersByName, voterNames::contains);
+    if (!assessIntactStores(voterAnswers)) {
+      return false;
+    }
     SortedSet<String> lostNames = listLostVoters(voterNames);
     Map.Entry<String, PeerAnswer> holder = findFloorHolder();
     // The two ends of a move are in no majority together, and one region's loss takes both.
@@ -306,6 +309,27 @@ public final class RejoinProtocol {
       lossTerms = lossTerms.mergeWith(new LossTerms(0, getHighestTerm()));
     }
     return true;
+  }
+
+  /**
+   * Returns false while the store of a voter without lost records is ahead of every log, as in a
+   * copy of a running server's files. The newest such store then becomes its voter's snapshot,
+   * unless two voters may have committed other entries.
+   */
+  private boolean assessIntactStores(Map<String, PeerAnswer> voterAnswers) {
+    LogPosition storePosition =
+        recordsLost
+            ? LogPosition.EMPTY
+            : storePositionsByName.getOrDefault(nodeName, LogPosition.EMPTY);
+    LogPosition lastStorePosition =
+        Maps.filterValues(voterAnswers, answer -> !answer.recordsLost()).keySet().stream()
+            .map(name -> storePositionsByName.getOrDefault(name, LogPosition.EMPTY))
+            .reduce(storePosition, LogPosition::selectLater);
+    boolean isStoreAhead =
+        LogPosition.selectLater(getFloor(), localPosition).isBefore(lastStorePosition)
+            && Maps.filterValues(voterAnswers, PeerAnswer::joined).size() < 2;
+    storeSelected = isStoreAhead && storePosition.equals(lastStorePosition);
+    return !isStoreAhead;
   }
 
   /** The last move was on two disks of the assigned voters, and no peer's log has it. */

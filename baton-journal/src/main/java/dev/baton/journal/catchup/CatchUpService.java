@@ -111,6 +111,14 @@ public final class CatchUpService {
                     .setHistoryComplete(storeDirectory.hasCompleteHistory()));
     // Read before the position, because the store can become the snapshot.
     LogPosition storePosition = replica.findStorePosition();
+    // A rejoining peer would otherwise overlook a store that is ahead of every log.
+    checkState(
+        request.getNonce() == 0
+            || joined
+            || recoveryStatus.getRecordsLost()
+            || storePosition != null,
+        "node=%s has not opened its store yet",
+        context.nodeName());
     if (storePosition != null) {
       response
           .getStorePositionBuilder()

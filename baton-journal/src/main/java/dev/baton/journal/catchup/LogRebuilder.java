@@ -19,7 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replaces what every log lacks after an accepted loss, while no majority of the voters has joined.
+ * Replaces what every log lacks after a loss, while no majority of the voters has joined.
  *
  * @param voterNames the voters according to the membership
  */
@@ -47,6 +47,7 @@ record LogRebuilder(
         context.getShard());
     logger.warn("shard={} continues from its store at {}", context.getShard(), position);
     storeDirectory.getStore().flush();
+    context.log().raiseTerm(position.term());
     context
         .log()
         .saveSnapshot(

@@ -191,6 +191,11 @@ public final class ReplicaRecovery {
             log.saveSnapshot(log.getSnapshot().toBuilder().setCommittedIndex(index).build());
         case RejoinAction.Join() -> {
           if (tryAnnounceLossTerms(protocol)) {
+            // The log has reached the floor, so it holds every entry that is still committed.
+            if (protocol.hasFloor()
+                && storeDirectory.getStore().getAppliedIndex() > log.getLastIndex()) {
+              deleteStore();
+            }
             log.markJoined();
             storePosition = null;
             return;
@@ -349,9 +354,13 @@ public final class ReplicaRecovery {
         && acceptedTerm > 0
         && acceptedTerm >= lastPosition.term()
         && storeDirectory.getStore().getAppliedIndex() > lastPosition.index()) {
-      logger.warn("Deleting the store of shard={}, which holds lost writes", log.getShard());
-      storeDirectory.resetStore();
+      deleteStore();
     }
+  }
+
+  private void deleteStore() throws IOException {
+    logger.warn("Deleting the store of shard={}, which holds lost writes", log.getShard());
+    storeDirectory.resetStore();
   }
 
   private void copyFloor(RejoinProtocol protocol, RejoinAction.CopyLog copy) throws IOException {
