@@ -13,6 +13,8 @@ response_rules:
   # A cancellation succeeds only if the object is canceled.
   - {method: POST, path: /v1/*/*/cancel, when: {status_codes: [200], json: {/status: canceled}}, outcome: succeeded}
   - {method: POST, path: /v1/*/*/cancel, when: {status_codes: [200]}, outcome: unknown}
+  - {method: POST, path: /v1/*/*/*/cancel, when: {status_codes: [200], json: {/status: canceled}}, outcome: succeeded}
+  - {method: POST, path: /v1/*/*/*/cancel, when: {status_codes: [200]}, outcome: unknown}
 
   # The successes. Add a rule for each other object that your tasks create or change.
   - {method: POST, when: {status_codes: [200], json: {/status: succeeded}}, outcome: succeeded}
@@ -20,7 +22,10 @@ response_rules:
   - {method: POST, when: {status_codes: [200], json: {/object: customer}}, outcome: succeeded}
 
   - {method: POST, when: {status_codes: [200], json: {/status: failed}}, outcome: declined_stored}
-  - {method: POST, when: {status_codes: [200], json: {/status: canceled}}, outcome: declined_stored}
+  # For other objects, such as an issued card, canceled can be the status that the request sets.
+  - {method: POST, when: {status_codes: [200], json: {/object: payment_intent, /status: canceled}}, outcome: declined_stored}
+  - {method: POST, when: {status_codes: [200], json: {/object: setup_intent, /status: canceled}}, outcome: declined_stored}
+  - {method: POST, when: {status_codes: [200], json: {/object: refund, /status: canceled}}, outcome: declined_stored}
   - method: POST
     when: {status_codes: [200], json: {/status: requires_payment_method, /last_payment_error: "*"}}
     outcome: declined_stored

@@ -150,6 +150,11 @@ class DocumentedProvidersTest {
       stripe   | POST | /v1/payment_intents           | 200 | ''                                                             | UNKNOWN
       stripe   | POST | /v1/payment_intents           | 402 | {}                                                             | DECLINED_STORED
       stripe   | GET  | /v1/payment_intents/7         | 200 | {"object":"payment_intent","status":"requires_action"}         | SUCCEEDED
+      stripe   | POST | /v1/treasury/outbound_payments/7/cancel | 200 | {"object":"treasury.outbound_payment","status":"canceled"}     | SUCCEEDED
+      stripe   | POST | /v1/treasury/outbound_payments/7/cancel | 200 | {"object":"treasury.outbound_payment","status":"processing"}   | UNKNOWN
+      stripe   | POST | /v1/issuing/cards/7           | 200 | {"object":"issuing.card","status":"canceled"}                  | UNKNOWN
+      stripe   | POST | /v1/setup_intents/7/confirm   | 200 | {"object":"setup_intent","status":"canceled"}                  | DECLINED_STORED
+      stripe   | POST | /v1/refunds                   | 200 | {"object":"refund","status":"canceled"}                        | DECLINED_STORED
       stripe   | POST | /v1/refunds                   | 200 | {"object":"refund","status":"succeeded"}                       | SUCCEEDED
       stripe   | POST | /v1/refunds                   | 200 | {"object":"refund","status":"pending"}                         | ACCEPTED
       stripe   | POST | /v1/refunds                   | 200 | {"object":"refund","status":"failed"}                          | DECLINED_STORED

@@ -3,6 +3,7 @@ package dev.baton.sdk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.baton.testsupport.ExpectedFailure;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
@@ -147,6 +148,24 @@ class BatonClientTest extends ServerFixture {
       assertThat(client.getStatus("trip").state()).isEqualTo("running");
     }
     assertThat(requests).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("T-slow-upload")
+  void doesNotFailOverWhileARequestBodyIsBeingRead() throws Exception {
+    String slowUrl =
+        startServer(
+            request -> {
+              request.pause().endHandler(unused -> request.response().setStatusCode(201).end());
+              // At 8 KiB for each chunk, the body takes about 12 s.
+              Vertx.currentContext().owner().setPeriodic(50, unused -> request.fetch(1));
+            });
+    String nextUrl = startRecordingServer(201, () -> "{}");
+
+    try (var client = new BatonClient(ClusterEndpoint.of(slowUrl, nextUrl))) {
+      client.startTask("trip", "book", "x".repeat(1_900_000));
+    }
+    assertThat(requests.size()).as("requests at the next server").isZero();
   }
 
   @Test
