@@ -61,6 +61,41 @@ class MoveAfterLossTest extends ClusterTestBase {
     assertMoveSurvivesReboot();
   }
 
+  @Test
+  void continuesFromCopiesOfVotersThatPrecedeTheAssignedMove() throws IOException {
+    Long[] survivingValues = awaitValues("b").toArray(Long[]::new);
+    NODE_NAMES.forEach(cluster::awaitSyncedLog);
+    cluster.cutPower(NODE_NAMES);
+    for (String name : NODE_NAMES) {
+      cluster.backUpDisk(name);
+    }
+    cluster.startAllNodes();
+    copyShardToTarget();
+    List<String> voterNames = List.of("a", "b", "d");
+    var assignment = new VoterAssignment(voterNames, cluster.replaceVoter("c", "d"));
+    cluster.cutPower(List.of("a", "b", "c", "d"));
+    for (String name : voterNames) {
+      cluster.restoreDisk(name);
+      cluster.startNode(name, assignment);
+    }
+    awaitCondition().until(() -> !cluster.getNode("a").journal.listLostShards().isEmpty());
+    assertThat(voterNames).noneMatch(cluster::hasJoinedLog);
+
+    awaitCondition()
+        .until(
+            () -> {
+              voterNames.forEach(name -> cluster.getNode(name).journal.acceptDataLoss());
+              return cluster.hasLeader();
+            });
+
+    cluster.commitValues(1);
+    for (String name : voterNames) {
+      assertThat(awaitValues(name))
+          .startsWith(survivingValues)
+          .hasSizeGreaterThan(survivingValues.length);
+    }
+  }
+
   private void copyShardToTarget() throws IOException {
     cluster.startNode("d");
     awaitCondition().until(cluster.getNode("d").replica::hasState);

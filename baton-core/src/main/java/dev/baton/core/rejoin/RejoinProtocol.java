@@ -336,7 +336,15 @@ public final class RejoinProtocol {
   private void assessLossOfMove() {
     List<String> voterNames = lastAssignment.voterNames();
     SortedSet<String> lostNames = listLostVoters(voterNames);
-    if (recordsLost
+    if (!recordsLost) {
+      lostNames.remove(nodeName);
+    }
+    // A copy that is restored with a reboot reports no loss, but the missing move proves one.
+    if (lostNames.size() < 2 && localPosition.isBefore(lastMovePosition)) {
+      lostNames.addAll(voterNames);
+      lostNames.removeAll(Maps.filterValues(answersByName, PeerAnswer::joined).keySet());
+    }
+    if (lostNames.contains(nodeName)
         && lostNames.size() > 1
         && lastAssignment.lastMovePosition().equals(lastMovePosition)
         && voterNames.contains(nodeName)
