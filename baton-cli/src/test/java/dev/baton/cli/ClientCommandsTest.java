@@ -250,6 +250,15 @@ class ClientCommandsTest {
   }
 
   @Test
+  void clusterStatusCountsShardsWithUnconfirmedDisks() {
+    addReply(200, "{'nodes':[{'reachable':true,'ready':true}]}");
+    addReply(200, "{'unconfirmed_shard_count':2}");
+
+    assertThat(runClient("cluster status").output())
+        .contains(": shards that wait for confirm-disks or accept-data-loss: 2\n");
+  }
+
+  @Test
   void addNodeFailsIfTheServerHasAnotherRegion() {
     addReply(202, "{'membership_version':2}");
     addReply(200, "{'membership_version':2,'nodes':[{'name':'b2','configured_region':'b'}]}");

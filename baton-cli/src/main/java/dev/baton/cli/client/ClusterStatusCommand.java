@@ -87,6 +87,10 @@ final class ClusterStatusCommand implements Callable<Integer> {
       return List.of("the task counts are unavailable (" + e.getCode() + ")");
     }
     List<String> warnings = new ArrayList<>();
+    addCount(
+        warnings,
+        "shards that wait for confirm-disks or accept-data-loss",
+        counts.path("unconfirmed_shard_count"));
     addCount(warnings, "suspended tasks", counts.path("suspended_task_count"));
     addCount(warnings, "failed compensations", counts.path("compensation_failed_task_count"));
     for (JsonNode provider : counts.path("providers")) {

@@ -11,6 +11,7 @@ import dev.baton.core.port.StateReader;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.StateKeys;
 import dev.baton.core.state.StoredValues;
+import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.ResultCode;
@@ -77,6 +78,8 @@ public final class QueryPlanner {
         .setLiveTaskCount(state.getTasks().getLiveTaskCount())
         .putAllUnresolvedCountsByProvider(state.getSteps().countUnresolvedEffectsByProvider())
         .setDataLossSuspected(state.isDataLossSuspected())
+        .setLossDecisionSupported(
+            state.getRecord().getFormatVersion() >= FormatVersions.DATA_LOSS_LOG_ENTRY)
         .putAllPausedProviders(state.getRecord().getPausedProvidersMap())
         .build();
   }

@@ -710,6 +710,7 @@ components:
         live_task_count: {type: integer, format: int64}
         suspended_task_count: {type: integer, format: int64}
         compensation_failed_task_count: {type: integer, format: int64}
+        unconfirmed_shard_count: {type: integer, format: int64}
         incomplete: {type: boolean}
         unreachable_shards: {type: array, items: {type: integer}}
     DecidedShards:

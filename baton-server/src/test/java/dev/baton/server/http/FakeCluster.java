@@ -53,6 +53,7 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
   volatile Set<Integer> unreachableShards = Set.of();
   volatile String notReadyReason;
   volatile boolean isProviderPaused;
+  volatile ShardSummary summaryFields = ShardSummary.getDefaultInstance();
 
   @Override
   public void submitCommand(int shard, Command command, Consumer<CommandResult> callback) {
@@ -109,7 +110,7 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
       case FIND_START -> result.setCode(ResultCode.RESULT_CODE_TASK_NOT_FOUND);
       case LIST_EFFECTS -> result.setEffects(listEffects(shard, query.getListEffects()));
       default -> {
-        var summary = ShardSummary.newBuilder().setLiveTaskCount(1000);
+        var summary = summaryFields.toBuilder().setLiveTaskCount(1000);
         if (isProviderPaused) {
           summary.putPausedProviders("card", Attribution.getDefaultInstance());
         }

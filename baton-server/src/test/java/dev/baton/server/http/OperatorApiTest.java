@@ -10,6 +10,7 @@ import dev.baton.protocol.ListTasks;
 import dev.baton.protocol.Outcome;
 import dev.baton.protocol.ResolveEffect;
 import dev.baton.protocol.ResultCode;
+import dev.baton.protocol.ShardSummary;
 import dev.baton.protocol.TaskState;
 import dev.baton.server.config.SecurityConfig.Mode;
 import dev.baton.server.http.exchange.HttpLimits;
@@ -53,6 +54,33 @@ class OperatorApiTest {
         .containsExactlyInAnyOrderElementsOf(
             api.cluster.effects.stream().map(EffectSummary::getEffectKey).toList());
     assertThat(pageCount).isEqualTo(expectedPageCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, RESULT_CODE_OK, 70, 70",
+    "true, RESULT_CODE_DUPLICATE, 70, 0",
+    "false, RESULT_CODE_OK, 0, 0"
+  })
+  void decidesLossThatTheSummaryDoesNotShowYet(
+      boolean isSupported, ResultCode code, int expectedCommandCount, int expectedShardCount)
+      throws Exception {
+    api.cluster.summaryFields =
+        ShardSummary.newBuilder().setLossDecisionSupported(isSupported).build();
+    api.cluster.commandCode = code;
+
+    var response = api.sendRequest("POST", "/v1/cluster/confirm-disks", "{\"reason\":\"test\"}");
+
+    assertThat(parseJson(response.body()).path("shards")).hasSize(expectedShardCount);
+    assertThat(api.cluster.commands).hasSize(expectedCommandCount);
+  }
+
+  @Test
+  void countsShardsWithUnconfirmedDisks() throws Exception {
+    api.cluster.summaryFields = ShardSummary.newBuilder().setDataLossSuspected(true).build();
+
+    assertThat(api.getJson("/v1/providers").path("unconfirmed_shard_count").asInt())
+        .isEqualTo(FakeCluster.SHARD_COUNT);
   }
 
   @Test

@@ -76,15 +76,22 @@ public final class DataLossEndpoints {
                     }));
   }
 
-  /** Asks first whether the shard waits, because an older release cannot apply {@code decision}. */
+  /**
+   * Yields whether the shard waited. An older release cannot apply {@code decision}. Otherwise it
+   * is always submitted, because a new leader may have yet to commit the loss that it suspects.
+   */
   private Future<Boolean> submitDecision(int shard, Command decision) {
     return shards
         .submitQuery(shard, Query.newBuilder().setGetSummary(true))
         .compose(
-            result ->
-                result.getSummary().getDataLossSuspected()
-                    ? shards.submitCommand(shard, decision).map(true)
-                    : Future.succeededFuture(false));
+            result -> {
+              boolean isSuspected = result.getSummary().getDataLossSuspected();
+              return isSuspected || result.getSummary().getLossDecisionSupported()
+                  ? shards
+                      .submitCommand(shard, decision)
+                      .map(isDuplicate -> isSuspected || !isDuplicate)
+                  : Future.succeededFuture(false);
+            });
   }
 
   private static List<Integer> filterShards(

@@ -120,6 +120,9 @@ public final class ProviderEndpoints {
     json.writeNumberField(
         "compensation_failed_task_count",
         summaries.stream().mapToLong(ShardSummary::getCompensationFailedTaskCount).sum());
+    json.writeNumberField(
+        "unconfirmed_shard_count",
+        summaries.stream().filter(ShardSummary::getDataLossSuspected).count());
     ShardResults.writeCompleteness(json, results.unreachableShards());
   }
 
