@@ -7,7 +7,7 @@ after an operator had saved `not_applied`.
 
 **Cause.** Since [T-early-success](T-early-success.md), such a connection closed with a FIN even if it had an abandoned request.
 
-**Fix.** A connection with an abandoned request is always reset, as with HTTP/1.1.
+**Fix.** A connection with an abandoned request is reset, as with HTTP/1.1, unless [a later request was answered](T-success-after-timeout.md).
 
 **Test.** `LateDeliveryTest.resetsHttp2ConnectionWithTimedOutCallAfterLargeSuccess`, which failed first.
 

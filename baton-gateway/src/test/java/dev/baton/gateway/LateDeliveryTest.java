@@ -19,6 +19,7 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.SocketException;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -78,6 +79,26 @@ class LateDeliveryTest {
       assertThat(fixture.sendCall("/holds").getStatus()).isEqualTo(ATTEMPT_STATUS_UNKNOWN);
 
       assertThat(connectionReset.orTimeout(30, SECONDS).join()).isTrue();
+    }
+  }
+
+  /** The provider has read the timed-out call, and may still be reading the later one. */
+  @Test
+  void closesHttp2ConnectionWithoutResetIfACallAfterTheTimedOutOneWasAnswered() throws IOException {
+    try (var provider = new StubProvider();
+        var proxy = createProxy(provider)) {
+      provider.setHandler(_ -> {});
+      fixture.configureProvider(
+          proxy.getUrl(), HTTP_2, "request_timeout: 5s", "max_connections_per_server: 1");
+      var unanswered = fixture.startCall("/unanswered", VALID_PERMIT);
+      waitUntil(() -> provider.arrivals.size() == 1);
+      provider.setHandler(arrival -> arrival.sendReply(200, "{}"));
+      assertThat(fixture.sendCall(createPost("/holds", " ".repeat(9_000) + "{}")).getStatus())
+          .isEqualTo(ATTEMPT_STATUS_SUCCEEDED);
+
+      assertThat(unanswered.join().getReason()).isEqualTo("request_timeout");
+
+      assertThat(connectionReset.orTimeout(30, SECONDS).join()).isFalse();
     }
   }
 
@@ -228,6 +249,20 @@ class LateDeliveryTest {
           .as("requests before the retirement; the server's stream limit is 100")
           .hasSizeLessThan(100);
     }
+  }
+
+  private ScriptedSocketServer createProxy(StubProvider provider) throws IOException {
+    return new ScriptedSocketServer(
+        client -> {
+          try (var upstream = new Socket(InetAddress.ofLiteral("127.0.0.1"), provider.getPort())) {
+            ScriptedSocketServer.runScript(
+                upstream, _ -> upstream.getInputStream().transferTo(client.getOutputStream()));
+            client.getInputStream().transferTo(upstream.getOutputStream());
+            connectionReset.complete(false);
+          } catch (SocketException _) {
+            connectionReset.complete(true);
+          }
+        });
   }
 
   private static ServerSocket createSmallBufferListener() throws IOException {

@@ -12,6 +12,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.Http2Connection.PropertyKey;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2ConnectionHandlerBuilder;
 import io.netty.handler.codec.http2.Http2Error;
@@ -48,6 +49,11 @@ final class Http2Connection extends HttpConnection {
   private final PingSchedule pings = new PingSchedule();
   // They have timed out without a reset, and still count toward the server's stream limit.
   private final SequencedSet<Integer> abandonedStreamIds = new LinkedHashSet<>();
+  // A stream's value is the last stream ID that existed once its request had been written.
+  private final PropertyKey requestEndKey;
+  // A reply on a higher stream proves that the server has read every abandoned request.
+  private int abandonedEndStreamId = -1;
+  private int highestAnsweredStreamId;
   private long repliesSinceResetCount;
   private int unwrittenBodyBytes;
 
@@ -71,6 +77,7 @@ final class Http2Connection extends HttpConnection {
             .frameListener(listener)
             .build();
     codec.connection().addListener(listener);
+    requestEndKey = codec.connection().newKey();
     codecContext = channel.pipeline().addLast(codec, this).context(codec);
   }
 
@@ -87,6 +94,11 @@ final class Http2Connection extends HttpConnection {
   @Override
   boolean hasUnansweredExchange() {
     return !exchanges.values().stream().allMatch(Exchange::hasStatus);
+  }
+
+  @Override
+  boolean hasAbandonedRequest() {
+    return highestAnsweredStreamId <= abandonedEndStreamId;
   }
 
   @Override
@@ -158,6 +170,10 @@ final class Http2Connection extends HttpConnection {
   }
 
   private void recordRequestEnd(int streamId) {
+    Http2Stream stream = codec.connection().stream(streamId);
+    if (stream != null) {
+      stream.setProperty(requestEndKey, codec.connection().local().lastStreamCreated());
+    }
     Exchange exchange = exchanges.get(streamId);
     if (exchange != null && exchange.recordRequestEnd()) {
       removeExchange(streamId, Exchange::finishReply);
@@ -190,7 +206,7 @@ final class Http2Connection extends HttpConnection {
   private void abandonStream(int streamId, long nowNanos) {
     Exchange expired = requireNonNull(exchanges.get(streamId));
     boolean isReceiving = expired.hasStatus();
-    recordAbandonedRequest();
+    abandonedEndStreamId = Math.max(abandonedEndStreamId, getRequestEndStreamId(streamId));
     // Without a read since the write, only closing the connection ends a retransmission.
     if (nowNanos - lastReadAtNanos >= expired.getWaitNanos(nowNanos)) {
       retireConnection();
@@ -201,6 +217,13 @@ final class Http2Connection extends HttpConnection {
     } else {
       abandonedStreamIds.add(streamId);
     }
+  }
+
+  /** A request that is still being sent ends now, because its stream is then reset. */
+  private int getRequestEndStreamId(int streamId) {
+    Http2Stream stream = codec.connection().stream(streamId);
+    Integer endStreamId = stream == null ? null : stream.getProperty(requestEndKey);
+    return requireNonNullElse(endStreamId, codec.connection().local().lastStreamCreated());
   }
 
   private boolean isSending(int streamId) {
@@ -303,6 +326,7 @@ final class Http2Connection extends HttpConnection {
       if (startsReply) {
         pings.recordReply();
         repliesSinceResetCount++;
+        highestAnsweredStreamId = Math.max(highestAnsweredStreamId, streamId);
       }
       Exchange exchange = exchanges.get(streamId);
       if (exchange == null) {

@@ -36,7 +36,6 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
   private BooleanSupplier poolFull = () -> false;
   private boolean used;
   private boolean retired;
-  private boolean hasAbandonedRequest;
   // The JDK cannot tell whether the end of that request is still in the socket.
   private boolean hasLargeSuccessfulRequest;
   private boolean resetsOnClose;
@@ -135,15 +134,15 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
     return exchange.getWaitNanos(nowNanos) > endpoint.requestTimeout().toNanos();
   }
 
-  /** The request has ended without a reply, so its bytes may still be in the socket. */
-  final void recordAbandonedRequest() {
-    hasAbandonedRequest = true;
+  /** Returns whether bytes of a request that has timed out may still be in the socket. */
+  boolean hasAbandonedRequest() {
+    return false;
   }
 
   /** A server can reply before it has read the request, whose end must then survive a close. */
   final void recordReplyStart(Exchange exchange) {
     hasLargeSuccessfulRequest |= exchange.isLargeSuccessfulRequest();
-    if (hasLargeSuccessfulRequest || (!hasAbandonedRequest && !hasUnansweredExchange())) {
+    if (hasLargeSuccessfulRequest || (!hasAbandonedRequest() && !hasUnansweredExchange())) {
       setResetOnClose(false);
     }
   }
@@ -159,9 +158,9 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
     }
   }
 
-  /** Closes a connection that has no exchanges, with a FIN if every request was answered. */
+  /** Closes a connection that has no exchanges, with a FIN unless a request is abandoned. */
   final void closeConnection() {
-    setResetOnClose(hasAbandonedRequest);
+    setResetOnClose(hasAbandonedRequest());
     var _ = channel.close();
   }
 
