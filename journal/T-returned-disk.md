@@ -32,6 +32,7 @@
 - **Cost:** one round trip at a restart, one log record for each term and replica, and one read for each membership version. The new fields are optional, so no format version changes.
 - **Failed attempts:** saving only the current term's start missed the terms through which a replica catches up. The times alone did not suffice
   when the proposer stopped before any peer had learned of its change.
+  A term start outlived its entry if only the last segment remained (`LogDamageTest.dropsTermStartWhoseEntryIsLost`).
 - **Rejected:** an identifier for each recovery, which every voter must hold. A move's target or a server of an older release can lack it, so its absence would refuse current disks.
 
 ## Open

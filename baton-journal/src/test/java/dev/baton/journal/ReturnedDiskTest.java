@@ -99,7 +99,7 @@ class ReturnedDiskTest extends ClusterTestBase {
     Path originalMarker = Files.move(root.resolve("a-marker"), root.resolve("a-original-marker"));
     cluster.cutPower(List.of("b", "c"));
     restoreAllDisks();
-    NODE_NAMES.forEach(cluster::awaitTermStart);
+    commitNewWrites();
     cluster.cutPower(List.of("a"));
     Files.move(originalMarker, root.resolve("a-marker"));
 
@@ -139,13 +139,14 @@ class ReturnedDiskTest extends ClusterTestBase {
   void retainsNewWritesIfDiskReturnsWhileItsPeersReboot() throws IOException {
     backUpAllDisks();
     // The lost log is ahead in term and index, and has released every entry that could be compared.
+    cluster.awaitTermStart("a");
     cluster.commitValues(200);
     advanceToTerm(cluster.awaitLeader().leaderTerms.getLast() + 2);
     cluster.awaitTermStart("a");
     cluster.commitUntilLogIsTruncated();
     cluster.cutPower(NODE_NAMES);
     restoreAllDisks();
-    NODE_NAMES.forEach(cluster::awaitTermStart);
+    commitNewWrites();
     List<Long> expectedValues = awaitValues("b");
     cluster.cutPower(NODE_NAMES);
 
@@ -181,6 +182,15 @@ class ReturnedDiskTest extends ClusterTestBase {
     Replica replica = cluster.getNode("a").replica;
     awaitCondition().until(() -> replica.hasJoined() || ((ReplicaStatus) replica).isDiskRefused());
     assertThat(replica.hasJoined()).as("joined without the writes on node b").isFalse();
+  }
+
+  /** The snapshots show the conflict if only the lost log began with a repeated election. */
+  private void commitNewWrites() {
+    cluster.commitValues(10);
+    for (String name : NODE_NAMES) {
+      cluster.awaitTermStart(name);
+      cluster.saveSnapshot(name);
+    }
   }
 
   /** Gives a stopped node the log of a release that saved no term starts. */

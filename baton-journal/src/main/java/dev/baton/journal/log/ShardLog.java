@@ -391,6 +391,10 @@ public final class ShardLog {
     for (int offset; (offset = locations.lastIndexOf(MISSING_ENTRY)) >= 0; ) {
       discardEntry(Math.min(firstLocationIndex + offset, getSnapshot().getIndex() + 1));
     }
+    if (recoveryStatus.getTermStartsList().stream()
+        .anyMatch(start -> start.getIndex() > getLastIndex())) {
+      clearTermStarts();
+    }
   }
 
   /** Takes effect on disk with the next segment. Only recovery calls this. */

@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import dev.baton.journal.FaultySegmentStore;
 import dev.baton.journal.file.FileOperations;
 import dev.baton.journal.format.SnapshotDescriptor;
+import dev.baton.journal.format.TermStart;
 import dev.baton.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -50,6 +51,22 @@ class LogDamageTest {
     log.close();
     store.close();
     marker.close();
+  }
+
+  /** After an accepted loss, the term start would conflict with the entries that replace it. */
+  @Test
+  void dropsTermStartWhoseEntryIsLost() throws IOException {
+    log.getShardLog(0).addTermStart(TermStart.newBuilder().setTerm(1).setIndex(1).build());
+    restartProcess();
+    assertThat(log.getShardLog(0).getRecoveryStatus().getTermStartsList()).hasSize(1);
+    closeLog();
+    for (Path file : listSegmentFiles().reversed().stream().skip(1).toList()) {
+      Files.delete(file);
+    }
+
+    openLog(false);
+
+    assertThat(log.getShardLog(0).getRecoveryStatus().getTermStartsList()).isEmpty();
   }
 
   @Test
