@@ -20,7 +20,10 @@ import dev.baton.protocol.StepDefinition;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class CallDispatchTest extends ShardFixture {
   @Test
@@ -93,6 +96,35 @@ final class CallDispatchTest extends ShardFixture {
     executeCommand(resume);
 
     assertThat(shard.buildSummary().getPausedProvidersMap()).containsKey(PLAIN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void savesThatAQueuedCallIsUnsentBeforeConfirmingAPause(boolean isPermitCommitted) {
+    startTask(TASK_ID);
+    submitUpdate(buildUpdate(TASK_ID, 0, buildEffect(PLAIN)));
+    proposeCommands();
+    if (isPermitCommitted) {
+      settle();
+    }
+    var isConfirmed = new AtomicBoolean();
+    shard.submitCommand(buildPause(true).build(), result -> isConfirmed.set(true));
+    for (int round = 0; round < 10 && !isConfirmed.get(); round++) {
+      advanceClock(Duration.ofMillis(10));
+      proposeCommands();
+      commitEntries();
+    }
+    assertThat(isConfirmed).isTrue();
+
+    takeOver();
+    runFor(Duration.ofSeconds(5));
+
+    assertThat(listEffects(false)).isEmpty();
+    executeCommand(buildPause(false));
+    runFor(Duration.ofMillis(100));
+    assertThat(gateway.calls)
+        .extracting(call -> call.permit().tryConsume())
+        .containsExactly(SendPermit.Decision.DROP, SendPermit.Decision.SEND);
   }
 
   private static Command.Builder buildPause(boolean isPaused) {

@@ -16,6 +16,7 @@ import dev.baton.core.state.Task;
 import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
+import dev.baton.protocol.GatewayReport;
 import dev.baton.protocol.OpenStepRecord;
 import dev.baton.protocol.ProviderRequest;
 import dev.baton.protocol.ReportAttempt;
@@ -43,6 +44,10 @@ final class CallDispatcher {
    */
   private static final int RETENTION_MARGIN_DIVISOR = 10;
 
+  /** Changes nothing, so its result shows only that the earlier commands have applied. */
+  private static final Command EMPTY_REPORT =
+      Command.newBuilder().setGatewayReport(GatewayReport.getDefaultInstance()).build();
+
   /** A permit that has been proposed, and the gateway capacity that is held for it. */
   record ProposedPermit(
       StepId stepId,
@@ -60,6 +65,9 @@ final class CallDispatcher {
   private final OwnerNotifier owners;
   private final ResultOutbox outbox;
   private @Nullable HistoryReader lastReader;
+
+  /** The permits that were committed while their provider's pause was not applied yet. */
+  private long permitsDuringPauseCount;
 
   CallDispatcher(LeaderContext context, OwnerNotifier owners, ResultOutbox outbox) {
     this.context = context;
@@ -144,23 +152,33 @@ final class CallDispatcher {
             });
   }
 
-  /** Proposes a pause after revoking the provider's unsent permits. */
+  /**
+   * Proposes a pause after ending the provider's unsent attempts, so that no crash after its
+   * confirmation makes them unknown.
+   */
   void proposePause(Command command, Consumer<CommandResult> callback) {
     String provider = command.getSetProviderPaused().getProvider();
-    issuedPermits.forEach(
-        (step, permit) -> {
-          if (step.getRecord().getProvider().equals(provider)) {
-            permit.revoke();
-          }
-        });
+    for (OpenStep step : context.state().getSteps().getCalls()) {
+      if (step.getRecord().getProvider().equals(provider)) {
+        endUnsentAttempt(step);
+        revokePermit(step);
+      }
+    }
     providersBeingPaused.add(provider);
+    long earlierPermitCount = permitsDuringPauseCount;
     context
         .proposals()
         .addCommand(
             command,
             result -> {
               providersBeingPaused.remove(provider);
-              callback.accept(result);
+              if (permitsDuringPauseCount == earlierPermitCount
+                  || ProposalQueue.isAborted(result)) {
+                callback.accept(result);
+              } else {
+                // The reports of those permits follow the pause in the log.
+                context.proposals().addCommand(EMPTY_REPORT, unused -> callback.accept(result));
+              }
             });
   }
 
@@ -219,6 +237,10 @@ final class CallDispatcher {
         context.getNanos() + MILLISECONDS.toNanos(computeLifetimeMillis(step, proposed.policy()));
     OneUsePermit permit = new OneUsePermit(context, proposed, deadlineNanos);
     issuedPermits.put(step, permit);
+    if (providersBeingPaused.contains(step.getRecord().getProvider())) {
+      endUnsentAttempt(step);
+      permitsDuringPauseCount++;
+    }
     if ((!stepsBeingResolved.isEmpty() && stepsBeingResolved.contains(proposed.stepId()))
         || tasksBeingRevoked.contains(step.getTask().getId())
         || providersBeingPaused.contains(step.getRecord().getProvider())
