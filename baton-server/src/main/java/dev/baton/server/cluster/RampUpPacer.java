@@ -15,9 +15,6 @@ import java.util.Map;
 final class RampUpPacer {
   private static final long DELAY_NANOS_PER_OPEN_CALL = MILLISECONDS.toNanos(3);
 
-  /** Until it is ready, a server spends its spare cores on the backlogs of its other shards. */
-  private static final int CATCH_UP_DELAY_FACTOR = 2;
-
   private static final int HIGH_LOAD_OPEN_CALLS_PER_SHARD = 200;
 
   /** Since when a stable server has led {@code leaderCount} shards. */
@@ -47,12 +44,15 @@ final class RampUpPacer {
    */
   boolean allowsHandover(NodeStatus source, int sourceRank, String successorName, long nowNanos) {
     Stage stage = requireNonNull(stages.get(successorName));
-
+    // A shard with a backlog does not survive another failure, so the backlogs get the cores first.
+    // One shard is enough to get the leader's and the workers' code compiled meanwhile.
+    if (!stage.isReady() && stage.leaderCount() > 0 && isLoadHigh(source)) {
+      return false;
+    }
     long delayNanos =
         Math.round(
             countOpenCallsPerShard(source)
                 * DELAY_NANOS_PER_OPEN_CALL
-                * (stage.isReady() ? 1 : CATCH_UP_DELAY_FACTOR)
                 / Math.sqrt(Math.max(1, stage.leaderCount())));
     return nowNanos - stage.startNanos()
         >= (stage.leaderCount() == 0 ? 0 : delayNanos) + delayNanos * sourceRank / 4;

@@ -288,6 +288,22 @@ class HandoverPlannerTest {
   }
 
   @Test
+  void returnsOnlyOneBusyShardUntilAllBacklogsAreApplied() {
+    startCluster(1, "a");
+    runForSeconds(60);
+    liveNodes.get("c1").setReady(false).addAllCaughtUpShards(listShards("c1"));
+    Collections.replaceAll(leaderNames, "c1", "a1");
+    liveNodes.values().forEach(status -> status.getCallCountersBuilder().setOpenCallCount(15_000));
+
+    runForSeconds(90);
+    assertThat(listShards("c1")).hasSize(1);
+
+    liveNodes.get("c1").setReady(true);
+    runForSeconds(30);
+    assertThat(listLeaderCounts()).containsOnly(8);
+  }
+
+  @Test
   void skipsServerWithoutWorkers() {
     startCluster(1, "a");
     Hello worker = Hello.newBuilder().addTaskTypes(TaskType.newBuilder().setName("plan")).build();
