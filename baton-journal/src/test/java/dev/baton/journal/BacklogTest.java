@@ -15,6 +15,7 @@ import dev.baton.journal.raft.BacklogScheduler;
 import dev.baton.journal.rpc.RpcDispatcher;
 import dev.baton.journal.rpc.RpcMethod;
 import dev.baton.journal.transport.Lane;
+import dev.baton.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -116,6 +117,17 @@ class BacklogTest extends ClusterTestBase {
 
     cluster.commitValues(5);
     cluster.assertNoLoss(returningName);
+  }
+
+  @Test
+  @ExpectedFailure("K22")
+  void commitsAfterSecondFailureWithoutWaitingForTheWholeBacklog() throws IOException {
+    startDeferredReplica(Outage.CRASH);
+
+    cluster.crashNode(otherName);
+    cluster.commitValues(1);
+
+    assertThat(cluster.network.getReceivedRequestBytes(returningName)).isLessThan(BACKLOG_BYTES);
   }
 
   @Test
