@@ -104,6 +104,18 @@ class ClusterRateLimitTest {
   }
 
   @Test
+  @ExpectedFailure("T-mixed-latency-rate")
+  void givesBacklogNinetyPercentIfEveryFourthReplyIsSlow() {
+    var cluster = new SimulatedRateCluster(LIMIT, 1);
+    cluster.everyFourthReplyDelayMillis = 2_500;
+    cluster.getServer(2).backlogCount = BACKLOG_COUNT;
+
+    int sentCount = cluster.advanceTime(60_000);
+
+    assertThat(sentCount).isGreaterThanOrEqualTo(LIMIT * 60 * 9 / 10);
+  }
+
+  @Test
   void startsLoneRequestAfterOneRoundTrip() {
     var cluster = new SimulatedRateCluster(LIMIT, 1);
     cluster.maxJitterMillis = 0;

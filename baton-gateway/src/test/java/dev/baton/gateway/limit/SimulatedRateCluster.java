@@ -90,6 +90,7 @@ final class SimulatedRateCluster {
   int maxJitterMillis = 10;
   double lossProbability;
   int medianLatencyMillis;
+  int everyFourthReplyDelayMillis;
   long providerPausedUntilMillis;
   long nowMillis;
   private final int limit;
@@ -158,6 +159,9 @@ final class SimulatedRateCluster {
         medianLatencyMillis == 0
             ? 0
             : Math.round(medianLatencyMillis * Math.exp(random.nextGaussian(0, 0.8)));
+    if (arrivedAtMillis.size() % 4 == 0) {
+      latencyMillis += everyFourthReplyDelayMillis;
+    }
     events.add(new Event(arrivalMillis + latencyMillis + 1, replyListener));
   }
 
