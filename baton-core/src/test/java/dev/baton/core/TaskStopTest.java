@@ -9,6 +9,7 @@ import static dev.baton.protocol.ResultCode.RESULT_CODE_DUPLICATE;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_INVALID_TASK_STATE;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_NOT_LEADER;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_OK;
+import static dev.baton.protocol.TaskState.TASK_STATE_CANCELLED;
 import static dev.baton.protocol.TaskState.TASK_STATE_COMPENSATING;
 import static dev.baton.protocol.TaskState.TASK_STATE_COMPLETED;
 import static dev.baton.protocol.TaskState.TASK_STATE_FAILED;
@@ -22,6 +23,7 @@ import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.TaskState;
 import dev.baton.protocol.TaskUpdate;
+import dev.baton.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -137,6 +139,21 @@ final class TaskStopTest extends ShardFixture {
 
     assertThat(getState()).isEqualTo(TASK_STATE_COMPENSATING);
     assertThat(worker.notifications.getLast().getWake()).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure("T-old-worker-cancellation")
+  void endsAsCancelledIfAWorkerOfThePreviousReleaseCompensates() {
+    startEffect(PLAIN).sendAndCompleteWith(ATTEMPT_STATUS_SUCCEEDED);
+    cancelTask();
+    submitStateChange(
+        buildUpdate(TASK_ID, 1, buildEffect(PLAIN).setName("receipt")).toBuilder(),
+        TASK_STATE_COMPLETED);
+
+    // That worker reports this state whenever code returns after a decision to compensate.
+    changeState(TASK_ID, 2, TASK_STATE_FAILED);
+
+    assertThat(getState()).isEqualTo(TASK_STATE_CANCELLED);
   }
 
   @Test

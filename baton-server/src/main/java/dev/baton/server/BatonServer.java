@@ -193,7 +193,12 @@ public final class BatonServer implements Closeable {
   public void reloadConfig(ClusterConfig newConfig) {
     recordRequestTimeouts(newConfig);
     // Credentials come first, so that an unusable provider cannot prevent a revocation.
-    security.loadCredentials(newConfig.security());
+    try {
+      security.loadCredentials(newConfig.security());
+    } catch (RuntimeException e) {
+      throw new IllegalArgumentException(
+          "tokens were applied, but no certificate or provider: " + e.getMessage(), e);
+    }
     api.reloadCertificate();
     try {
       var providerExpiries = ProviderCertificates.checkKeys(newConfig);

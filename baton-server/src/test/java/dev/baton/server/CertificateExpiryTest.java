@@ -106,6 +106,19 @@ class CertificateExpiryTest extends ServerTestBase {
     assertThat(cluster.fetchPath("a1", "/metrics").statusCode()).isEqualTo(401);
   }
 
+  @Test
+  void revokesTokenIfNodeCertificateIsUnreadable() throws Exception {
+    String digest =
+        Tokens.computeDigest(ClusterInitializer.readToken(clusterDirectory, "operator"));
+    ClusterConfig revokingConfig = parseConfig(configText.replace(digest, "f".repeat(64)));
+    Files.writeString(clusterDirectory.resolve("tls/a1/node.crt"), "invalid");
+
+    assertThatThrownBy(() -> cluster.getServer("a1").reloadConfig(revokingConfig))
+        .hasMessageContaining("node.crt");
+
+    assertThat(cluster.fetchPath("a1", "/metrics").statusCode()).isEqualTo(401);
+  }
+
   private ClusterConfig parseConfig(String text) throws IOException {
     return ConfigLoader.loadConfig(Files.writeString(clusterDirectory.resolve("test.yaml"), text));
   }

@@ -31,8 +31,14 @@ public final class ServerSecurity {
     loadCredentials(config.security());
   }
 
-  /** Replaces the certificates and tokens, or throws and keeps both. The mode never changes. */
+  /** Replaces the tokens, and then the certificates unless it throws. The mode never changes. */
   public void loadCredentials(SecurityConfig config) {
+    principalsByDigest =
+        config.tokens().stream()
+            .collect(
+                toUnmodifiableMap(
+                    TokenConfig::sha256,
+                    token -> new Principal(token.name(), Set.of(token.role()), token.provider())));
     TlsConfig tls = config.tls();
     if (tls != null) {
       TlsConfig files = tls.resolveForNode(nodeName);
@@ -40,12 +46,6 @@ public final class ServerSecurity {
       loaded.checkHandshake(files, host);
       certificates = loaded;
     }
-    principalsByDigest =
-        config.tokens().stream()
-            .collect(
-                toUnmodifiableMap(
-                    TokenConfig::sha256,
-                    token -> new Principal(token.name(), Set.of(token.role()), token.provider())));
   }
 
   /** Records the expiry of the client certificates that the gateway has loaded. */
