@@ -8,7 +8,7 @@
 majority. The outage was to end after 2.5 s, but each check of its duration first waited for a leader. The case passed only if the leader stepped down
 late enough.
 
-**Fix.** The check attempts the move only if there is a leader. The faults, the filter, the limits and the assertions are unchanged.
+**Fix.** The check attempts the move only if there is a leader. The other stages still require one during the outage. The faults, the filter, the limits and the assertions are unchanged.
 
 **Rejected.** Clearing the filter before the outage would let the joint entry commit, and so end the stage under test.
 

@@ -87,12 +87,16 @@ class LateDeliveryTest {
   void closesHttp2ConnectionWithoutResetIfACallAfterTheTimedOutOneWasAnswered() throws IOException {
     try (var provider = new StubProvider();
         var proxy = createProxy(provider)) {
-      provider.setHandler(_ -> {});
+      provider.setHandler(
+          arrival -> {
+            if (arrival.request().path().endsWith("/holds")) {
+              arrival.sendReply(200, "{}");
+            }
+          });
       fixture.configureProvider(
           proxy.getUrl(), HTTP_2, "request_timeout: 5s", "max_connections_per_server: 1");
       var unanswered = fixture.startCall("/unanswered", VALID_PERMIT);
       waitUntil(() -> provider.arrivals.size() == 1);
-      provider.setHandler(arrival -> arrival.sendReply(200, "{}"));
       assertThat(fixture.sendCall(createPost("/holds", " ".repeat(9_000) + "{}")).getStatus())
           .isEqualTo(ATTEMPT_STATUS_SUCCEEDED);
 

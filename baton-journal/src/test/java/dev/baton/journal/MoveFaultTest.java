@@ -94,7 +94,7 @@ class MoveFaultTest extends ClusterTestBase {
     if (stage == Stage.SOURCE_REMOVED) {
       removeSource(List.of(leaderName, followerName, TARGET_NAME));
     }
-    injectFault(fault, names.get(stopped));
+    injectFault(stage, fault, names.get(stopped));
     cluster.network.clearFilter();
     awaitCondition().until(this::tryCompleteMove);
     var assignment =
@@ -180,13 +180,16 @@ class MoveFaultTest extends ClusterTestBase {
     };
   }
 
-  private void injectFault(Fault fault, String name) throws IOException {
+  private void injectFault(Stage stage, Fault fault, String name) throws IOException {
     if (fault == Fault.REBOOT) {
       cluster.cutPower(List.of(name));
     } else {
       cluster.crashNode(name);
     }
     if (fault == Fault.OUTAGE) {
+      if (stage != Stage.JOINT_CONSENSUS) {
+        cluster.awaitLeader();
+      }
       var outage = Stopwatch.createStarted();
       awaitCondition()
           .until(
@@ -196,7 +199,7 @@ class MoveFaultTest extends ClusterTestBase {
     cluster.startNode(name);
   }
 
-  /** Does not wait for a leader, because none can be elected during some outages. */
+  /** Does not wait for a leader, because none may be electable during joint consensus. */
   private boolean tryCompleteMove() {
     try {
       if (movePosition == null) {

@@ -110,6 +110,25 @@ class ReturnedDiskTest extends ClusterTestBase {
   }
 
   @Test
+  @ExpectedFailure("T-returned-disk")
+  void refusesDiskThatReturnsWithItsMarkerBeforeAnyNewWrite() throws IOException {
+    backUpAllDisks();
+    cluster.commitUntilLogIsTruncated();
+    cluster.crashNode("a");
+    Path originalMarker = Files.move(root.resolve("a-marker"), root.resolve("a-original-marker"));
+    cluster.cutPower(List.of("b", "c"));
+    restoreAllDisks();
+    cluster.cutPower(List.of("a"));
+    Files.move(originalMarker, root.resolve("a-marker"));
+
+    startWithOriginalDisk();
+
+    Replica replica = cluster.getNode("a").replica;
+    awaitCondition().until(() -> replica.hasJoined() || ((ReplicaStatus) replica).isDiskRefused());
+    assertThat(replica.hasJoined()).isFalse();
+  }
+
+  @Test
   void refusesDiskThatReturnsWithItsMarkerAfterAcceptedLoss() throws IOException {
     cluster.crashNode("b");
     cluster.commitValues(5);

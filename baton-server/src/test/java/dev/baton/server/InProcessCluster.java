@@ -125,13 +125,18 @@ final class InProcessCluster implements AutoCloseable {
     return config.getNode(nodeName);
   }
 
-  HttpResponse<String> sendRequest(String nodeName, String method, String path, String body)
+  /** {@code headers} alternates names and values. */
+  HttpResponse<String> sendRequest(
+      String nodeName, String method, String path, String body, String... headers)
       throws IOException, InterruptedException {
     ClusterEndpoint endpoint = createEndpoint(nodeName, "operator");
     var request =
         HttpRequest.newBuilder(endpoint.getServerUrls().getFirst().resolve(path))
             .method(method, HttpRequest.BodyPublishers.ofString(body));
     endpoint.getHeaders().forEach(request::header);
+    if (headers.length > 0) {
+      request.headers(headers);
+    }
     return httpClient.send(request.timeout(TIMEOUT).build(), HttpResponse.BodyHandlers.ofString());
   }
 

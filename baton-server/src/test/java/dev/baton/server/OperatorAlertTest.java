@@ -10,6 +10,7 @@ import dev.baton.sdk.TaskContext;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
@@ -101,11 +102,12 @@ class OperatorAlertTest extends ServerTestBase {
 
   /** Repeats the request only while the reply is 429 or 503, as during a change of leader. */
   private void submitRequest(String method, String path, String body, int expectedStatusCode) {
+    String requestId = UUID.randomUUID().toString();
     var response =
         await()
             .atMost(TIMEOUT)
             .until(
-                () -> cluster.sendRequest("a1", method, path, body),
+                () -> cluster.sendRequest("a1", method, path, body, "Baton-Request-Id", requestId),
                 reply -> reply.statusCode() != 429 && reply.statusCode() != 503);
     assertThat(response.statusCode()).as("%s", response.body()).isEqualTo(expectedStatusCode);
   }
