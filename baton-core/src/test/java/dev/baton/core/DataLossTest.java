@@ -30,7 +30,6 @@ import dev.baton.testsupport.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A shard whose log may lack acknowledged writes repeats no effect. */
@@ -135,10 +134,10 @@ final class DataLossTest extends ShardFixture {
     assertThat(getOutcomes()).containsExactly(OUTCOME_SUCCEEDED);
   }
 
+  /** It may have failed in the lost writes, and the task may have replaced it with another. */
   @ParameterizedTest
-  @CsvSource({"0, 1", "1, 0"})
-  void resendsOpenEffectOnlyWithinKeyRetentionOfLastSurvivingEntry(
-      int retentionCount, int expectedCallCount) {
+  @ValueSource(ints = {0, 1})
+  void resendsNoOpenEffectEvenWithinItsKeyRetention(int retentionCount) {
     gateway.hasCapacity = false;
     startTask(TASK_ID);
     scheduleStep(TASK_ID, 0, buildEffect(DEDUPLICATING));
@@ -148,10 +147,22 @@ final class DataLossTest extends ShardFixture {
     acceptLoss();
     runFor(Duration.ofSeconds(30));
 
-    assertThat(gateway.calls).hasSize(expectedCallCount);
-    if (expectedCallCount == 0) {
-      assertListedReason("data_loss");
-    }
+    assertThat(gateway.calls).isEmpty();
+    assertListedReason("data_loss");
+  }
+
+  @Test
+  @ExpectedFailure("T-timeout-during-hold")
+  void sendsHeldEffectWhoseTimeoutPassedBeforeTheDisksWereConfirmed() {
+    startTask(TASK_ID);
+    restartMachines(LONG_DOWNTIME);
+    scheduleStep(TASK_ID, 0, buildEffect(PLAIN).setDurationMillis(10_000));
+    runFor(Duration.ofSeconds(20));
+
+    decideLoss(false);
+    runFor(Duration.ofSeconds(1));
+
+    assertThat(getOutcomes()).as("outcomes before the effect is sent").isEmpty();
   }
 
   @Test

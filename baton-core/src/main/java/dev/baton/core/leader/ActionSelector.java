@@ -47,17 +47,14 @@ record ActionSelector(ShardState state, ShardClock clock, InheritedCalls inherit
   }
 
   /**
-   * Returns whether a task that survived a data loss has scheduled this effect since. The lost
-   * writes may have sent it at another step index, so under a key that no resend would repeat.
+   * Returns whether this is an effect of a task that survived a data loss. The lost writes may have
+   * applied it at another step index, so under a key that no resend would repeat.
    */
   private boolean mayHaveAnotherKey(OpenStep step) {
     return state.getRecord().getDataLossesCount() > 0
         && step.getRecord().getKind() == StepKind.STEP_KIND_EFFECT
         && state.getRecord().getDataLossesList().stream()
-            .anyMatch(
-                loss ->
-                    step.getTask().getInstance() <= loss.getLastInstance()
-                        && step.getRecord().getScheduledAtMillis() > loss.getTimeMillis());
+            .anyMatch(loss -> step.getTask().getInstance() <= loss.getLastInstance());
   }
 
   static boolean needsResend(StatusQueryResult result, ProviderPolicy policy) {
