@@ -2,34 +2,46 @@
 
 **Found by** the full-size runs of `main-job`.
 
-## How it shows
+## How it showed
 
-All runs had 32 cores. The violations of P6 are tasks that were idle for over 10 s at their final read, and none of P1 to P5 was violated. The harness lagged in the two runs of `main-job`.
-
-| `main-job` at 9efd0ef | Calls/s | P6 | Takeover s: crash, return, isolation | Longest call delay s | Steal time |
-|---|---|---|---|---|---|
-| Seed 90210, region b | 26,312 | 7,272 | 41, 77, 83 | 69 | 5.9% |
-| Seed 90211, region a | 24,540 | 15,143 | 111, 160, 80 | 66 | 0.8% |
-
-The released harness cannot run `main-job`, so both versions ran it alternately without `derived_requests`. The disk fell below the reserve of [K31](K31.md), so the newer code refused more starts.
-
-| Commit | Calls/s | P6 | Takeover s of the return | Of the isolation | CPU per call, µs |
-|---|---|---|---|---|---|
-| 866e7f8 | 23,632, 26,031, 25,329 | 2,758, 12,989, 11,339 | 131, 138, 135 | 51, 58, 55 | 792, 692, 739 |
-| 531ee30 | 23,393, 21,533, 24,230 | 399, 10,571, 176 | 74, 144, 62 | 42, 65, 34 | 783, 891, 767 |
+In `main-job` a region crashes and returns, and another is isolated 80 s later. Thousands of tasks were idle for over 10 s at their final read, which the checker
+counts under P6. No run violated P1 to P5. The released harness cannot run that scenario, so 866e7f8 ran it without `derived_requests`, and had 2,758, 12,989 and 11,339 such tasks.
 
 ## Causes
 
-- **A quota for each tick.** A leader sent at most 64 of a provider's waiting calls in a tick, and new calls queue behind them. An overloaded shard ticks 4 or 5 times a second,
-  which allows 320 calls/s where the largest provider needs 625. That was measured on [the code of 86bc872](region-return.md), which had the same scheduler.
-- **No spare CPU.** The busiest region's server and worker used about 7.3 of its 8 cores over a run, and each worker paused for 15 to 44 s in all to collect garbage.
+- **The returned server had not caught up.** A run of `peak-small-payloads` with a shorter schedule logged each shard's queues every 2 s. After the isolation, three shards
+  committed nothing for 10 to 40 s: their only other voter still had to receive their backlog. That server applied its first eight backlogs in 2.5 to 5 s each.
+  Once it led shards, they took 4 to 30 s. No queue of calls or history loads explained a delay of over 4 s.
+- **A quota for each tick.** A leader sent at most 64 of a provider's waiting calls in a tick, and an overloaded shard ticks 4 or 5 times a second.
+  That was measured on [the code of 86bc872](region-return.md), which had the same scheduler.
+- **Little spare CPU.** The busiest region's server and worker use about 7.3 of its 8 cores.
 
-## Fix
+## Fixes
 
-The quota follows the time since the last tick. The runs above predate that, and its effect at full load has not been measured. The CPU use is unchanged.
+- Under a high load, a returned server gets one shard, which gets its code compiled, and no more until it is ready.
+- The quota follows the time since the last tick. That alone showed no gain: 5,699 violations with it and 5,046 without it, in one run each.
 
-**Test.** `CallFairnessTest.sendsWaitingCallsAtTheSameRateWhenTicksAreRare`, which failed first. `scenarios/main-job.yaml` shows the remainder.
+The first fix was compared alone, alternately on 32 AMD EPYC cores, with the unchanged `main-job`. It requires 28,500 calls/s. The simulated providers lagged 6 to 11% of the time.
 
-**Cost.** A late tick can start up to 2,048 calls of a provider instead of 64.
+| Seed, region | Fix | Result | P6 | Calls/s | Backlogs applied after, s | Takeover s: crash, return, isolation | Peak call delay s | Steal time |
+|---|---|---|---|---|---|---|---|---|
+| 90210, b | No | Failed | 9,504 | 26,064 | Over 126 | 42, 149, 70 | 55.8 | 4.4% |
+| | Yes | Failed | 0 | 28,486 | 81 | 2, 67, 34 | 10.3 | 0.1% |
+| 90211, a | No | Failed | 1,050 | 27,998 | 106 | 15, 71, 48 | 27.6 | 0.0% |
+| | Yes | Passed | 0 | 29,599 | 58 | 28, 0, 9 | 4.7 | 0.6% |
+| 90212, c | No | Passed | 0 | 29,734 | 61 | 2, 31, 3 | 3.3 | 0.0% |
+| | Yes | Passed | 0 | 29,631 | 54 | 9, 20, 17 | 3.7 | 0.0% |
 
-**Wrong guess.** That the fixes had made the workers' tasks larger. The class histograms of 866e7f8 and 0c90c01 show 59 MB for 1,200 tasks in both.
+The steal time of the first run favors the fix.
+
+**Tests.** `HandoverPlannerTest.returnsOnlyOneBusyShardUntilAllBacklogsAreApplied` and `CallFairnessTest.sendsWaitingCallsAtTheSameRateWhenTicksAreRare` failed first.
+
+**Cost.** The other two regions carry nearly the whole load until the returned server is ready. A late tick can start up to 2,048 calls of a provider instead of 64.
+
+**Wrong guesses.** That the fixes had made the workers' tasks larger: 866e7f8 and 0c90c01 both need 59 MB for 1,200 tasks. That the gateway's limits or the history loads held the late calls.
+
+## Open
+
+A shard still commits nothing after a second failure until its other voter has received the whole backlog, which at full load takes a minute or more from the restart.
+`BacklogTest.commitsAfterSecondFailureWithoutWaitingForTheWholeBacklog` is expected to fail. Raft acknowledges only a complete prefix, so that voter would have to give up its
+state and join as a [witness](witness.md), which leaves one region with the whole load.

@@ -1,13 +1,26 @@
-# K48: overloaded servers recover slowly (open)
+# K48: a surge or a lack of CPU moves tasks and delays them (open)
 
 **Found by** the runs at full load and on two cores.
 
-**How it shows.** Two regions have little spare CPU at the peak; [K22](K22.md) has the figures. `slow/slow-overload` gives each region one core and 200 times its starts.
-At 0c90c01 it stalled for 85 s after the overload, with a limit of 30 s, and 4,559 tasks changed their owner although none may. The steal time was 1.4%, and no promise was violated.
+**How it shows.** `overload` gives each region one core and 50 times its starts for 15 s. No task may change its owner, and the stalls must end within 30 s.
+On 8 cores it passed 1 of 5 runs at a92944d, one of them with a profiler, and 1 of 3 at 866e7f8. `slow/slow-overload` has 200 times the starts, and stalled for 62 s after them.
+No promise was violated.
 
-**Cause.** In that run the workers' sessions closed repeatedly, and shards were handed over or lost their leaders meanwhile. The rule of [K21](K21.md) moved nothing.
-A server refuses starts only by the lag of its own shard threads, its heap and its disk, so a worker's backlog does not limit them. That is by reading.
+**Causes.**
 
-**Fix.** None was tried. The sending of waiting calls is already paced by time instead of by ticks, which was one cause.
+- The HTTP API and the workers' sessions share their event loops. During the surge a server's only loop got a tenth of the core, and sent no ping for 3 s.
+  The workers then closed their sessions, and their tasks were loaded again elsewhere.
+- The other threads starve too, so followers miss heartbeats and elect new leaders, as in [K49](K49-elections.md).
 
-**Test.** `scenarios/slow/slow-overload.yaml` and `scenarios/main-job.yaml`, which fail. Neither is part of `make test`.
+**Failed attempts.** Each run had 8 cores, beside three others.
+
+| Attempt | Runs of `overload` | Result |
+|---|---|---|
+| A client's connection gets one read in each iteration of its loop, of 64, 16 or 4 KiB | One each | All failed. With 16 KiB no task moved and the peak call delay was 1.9 s, but almost no request was answered in time until 13 s after the surge. |
+| A worker's idle timeout of 15 s instead of 3 s | Four | No session was lost, but three runs failed, because elections moved 330 to 1,899 tasks. |
+
+Both were undone. A loop of their own for the workers needs a second port, because Vert.x binds a connection to its loop before the first request.
+
+**Wrong guess.** That a worker's backlog does not limit the starts. It does, above 3 s.
+
+**Test.** `HttpListenerTest.answersWorkerWhileClientRequestsOccupyEveryEventLoop` is expected to fail. `scenarios/overload.yaml` and `scenarios/slow/slow-overload.yaml` are not part of `make test`.
