@@ -4,9 +4,11 @@ import static dev.baton.journal.TestCluster.NODE_NAMES;
 import static dev.baton.journal.TestCluster.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.rejoin.LogPosition;
 import dev.baton.core.rejoin.VoterAssignment;
 import dev.baton.journal.file.FileOperations;
 import dev.baton.journal.rpc.RpcMethod;
+import dev.baton.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -64,20 +66,7 @@ class MoveAfterLossTest extends ClusterTestBase {
   @Test
   void continuesFromCopiesOfVotersThatPrecedeTheAssignedMove() throws IOException {
     Long[] survivingValues = awaitValues("b").toArray(Long[]::new);
-    NODE_NAMES.forEach(cluster::awaitSyncedLog);
-    cluster.cutPower(NODE_NAMES);
-    for (String name : NODE_NAMES) {
-      cluster.backUpDisk(name);
-    }
-    cluster.startAllNodes();
-    copyShardToTarget();
-    List<String> voterNames = List.of("a", "b", "d");
-    var assignment = new VoterAssignment(voterNames, cluster.replaceVoter("c", "d"));
-    cluster.cutPower(List.of("a", "b", "c", "d"));
-    for (String name : voterNames) {
-      cluster.restoreDisk(name);
-      cluster.startNode(name, assignment);
-    }
+    List<String> voterNames = restoreCopiesThatPrecedeMove();
     awaitCondition().until(() -> !cluster.getNode("a").journal.listLostShards().isEmpty());
     assertThat(voterNames).noneMatch(cluster::hasJoinedLog);
 
@@ -94,6 +83,68 @@ class MoveAfterLossTest extends ClusterTestBase {
           .startsWith(survivingValues)
           .hasSizeGreaterThan(survivingValues.length);
     }
+  }
+
+  @Test
+  void retainsSourceIfLogOfTargetLacksTheAssignedMove() throws IOException {
+    copyShardToTarget();
+    for (String name : List.of("a", "b", "d")) {
+      awaitCondition().until(() -> cluster.getNode(name).journal.hasCompleteCopy(0));
+    }
+    // The log has used the index of the lost move for another entry.
+    var assignment = new VoterAssignment(List.of("a", "b", "d"), new LogPosition(1, 1));
+
+    assertThat(cluster.getNode("c").journal.canRemoveReplica(0, assignment)).isFalse();
+  }
+
+  @Test
+  @ExpectedFailure("T-returned-disk")
+  void reportsOrRepeatsAssignedMoveThatJoinedVotersLack() throws IOException {
+    copyShardToTarget();
+    var assignment = new VoterAssignment(List.of("a", "b", "d"), new LogPosition(1, 1));
+
+    for (String name : assignment.voterNames()) {
+      cluster.getNode(name).journal.updateAssignment(0, assignment);
+    }
+
+    TestNode node = cluster.getNode("a");
+    awaitCondition()
+        .atMost(TestCluster.ELECTION_WINDOW)
+        .until(
+            () ->
+                node.replica.getVoterNames().contains("d")
+                    || !node.journal.listLostShards().isEmpty());
+  }
+
+  @Test
+  @ExpectedFailure("T-partial-acceptance")
+  void continuesOnceTwoVotersHaveAcceptedLossOfMove() throws IOException {
+    restoreCopiesThatPrecedeMove();
+
+    for (String name : List.of("b", "d")) {
+      awaitCondition().until(() -> !cluster.getNode(name).journal.acceptDataLoss().isEmpty());
+    }
+
+    awaitCondition().atMost(TestCluster.ELECTION_WINDOW.multipliedBy(2)).until(cluster::hasLeader);
+  }
+
+  /** Returns the assigned voters, which run with logs that lack the move from c to d. */
+  private List<String> restoreCopiesThatPrecedeMove() throws IOException {
+    NODE_NAMES.forEach(cluster::awaitSyncedLog);
+    cluster.cutPower(NODE_NAMES);
+    for (String name : NODE_NAMES) {
+      cluster.backUpDisk(name);
+    }
+    cluster.startAllNodes();
+    copyShardToTarget();
+    List<String> voterNames = List.of("a", "b", "d");
+    var assignment = new VoterAssignment(voterNames, cluster.replaceVoter("c", "d"));
+    cluster.cutPower(List.of("a", "b", "c", "d"));
+    for (String name : voterNames) {
+      cluster.restoreDisk(name);
+      cluster.startNode(name, assignment);
+    }
+    return voterNames;
   }
 
   private void copyShardToTarget() throws IOException {

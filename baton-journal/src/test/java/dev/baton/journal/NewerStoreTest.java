@@ -5,6 +5,8 @@ import static dev.baton.journal.TestCluster.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.journal.file.FileOperations;
+import dev.baton.journal.rpc.RpcMethod;
+import dev.baton.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,6 +43,70 @@ class NewerStoreTest extends ClusterTestBase {
     cluster.startNode("c");
 
     assertNewValueFollows(restoredValues);
+  }
+
+  @Test
+  void deletesNewerStoreOnceLogOfTwoVotersHasPassedIt() throws IOException {
+    List<Long> expectedValues = installNewerStoreBehindNewWrites();
+
+    cluster.startNode("c");
+
+    assertThat(awaitValues("c")).isEqualTo(expectedValues);
+  }
+
+  @Test
+  @ExpectedFailure("T-returned-disk")
+  void deletesNewerStoreThatLogHasPassedWhilePeerRejoins() throws IOException {
+    List<Long> expectedValues = installNewerStoreBehindNewWrites();
+    cluster.cutPower(List.of("b"));
+    cluster.network.setFilter(
+        (sourceName, _, _, serviceId) ->
+            !sourceName.equals("b") || serviceId != RpcMethod.GET_POSITION.serviceId());
+
+    cluster.startNode("b");
+    cluster.startNode("c");
+
+    assertThat(awaitValues("c")).isEqualTo(expectedValues);
+  }
+
+  @Test
+  void continuesFromStoreOfLongestLogWhoseMarkerShowsLostRecords() throws IOException {
+    cluster.cutPower(NODE_NAMES);
+    cluster.backUpDisk("a");
+    cluster.backUpDisk("b");
+    cluster.startAllNodes();
+    // Only the store of node c covers the entries that its log has released.
+    cluster.commitUntilLogIsTruncated();
+    cluster.crashNode("c");
+    cluster.backUpDisk("c");
+    cluster.startNode("c");
+    cluster.commitValues(30);
+    List<Long> storedValues = awaitValues("c");
+    cluster.saveSnapshot("c");
+    cluster.crashNode("c");
+    cluster.cutPower(List.of("a", "b"));
+    Files.move(getStoreDirectory("c"), root.resolve("c-shards"));
+    for (String name : NODE_NAMES) {
+      cluster.restoreDisk(name);
+    }
+    installNewerStore("c");
+
+    cluster.startAllNodes();
+
+    assertNewValueFollows(storedValues);
+  }
+
+  /** Returns the values of nodes a and b, and leaves node c stopped. */
+  private List<Long> installNewerStoreBehindNewWrites() throws IOException {
+    restoreLogsAndMoveStoresAside();
+    cluster.startAllNodes();
+    NODE_NAMES.forEach(this::awaitValues);
+    cluster.cutPower(List.of("c"));
+    // Small entries pass the applied index of the store without a snapshot.
+    cluster.commitValues(60, 100);
+    awaitCondition().until(() -> cluster.getNode("a").journal.hasCompleteCopy(0));
+    installNewerStore("c");
+    return awaitValues("a");
   }
 
   /** Returns the values in the newer stores, and leaves every node stopped. */

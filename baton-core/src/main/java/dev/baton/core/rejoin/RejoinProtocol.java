@@ -314,22 +314,52 @@ public final class RejoinProtocol {
   /**
    * Returns false while the store of a voter without lost records is ahead of every log, as in a
    * copy of a running server's files. The newest such store then becomes its voter's snapshot,
-   * unless two voters may have committed other entries.
+   * unless two voters may have committed other entries. The store of {@link
+   * #findLostLongestLogHolder} counts too.
    */
   private boolean assessIntactStores(Map<String, PeerAnswer> voterAnswers) {
+    if (Maps.filterValues(voterAnswers, PeerAnswer::joined).size() >= 2) {
+      return true;
+    }
+    String holderName = findLostLongestLogHolder(voterAnswers);
+    if (holderName != null && !storePositionsByName.containsKey(holderName)) {
+      return false;
+    }
     LogPosition storePosition =
-        recordsLost
+        recordsLost && !nodeName.equals(holderName)
             ? LogPosition.EMPTY
             : storePositionsByName.getOrDefault(nodeName, LogPosition.EMPTY);
     LogPosition lastStorePosition =
-        Maps.filterValues(voterAnswers, answer -> !answer.recordsLost()).keySet().stream()
+        voterAnswers.entrySet().stream()
+            .filter(entry -> !entry.getValue().recordsLost() || entry.getKey().equals(holderName))
+            .map(Map.Entry::getKey)
             .map(name -> storePositionsByName.getOrDefault(name, LogPosition.EMPTY))
             .reduce(storePosition, LogPosition::selectLater);
     boolean isStoreAhead =
-        LogPosition.selectLater(getFloor(), localPosition).isBefore(lastStorePosition)
-            && Maps.filterValues(voterAnswers, PeerAnswer::joined).size() < 2;
+        LogPosition.selectLater(getFloor(), localPosition).isBefore(lastStorePosition);
     storeSelected = isStoreAhead && storePosition.equals(lastStorePosition);
     return !isStoreAhead;
+  }
+
+  /**
+   * Returns the only voter with lost records if its log is longer than every other, or else null.
+   * Its store may be the only state for the entries that this log has released.
+   */
+  private @Nullable String findLostLongestLogHolder(Map<String, PeerAnswer> voterAnswers) {
+    var positionsByName = new HashMap<>(Maps.transformValues(voterAnswers, PeerAnswer::position));
+    positionsByName.put(nodeName, localPosition);
+    var lostNames =
+        new TreeSet<>(Maps.filterValues(voterAnswers, PeerAnswer::recordsLost).keySet());
+    if (recordsLost) {
+      lostNames.add(nodeName);
+    }
+    if (lostNames.size() != 1) {
+      return null;
+    }
+    LogPosition lostPosition = Objects.requireNonNull(positionsByName.remove(lostNames.first()));
+    return positionsByName.values().stream().allMatch(position -> position.isBefore(lostPosition))
+        ? lostNames.first()
+        : null;
   }
 
   /** The last move was on two disks of the assigned voters, and no peer's log has it. */

@@ -27,7 +27,12 @@ public final class CopyVerification {
             RpcMethod.GET_POSITION,
             PositionRequest.getDefaultInstance(),
             TIMEOUT)
-        .thenApply(answer -> answer.getHistoryComplete() && answer.getLastLogIndex() >= minLogIndex)
+        .thenApply(
+            answer ->
+                answer.getHistoryComplete()
+                    && answer.getLastLogIndex() >= minLogIndex
+                    // After a restore, another entry can have the index of the move.
+                    && answer.getLastIndexByVoterMap().containsKey(nodeName))
         .exceptionally(_ -> false)
         .join();
   }

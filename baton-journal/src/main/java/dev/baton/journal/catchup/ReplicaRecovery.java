@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -183,6 +184,7 @@ public final class ReplicaRecovery {
             }
           } else if (protocol.hasFloor() && tryVerifyLog(protocol) && !protocol.isStoreCovered()) {
             discardStoreWithLostWrites();
+            discardUnverifiableStore(protocol);
           }
         }
         case RejoinAction.AdoptTerm(long term) -> log.saveVote(term, context.nodeName());
@@ -358,8 +360,27 @@ public final class ReplicaRecovery {
     }
   }
 
+  /**
+   * Deletes a store that is ahead of the local log, before the copy of the floor conceals that. The
+   * peers may have used its indexes and terms again, unless no loss was ever possible.
+   */
+  private void discardUnverifiableStore(RejoinProtocol protocol) throws IOException {
+    List<PositionResponse> joinedAnswers =
+        Maps.filterKeys(answersByPeer, protocol.getAnsweredVoterNames()::contains).values().stream()
+            .filter(PositionResponse::getJoined)
+            .toList();
+    if (!hasJoinedOnce
+        && !log.getLossTerms().equals(LossTerms.NONE)
+        && storeDirectory.getStore().getAppliedIndex() > log.getLastIndex()
+        && joinedAnswers.size() > 1
+        // Otherwise the local store may be the only copy of the state or of a history.
+        && joinedAnswers.stream().anyMatch(PositionResponse::getHistoryComplete)) {
+      deleteStore();
+    }
+  }
+
   private void deleteStore() throws IOException {
-    logger.warn("Deleting the store of shard={}, which holds lost writes", log.getShard());
+    logger.warn("Deleting the store of shard={}, which may hold lost writes", log.getShard());
     storeDirectory.resetStore();
   }
 
