@@ -13,6 +13,8 @@ All are unchanged scenarios on one virtual machine with 32 cores. None had a vio
 | 19396fa | 2 | `corrupt-log`, `long-outage`, `random-faults`, with seed 2 | Takeovers of 29, 47 and 51 s. Each stalled before its first fault. | 7.3%, 3.2%, 2.7% |
 | 19396fa, 866e7f8 | 8 | `server-loss` and `grow-and-shrink`, twice each | All eight passed | Not recorded |
 | 0c90c01 | 8 | The 41 small scenarios, four at a time | 35 passed | 0.1 to 21.7% |
+| 91a07af | 8 | `corrupt-log`, `long-outage`, `random-faults`, with seed 2 | Takeovers of at most 2.2 s. `long-outage` failed for its disk growth of 11%. | At most 0.2% |
+| 2862baf4 | 8 | The 41 small scenarios, four at a time | 40 passed. `long-outage` failed for its disk growth of 24%. | 0.1 to 14.0% |
 
 The six failures at 0c90c01:
 
@@ -32,8 +34,14 @@ Four failures coincide with steal time. In `grow-and-shrink`, one call took 1,04
 In `crash-during-move`, two calls took 1,014 ms after a restart. Two cores cannot run the eight JVMs of a scenario at 300 calls/s without stalls.
 16 copies of `short/partition-then-crash` once had request latencies of over 1 s in their warm-up, and two listed effects after a change of leader there.
 
+`overload` fails in most runs, as it did at 866e7f8, for the causes of [K48](K48.md).
+
+`long-outage` allows a disk growth of 10% between two periods. It passed at 0c90c01, and has failed all three runs since: with 11% at 91a07af, 24% at 2862baf4 and 18% at 24b6e39c.
+Beside the last, 866e7f8 passed with 2% and a peak of 69 MiB. Each time one survivor exceeded the limit, while the other was level at 74 to 76 MiB, a higher peak.
+Disk use is a [sawtooth](two-cores.md#the-suite-after-the-fixes), so a peak may only have come later. The cause is not established, and may be one of the fixes.
+
 ## Fix
 
 None was tried. Warming up a new leader's code is speed work, and the limits stay as they are. One cause of failures was a [wrong test](T-stale-coverage.md).
 
-**Test.** The scenarios. No test shows it reliably.
+**Test.** The scenarios, and the expected failure of K48. No test shows the other failures reliably.
