@@ -14,6 +14,13 @@ The free space then fell to 14 GiB, which is the reserve of [K31](K31.md) at thi
 
 **Fix.** None: the reserve lets the live tasks finish, and this is its cost. No run with 100 GiB has confirmed that the scenario passes there.
 
+**Control.** With requests and replies of 500 bytes, at least 36 GiB stayed free, and all six alternating runs passed. The steal time was at most 0.8%.
+
+| Commit | Calls/s | Takeover, s | Call delay p99, ms | CPU per call, µs |
+|---|---|---|---|---|
+| 866e7f8 | 29,916, 29,922, 29,917 | 2.19, 1.91, 1.65 | 312, 331, 344 | 503, 494, 494 |
+| 2862baf4 | 29,916, 29,916, 29,914 | 2.06, 2.31, 1.80 | 306, 281, 291 | 515, 515, 500 |
+
 **Failed control.** With a retention of 15 s, the free space still fell to 13.1 GiB, and 9efd0ef completed 26,132 calls/s.
 
 **Wrong guess.** That the fixes cost much CPU. One profiled run each at 15,000 calls/s took 1,098 µs for a call at 6ae2547 and 1,123 µs at 866e7f8.
