@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.annotations.VisibleForTesting;
-import com.google.common.collect.Maps;
 import com.google.common.io.Closer;
 import dev.baton.core.rejoin.VoterAssignment;
 import dev.baton.journal.catchup.CopyVerification;
@@ -34,6 +33,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** One server's shard replicas, with the log, memory budget and threads that they share. */
@@ -249,9 +249,15 @@ public final class Journal implements AutoCloseable {
    * Returns the shards that wait for an operator, because two of their voters have lost records.
    */
   public List<Integer> listLostShards() {
-    return Maps.filterValues(replicas, SupervisedReplica::isAwaitingLossAcceptance)
-        .keySet()
-        .stream()
+    return listShards(SupervisedReplica::isAwaitingLossAcceptance);
+  }
+
+  /** Evaluates {@code filter} once for each replica, because its result can change at any time. */
+  @VisibleForTesting
+  List<Integer> listShards(Predicate<SupervisedReplica> filter) {
+    return replicas.entrySet().stream()
+        .filter(entry -> filter.test(entry.getValue()))
+        .map(Map.Entry::getKey)
         .sorted()
         .toList();
   }

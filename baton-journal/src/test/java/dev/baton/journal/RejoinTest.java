@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -516,6 +517,15 @@ class RejoinTest extends ClusterTestBase {
     }
 
     cluster.assertNoLossOnAnyNode();
+  }
+
+  @Test
+  void listsShardsWhoseConditionChangesDuringTheListing() {
+    Journal journal = cluster.getNode("a").journal;
+    var isWaiting = new AtomicBoolean();
+
+    assertThat(journal.listShards(_ -> isWaiting.getAndSet(true))).isEmpty();
+    assertThat(journal.listShards(_ -> isWaiting.getAndSet(false))).containsExactly(0);
   }
 
   @Test
