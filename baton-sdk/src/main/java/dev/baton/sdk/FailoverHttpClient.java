@@ -19,6 +19,10 @@ public final class FailoverHttpClient implements AutoCloseable {
   /** A server without a quorum answers within 2 seconds. */
   private static final Duration FAILOVER_DELAY = Duration.ofMillis(2_500);
 
+  /** The part of {@code FAILOVER_DELAY} after which the server of a large request is probed. */
+  private static final Duration PROBE_DELAY = Duration.ofSeconds(1);
+
+  private static final int MAX_UNPROBED_BODY_BYTES = 64 * 1024;
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration PREFERRED_SERVER_RETRY_INTERVAL = Duration.ofSeconds(30);
   private static final long MAX_BACKOFF_MILLIS = 500;
@@ -46,7 +50,8 @@ public final class FailoverHttpClient implements AutoCloseable {
             .timeout(ATTEMPT_TIMEOUT);
     endpoint.getHeaders().forEach(request::header);
     try (var attempts = new RequestAttempts(httpClient)) {
-      RequestAttempts.DefiniteReply reply = runAttempts(attempts, request, path);
+      RequestAttempts.DefiniteReply reply =
+          runAttempts(attempts, request, path, body.size());
       if (reply == null) {
         throw new BatonException(
             BatonException.UNAVAILABLE,
@@ -67,7 +72,7 @@ public final class FailoverHttpClient implements AutoCloseable {
   }
 
   private RequestAttempts.@Nullable DefiniteReply runAttempts(
-      RequestAttempts attempts, HttpRequest.Builder request, String path)
+      RequestAttempts attempts, HttpRequest.Builder request, String path, int bodyBytes)
       throws InterruptedException {
     long startNanos = System.nanoTime();
     List<URI> serverUrls = orderServers();
@@ -79,7 +84,10 @@ public final class FailoverHttpClient implements AutoCloseable {
         }
         attempts.startAttemptUnlessOpen(
             serverUrl, request.uri(URI.create(serverUrl + path)).build());
-        reply = awaitServer(attempts, serverUrl);
+        boolean needsProbes =
+            bodyBytes > MAX_UNPROBED_BODY_BYTES
+                && retryTimeout.minusNanos(System.nanoTime() - startNanos).isPositive();
+        reply = awaitServer(attempts, serverUrl, needsProbes);
         if (reply != null) {
           return reply;
         }
@@ -98,18 +106,35 @@ public final class FailoverHttpClient implements AutoCloseable {
 
   /**
    * Returns null when the next server should be tried. A reply body that is still arriving extends
-   * the wait up to {@code ATTEMPT_TIMEOUT}, because a second download would compete with it.
+   * the wait up to {@code ATTEMPT_TIMEOUT}, because a second download would compete with it. So
+   * does a ready server if {@code needsProbes}: socket buffers hide the progress of an upload.
    */
-  private static RequestAttempts.@Nullable DefiniteReply awaitServer(
-      RequestAttempts attempts, URI serverUrl) throws InterruptedException {
+  private RequestAttempts.@Nullable DefiniteReply awaitServer(
+      RequestAttempts attempts, URI serverUrl, boolean needsProbes) throws InterruptedException {
     long startNanos = System.nanoTime();
     RequestAttempts.DefiniteReply reply;
     do {
-      reply = attempts.awaitReply(FAILOVER_DELAY, serverUrl);
+      reply =
+          needsProbes
+              ? awaitReplyWithProbe(attempts, serverUrl)
+              : attempts.awaitReply(FAILOVER_DELAY, serverUrl);
     } while (reply == null
         && attempts.pollProgress(serverUrl)
         && System.nanoTime() - startNanos < ATTEMPT_TIMEOUT.toNanos());
     return reply;
+  }
+
+  private RequestAttempts.@Nullable DefiniteReply awaitReplyWithProbe(
+      RequestAttempts attempts, URI serverUrl) throws InterruptedException {
+    RequestAttempts.DefiniteReply reply = attempts.awaitReply(PROBE_DELAY, serverUrl);
+    if (reply != null || !attempts.isOpen(serverUrl)) {
+      return reply;
+    }
+    HttpRequest.Builder probe =
+        HttpRequest.newBuilder(URI.create(serverUrl + "/readyz")).timeout(FAILOVER_DELAY);
+    endpoint.getHeaders().forEach(probe::header);
+    attempts.startProbe(serverUrl, probe.build());
+    return attempts.awaitReply(FAILOVER_DELAY.minus(PROBE_DELAY), serverUrl);
   }
 
   /** After a failover, one request per interval tests whether the nearest server has returned. */

@@ -94,9 +94,29 @@ final class RequestAttempts implements AutoCloseable {
     return null;
   }
 
-  /** Returns whether the attempt is open and has received body bytes since the previous call. */
+  /** Sends {@code probe} on another connection. A 200 reply counts as the attempt's progress. */
+  void startProbe(URI serverUrl, HttpRequest probe) {
+    var unused =
+        httpClient
+            .sendAsync(probe, HttpResponse.BodyHandlers.discarding())
+            .thenAccept(
+                response -> {
+                  if (response.statusCode() == 200) {
+                    serversWithProgress.add(serverUrl);
+                  }
+                });
+  }
+
+  boolean isOpen(URI serverUrl) {
+    return openAttemptsByServer.containsKey(serverUrl);
+  }
+
+  /**
+   * Returns whether the attempt is open, and body bytes or a probe's 200 reply have arrived since
+   * the previous call.
+   */
   boolean pollProgress(URI serverUrl) {
-    return serversWithProgress.remove(serverUrl) && openAttemptsByServer.containsKey(serverUrl);
+    return serversWithProgress.remove(serverUrl) && isOpen(serverUrl);
   }
 
   /** Returns what remains of the delay that {@code serverUrl} has requested, or zero. */

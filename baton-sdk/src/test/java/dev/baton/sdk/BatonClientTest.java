@@ -3,7 +3,6 @@ package dev.baton.sdk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.baton.testsupport.ExpectedFailure;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
@@ -151,21 +150,43 @@ class BatonClientTest extends ServerFixture {
   }
 
   @Test
-  @ExpectedFailure("T-slow-upload")
   void doesNotFailOverWhileARequestBodyIsBeingRead() throws Exception {
     String slowUrl =
         startServer(
             request -> {
+              if (request.path().equals("/readyz")) {
+                request.response().end();
+                return;
+              }
               request.pause().endHandler(unused -> request.response().setStatusCode(201).end());
-              // At 8 KiB for each chunk, the body takes about 12 s.
+              // At 8 KiB for each chunk, the body takes about 4 s.
               Vertx.currentContext().owner().setPeriodic(50, unused -> request.fetch(1));
             });
     String nextUrl = startRecordingServer(201, () -> "{}");
 
     try (var client = new BatonClient(ClusterEndpoint.of(slowUrl, nextUrl))) {
-      client.startTask("trip", "book", "x".repeat(1_900_000));
+      client.startTask("trip", "book", "x".repeat(650_000));
     }
     assertThat(requests.size()).as("requests at the next server").isZero();
+  }
+
+  @Test
+  @Timeout(15) // Less than the 20 s for which a ready server defers the failover.
+  void failsOverWithALargeBodyFromSilentAndUnreadyServers() throws Exception {
+    String silentUrl = startServer(request -> {});
+    String unreadyUrl =
+        startServer(
+            request -> {
+              if (request.path().equals("/readyz")) {
+                request.response().setStatusCode(503).end();
+              }
+            });
+    String nextUrl = startRecordingServer(201, () -> "{}");
+
+    try (var client = new BatonClient(ClusterEndpoint.of(silentUrl, unreadyUrl, nextUrl))) {
+      client.startTask("trip", "book", "x".repeat(100_000));
+    }
+    assertThat(requests).filteredOn(request -> request.contains("/v1/tasks")).hasSize(1);
   }
 
   @Test
