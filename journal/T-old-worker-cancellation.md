@@ -1,4 +1,4 @@
-# With a worker of 866e7f8, a cancelled task can end as `failed` (open)
+# With a worker of 866e7f8, a cancelled task could end as `failed`
 
 **Found by** the operator tester, during an upgrade.
 
@@ -8,10 +8,12 @@
 **Cause.** An upgraded server makes such a task compensate instead of completing. The previous SDK reports `failed` whenever code returns after a
 decision to compensate.
 
-**Fix.** None. The upgrade steps name the effect, which ends with the last old worker.
+**Fix.** That report repeats the reason of the decision. If it is one of the server's own two reasons and the task is cancelled, the leader proposes
+`cancelled` instead. No apply rule changes, and a task that timed out still ends as `failed`.
 
-**Rejected.** By reasoning: the server could correct the state, but its record of a task does not say whether the cancellation or a failure came
-first. That needs a new stored field and an apply rule that serve only old workers. Without the server's rule, the task would end as `completed`
-without one of its effects, which is worse.
+**Test.** `TaskStopTest.endsAsCancelledIfAWorkerOfThePreviousReleaseCompensates` failed first. It imitates that worker's report.
+`endsAsFailedIfTheCancellationFollowsTheFailure` covers the opposite order.
 
-**Test.** `TaskStopTest.endsAsCancelledIfAWorkerOfThePreviousReleaseCompensates`, an expected failure.
+**Cost.** Those two reasons are stored in histories, so their text must not change while such workers exist.
+
+**Rejected.** By reasoning: a stored field that says whether the cancellation or a failure came first, which needs an apply rule only for old workers.

@@ -23,7 +23,6 @@ import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.TaskState;
 import dev.baton.protocol.TaskUpdate;
-import dev.baton.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -142,7 +141,6 @@ final class TaskStopTest extends ShardFixture {
   }
 
   @Test
-  @ExpectedFailure("T-old-worker-cancellation")
   void endsAsCancelledIfAWorkerOfThePreviousReleaseCompensates() {
     startEffect(PLAIN).sendAndCompleteWith(ATTEMPT_STATUS_SUCCEEDED);
     cancelTask();
@@ -150,10 +148,21 @@ final class TaskStopTest extends ShardFixture {
         buildUpdate(TASK_ID, 1, buildEffect(PLAIN).setName("receipt")).toBuilder(),
         TASK_STATE_COMPLETED);
 
-    // That worker reports this state whenever code returns after a decision to compensate.
-    changeState(TASK_ID, 2, TASK_STATE_FAILED);
+    reportFailureWithRecordedReason(2);
 
     assertThat(getState()).isEqualTo(TASK_STATE_CANCELLED);
+  }
+
+  @Test
+  void endsAsFailedIfTheCancellationFollowsTheFailure() {
+    startEffect(PLAIN).sendAndCompleteWith(ATTEMPT_STATUS_SUCCEEDED);
+    settle();
+    changeState(TASK_ID, 1, TASK_STATE_COMPENSATING);
+    cancelTask();
+
+    reportFailureWithRecordedReason(1);
+
+    assertThat(getState()).isEqualTo(TASK_STATE_FAILED);
   }
 
   @Test
@@ -229,6 +238,23 @@ final class TaskStopTest extends ShardFixture {
     advanceClock(TIMEOUT);
 
     assertThat(gateway.calls.getFirst().permit().tryConsume()).isEqualTo(SendPermit.Decision.DROP);
+  }
+
+  /** A worker of 866e7f8 does so whenever code returns after a decision to compensate. */
+  private void reportFailureWithRecordedReason(int stepCount) {
+    StateChanged decision =
+        getSnapshot(TASK_ID).getEventsList().stream()
+            .map(HistoryEvent::getStateChanged)
+            .filter(change -> change.getState() == TASK_STATE_COMPENSATING)
+            .findFirst()
+            .orElseThrow();
+    submitUpdate(
+        TaskUpdate.newBuilder()
+            .setExecution(worker.getExecution(TASK_ID))
+            .setFirstStepIndex(stepCount)
+            .setStateChange(decision.toBuilder().setState(TASK_STATE_FAILED))
+            .build());
+    settle();
   }
 
   private void submitStateChange(TaskUpdate.Builder update, TaskState state) {

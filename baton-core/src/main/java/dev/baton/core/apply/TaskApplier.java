@@ -116,7 +116,7 @@ final class TaskApplier {
     if (isCancelling(task)
         && change.getState() == TASK_STATE_COMPLETED
         && hasInterruptedEffect(task)) {
-      startCompensating(task, "The task was stopped before all its effects were applied.");
+      startCompensating(task, StopReasons.DROPPED_EFFECT);
     } else if (isCancelling(task)
         && change.getState() == TASK_STATE_SUSPENDED
         && task.getProgress().getRetried()) {
@@ -132,7 +132,7 @@ final class TaskApplier {
   /** Ends the execution of a task that cannot continue. A cancelled task compensates. */
   void stopAfterRefusal(Task task, String reason) {
     if (isCancelling(task)) {
-      startCompensating(task, "The task was stopped and cannot continue: " + reason);
+      startCompensating(task, StopReasons.CANNOT_CONTINUE_PREFIX + reason);
     } else {
       changeState(task, StateChanged.newBuilder().setState(TASK_STATE_SUSPENDED).setReason(reason));
       steps.invalidateExecution(task);

@@ -1,9 +1,12 @@
 package dev.baton.core.leader;
 
+import static dev.baton.protocol.TaskState.TASK_STATE_CANCELLED;
+import static dev.baton.protocol.TaskState.TASK_STATE_FAILED;
 import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.apply.CommandResults;
+import dev.baton.core.apply.StopReasons;
 import dev.baton.core.leader.CallDispatcher.ProposedPermit;
 import dev.baton.core.port.EffectGateway;
 import dev.baton.core.port.ProviderPolicy;
@@ -67,7 +70,7 @@ final class UpdateProposer {
       return;
     }
     UpdateTask.Builder command =
-        UpdateTask.newBuilder().setUpdate(InputBodies.removeBodies(update));
+        UpdateTask.newBuilder().setUpdate(InputBodies.removeBodies(correctFinalState(task, update)));
     List<ProposedPermit> permits = new ArrayList<>(update.getStepsCount());
     for (int offset = 0; offset < update.getStepsCount(); offset++) {
       int stepIndex = update.getFirstStepIndex() + offset;
@@ -89,6 +92,22 @@ final class UpdateProposer {
                 dispatcher.settlePermit(permit, step.getRequest(), result);
               }
             });
+  }
+
+  /**
+   * A worker of 866e7f8 reports a failure with the recorded reason whenever code returns after a
+   * decision to compensate, also if the server made that decision because of a cancellation.
+   */
+  private static TaskUpdate correctFinalState(Task task, TaskUpdate update) {
+    StateChanged change = update.getStateChange();
+    if (change.getState() != TASK_STATE_FAILED
+        || !task.getProgress().getCancelRequested()
+        || !StopReasons.isStopReason(change.getReason())) {
+      return update;
+    }
+    return update.toBuilder()
+        .setStateChange(change.toBuilder().setState(TASK_STATE_CANCELLED))
+        .build();
   }
 
   private @Nullable ProposedPermit tryReservePermit(Task task, int stepIndex, StepDefinition step) {
