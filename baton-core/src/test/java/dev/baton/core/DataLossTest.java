@@ -152,17 +152,84 @@ final class DataLossTest extends ShardFixture {
   }
 
   @Test
-  @ExpectedFailure("T-timeout-during-hold")
   void sendsHeldEffectWhoseTimeoutPassedBeforeTheDisksWereConfirmed() {
-    startTask(TASK_ID);
-    restartMachines(LONG_DOWNTIME);
-    scheduleStep(TASK_ID, 0, buildEffect(PLAIN).setDurationMillis(10_000));
-    runFor(Duration.ofSeconds(20));
+    holdEffectPastItsTimeout();
 
     decideLoss(false);
     runFor(Duration.ofSeconds(1));
 
     assertThat(getOutcomes()).as("outcomes before the effect is sent").isEmpty();
+    assertThat(getOnlyElement(gateway.calls).permit().tryConsume())
+        .isEqualTo(SendPermit.Decision.SEND);
+  }
+
+  @Test
+  void startsTimeoutOfHeldEffectAtTheConfirmation() {
+    gateway.hasCapacity = false;
+    holdEffectPastItsTimeout();
+
+    decideLoss(false);
+    takeOver();
+
+    runFor(Duration.ofSeconds(8));
+    assertThat(getOutcomes()).isEmpty();
+    runFor(Duration.ofSeconds(3));
+    assertThat(getOutcomes()).containsExactly(OUTCOME_NOT_APPLIED);
+  }
+
+  @Test
+  void keepsTimeoutOfHeldEffectInFormat5() {
+    startShardInFormat(5);
+    holdEffectPastItsTimeout();
+
+    decideLoss(false);
+    runFor(Duration.ofSeconds(1));
+
+    assertThat(getOutcomes()).containsExactly(OUTCOME_NOT_APPLIED);
+  }
+
+  @Test
+  void keepsTimeoutOfEffectThatWasScheduledBeforeTheOutage() {
+    gateway.hasCapacity = false;
+    startTask(TASK_ID);
+    scheduleStep(TASK_ID, 0, buildEffect(PLAIN).setDurationMillis(10_000));
+    restartMachines(LONG_DOWNTIME);
+
+    decideLoss(false);
+    runFor(Duration.ofSeconds(1));
+
+    assertThat(getOutcomes()).containsExactly(OUTCOME_NOT_APPLIED);
+  }
+
+  @Test
+  void listsHeldEffectPastItsTimeoutOnceTheLossIsAccepted() {
+    holdEffectPastItsTimeout();
+
+    decideLoss(true);
+    runFor(Duration.ofMinutes(1));
+
+    assertThat(gateway.calls).isEmpty();
+    assertThat(getOutcomes()).isEmpty();
+    assertListedReason("data_loss");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void listsUnknownEffectWithTheReasonOfTheLoss(boolean isAttemptReported) {
+    RecordingGateway.Call call = startEffect(PLAIN);
+    if (isAttemptReported) {
+      call.sendAndCompleteWith(ATTEMPT_STATUS_UNKNOWN);
+      settle();
+    }
+
+    restartMachines(LONG_DOWNTIME);
+    runFor(Duration.ofMinutes(1));
+    assertListedReason("disks_unconfirmed");
+
+    decideLoss(true);
+    assertListedReason("data_loss");
+    assertThat(getOnlyElement(getSnapshot(TASK_ID).getUnresolvedEffectsList()).getReason())
+        .isEqualTo("data_loss");
   }
 
   @Test
@@ -319,6 +386,13 @@ final class DataLossTest extends ShardFixture {
     restartMachines(LONG_DOWNTIME);
     cancelTask();
     scheduleStep(TASK_ID, 1, buildEffect(provider).setName("ticket").setDurationMillis(1_000));
+  }
+
+  private void holdEffectPastItsTimeout() {
+    startTask(TASK_ID);
+    restartMachines(LONG_DOWNTIME);
+    scheduleStep(TASK_ID, 0, buildEffect(PLAIN).setDurationMillis(10_000));
+    runFor(Duration.ofSeconds(20));
   }
 
   private void acceptLoss() {

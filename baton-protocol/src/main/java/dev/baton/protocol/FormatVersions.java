@@ -2,7 +2,7 @@ package dev.baton.protocol;
 
 /** The format versions that this release reads and writes. */
 public final class FormatVersions {
-  public static final int LOG_ENTRY = 5;
+  public static final int LOG_ENTRY = 6;
 
   /** Every server can apply this format, so leaders write it until all report a newer one. */
   public static final int OLDEST_LOG_ENTRY = 3;

@@ -50,8 +50,7 @@ public final class FailoverHttpClient implements AutoCloseable {
             .timeout(ATTEMPT_TIMEOUT);
     endpoint.getHeaders().forEach(request::header);
     try (var attempts = new RequestAttempts(httpClient)) {
-      RequestAttempts.DefiniteReply reply =
-          runAttempts(attempts, request, path, body.size());
+      RequestAttempts.DefiniteReply reply = runAttempts(attempts, request, path, body.size());
       if (reply == null) {
         throw new BatonException(
             BatonException.UNAVAILABLE,

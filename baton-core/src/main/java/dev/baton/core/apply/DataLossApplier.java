@@ -1,7 +1,6 @@
 package dev.baton.core.apply;
 
-import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
-
+import dev.baton.core.state.DataLosses;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.Task;
@@ -22,8 +21,6 @@ import java.util.List;
  */
 final class DataLossApplier {
   private static final AttemptId LOST_ATTEMPT = AttemptId.newBuilder().setPermitTerm(1).build();
-  private static final String ACCEPTED_REASON = "data_loss";
-  private static final String SUSPECTED_REASON = "disks_unconfirmed";
 
   /** Keeps new owner epochs above those that clients and providers saw in the lost writes. */
   private static final long SKIPPED_EPOCH_COUNT = 1L << 24;
@@ -73,12 +70,12 @@ final class DataLossApplier {
 
   /** Returns whether lost writes may have sent a remaining step of {@code task}. */
   boolean mayHaveSent(Task task, StepKind kind) {
-    return !listLosses(task, kind).isEmpty();
+    return !DataLosses.listLosses(state, task, kind).isEmpty();
   }
 
   /** Adds the lost attempt to {@code record} and returns true, if it is an effect of a survivor. */
   boolean addLostAttempt(Task task, OpenStepRecord.Builder record) {
-    List<DataLoss> losses = listLosses(task, record.getKind());
+    List<DataLoss> losses = DataLosses.listLosses(state, task, record.getKind());
     if (losses.isEmpty()) {
       return false;
     }
@@ -93,20 +90,10 @@ final class DataLossApplier {
           .setCalendarOffsetMillis(first.getCalendarOffsetMillis());
     }
     if (record.getReason().isEmpty()) {
-      record.setReason(
-          losses.stream().anyMatch(DataLoss::getAccepted) ? ACCEPTED_REASON : SUSPECTED_REASON);
+      record.setReason(DataLosses.selectReason(losses));
     }
     record.addUncertainAttempts(LOST_ATTEMPT);
     return true;
-  }
-
-  private List<DataLoss> listLosses(Task task, StepKind kind) {
-    if (state.getRecord().getDataLossesCount() == 0 || kind != STEP_KIND_EFFECT) {
-      return List.of();
-    }
-    return state.getRecord().getDataLossesList().stream()
-        .filter(loss -> task.getInstance() <= loss.getLastInstance())
-        .toList();
   }
 
   private void updateOpenEffects() {
@@ -121,12 +108,30 @@ final class DataLossApplier {
       if (lostIndex >= 0) {
         record.removeUncertainAttempts(lostIndex);
       }
-      if (record.getReason().equals(SUSPECTED_REASON)) {
+      if (record.getReason().equals(DataLosses.SUSPECTED_REASON)) {
         record.clearReason();
       }
-      if (addLostAttempt(step.getTask(), record) || lostIndex >= 0) {
+      if (addLostAttempt(step.getTask(), record)) {
+        steps.updateCall(step, record);
+      } else if (lostIndex >= 0) {
+        restartTimeout(record);
         steps.updateCall(step, record);
       }
+    }
+  }
+
+  /**
+   * An effect that was scheduled after the suspected loss could not be sent before the
+   * confirmation. It gets the deadline that it would have if its task had scheduled it now.
+   */
+  private void restartTimeout(OpenStepRecord.Builder record) {
+    // Without an attempt of its own, uncertain_since_millis is the time of the loss.
+    boolean isScheduledDuringHold =
+        record.getAttemptCount() == 0
+            && record.getScheduledAtMillis() > record.getUncertainSinceMillis();
+    if (isScheduledDuringHold && record.hasDueAtMillis() && !state.isBeforeFormat6()) {
+      long holdMillis = state.getTimeMillis() - record.getScheduledAtMillis();
+      record.setDueAtMillis(record.getDueAtMillis() + holdMillis);
     }
   }
 }

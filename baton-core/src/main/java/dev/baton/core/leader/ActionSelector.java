@@ -4,10 +4,10 @@ import dev.baton.core.leader.WaitingCalls.Action;
 import dev.baton.core.port.ProviderPolicy;
 import dev.baton.core.port.ReconciliationStrategy;
 import dev.baton.core.port.StatusQueryResult;
+import dev.baton.core.state.DataLosses;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
 import dev.baton.protocol.Interruption;
-import dev.baton.protocol.StepKind;
 import org.jspecify.annotations.Nullable;
 
 /** Decides from a provider's policy whether a waiting call is sent, resent or queried. */
@@ -51,10 +51,7 @@ record ActionSelector(ShardState state, ShardClock clock, InheritedCalls inherit
    * applied it at another step index, so under a key that no resend would repeat.
    */
   private boolean mayHaveAnotherKey(OpenStep step) {
-    return state.getRecord().getDataLossesCount() > 0
-        && step.getRecord().getKind() == StepKind.STEP_KIND_EFFECT
-        && state.getRecord().getDataLossesList().stream()
-            .anyMatch(loss -> step.getTask().getInstance() <= loss.getLastInstance());
+    return !DataLosses.listLosses(state, step.getTask(), step.getRecord().getKind()).isEmpty();
   }
 
   static boolean needsResend(StatusQueryResult result, ProviderPolicy policy) {

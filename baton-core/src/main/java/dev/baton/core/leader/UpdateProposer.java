@@ -70,7 +70,8 @@ final class UpdateProposer {
       return;
     }
     UpdateTask.Builder command =
-        UpdateTask.newBuilder().setUpdate(InputBodies.removeBodies(correctFinalState(task, update)));
+        UpdateTask.newBuilder()
+            .setUpdate(InputBodies.removeBodies(correctFinalState(task, update)));
     List<ProposedPermit> permits = new ArrayList<>(update.getStepsCount());
     for (int offset = 0; offset < update.getStepsCount(); offset++) {
       int stepIndex = update.getFirstStepIndex() + offset;

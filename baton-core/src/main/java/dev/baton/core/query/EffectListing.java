@@ -2,6 +2,7 @@ package dev.baton.core.query;
 
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.StateReader;
+import dev.baton.core.state.DataLosses;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.StateKeys;
@@ -30,7 +31,7 @@ final class EffectListing {
     if (!query.getConflicted()) {
       for (OpenStep step : state.getSteps().getUnresolvedEffects(fromKey)) {
         if (matchesProvider(step.getRecord().getProvider())
-            && !addEffect(step.buildListingEntry())) {
+            && !addEffect(DataLosses.buildListingEntry(state, step))) {
           break;
         }
       }

@@ -4,16 +4,19 @@ import static dev.baton.protocol.ResultCode.RESULT_CODE_TASK_NOT_FOUND;
 
 import dev.baton.core.apply.CommandResults;
 import dev.baton.core.port.StateReader;
+import dev.baton.core.state.DataLosses;
 import dev.baton.core.state.HistoryReader;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.StateKeys;
 import dev.baton.core.state.Task;
+import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.GetTask;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.StartTask;
 import dev.baton.protocol.TaskSnapshot;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,14 +28,14 @@ final class TaskReader {
     StateReader store = state.getStore();
     Task heapTask = state.getTasks().findTaskOnHeap(query.getTaskId());
     if (heapTask != null) {
-      return captureTask(store, heapTask, query);
+      return captureTask(store, heapTask, listUnresolvedEffects(state, heapTask), query);
     }
     Supplier<@Nullable Task> lookup = prepareLookup(state, query.getTaskId());
     return () -> {
       Task task = lookup.get();
       return task == null || task.isExpired()
           ? rejectUnknownTask(query.getTaskId())
-          : captureTask(store, task, query).get();
+          : captureTask(store, task, /* unresolvedEffects= */ List.of(), query).get();
     };
   }
 
@@ -59,16 +62,20 @@ final class TaskReader {
     };
   }
 
-  private static Supplier<QueryResult> captureTask(StateReader store, Task task, GetTask query) {
+  private static List<EffectSummary> listUnresolvedEffects(ShardState state, Task task) {
+    return task.getOpenSteps().stream()
+        .filter(OpenStep::isListed)
+        .map(step -> DataLosses.buildListingEntry(state, step))
+        .toList();
+  }
+
+  private static Supplier<QueryResult> captureTask(
+      StateReader store, Task task, List<EffectSummary> unresolvedEffects, GetTask query) {
     TaskSnapshot.Builder snapshot =
         TaskSnapshot.newBuilder()
             .setSummary(task.buildSummary())
-            .setOpenStepCount(task.getOpenSteps().size());
-    for (OpenStep step : task.getOpenSteps()) {
-      if (step.isListed()) {
-        snapshot.addUnresolvedEffects(step.buildListingEntry());
-      }
-    }
+            .setOpenStepCount(task.getOpenSteps().size())
+            .addAllUnresolvedEffects(unresolvedEffects);
     var history = new HistoryReader(store, task);
     long firstSequence = Integer.toUnsignedLong(query.getFirstSequence());
     int maxEventCount = query.getMaxEventCount() > 0 ? query.getMaxEventCount() : Integer.MAX_VALUE;

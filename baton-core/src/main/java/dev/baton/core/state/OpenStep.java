@@ -148,8 +148,8 @@ public final class OpenStep extends IntrusiveSet.Element {
             .build();
   }
 
-  /** Returns the step's entry in a listing. */
-  public EffectSummary buildListingEntry() {
+  /** Returns the step's entry in a listing, without regard to {@link DataLosses}. */
+  EffectSummary buildListingEntry() {
     if (record.getState() == STEP_STATE_UNRESOLVED) {
       return buildSummary();
     }

@@ -96,6 +96,11 @@ public final class ShardState {
     return record.getFormatVersion() < 5;
   }
 
+  /** Returns whether the current entry must be applied by the rules of formats 3 to 5. */
+  public boolean isBeforeFormat6() {
+    return record.getFormatVersion() < 6;
+  }
+
   /** Returns calendar time, which is shown to users and drives no timer, minus log time. */
   public long getCalendarOffsetMillis() {
     return record.getClockOffsets().getCalendarOffsetMillis();
