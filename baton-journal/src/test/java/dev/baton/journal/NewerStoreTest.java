@@ -96,6 +96,46 @@ class NewerStoreTest extends ClusterTestBase {
     assertNewValueFollows(storedValues);
   }
 
+  @Test
+  void retainsOnlyCurrentStoreWhileOnePeerLagsAndTheOtherIsWitness() throws IOException {
+    // A reboot of all nodes makes a loss possible, so no later store can be verified.
+    cluster.cutPower(NODE_NAMES);
+    cluster.startAllNodes();
+    NODE_NAMES.forEach(this::awaitValues);
+    cluster.crashNode("b");
+    cluster.commitUntilLogIsTruncated();
+    cluster.crashNode("a");
+    // Node b answers a rejoining peer but obtains no entry, and node a obtains no state.
+    cluster.network.setFilter(
+        (senderName, receiverName, _, serviceId) ->
+            serviceId == RpcMethod.GET_POSITION.serviceId()
+                || (!senderName.equals("b")
+                    && serviceId != RpcMethod.OPEN_CHECKPOINT.serviceId()
+                    && (!receiverName.equals("b") || serviceId == RpcMethod.READ_LOG.serviceId())));
+    cluster.startNode("b");
+    FileOperations.deleteDirectory(cluster.getDataDirectory("a"));
+    cluster.startNode("a");
+    cluster.commitValues(1);
+    awaitCondition().until(() -> cluster.getNode("b").journal.hasCompleteCopy(0));
+    cluster.awaitSyncedLog("c");
+    cluster.crashNode("c");
+    cluster.backUpDisk("c");
+    cluster.startNode("c");
+    cluster.commitValues(5);
+    cluster.saveSnapshot("c");
+    cluster.cutPower(List.of("c"));
+    Files.move(getStoreDirectory("c"), root.resolve("c-shards"));
+    cluster.restoreDisk("c");
+    installNewerStore("c");
+
+    cluster.startNode("c");
+
+    awaitCondition().until(cluster.getNode("c").replica::hasJoined);
+    assertThat(cluster.getNode("c").replica.hasState()).as("state of node c").isTrue();
+    cluster.network.clearFilter();
+    cluster.assertNoLossOnAnyNode();
+  }
+
   /** Returns the values of nodes a and b, and leaves node c stopped. */
   private List<Long> installNewerStoreBehindNewWrites() throws IOException {
     restoreLogsAndMoveStoresAside();

@@ -14,6 +14,7 @@ import dev.baton.journal.format.PositionResponse;
 import dev.baton.journal.format.RecoveryStatus;
 import dev.baton.journal.log.ShardLog;
 import dev.baton.journal.raft.ReplicaContext;
+import dev.baton.journal.store.RocksStateStore;
 import dev.baton.journal.store.StoreDirectory;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -374,9 +375,24 @@ public final class ReplicaRecovery {
         && storeDirectory.getStore().getAppliedIndex() > log.getLastIndex()
         && joinedAnswers.size() > 1
         // Otherwise the local store may be the only copy of the state or of a history.
-        && joinedAnswers.stream().anyMatch(PositionResponse::getHistoryComplete)) {
+        && joinedAnswers.stream().anyMatch(answer -> canReplaceStore(answer, joinedAnswers))) {
       deleteStore();
     }
+  }
+
+  /**
+   * Returns whether the peer has a complete copy, and a log that reaches either the local store or
+   * every snapshot in {@code joinedAnswers}. A witness cannot supply the entries before its own.
+   */
+  private boolean canReplaceStore(PositionResponse peer, List<PositionResponse> joinedAnswers) {
+    RocksStateStore store = storeDirectory.getStore();
+    var applied = new LogPosition(HistoryCatalog.readLastTerm(store), store.getAppliedIndex());
+    var peerPosition = new LogPosition(peer.getLastLogTerm(), peer.getLastLogIndex());
+    return peer.getHistoryComplete()
+        && (!peerPosition.isBefore(applied)
+            || joinedAnswers.stream()
+                .map(answer -> new LogPosition(answer.getSnapshotTerm(), answer.getSnapshotIndex()))
+                .noneMatch(peerPosition::isBefore));
   }
 
   private void deleteStore() throws IOException {
