@@ -116,18 +116,6 @@ class MoveAfterLossTest extends ClusterTestBase {
                     || !node.journal.listLostShards().isEmpty());
   }
 
-  @Test
-  @ExpectedFailure("T-partial-acceptance")
-  void continuesOnceTwoVotersHaveAcceptedLossOfMove() throws IOException {
-    restoreCopiesThatPrecedeMove();
-
-    for (String name : List.of("b", "d")) {
-      awaitCondition().until(() -> !cluster.getNode(name).journal.acceptDataLoss().isEmpty());
-    }
-
-    awaitCondition().atMost(TestCluster.ELECTION_WINDOW.multipliedBy(2)).until(cluster::hasLeader);
-  }
-
   /** Returns the assigned voters, which run with logs that lack the move from c to d. */
   private List<String> restoreCopiesThatPrecedeMove() throws IOException {
     NODE_NAMES.forEach(cluster::awaitSyncedLog);

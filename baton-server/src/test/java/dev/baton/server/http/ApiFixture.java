@@ -26,7 +26,6 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -60,7 +59,7 @@ final class ApiFixture implements AutoCloseable {
                 CompletableFuture.completedFuture(
                         InitialMembership.createProposal(config.nodes(), 1))
                     .thenApply(change),
-            () -> CompletableFuture.completedFuture(List.of()),
+            () -> CompletableFuture.completedFuture(cluster.lostShards),
             cluster,
             context -> context.request().toWebSocket(),
             context -> context.end("metrics"),

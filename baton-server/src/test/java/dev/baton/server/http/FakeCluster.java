@@ -51,6 +51,7 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
 
   volatile List<EffectSummary> effects = List.of();
   volatile Set<Integer> unreachableShards = Set.of();
+  volatile List<Integer> lostShards = List.of();
   volatile String notReadyReason;
   volatile boolean isProviderPaused;
   volatile ShardSummary summaryFields = ShardSummary.getDefaultInstance();

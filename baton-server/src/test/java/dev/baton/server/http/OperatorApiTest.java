@@ -76,6 +76,22 @@ class OperatorApiTest {
   }
 
   @Test
+  void reportsAcceptanceAsIncompleteUntilEachLostShardAnswers() throws Exception {
+    String path = "/v1/cluster/accept-data-loss";
+    api.cluster.lostShards = List.of(3, 20);
+    api.cluster.unreachableShards = Set.of(20);
+
+    assertThat(parseJson(api.sendRequest("POST", path, "{\"reason\":\"test\"}").body()))
+        .hasToString("{\"shards\":[3,20],\"incomplete\":true,\"unreachable_shards\":[20]}");
+
+    api.cluster.lostShards = List.of(20);
+    api.cluster.unreachableShards = Set.of();
+
+    assertThat(parseJson(api.sendRequest("POST", path, "{\"reason\":\"test\"}").body()))
+        .hasToString("{\"shards\":[20],\"incomplete\":false,\"unreachable_shards\":[]}");
+  }
+
+  @Test
   void countsShardsWithUnconfirmedDisks() throws Exception {
     api.cluster.summaryFields = ShardSummary.newBuilder().setDataLossSuspected(true).build();
 

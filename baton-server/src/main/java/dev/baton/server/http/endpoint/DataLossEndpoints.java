@@ -10,7 +10,7 @@ import dev.baton.server.http.exchange.ApiResponse;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,11 +33,11 @@ public final class DataLossEndpoints {
   public Future<ApiResponse> acceptDataLoss(ApiRequest request) {
     Command decision = parseDecision(request, /* isAccepted= */ true);
     return Future.fromCompletionStage(lossAcceptor.acceptDataLoss(), Vertx.currentContext())
-        .compose(lostShards -> submitToOtherShards(decision, lostShards));
+        .compose(lostShards -> submitToAllShards(decision, lostShards));
   }
 
   public Future<ApiResponse> confirmDisks(ApiRequest request) {
-    return submitToOtherShards(parseDecision(request, /* isAccepted= */ false), List.of());
+    return submitToAllShards(parseDecision(request, /* isAccepted= */ false), List.of());
   }
 
   private static Command parseDecision(ApiRequest request, boolean isAccepted) {
@@ -53,14 +53,14 @@ public final class DataLossEndpoints {
     return Command.newBuilder().setDecideDataLoss(decision).build();
   }
 
-  private Future<ApiResponse> submitToOtherShards(Command decision, List<Integer> decidedShards) {
+  /**
+   * Includes {@code lostShards}, in which some replica has accepted the loss. Only an answer shows
+   * that no other replica still has to.
+   */
+  private Future<ApiResponse> submitToAllShards(Command decision, List<Integer> lostShards) {
     List<Future<Boolean>> replies =
         IntStream.range(0, shards.getShardCount())
-            .mapToObj(
-                shard ->
-                    decidedShards.contains(shard)
-                        ? Future.succeededFuture(true)
-                        : submitDecision(shard, decision))
+            .mapToObj(shard -> submitDecision(shard, decision))
             .toList();
     return Future.join(replies)
         .otherwiseEmpty()
@@ -71,8 +71,12 @@ public final class DataLossEndpoints {
                     json -> {
                       json.writeScalars(
                           "shards",
-                          filterShards(replies, reply -> reply.succeeded() && reply.result()));
-                      ShardResults.writeCompleteness(json, filterShards(replies, Future::failed));
+                          filterShards(
+                              shard ->
+                                  lostShards.contains(shard)
+                                      || Boolean.TRUE.equals(replies.get(shard).result())));
+                      ShardResults.writeCompleteness(
+                          json, filterShards(shard -> replies.get(shard).failed()));
                     }));
   }
 
@@ -94,11 +98,7 @@ public final class DataLossEndpoints {
             });
   }
 
-  private static List<Integer> filterShards(
-      List<Future<Boolean>> replies, Predicate<Future<Boolean>> condition) {
-    return IntStream.range(0, replies.size())
-        .filter(shard -> condition.test(replies.get(shard)))
-        .boxed()
-        .toList();
+  private List<Integer> filterShards(IntPredicate condition) {
+    return IntStream.range(0, shards.getShardCount()).filter(condition).boxed().toList();
   }
 }
