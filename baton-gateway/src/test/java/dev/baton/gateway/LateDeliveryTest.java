@@ -35,6 +35,12 @@ class LateDeliveryTest {
   private static final String HTTP_2 = "http_version: '2'";
   private static final String NO_CONTENT_RESPONSE = "HTTP/1.1 204 No Content\r\n\r\n";
   private static final byte[] EMPTY_SETTINGS_FRAME = HexFormat.of().parseHex("000000040000000000");
+  private static final byte[] WINDOW_UPDATE_FRAME =
+      HexFormat.of().parseHex("00000408000000000000000400");
+
+  /** HEADERS with END_STREAM for stream 3, with the literal ":status: 204". */
+  private static final byte[] NO_CONTENT_FRAME =
+      HexFormat.of().parseHex("0000050105000000030803323034");
 
   @AutoClose final GatewayFixture fixture = new GatewayFixture();
 
@@ -69,8 +75,7 @@ class LateDeliveryTest {
 
   @Test
   void resetsHttp2ConnectionWithTimedOutCallAfterLargeSuccess() throws IOException {
-    // HEADERS with END_STREAM for stream 3, with the literal ":status: 204".
-    var response = new String(HexFormat.of().parseHex("0000050105000000030803323034"), UTF_8);
+    var response = new String(NO_CONTENT_FRAME, UTF_8);
     try (var server = createServer(EMPTY_SETTINGS_FRAME, response)) {
       fixture.configureProvider(server.getUrl(), HTTP_2, "request_timeout: 4s");
       assertThat(fixture.sendCall(createPost("/holds", " ".repeat(9_000) + "{}")).getStatus())
@@ -229,6 +234,62 @@ class LateDeliveryTest {
       } else {
         assertThat(result.getReason()).isEqualTo("request_truncated");
       }
+    }
+  }
+
+  /** A closed socket would answer the WINDOW_UPDATE with a reset, and discard the request's end. */
+  @Test
+  void deliversRestOfHttp2RequestIfTheProviderWritesAfterTheIdleTimeout() throws IOException {
+    var isDelivered = new CompletableFuture<Boolean>();
+    ScriptedSocketServer.Script script =
+        socket -> {
+          InputStream input = socket.getInputStream();
+          socket.getOutputStream().write(EMPTY_SETTINGS_FRAME);
+          if (!skipThrough(input, '{')) {
+            return;
+          }
+          socket.getOutputStream().write(NO_CONTENT_FRAME);
+          Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+          try {
+            socket.getOutputStream().write(WINDOW_UPDATE_FRAME);
+            isDelivered.complete(new String(input.readAllBytes(), UTF_8).contains("  }"));
+          } catch (SocketException _) {
+            isDelivered.complete(false);
+          }
+        };
+    try (var server = new ScriptedSocketServer(createSmallBufferListener(), script)) {
+      fixture.configureProvider(server.getUrl(), HTTP_2, "idle_timeout: 0.3s");
+
+      var result = fixture.sendCall(createPost("/holds", "{" + " ".repeat(12_000) + "}"));
+
+      assertThat(result.getStatus()).isEqualTo(ATTEMPT_STATUS_SUCCEEDED);
+      assertThat(isDelivered.orTimeout(30, SECONDS).join()).isTrue();
+    }
+  }
+
+  @Test
+  void replacesHalfClosedHttp2ConnectionThatTheProviderLeavesOpen() throws IOException {
+    var testEnd = new CompletableFuture<Boolean>();
+    ScriptedSocketServer.Script script =
+        socket -> {
+          socket.getOutputStream().write(EMPTY_SETTINGS_FRAME);
+          if (skipThrough(socket.getInputStream(), '}')) {
+            socket.getOutputStream().write(NO_CONTENT_FRAME);
+            socket.getInputStream().readAllBytes();
+            requestRead.complete(true);
+            testEnd.join();
+          }
+        };
+    try (var server = new ScriptedSocketServer(script)) {
+      fixture.configureProvider(
+          server.getUrl(), HTTP_2, "request_timeout: 10m", "max_connections_per_server: 1");
+      var request = createPost("/holds", " ".repeat(9_000) + "{}");
+      assertThat(fixture.sendCall(request).getStatus()).isEqualTo(ATTEMPT_STATUS_SUCCEEDED);
+      waitUntil(requestRead::isDone);
+
+      assertThat(fixture.sendCall(request).getStatus()).isEqualTo(ATTEMPT_STATUS_SUCCEEDED);
+    } finally {
+      testEnd.complete(true);
     }
   }
 

@@ -237,16 +237,13 @@ final class ConnectionPool {
     var _ = connection.certificateRejection.thenAccept(this::handleCertificateRejection);
     connection.joinPool(() -> offerConnection(connection), this::isFullForPings);
     var _ =
-        connection
-            .channel
-            .closeFuture()
-            .addListener(
-                _ -> {
-                  connections.remove(connection);
-                  candidates.remove(connection);
-                  updateResponding(System.nanoTime());
-                  changeListener.run();
-                });
+        connection.outputClosed.addListener(
+            _ -> {
+              connections.remove(connection);
+              candidates.remove(connection);
+              updateResponding(System.nanoTime());
+              changeListener.run();
+            });
     offerConnection(connection);
   }
 

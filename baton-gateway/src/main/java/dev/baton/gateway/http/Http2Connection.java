@@ -102,6 +102,11 @@ final class Http2Connection extends HttpConnection {
   }
 
   @Override
+  boolean receivesDuringUpload() {
+    return true; // WINDOW_UPDATE frames.
+  }
+
+  @Override
   boolean hasCapacity(long nowNanos) {
     var connection = codec.connection();
     int sendWindowBytes =

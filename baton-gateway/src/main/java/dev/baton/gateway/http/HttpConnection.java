@@ -5,6 +5,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.nio.NioChannelOption;
+import io.netty.util.concurrent.Promise;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Map;
@@ -32,6 +33,8 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
   long lastUsedAtNanos = System.nanoTime();
   // The TLS alert with which the server has rejected the client certificate.
   final CompletableFuture<String> certificateRejection = new CompletableFuture<>();
+  // Completes once the socket is closed or half-closed.
+  final Promise<Boolean> outputClosed;
   private Runnable capacityListener = () -> {};
   private BooleanSupplier poolFull = () -> false;
   private boolean used;
@@ -45,6 +48,8 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
     this.channel = channel;
     this.endpoint = endpoint;
     address = ((InetSocketAddress) channel.remoteAddress()).getAddress();
+    outputClosed = channel.eventLoop().newPromise();
+    var _ = channel.closeFuture().addListener(_ -> outputClosed.trySuccess(true));
 
     channel
         .config()
@@ -139,6 +144,11 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
     return false;
   }
 
+  /** Returns whether a server that reads a request after its reply also writes meanwhile. */
+  boolean receivesDuringUpload() {
+    return false;
+  }
+
   /** A server can reply before it has read the request, whose end must then survive a close. */
   final void recordReplyStart(Exchange exchange) {
     hasLargeSuccessfulRequest |= exchange.isLargeSuccessfulRequest();
@@ -161,6 +171,17 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
   /** Closes a connection that has no exchanges, with a FIN unless a request is abandoned. */
   final void closeConnection() {
     setResetOnClose(hasAbandonedRequest());
+    if (hasLargeSuccessfulRequest
+        && receivesDuringUpload()
+        && !hasAbandonedRequest()
+        && channel.isActive()
+        && channel.pipeline().get(LingeringClose.class) == null) {
+      retireConnection();
+      channel
+          .pipeline()
+          .addFirst(
+              new LingeringClose(endpoint.requestTimeout(), () -> outputClosed.trySuccess(true)));
+    }
     var _ = channel.close();
   }
 
