@@ -1,6 +1,7 @@
 package dev.baton.core;
 
 import static dev.baton.core.RecordingGateway.PLAIN;
+import static dev.baton.core.RecordingGateway.QUERYABLE;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_UNKNOWN;
 import static dev.baton.protocol.Outcome.OUTCOME_SUCCEEDED;
@@ -85,6 +86,27 @@ final class CallDispatchTest extends ShardFixture {
     executeCommand(buildPause(true));
 
     assertThat(call.permit().tryConsume()).isEqualTo(SendPermit.Decision.DROP);
+  }
+
+  @Test
+  void dropsQueuedStatusQueryOfAPausedProviderAndQueriesAgainAfterTheResume() {
+    startEffect(QUERYABLE).sendAndCompleteWith(ATTEMPT_STATUS_UNKNOWN);
+    runFor(Duration.ofSeconds(5));
+    var pause = buildPause(true);
+    pause.getSetProviderPausedBuilder().setProvider(QUERYABLE);
+
+    executeCommand(pause);
+
+    assertThat(gateway.queryPermits)
+        .extracting(SendPermit::tryConsume)
+        .containsExactly(SendPermit.Decision.DROP);
+    gateway.statusQueries.getFirst().accept(new StatusQueryResult.Inconclusive());
+    pause.getSetProviderPausedBuilder().setPaused(false);
+    executeCommand(pause);
+    runFor(Duration.ofSeconds(5));
+    assertThat(gateway.queryPermits)
+        .extracting(SendPermit::tryConsume)
+        .containsExactly(SendPermit.Decision.DROP, SendPermit.Decision.SEND);
   }
 
   @Test

@@ -39,6 +39,7 @@ final class RecordingGateway implements EffectGateway {
 
   final List<Call> calls = new ArrayList<>();
   final List<Consumer<StatusQueryResult>> statusQueries = new ArrayList<>();
+  final List<SendPermit> queryPermits = new ArrayList<>();
   ReconciliationStrategy strategy = ReconciliationStrategy.QUERY;
   long endpointFingerprint = 1;
   int statusQueryBudget = Integer.MAX_VALUE;
@@ -94,8 +95,14 @@ final class RecordingGateway implements EffectGateway {
 
   @Override
   public boolean tryQueryStatus(
-      String provider, String taskId, String effectKey, Consumer<StatusQueryResult> callback) {
-    return statusQueries.size() < statusQueryBudget && statusQueries.add(callback);
+      String provider,
+      String taskId,
+      String effectKey,
+      SendPermit permit,
+      Consumer<StatusQueryResult> callback) {
+    return statusQueries.size() < statusQueryBudget
+        && statusQueries.add(callback)
+        && queryPermits.add(permit);
   }
 
   @Override

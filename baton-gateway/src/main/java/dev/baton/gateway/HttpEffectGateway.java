@@ -7,6 +7,7 @@ import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.baton.core.port.EffectGateway;
 import dev.baton.core.port.ProviderPolicy;
+import dev.baton.core.port.SendPermit;
 import dev.baton.core.port.StatusQueryResult;
 import dev.baton.gateway.config.ProviderConfig;
 import dev.baton.gateway.http.BatchingSelectStrategy;
@@ -144,9 +145,13 @@ public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
 
   @Override
   public boolean tryQueryStatus(
-      String provider, String taskId, String effectKey, Consumer<StatusQueryResult> callback) {
+      String provider,
+      String taskId,
+      String effectKey,
+      SendPermit permit,
+      Consumer<StatusQueryResult> callback) {
     ProviderAdmission admission = providers.get(provider);
-    return admission != null && admission.tryQueryStatus(taskId, effectKey, callback);
+    return admission != null && admission.tryQueryStatus(taskId, effectKey, permit, callback);
   }
 
   @Override

@@ -96,7 +96,8 @@ final class ProviderAdmission {
         || queryShare.isTaskThrottled(taskId);
   }
 
-  boolean tryQueryStatus(String taskId, String effectKey, Consumer<StatusQueryResult> callback) {
+  boolean tryQueryStatus(
+      String taskId, String effectKey, SendPermit permit, Consumer<StatusQueryResult> callback) {
     ProviderClient current = client;
     StatusQueryConfig config = current.getConfig().statusQuery();
     if (config == null || !current.canQueryStatus()) {
@@ -121,7 +122,7 @@ final class ProviderAdmission {
     current.queryStatus(
         effectKey,
         () -> {
-          SendPermit.Decision decision = ticket.tryConsume(() -> SendPermit.Decision.SEND);
+          SendPermit.Decision decision = ticket.tryConsume(permit);
           boolean isExpired =
               isOptional && System.nanoTime() - startedAtNanos > OPTIONAL_QUERY_TIMEOUT_NANOS;
           return decision == SendPermit.Decision.HOLD && isExpired
@@ -214,7 +215,7 @@ final class ProviderAdmission {
         String effectKey, AttemptResult decline, Consumer<AttemptResult> callback) {
       Consumer<StatusQueryResult> queryCallback =
           answer -> callback.accept(AttemptResults.resolveTruncatedDecline(decline, answer));
-      if (!tryQueryStatus(taskId, effectKey, queryCallback)) {
+      if (!tryQueryStatus(taskId, effectKey, () -> SendPermit.Decision.SEND, queryCallback)) {
         queryCallback.accept(new StatusQueryResult.Inconclusive());
       }
     }

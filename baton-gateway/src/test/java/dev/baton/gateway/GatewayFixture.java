@@ -172,8 +172,14 @@ final class GatewayFixture implements AutoCloseable {
   }
 
   StatusQueryResult queryStatus(String effectKey) {
+    return queryStatus(effectKey, VALID_PERMIT);
+  }
+
+  StatusQueryResult queryStatus(String effectKey, SendPermit permit) {
     var result = new CompletableFuture<StatusQueryResult>();
-    waitUntil(() -> gateway.tryQueryStatus(PROVIDER, createTaskId(), effectKey, result::complete));
+    waitUntil(
+        () ->
+            gateway.tryQueryStatus(PROVIDER, createTaskId(), effectKey, permit, result::complete));
     return result.orTimeout(TIMEOUT.toSeconds(), SECONDS).join();
   }
 

@@ -2,6 +2,7 @@ package dev.baton.gateway;
 
 import static dev.baton.gateway.GatewayFixture.KEY;
 import static dev.baton.gateway.GatewayFixture.PROVIDER;
+import static dev.baton.gateway.GatewayFixture.VALID_PERMIT;
 import static dev.baton.gateway.GatewayFixture.waitUntil;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_APPLIED;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
@@ -90,6 +91,16 @@ class ProviderLimitsTest {
   }
 
   @Test
+  void sendsNoStatusQueryWithARevokedPermit() {
+    fixture.configureProvider(provider.getUrl(), "status_query: {path: '/{key}'}");
+
+    StatusQueryResult result = fixture.queryStatus(KEY, () -> SendPermit.Decision.DROP);
+
+    assertThat(provider.arrivals).isEmpty();
+    assertThat(result).isInstanceOf(StatusQueryResult.Inconclusive.class);
+  }
+
+  @Test
   void appliesRetryAfterToAllStatusQueries() {
     fixture.configureProvider(provider.getUrl(), "status_query: {path: '/{key}'}");
     provider.setHandler(
@@ -97,7 +108,9 @@ class ProviderLimitsTest {
 
     fixture.queryStatus(KEY);
 
-    assertThat(fixture.gateway.tryQueryStatus(PROVIDER, fixture.createTaskId(), KEY, _ -> {}))
+    assertThat(
+            fixture.gateway.tryQueryStatus(
+                PROVIDER, fixture.createTaskId(), KEY, VALID_PERMIT, _ -> {}))
         .isFalse();
   }
 

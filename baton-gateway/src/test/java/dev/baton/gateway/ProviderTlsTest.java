@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -48,6 +49,26 @@ class ProviderTlsTest {
       assertThat(fixture.sendCall("/holds").getStatus()).isEqualTo(ATTEMPT_STATUS_SUCCEEDED);
       assertThat(provider.arrivals.getFirst().request().version().alpnName())
           .isEqualTo(expectedProtocol);
+    }
+  }
+
+  @Test
+  void closesIdleHttp2ConnectionAfterLargeSuccess() {
+    try (var provider = new StubProvider(createOptions(server).setUseAlpn(true))) {
+      var isClosed = new CompletableFuture<Boolean>();
+      provider.setHandler(
+          arrival -> {
+            arrival.request().connection().closeHandler(_ -> isClosed.complete(true));
+            arrival.sendReply(200, "{}");
+          });
+      fixture.configureProvider(
+          provider.getUrl(), "request_timeout: 10m", client.formatTlsSetting(server));
+      var request = GatewayFixture.createPost("/holds", " ".repeat(9_000) + "{}");
+
+      assertThat(fixture.sendCall(request).getStatus()).isEqualTo(ATTEMPT_STATUS_SUCCEEDED);
+
+      waitUntil(isClosed::isDone);
+      assertThat(fixture.sendCall(request).getStatus()).isEqualTo(ATTEMPT_STATUS_SUCCEEDED);
     }
   }
 

@@ -49,13 +49,15 @@ class TaskIsolationTest {
     waitUntil(
         () -> {
           var result = new CompletableFuture<StatusQueryResult>();
-          return !fixture.gateway.tryQueryStatus(PROVIDER, BULK_TASK_ID, KEY, result::complete)
+          return !fixture.gateway.tryQueryStatus(
+                  PROVIDER, BULK_TASK_ID, KEY, VALID_PERMIT, result::complete)
               || !(result.join() instanceof StatusQueryResult.Inconclusive);
         });
 
     assertThat(fixture.gateway.isTaskThrottled(PROVIDER, BULK_TASK_ID)).isTrue();
     for (int index = 0; index < 10; index++) {
-      assertThat(fixture.gateway.tryQueryStatus(PROVIDER, "other", KEY, _ -> {})).isTrue();
+      assertThat(fixture.gateway.tryQueryStatus(PROVIDER, "other", KEY, VALID_PERMIT, _ -> {}))
+          .isTrue();
     }
   }
 

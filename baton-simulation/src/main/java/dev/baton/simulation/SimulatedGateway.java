@@ -53,7 +53,11 @@ final class SimulatedGateway implements EffectGateway {
 
   @Override
   public boolean tryQueryStatus(
-      String provider, String taskId, String effectKey, Consumer<StatusQueryResult> callback) {
+      String provider,
+      String taskId,
+      String effectKey,
+      SendPermit permit,
+      Consumer<StatusQueryResult> callback) {
     if (scheduler.drawBoolean(0.5)) {
       return false;
     }

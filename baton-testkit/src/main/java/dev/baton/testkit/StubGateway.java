@@ -90,7 +90,11 @@ final class StubGateway implements EffectGateway {
 
   @Override
   public boolean tryQueryStatus(
-      String provider, String taskId, String effectKey, Consumer<StatusQueryResult> callback) {
+      String provider,
+      String taskId,
+      String effectKey,
+      SendPermit permit,
+      Consumer<StatusQueryResult> callback) {
     StubReply stored = requireNonNull(providersByName.get(provider)).findStoredReply(effectKey);
     callback.accept(
         stored == null

@@ -10,6 +10,7 @@ import dev.baton.core.apply.CommandResults;
 import dev.baton.core.port.EffectGateway;
 import dev.baton.core.port.ProviderCall;
 import dev.baton.core.port.ProviderPolicy;
+import dev.baton.core.port.SendPermit;
 import dev.baton.core.state.HistoryReader;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.Task;
@@ -25,6 +26,7 @@ import dev.baton.protocol.StepId;
 import dev.baton.protocol.StepResult;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +63,10 @@ final class CallDispatcher {
   private final Multiset<StepId> stepsBeingResolved = HashMultiset.create();
   private final Multiset<String> tasksBeingRevoked = HashMultiset.create();
   private final Multiset<String> providersBeingPaused = HashMultiset.create();
+
+  /** Shared by a provider's status queries since its last pause, and read by gateway threads. */
+  private final Map<String, AtomicBoolean> queryRevocationsByProvider = new HashMap<>();
+
   private final LeaderContext context;
   private final OwnerNotifier owners;
   private final ResultOutbox outbox;
@@ -164,6 +170,10 @@ final class CallDispatcher {
         revokePermit(step);
       }
     }
+    AtomicBoolean areQueriesRevoked = queryRevocationsByProvider.remove(provider);
+    if (areQueriesRevoked != null) {
+      areQueriesRevoked.set(true);
+    }
     providersBeingPaused.add(provider);
     long earlierPermitCount = permitsDuringPauseCount;
     context
@@ -180,6 +190,19 @@ final class CallDispatcher {
                 context.proposals().addCommand(EMPTY_REPORT, unused -> callback.accept(result));
               }
             });
+  }
+
+  /** Returns a permit that the provider's next pause or the end of this term revokes. */
+  SendPermit issueQueryPermit(String provider) {
+    if (providersBeingPaused.contains(provider)) {
+      return () -> SendPermit.Decision.DROP;
+    }
+    AtomicBoolean isRevoked =
+        queryRevocationsByProvider.computeIfAbsent(provider, unused -> new AtomicBoolean());
+    return () ->
+        isRevoked.get() || context.lease().isReleased()
+            ? SendPermit.Decision.DROP
+            : SendPermit.Decision.SEND;
   }
 
   /**

@@ -238,6 +238,7 @@ final class ReconciliationScheduler {
                 record.getProvider(),
                 ticket.step.getTask().getId(),
                 record.getEffectKey(),
+                dispatcher.issueQueryPermit(record.getProvider()),
                 result ->
                     executor.execute(
                         () -> handleStatus(ticket, record.getAttemptCount(), policy, result)))) {

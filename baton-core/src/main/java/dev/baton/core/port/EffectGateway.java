@@ -33,10 +33,15 @@ public interface EffectGateway {
   /**
    * Starts a status query if the cluster-wide budget allows one now. Otherwise returns false, never
    * calls {@code callback}, and counts the refusal as demand for a share of the budget. A shard
-   * with a backlog calls this every few milliseconds until it is refused.
+   * with a backlog calls this every few milliseconds until it is refused. A query that {@code
+   * permit} drops is inconclusive.
    */
   boolean tryQueryStatus(
-      String provider, String taskId, String effectKey, Consumer<StatusQueryResult> callback);
+      String provider,
+      String taskId,
+      String effectKey,
+      SendPermit permit,
+      Consumer<StatusQueryResult> callback);
 
   /**
    * Returns whether the task's latest call or status query was refused by a limit on that task

@@ -3,6 +3,7 @@ package dev.baton.server.http;
 import com.google.protobuf.ByteString;
 import dev.baton.core.port.EffectGateway;
 import dev.baton.core.port.ProviderPolicy;
+import dev.baton.core.port.SendPermit;
 import dev.baton.core.port.StatusQueryResult;
 import dev.baton.protocol.Attribution;
 import dev.baton.protocol.Command;
@@ -163,7 +164,11 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
 
   @Override
   public boolean tryQueryStatus(
-      String provider, String taskId, String effectKey, Consumer<StatusQueryResult> callback) {
+      String provider,
+      String taskId,
+      String effectKey,
+      SendPermit permit,
+      Consumer<StatusQueryResult> callback) {
     throw new UnsupportedOperationException();
   }
 }
