@@ -38,8 +38,13 @@
 ## Open
 
 - The evidence must exist on both disks. It is missing if the one peer that answers has missed every write since the restore
-  (`ReturnedDiskTest.refusesDiskWithMarkerWhoseOnlyPeerHasMissedEveryNewWrite` is expected to fail), or if there has been none (`refusesDiskThatReturnsWithItsMarkerBeforeAnyNewWrite`). It can be missing on a disk of an older release, or 16 terms after the restore.
+  (`ReturnedDiskTest.refusesDiskWithMarkerWhoseOnlyPeerHasMissedEveryNewWrite` is expected to fail), or if there has been none (`refusesDiskThatReturnsWithItsMarkerBeforeAnyNewWrite`).
+  It can be missing on a disk of an older release (`refusesDiskOfReleaseWithoutTermStartsThatReturnsWithItsMarker`), or 16 terms after the restore
+  (`LogDamageTest.retainsTermStartAfterSixteenFurtherTerms`, which shows only that the evidence is dropped).
   Waiting for both peers would stop a shard whenever a server restarts during an outage.
-- A process that ran on, cut off, while another server took its name makes no query.
-- A lost membership version still wins if its proposer's clock was ahead of the later changes, or if those were made by an older release.
+- A process that ran on, cut off, while another server took its name makes no query (`ReturnedDiskTest.refusesDiskOfProcessThatWasCutOffDuringRestore`).
+- A lost membership version still wins if its proposer's clock was ahead of the later changes, or if those were made by an older release
+  (`LocalMembershipTest.prefersSavedChangeToLostVersionWhoseClockWasAhead` shows the first case).
   Otherwise the returned server can still show it, and be ready, until it has exchanged memberships with a peer. Its test waits for that.
+- A restored store that the log has passed is retained on a move's target (`NewerStoreTest.deletesNewerStoreOfMoveTargetThatLogHasPassed`), while a peer rejoins
+  (`deletesNewerStoreThatLogHasPassedWhilePeerRejoins`), and if no peer has a complete copy [that can catch up](T-deleted-current-store.md). The last case has no test.

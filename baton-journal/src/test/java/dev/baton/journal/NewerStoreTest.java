@@ -70,6 +70,24 @@ class NewerStoreTest extends ClusterTestBase {
   }
 
   @Test
+  @ExpectedFailure("T-returned-disk")
+  void deletesNewerStoreOfMoveTargetThatLogHasPassed() throws IOException {
+    restoreLogsAndMoveStoresAside();
+    cluster.startAllNodes();
+    cluster.startNode("d");
+    awaitCondition().until(cluster.getNode("d").replica::hasState);
+    cluster.cutPower(List.of("d"));
+    cluster.commitValues(60, 100);
+    Files.move(root.resolve("c-shards"), root.resolve("d-shards"));
+    installNewerStore("d");
+
+    cluster.startNode("d");
+    cluster.replaceVoter("c", "d");
+
+    assertThat(awaitValues("d")).isEqualTo(awaitValues("a"));
+  }
+
+  @Test
   void continuesFromStoreOfLongestLogWhoseMarkerShowsLostRecords() throws IOException {
     cluster.cutPower(NODE_NAMES);
     cluster.backUpDisk("a");

@@ -203,6 +203,51 @@ class ReturnedDiskTest extends ClusterTestBase {
     assertThat(replica.hasJoined()).as("joined without the writes on node b").isFalse();
   }
 
+  @Test
+  @ExpectedFailure("T-returned-disk")
+  void refusesDiskOfReleaseWithoutTermStartsThatReturnsWithItsMarker() throws IOException {
+    backUpAllDisks();
+    // Too few for a snapshot, whose position could show the conflict.
+    cluster.commitValues(3);
+    awaitValues("a");
+    cluster.awaitSyncedLog("a");
+    cluster.crashNode("a");
+    clearTermStarts("a");
+    Path originalMarker = Files.move(root.resolve("a-marker"), root.resolve("a-original-marker"));
+    cluster.cutPower(List.of("b", "c"));
+    restoreAllDisks();
+    commitNewWrites();
+    cluster.cutPower(List.of("a"));
+    Files.move(originalMarker, root.resolve("a-marker"));
+
+    startWithOriginalDisk();
+
+    Replica replica = cluster.getNode("a").replica;
+    awaitCondition().until(() -> replica.hasJoined() || ((ReplicaStatus) replica).isDiskRefused());
+    assertThat(((ReplicaStatus) replica).isDiskRefused()).as("disk refused").isTrue();
+  }
+
+  @Test
+  @ExpectedFailure("T-returned-disk")
+  void refusesDiskOfProcessThatWasCutOffDuringRestore() throws IOException {
+    backUpAllDisks();
+    cluster.awaitTermStart("a");
+    cluster.network.isolateNode("a");
+    cluster.cutPower(List.of("b", "c"));
+    for (String name : List.of("b", "c")) {
+      cluster.restoreDisk(name);
+      // Replaces the answers of a second server with the name a.
+      cluster.startNodeWithConfirmedDisk(name);
+    }
+    cluster.awaitTermStart("b");
+
+    cluster.network.reconnectNode("a");
+
+    awaitCondition()
+        .atMost(TestCluster.ELECTION_WINDOW)
+        .until(((ReplicaStatus) cluster.getNode("a").replica)::isDiskRefused);
+  }
+
   /** The snapshots show the conflict if only the lost log began with a repeated election. */
   private void commitNewWrites() {
     cluster.commitValues(10);

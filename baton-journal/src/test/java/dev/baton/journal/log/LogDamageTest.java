@@ -69,6 +69,20 @@ class LogDamageTest {
     assertThat(log.getShardLog(0).getRecoveryStatus().getTermStartsList()).isEmpty();
   }
 
+  /** A returned disk may have no other term in common with this log. */
+  @Test
+  @ExpectedFailure("T-returned-disk")
+  void retainsTermStartAfterSixteenFurtherTerms() throws IOException {
+    ShardLog shardLog = log.getShardLog(0);
+    for (int term = 1; term <= 17; term++) {
+      shardLog.addTermStart(TermStart.newBuilder().setTerm(term).setIndex(term).build());
+    }
+
+    assertThat(shardLog.getRecoveryStatus().getTermStartsList())
+        .extracting(TermStart::getTerm)
+        .contains(1L);
+  }
+
   @Test
   void requiresRejoinAfterLossOfSegmentsBeforeOneWithoutEntries() throws IOException {
     restartProcess();

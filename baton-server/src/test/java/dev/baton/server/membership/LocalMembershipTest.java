@@ -3,6 +3,7 @@ package dev.baton.server.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.protocol.Membership;
+import dev.baton.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,22 @@ class LocalMembershipTest {
     local.savePlacement();
 
     assertThat(new MembershipFile(directory).readMembership()).isEqualTo(current);
+  }
+
+  @Test
+  @ExpectedFailure("T-returned-disk")
+  void prefersSavedChangeToLostVersionWhoseClockWasAhead(@TempDir Path directory)
+      throws IOException {
+    Membership proposal = InitialMembership.createProposal(TestNodes.createNodes(1, 1, 1), 1);
+    Membership lost = proposal.toBuilder().setVersion(2).setChangedAtMillis(3000).build();
+    Membership saved = proposal.toBuilder().setVersion(3).setChangedAtMillis(2000).build();
+    new MembershipFile(directory).writeMembership(lost);
+    var local = new LocalMembership(proposal, directory, _ -> {});
+    local.loadFile();
+
+    local.offerMembership(saved);
+
+    assertThat(local.getMembership()).isEqualTo(saved);
   }
 
   @Test
