@@ -14,6 +14,9 @@ import java.nio.file.Path;
 
 /** Complete positional reads and writes, and durable directory changes. */
 public final class FileOperations {
+  /** The smallest unit that a disk writes atomically. */
+  public static final int SECTOR_BYTES = 512;
+
   private FileOperations() {}
 
   /** Fills {@code target} from {@code offset}. */

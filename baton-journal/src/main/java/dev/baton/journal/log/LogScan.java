@@ -1,5 +1,7 @@
 package dev.baton.journal.log;
 
+import static dev.baton.journal.file.FileOperations.SECTOR_BYTES;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -24,7 +26,6 @@ record LogScan(
     boolean corrupt,
     boolean invalidRecordFollows) {
   private static final Logger logger = LoggerFactory.getLogger(LogScan.class);
-  private static final int SECTOR_BYTES = 512;
 
   /** Passes each record of the prefix and its position to {@code visitor}. */
   static LogScan scanSegments(SegmentStore store, ObjLongConsumer<LogRecord> visitor)

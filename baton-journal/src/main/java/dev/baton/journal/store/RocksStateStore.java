@@ -21,6 +21,7 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.ReadOptions;
@@ -71,18 +72,28 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     this.resources = resources;
     this.failureHandler = failureHandler;
     try {
-      database =
-          RocksDB.open(
-              resources.databaseOptions,
-              directory.toString(),
-              resources.selectColumnFamilies(),
-              handles);
+      database = openDatabase(directory, resources, handles);
     } catch (RocksDBException e) {
       throw reportFailure(e);
     }
     int handleIndex = 1;
     for (Keyspace keyspace : Keyspace.values()) {
       handlesByKeyspace.put(keyspace, handles.get(handleIndex++));
+    }
+  }
+
+  private static RocksDB openDatabase(
+      Path directory, StoreResources resources, List<ColumnFamilyHandle> handles)
+      throws RocksDBException {
+    List<ColumnFamilyDescriptor> families = resources.selectColumnFamilies();
+    try {
+      return RocksDB.open(resources.databaseOptions, directory.toString(), families, handles);
+    } catch (RocksDBException e) {
+      if (!new StoreException(directory, e).isCorruption()
+          || !ManifestRepair.truncateZeroSectors(directory)) {
+        throw e;
+      }
+      return RocksDB.open(resources.databaseOptions, directory.toString(), families, handles);
     }
   }
 
