@@ -21,6 +21,11 @@ response_rules:
   - {method: POST, when: {status_codes: [200], json: {/status: requires_capture}}, outcome: succeeded}
   - {method: POST, when: {status_codes: [200], json: {/object: customer}}, outcome: succeeded}
 
+  # An update returns the status that its object already had.
+  - {method: POST, path: /v1/payment_intents/*, when: {status_codes: [200]}, outcome: unknown}
+  - {method: POST, path: /v1/setup_intents/*, when: {status_codes: [200]}, outcome: unknown}
+  - {method: POST, path: /v1/refunds/*, when: {status_codes: [200]}, outcome: unknown}
+
   - {method: POST, when: {status_codes: [200], json: {/status: failed}}, outcome: declined_stored}
   # For other objects, such as an issued card, canceled can be the status that the request sets.
   - {method: POST, when: {status_codes: [200], json: {/object: payment_intent, /status: canceled}}, outcome: declined_stored}

@@ -149,6 +149,27 @@ final class CallDispatchTest extends ShardFixture {
         .containsExactly(SendPermit.Decision.DROP, SendPermit.Decision.SEND);
   }
 
+  @Test
+  void reportsOnlyTheUnusedPermitsAsUnsentWhenTheTermEnds() {
+    RecordingGateway.Call queuedCall = startEffect(PLAIN);
+    startTask("sent");
+    scheduleStep("sent", 0, buildEffect(PLAIN));
+    assertThat(gateway.calls.getLast().permit().tryConsume()).isEqualTo(SendPermit.Decision.SEND);
+
+    shard.stopLeading();
+    runFor(Duration.ofMillis(100));
+    areAllVotersAlive = true;
+    takeOver();
+    executeCommand(buildPause(true));
+    forwardedCommands.forEach(command -> executeCommand(command.toBuilder()));
+    runFor(Duration.ofSeconds(5));
+
+    assertThat(listEffects(false))
+        .extracting(effect -> effect.getStep().getTaskId())
+        .containsExactly("sent");
+    assertThat(queuedCall.permit().tryConsume()).isEqualTo(SendPermit.Decision.DROP);
+  }
+
   private static Command.Builder buildPause(boolean isPaused) {
     return Command.newBuilder()
         .setSetProviderPaused(

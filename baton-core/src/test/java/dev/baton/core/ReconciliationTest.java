@@ -338,6 +338,7 @@ class ReconciliationTest extends ShardFixture {
   }
 
   private void takeOverAndDeliverLateResult(RecordingGateway.Call call, AttemptStatus status) {
+    assertThat(call.permit().tryConsume()).isEqualTo(SendPermit.Decision.SEND);
     Shard isolatedShard = shard;
     takeOver();
     isolatedShard.stopLeading();

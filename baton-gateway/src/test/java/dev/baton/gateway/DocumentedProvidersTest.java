@@ -158,6 +158,9 @@ class DocumentedProvidersTest {
       stripe   | POST | /v1/refunds                   | 200 | {"object":"refund","status":"succeeded"}                       | SUCCEEDED
       stripe   | POST | /v1/refunds                   | 200 | {"object":"refund","status":"pending"}                         | ACCEPTED
       stripe   | POST | /v1/refunds                   | 200 | {"object":"refund","status":"failed"}                          | DECLINED_STORED
+      stripe   | POST | /v1/refunds/7                 | 200 | {"object":"refund","status":"failed"}                          | UNKNOWN
+      stripe   | POST | /v1/payment_intents/7         | 200 | {"object":"payment_intent","status":"canceled"}                | UNKNOWN
+      stripe   | POST | /v1/setup_intents/7           | 200 | {"object":"setup_intent","status":"canceled"}                  | UNKNOWN
       stripe   | POST | /v1/customers                 | 200 | {"object":"customer"}                                          | SUCCEEDED
       stripe   | POST | /v1/refunds                   | 400 | {"error":{"type":"idempotency_error"}}                         | UNKNOWN
       stripe   | POST | /v1/refunds                   | 400 | {"error":{"type":"invalid_request_error"}}                     | DECLINED

@@ -49,7 +49,7 @@ public final class FailoverHttpClient implements AutoCloseable {
             .header("Baton-Request-Id", UUID.randomUUID().toString())
             .timeout(ATTEMPT_TIMEOUT);
     endpoint.getHeaders().forEach(request::header);
-    try (var attempts = new RequestAttempts(httpClient)) {
+    try (var attempts = new RequestAttempts(httpClient, ATTEMPT_TIMEOUT)) {
       RequestAttempts.DefiniteReply reply = runAttempts(attempts, request, path, body.size());
       if (reply == null) {
         throw new BatonException(

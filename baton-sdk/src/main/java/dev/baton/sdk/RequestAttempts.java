@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -34,11 +35,13 @@ final class RequestAttempts implements AutoCloseable {
   private static final Set<Integer> RETRYABLE_STATUS_CODES = Set.of(429, 502, 503, 504);
 
   private final HttpClient httpClient;
+  private final Duration stallTimeout;
   private final Map<URI, CompletableFuture<HttpResponse<byte[]>>> openAttemptsByServer =
       new HashMap<>();
   private final BlockingQueue<URI> finishedServers = new LinkedBlockingQueue<>();
   private final Map<URI, String> failuresByServer = new LinkedHashMap<>();
   private final Set<URI> serversWithProgress = ConcurrentHashMap.newKeySet();
+  private final Map<URI, Long> lastReadNanosByServer = new ConcurrentHashMap<>();
   private final Map<URI, RetryAfter> retryAftersByServer = new HashMap<>();
 
   private record RetryAfter(Duration delay, long receivedAtNanos) {}
@@ -46,12 +49,22 @@ final class RequestAttempts implements AutoCloseable {
   /** A reply that repeating the request would not change. */
   record DefiniteReply(URI serverUrl, HttpResponse<byte[]> response) {}
 
-  RequestAttempts(HttpClient httpClient) {
+  RequestAttempts(HttpClient httpClient, Duration stallTimeout) {
     this.httpClient = httpClient;
+    this.stallTimeout = stallTimeout;
   }
 
+  /** Cancels an open attempt whose reply body has stalled, so that a later call replaces it. */
   void startAttemptUnlessOpen(URI serverUrl, HttpRequest request) {
-    if (!openAttemptsByServer.containsKey(serverUrl)) {
+    var openAttempt = openAttemptsByServer.get(serverUrl);
+    if (openAttempt != null) {
+      // A request's own timeout ends with the head of its reply.
+      Long readAtNanos = lastReadNanosByServer.get(serverUrl);
+      if (readAtNanos != null && System.nanoTime() - readAtNanos > stallTimeout.toNanos()) {
+        openAttempt.cancel(true);
+      }
+    } else {
+      lastReadNanosByServer.remove(serverUrl);
       serversWithProgress.remove(serverUrl);
       var response = httpClient.sendAsync(request, responseInfo -> createBodySubscriber(serverUrl));
       openAttemptsByServer.put(serverUrl, response);
@@ -86,6 +99,8 @@ final class RequestAttempts implements AutoCloseable {
         retryAftersByServer.put(serverUrl, new RetryAfter(delay, System.nanoTime()));
       } catch (ExecutionException e) {
         failuresByServer.put(serverUrl, String.valueOf(e.getCause()));
+      } catch (CancellationException e) {
+        failuresByServer.put(serverUrl, "incomplete reply");
       }
       if (serverUrl.equals(awaitedServer)) {
         break;
@@ -140,10 +155,12 @@ final class RequestAttempts implements AutoCloseable {
 
   private BodySubscriber<byte[]> createBodySubscriber(URI serverUrl) {
     List<byte[]> chunks = new ArrayList<>();
+    lastReadNanosByServer.put(serverUrl, System.nanoTime());
     return BodySubscribers.mapping(
         BodySubscribers.ofByteArrayConsumer(
             chunk -> {
               chunk.ifPresent(chunks::add);
+              lastReadNanosByServer.put(serverUrl, System.nanoTime());
               serversWithProgress.add(serverUrl);
             }),
         unused -> Bytes.concat(chunks.toArray(byte[][]::new)));

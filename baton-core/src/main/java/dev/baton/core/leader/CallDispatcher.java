@@ -25,6 +25,7 @@ import dev.baton.protocol.SendPolicy;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.StepResult;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -59,7 +60,7 @@ final class CallDispatcher {
       EffectGateway.Reservation reservation,
       long requestedAtNanos) {}
 
-  private final Map<OpenStep, OneUsePermit> issuedPermits = new HashMap<>();
+  private final Map<OpenStep, OneUsePermit> issuedPermits = new LinkedHashMap<>();
   private final Multiset<StepId> stepsBeingResolved = HashMultiset.create();
   private final Multiset<String> tasksBeingRevoked = HashMultiset.create();
   private final Multiset<String> providersBeingPaused = HashMultiset.create();
@@ -218,19 +219,36 @@ final class CallDispatcher {
         || !permit.tryRevoke()) {
       return;
     }
-    var report =
-        ReportAttempt.newBuilder()
-            .setStep(step.buildId())
-            .setAttempt(permit.getAttempt())
-            .setPermitTerm(context.term())
-            .setReceivedAtMillis(context.clock().getMillis())
-            .setResult(
-                AttemptResult.newBuilder()
-                    .setStatus(ATTEMPT_STATUS_NOT_SENT)
-                    .setReason("permit_revoked"));
+    ReportAttempt report = buildRevocationReport(step, permit);
     context
         .proposals()
         .addCommand(Command.newBuilder().setReportAttempt(report).build(), result -> {});
+  }
+
+  /**
+   * At the end of the term, tells the next leader of the calls that still wait in the gateway. A
+   * crash before the gateway's own reports would otherwise make them unknown.
+   */
+  void reportUnusedPermits() {
+    issuedPermits.forEach(
+        (step, permit) -> {
+          if (step.hasOpenPermit() && permit.tryRevoke()) {
+            outbox.addReport(buildRevocationReport(step, permit));
+          }
+        });
+  }
+
+  private ReportAttempt buildRevocationReport(OpenStep step, OneUsePermit permit) {
+    return ReportAttempt.newBuilder()
+        .setStep(step.buildId())
+        .setAttempt(permit.getAttempt())
+        .setPermitTerm(context.term())
+        .setReceivedAtMillis(context.clock().getMillis())
+        .setResult(
+            AttemptResult.newBuilder()
+                .setStatus(ATTEMPT_STATUS_NOT_SENT)
+                .setReason("permit_revoked"))
+        .build();
   }
 
   void revokePermit(OpenStep step) {

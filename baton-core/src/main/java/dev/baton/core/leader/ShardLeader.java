@@ -229,6 +229,7 @@ public final class ShardLeader implements ApplyObserver {
     context.lease().release();
     context.state().getOwnership().getGroups().forEach(owners::revokeGroup);
     context.proposals().abortCommands();
+    dispatcher.reportUnusedPermits();
   }
 
   @Override
