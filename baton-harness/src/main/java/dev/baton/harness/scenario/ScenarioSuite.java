@@ -2,6 +2,7 @@ package dev.baton.harness.scenario;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
@@ -23,6 +24,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs several scenarios, {@code jobCount} at a time on separate cores, and prints a table. */
@@ -103,10 +105,19 @@ public final class ScenarioSuite {
           new RunRequest(
               name, file.toUri(), overrides, cores, directory.root().resolve(name), null, null);
       RunOutcome outcome = ScenarioLauncher.runScenario(request, runOutput);
-      output.printf(rowFormat, name, Files.readAllLines(outputFile).getLast());
+      output.printf(rowFormat, name, summarizeOutput(Files.readAllLines(outputFile)));
       return outcome;
     } finally {
       freeCoreSets.add(cores);
     }
+  }
+
+  /** Returns a run's verdict and its failures, because a CI job does not retain the output file. */
+  static String summarizeOutput(List<String> lines) {
+    return Stream.concat(
+            Stream.of(lines.getLast()),
+            lines.stream()
+                .filter(line -> line.startsWith("Failure: ") || line.startsWith("Violation of ")))
+        .collect(joining(System.lineSeparator() + "    "));
   }
 }
