@@ -10,4 +10,30 @@
 | `random-faults` with seed 2 stalled for 25 s, and later for 43 s. | On 8 cores at 91a07af it passed, with a takeover of 2.2 s. On 2 cores a power loss had followed 10 s after another region's restart, which would be [K47](K47.md) if that region had not rejoined. Those logs were not examined. |
 | One call had no outcome at the end of `peak-link-cut`. | The run ended 22 s after the cut, and a lost reply takes 30 s to time out. It was not run again. |
 
-**Fix.** None. **Test.** The expected failures of K47 and K48. The stall every 600 s has none.
+## Listings without a fault, on a machine that stalls
+
+**Found by** a CI run, in which `short/power-loss-everywhere` failed. Its output named no cause, but had figures, which a run with a violation of P1 to P5 lacks.
+The table of a suite [now has each failure](T-suite-failures.md). So the cause below is the only one that was reproduced, and is not confirmed for that run.
+
+All runs had two cores. In the stalled ones, another process took most of the CPU for 2 s in every 5 to 12 s.
+
+| Machine | Code | Failed runs |
+|---|---|---|
+| Idle | fbcf18d1 | 0 of 102 |
+| Stalled by 2 to 11 threads | fbcf18d1 | 6 of 48 |
+| The same | fec80e09, with a young generation that is never collected | 4 of 48 |
+| Stalled by 4 threads | fbcf18d1 and 866e7f8, side by side | 1 of 16 and 0 of 16, with similar numbers of unplanned elections |
+
+Every failure was a listed effect that the checker could not attribute to the fault. No other rule was violated. There are two causes:
+
+- A collection of 1 to 2 s in the warm-up made a leader lose its shards, so its open calls were listed until their replies were saved.
+- A reply that came 1.1 to 2 s before the power loss was not yet synced. The checker allows 1 s.
+
+In both, the outcome is unknown to the shard, so the listing is true.
+
+**Failed attempts.** The large young generation removed the first cause, but not the second, and took 240 MiB more for each server. A young generation of 24 MiB still had pauses of 0.9 s.
+With a lower priority for all threads but the collector's, 2 of 8 runs failed. None was kept.
+
+**Rejected.** Excusing listings during a measured lag of the harness, which would loosen the checker. Waiting for a silent leader before its calls are reconciled, which would delay every takeover.
+
+**Test.** `FormerLeaderCallsTest.keepsTheCallsOfAFormerLeaderPendingIfItsPauseEndsRightAfterTheElection` is expected to fail, as are those of K47 and K48. The stall every 600 s has none.

@@ -6,4 +6,4 @@
   and no request was answered until they were upgraded. Nothing was lost or repeated.
 - **Cause:** `ShardLeader.proposeDataLoss` raises the entry format for a suspected loss too, on purpose ([K5](K5.md)).
 - **Rejected without an attempt:** retaining format 3. It cannot record the hold, so an old leader would send the held calls, and repeat effects if the disks are restored copies.
-- **Test:** none is expected to fail, because the stop is what prevents those repeats.
+- **Test:** `DataLossTest.writesOnlyEntriesThatOldReplicasCanApplyAfterALongOutage` is expected to fail. A fix must also prevent those repeats.

@@ -1,5 +1,7 @@
 package dev.baton.core;
 
+import dev.baton.protocol.LogEntry;
+import dev.baton.protocol.FormatVersions;
 import static com.google.common.collect.Iterables.getOnlyElement;
 import static dev.baton.core.RecordingGateway.DEDUPLICATING;
 import static dev.baton.core.RecordingGateway.PLAIN;
@@ -175,6 +177,19 @@ final class DataLossTest extends ShardFixture {
     assertThat(getOutcomes()).isEmpty();
     runFor(Duration.ofSeconds(3));
     assertThat(getOutcomes()).containsExactly(OUTCOME_NOT_APPLIED);
+  }
+
+  @Test
+  @ExpectedFailure("T-outage-during-upgrade")
+  void writesOnlyEntriesThatOldReplicasCanApplyAfterALongOutage() {
+    startShardInFormat(FormatVersions.OLDEST_LOG_ENTRY);
+    startTask(TASK_ID);
+
+    restartMachines(LONG_DOWNTIME);
+
+    assertThat(committedEntries)
+        .extracting(LogEntry::getFormatVersion)
+        .containsOnly(FormatVersions.OLDEST_LOG_ENTRY);
   }
 
   @Test

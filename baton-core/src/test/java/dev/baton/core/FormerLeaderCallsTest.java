@@ -1,5 +1,6 @@
 package dev.baton.core;
 
+import dev.baton.testsupport.ExpectedFailure;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_SENT;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -83,6 +84,20 @@ class FormerLeaderCallsTest extends ShardFixture {
     assertThat(listEffects(false)).isEmpty();
     runFor(Duration.ofSeconds(3));
     assertThat(listEffects(false)).hasSize(1);
+  }
+
+  @Test
+  @ExpectedFailure("K54")
+  void keepsTheCallsOfAFormerLeaderPendingIfItsPauseEndsRightAfterTheElection() {
+    startEffect(RecordingGateway.PLAIN);
+    GatewayReport confirmation = GatewayReport.newBuilder().addOpenTerms(term).build();
+
+    electLeader();
+    runFor(Duration.ofMillis(500));
+    executeCommand(Command.newBuilder().setGatewayReport(confirmation));
+    runFor(Duration.ofMillis(500));
+
+    assertThat(listEffects(false)).isEmpty();
   }
 
   @Test
