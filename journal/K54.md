@@ -26,7 +26,7 @@ All runs had two cores. In the stalled ones, another process took most of the CP
 
 Every failure was a listed effect that the checker could not attribute to the fault. No other rule was violated. There are two causes:
 
-- A collection of 1 to 2 s in the warm-up made a leader lose its shards, so its open calls were listed until their replies were saved.
+- A pause in the warm-up, which was a collection of 1.1 to 2.2 s wherever those were logged, made a leader lose its shards, so its open calls were listed until their replies were saved.
 - A reply that came 1.1 to 2 s before the power loss was not yet synced. The checker allows 1 s.
 
 In both, the outcome is unknown to the shard, so the listing is true.

@@ -1,7 +1,5 @@
 package dev.baton.core;
 
-import dev.baton.protocol.LogEntry;
-import dev.baton.protocol.FormatVersions;
 import static com.google.common.collect.Iterables.getOnlyElement;
 import static dev.baton.core.RecordingGateway.DEDUPLICATING;
 import static dev.baton.core.RecordingGateway.PLAIN;
@@ -25,7 +23,9 @@ import dev.baton.core.state.InMemoryStateStore;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.DecideDataLoss;
 import dev.baton.protocol.EffectSummary;
+import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.LogEntry;
 import dev.baton.protocol.ResultCode;
 import dev.baton.protocol.StepResult;
 import dev.baton.testsupport.ExpectedFailure;
