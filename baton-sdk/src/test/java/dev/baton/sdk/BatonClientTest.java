@@ -3,6 +3,8 @@ package dev.baton.sdk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
+import dev.baton.testsupport.ExpectedFailure;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
@@ -128,25 +130,41 @@ class BatonClientTest extends ServerFixture {
 
   @Test
   void doesNotFailOverWhileAReplyBodyIsArriving() throws Exception {
-    String slowUrl =
-        startServer(
-            request -> {
-              HttpServerResponse response = request.response().setChunked(true);
-              Vertx vertx = Vertx.currentContext().owner();
-              long timerId = vertx.setPeriodic(50, unused -> response.write(" "));
-              vertx.setTimer(
-                  3_500,
-                  unused -> {
-                    vertx.cancelTimer(timerId);
-                    response.end("{\"state\":\"running\"}");
-                  });
-            });
+    String slowUrl = startSlowReplyServer(Duration.ofMillis(3_500));
     String nextUrl = startRecordingServer(200, () -> "{}");
 
     try (var client = new BatonClient(ClusterEndpoint.of(slowUrl, nextUrl))) {
       assertThat(client.getStatus("trip").state()).isEqualTo("running");
     }
     assertThat(requests).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("T-slow-export")
+  void doesNotFailOverWhileAReplyBodyIsArrivingWithinTheRetryTimeout() throws Exception {
+    String slowUrl = startSlowReplyServer(Duration.ofSeconds(45));
+    String nextUrl = startRecordingServer(200, () -> "{}");
+
+    try (var client =
+        new FailoverHttpClient(ClusterEndpoint.of(slowUrl, nextUrl), Duration.ofMinutes(2))) {
+      client.sendRequest("GET", "/v1/tasks/trip", ByteString.EMPTY);
+    }
+    assertThat(requests).isEmpty();
+  }
+
+  private String startSlowReplyServer(Duration replyDuration) {
+    return startServer(
+        request -> {
+          HttpServerResponse response = request.response().setChunked(true);
+          Vertx vertx = Vertx.currentContext().owner();
+          long timerId = vertx.setPeriodic(50, unused -> response.write(" "));
+          vertx.setTimer(
+              replyDuration.toMillis(),
+              unused -> {
+                vertx.cancelTimer(timerId);
+                response.end("{\"state\":\"running\"}");
+              });
+        });
   }
 
   @Test
