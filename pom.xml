@@ -20,7 +20,9 @@
     <module>baton-test-support</module>
     <module>baton-protocol</module>
     <module>baton-core</module>
-    <module>baton-journal</module>
+    <module>baton-transport</module>
+    <module>baton-storage</module>
+    <module>baton-replica</module>
     <module>baton-gateway</module>
     <module>baton-server</module>
     <module>baton-sdk</module>
@@ -79,7 +81,17 @@
       </dependency>
       <dependency>
         <groupId>dev.baton</groupId>
-        <artifactId>baton-journal</artifactId>
+        <artifactId>baton-transport</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.baton</groupId>
+        <artifactId>baton-storage</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.baton</groupId>
+        <artifactId>baton-replica</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -121,6 +133,11 @@
         <groupId>com.alipay.sofa</groupId>
         <artifactId>jraft-core</artifactId>
         <version>1.4.1</version>
+      </dependency>
+      <dependency>
+        <groupId>commons-io</groupId>
+        <artifactId>commons-io</artifactId>
+        <version>2.20.0</version>
       </dependency>
       <dependency>
         <groupId>org.rocksdb</groupId>

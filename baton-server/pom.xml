@@ -16,7 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.baton</groupId>
-      <artifactId>baton-journal</artifactId>
+      <artifactId>baton-replica</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.baton</groupId>

@@ -1,13 +1,13 @@
 package dev.baton.server;
 
 import com.google.protobuf.ByteString;
-import dev.baton.journal.Journal;
-import dev.baton.journal.transport.Lane;
-import dev.baton.journal.transport.PeerTransport;
 import dev.baton.protocol.Member;
+import dev.baton.replica.Journal;
 import dev.baton.server.cluster.LossAcceptor;
 import dev.baton.server.membership.LocalMembership;
 import dev.baton.server.routing.ServiceIds;
+import dev.baton.transport.Lane;
+import dev.baton.transport.PeerTransport;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;

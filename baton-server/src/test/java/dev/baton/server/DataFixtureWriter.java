@@ -2,8 +2,8 @@ package dev.baton.server;
 
 import static org.awaitility.Awaitility.await;
 
-import dev.baton.journal.JournalOptions;
 import dev.baton.protocol.FormatVersions;
+import dev.baton.replica.JournalOptions;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Stopwatch;
-import dev.baton.journal.file.FileOperations;
 import dev.baton.sdk.BatonClient;
+import dev.baton.storage.file.FileOperations;
 import dev.baton.testsupport.ExpectedFailure;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;

@@ -1,6 +1,6 @@
 package dev.baton.server;
 
-import dev.baton.journal.file.FileOperations;
+import dev.baton.storage.file.FileOperations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

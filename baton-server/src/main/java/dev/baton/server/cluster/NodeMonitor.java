@@ -1,10 +1,10 @@
 package dev.baton.server.cluster;
 
 import com.google.common.collect.Lists;
-import dev.baton.journal.Journal;
 import dev.baton.protocol.Member;
 import dev.baton.protocol.NodeStatus;
 import dev.baton.protocol.ReplicaMove;
+import dev.baton.replica.Journal;
 import dev.baton.server.membership.Placement;
 import dev.baton.server.shard.LocalShards;
 import dev.baton.server.shard.ShardHost;

@@ -1,14 +1,14 @@
 package dev.baton.server.cluster;
 
-import static dev.baton.journal.transport.PeerMessages.parseMessage;
+import static dev.baton.transport.PeerMessages.parseMessage;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.port.MonotonicClock;
-import dev.baton.journal.transport.Lane;
-import dev.baton.journal.transport.PeerTransport;
 import dev.baton.protocol.NodeStatus;
 import dev.baton.server.routing.ServiceIds;
+import dev.baton.transport.Lane;
+import dev.baton.transport.PeerTransport;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;

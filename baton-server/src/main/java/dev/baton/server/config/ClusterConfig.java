@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Comparators;
 import dev.baton.gateway.config.ProviderConfig;
-import dev.baton.journal.JournalOptions;
 import dev.baton.protocol.Limits;
+import dev.baton.replica.JournalOptions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

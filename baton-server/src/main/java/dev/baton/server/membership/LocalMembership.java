@@ -1,9 +1,9 @@
 package dev.baton.server.membership;
 
 import com.google.common.collect.Lists;
-import dev.baton.journal.transport.MembershipHolder;
 import dev.baton.protocol.Member;
 import dev.baton.protocol.Membership;
+import dev.baton.transport.MembershipHolder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

@@ -2,8 +2,8 @@ package dev.baton.server.membership;
 
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
-import dev.baton.journal.file.FileOperations;
 import dev.baton.protocol.Membership;
+import dev.baton.storage.file.FileOperations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

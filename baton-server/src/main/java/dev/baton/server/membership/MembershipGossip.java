@@ -1,15 +1,15 @@
 package dev.baton.server.membership;
 
-import static dev.baton.journal.transport.PeerMessages.parseMessage;
+import static dev.baton.transport.PeerMessages.parseMessage;
 
 import com.google.common.base.Stopwatch;
 import com.google.protobuf.ByteString;
-import dev.baton.journal.transport.Lane;
-import dev.baton.journal.transport.PeerTransport;
 import dev.baton.protocol.Member;
 import dev.baton.protocol.Membership;
 import dev.baton.protocol.NodeStatus;
 import dev.baton.server.routing.ServiceIds;
+import dev.baton.transport.Lane;
+import dev.baton.transport.PeerTransport;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashSet;

@@ -3,11 +3,11 @@ package dev.baton.server.membership;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Throwables;
-import dev.baton.journal.Replica;
-import dev.baton.journal.raft.IncompleteTargetException;
 import dev.baton.protocol.Membership;
 import dev.baton.protocol.ReplicaMove;
 import dev.baton.protocol.ShardAssignment;
+import dev.baton.replica.Replica;
+import dev.baton.replica.raft.IncompleteTargetException;
 import dev.baton.server.shard.LocalShards;
 import dev.baton.server.shard.ShardHost;
 import java.time.Duration;

@@ -1,16 +1,16 @@
 package dev.baton.server.routing;
 
-import static dev.baton.journal.transport.PeerMessages.parseMessage;
+import static dev.baton.transport.PeerMessages.parseMessage;
 
 import com.google.protobuf.ByteString;
-import dev.baton.journal.transport.Lane;
-import dev.baton.journal.transport.PeerTransport;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.ForwardedCommand;
 import dev.baton.protocol.ForwardedQuery;
 import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
+import dev.baton.transport.Lane;
+import dev.baton.transport.PeerTransport;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 

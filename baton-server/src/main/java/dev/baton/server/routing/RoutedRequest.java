@@ -7,8 +7,8 @@ import static dev.baton.protocol.ResultCode.RESULT_CODE_OVERLOADED;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
-import dev.baton.journal.transport.PeerUnreachableException;
 import dev.baton.protocol.ResultCode;
+import dev.baton.transport.PeerUnreachableException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

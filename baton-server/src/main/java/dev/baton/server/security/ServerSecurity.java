@@ -3,11 +3,11 @@ package dev.baton.server.security;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toUnmodifiableMap;
 
-import dev.baton.journal.transport.TransportConfig;
 import dev.baton.server.config.ClusterConfig;
 import dev.baton.server.config.SecurityConfig;
 import dev.baton.server.config.TlsConfig;
 import dev.baton.server.config.TokenConfig;
+import dev.baton.transport.TransportConfig;
 import io.vertx.core.net.KeyCertOptions;
 import java.time.Instant;
 import java.util.HashMap;

@@ -4,9 +4,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.baton.journal.transport.Lane;
-import dev.baton.journal.transport.PeerTransport;
 import dev.baton.protocol.NodeStatus;
+import dev.baton.transport.Lane;
+import dev.baton.transport.PeerTransport;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,6 @@
 package dev.baton.server.worker;
 
-import static dev.baton.journal.transport.PeerMessages.parseMessage;
+import static dev.baton.transport.PeerMessages.parseMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 

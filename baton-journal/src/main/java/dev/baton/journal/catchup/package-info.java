@@ -1,8 +1,0 @@
-/**
- * Copies the log and the state from a peer: first what the replica needs to vote, then the finished
- * histories.
- */
-@NullMarked
-package dev.baton.journal.catchup;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** File operations that the log and the state store share. */
-@NullMarked
-package dev.baton.journal.file;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,4 +1,0 @@
-package dev.baton.journal.log;
-
-/** The type and term of a Raft entry, and the byte range of its record in the shared log. */
-public record EntryLocation(RecordType type, long term, long position, int sizeBytes) {}

@@ -1,7 +1,0 @@
-/**
- * One append-only log, with one group fsync, for the entries, votes and snapshots of all shards.
- */
-@NullMarked
-package dev.baton.journal.log;
-
-import org.jspecify.annotations.NullMarked;

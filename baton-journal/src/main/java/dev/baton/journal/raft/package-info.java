@@ -1,5 +1,0 @@
-/** Runs a SOFAJRaft node on the shared log, the state store and the peer transport. */
-@NullMarked
-package dev.baton.journal.raft;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,175 @@
+package dev.baton.replica;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableMap;
+import dev.baton.storage.file.FileOperations;
+import dev.baton.storage.log.FileSegmentStore;
+import dev.baton.storage.log.LogBounds;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Map;
+import java.util.Properties;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The layout of a data directory, with the exclusive right to use it. */
+final class DataDirectory implements Closeable {
+  private static final Logger logger = LoggerFactory.getLogger(DataDirectory.class);
+  private static final int FORMAT_VERSION = 5;
+  private static final String FORMAT_VERSION_KEY = "format_version";
+  private static final String FORMAT_VERSION_WITHOUT_BOUNDS = "4";
+  private static final String IDENTITY_FILE_NAME = "identity.properties";
+  private static final String CONFIRMATION_FILE_NAME = "disk-confirmed";
+  private static final String LOG_DIRECTORY_NAME = "log";
+
+  private final Path root;
+  private final FileChannel lockChannel;
+
+  private DataDirectory(Path root, FileChannel lockChannel) {
+    this.root = root;
+    this.lockChannel = lockChannel;
+  }
+
+  /** Creates or locks the directory. One that does not match {@code options} is left unchanged. */
+  static DataDirectory open(JournalOptions options) throws IOException {
+    Path root = options.dataDirectory();
+    ImmutableMap<String, String> identity =
+        ImmutableMap.of(
+            FORMAT_VERSION_KEY,
+            Integer.toString(FORMAT_VERSION),
+            "cluster_name",
+            options.clusterName(),
+            "node_name",
+            options.nodeName(),
+            "shard_count",
+            Integer.toString(options.shardCount()));
+    Path identityFile = root.resolve(IDENTITY_FILE_NAME);
+    if (Files.exists(identityFile)) {
+      verifyProperties(identityFile, identity);
+    } else if (Files.exists(root.resolve(LOG_DIRECTORY_NAME))) {
+      throw new IOException(
+          "The data directory %s has a log but no %s. Use an empty directory."
+              .formatted(root, IDENTITY_FILE_NAME));
+    }
+    FileOperations.createDirectory(root);
+    var directory =
+        new DataDirectory(
+            root,
+            FileChannel.open(
+                root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
+    try {
+      directory.acquireLock();
+      directory.createOrVerifyProperties(identityFile, identity);
+      return directory;
+    } catch (IOException e) {
+      directory.close();
+      throw e;
+    }
+  }
+
+  Path getLogDirectory() {
+    return root.resolve(LOG_DIRECTORY_NAME);
+  }
+
+  Path getShardDirectory(int shard) {
+    return root.resolve("shards").resolve(Integer.toString(shard));
+  }
+
+  /**
+   * Returns whether the operator's confirmation of the disk counts. It does not if the previous
+   * start had it too, as with an option left in a service file.
+   */
+  boolean verifyConfirmation(boolean diskConfirmedCurrent) {
+    if (diskConfirmedCurrent && Files.exists(root.resolve(CONFIRMATION_FILE_NAME))) {
+      logger.warn(
+          "Ignoring --confirm-disk-current, because the previous start had it too. It counts again after a start without it.");
+      return false;
+    }
+    return diskConfirmedCurrent;
+  }
+
+  /** Records whether this start has the confirmation. Must precede the start of any replica. */
+  void recordConfirmation(boolean diskConfirmedCurrent) throws IOException {
+    Path file = root.resolve(CONFIRMATION_FILE_NAME);
+    if (diskConfirmedCurrent == Files.exists(file)) {
+      return;
+    }
+    if (diskConfirmedCurrent) {
+      Files.createFile(file);
+    } else {
+      Files.delete(file);
+    }
+    FileOperations.syncDirectory(root);
+  }
+
+  @Override
+  public void close() throws IOException {
+    lockChannel.close();
+  }
+
+  private void acquireLock() throws IOException {
+    FileOperations.lockFile(
+        lockChannel, "The data directory %s is in use by another server".formatted(root));
+  }
+
+  private void createOrVerifyProperties(Path file, Map<String, String> expected)
+      throws IOException {
+    if (Files.exists(file)) {
+      verifyProperties(file, expected);
+      if (!needsMigration(readProperties(file))) {
+        return;
+      }
+      try (var store = new FileSegmentStore(getLogDirectory())) {
+        LogBounds.writeEmptyBounds(store);
+      }
+    }
+    var properties = new Properties();
+    expected.forEach(properties::setProperty);
+    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+    try (var writer =
+        Files.newBufferedWriter(
+            temporaryFile,
+            StandardOpenOption.CREATE,
+            StandardOpenOption.TRUNCATE_EXISTING,
+            StandardOpenOption.SYNC)) {
+      properties.store(writer, "Written by Baton. Do not edit.");
+    }
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    FileOperations.syncDirectory(requireNonNull(file.toAbsolutePath().getParent()));
+  }
+
+  private static boolean needsMigration(Properties properties) {
+    return FORMAT_VERSION_WITHOUT_BOUNDS.equals(properties.getProperty(FORMAT_VERSION_KEY));
+  }
+
+  private static Properties readProperties(Path file) throws IOException {
+    var properties = new Properties();
+    try (var reader = Files.newBufferedReader(file)) {
+      properties.load(reader);
+    } catch (IOException | IllegalArgumentException e) {
+      throw new IOException("Cannot read %s: %s".formatted(file, e), e);
+    }
+    return properties;
+  }
+
+  private static void verifyProperties(Path file, Map<String, String> expected) throws IOException {
+    Properties properties = readProperties(file);
+    if (needsMigration(properties)) {
+      properties.setProperty(FORMAT_VERSION_KEY, Integer.toString(FORMAT_VERSION));
+    }
+    for (Map.Entry<String, String> entry : expected.entrySet()) {
+      String actual = properties.getProperty(entry.getKey());
+      if (!entry.getValue().equals(actual)) {
+        throw new IOException(
+            "%s has %s=%s, expected %s. Use the release and configuration that wrote this data directory, or another directory."
+                .formatted(file, entry.getKey(), actual, entry.getValue()));
+      }
+    }
+  }
+}

@@ -1,0 +1,347 @@
+package dev.baton.replica;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.annotations.VisibleForTesting;
+import com.google.common.io.Closer;
+import dev.baton.core.rejoin.VoterAssignment;
+import dev.baton.replica.catchup.CopyVerification;
+import dev.baton.replica.raft.BacklogScheduler;
+import dev.baton.replica.raft.ReplicaContext;
+import dev.baton.replica.rpc.RpcDispatcher;
+import dev.baton.storage.file.FileOperations;
+import dev.baton.storage.log.EntryRelocator;
+import dev.baton.storage.log.FileSegmentStore;
+import dev.baton.storage.log.Marker;
+import dev.baton.storage.log.SegmentStore;
+import dev.baton.storage.log.SharedLog;
+import dev.baton.storage.log.SnapshotPolicy;
+import dev.baton.storage.store.StoreResources;
+import dev.baton.transport.PeerTransport;
+import dev.baton.transport.PeriodicTasks;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URLEncoder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+
+/** One server's shard replicas, with the log, memory budget and threads that they share. */
+public final class Journal implements AutoCloseable {
+
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(20);
+  // A longer gap between ticks is a stall of this process, during which it could not hear a leader.
+  private static final long MAX_TICK_GAP_MILLIS = 60;
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(250);
+  private static final Duration BOUNDS_SYNC_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration SEGMENT_VERIFICATION_INTERVAL = Duration.ofSeconds(30);
+  private static final Duration LOG_EXPIRY_INTERVAL = Duration.ofMinutes(10);
+  private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
+  private static final long MIN_SEGMENT_BYTES = 64L << 10;
+  private static final long MAX_SEGMENT_BYTES = 32L << 20;
+  // Few at a time, because the log retains every entry since the start of the oldest download.
+  private static final int MAX_DOWNLOAD_COUNT = 4;
+  private static final int PROCESSORS_PER_UPLOAD = 8;
+  // About 200 MB/s in all, which bounds the processor time that the senders need.
+  private static final int MAX_LOG_COPY_COUNT = 2;
+  private static final int MAX_APPLIED_BACKLOG_COUNT = 3;
+
+  @FunctionalInterface
+  private interface FileTask {
+    void run() throws IOException;
+  }
+
+  private final JournalOptions options;
+  private final Closer resources;
+  private final DataDirectory dataDirectory;
+  private final SharedLog sharedLog;
+  private final StoreResources storeResources;
+  private final RpcDispatcher dispatcher;
+
+  private final ExecutorService blockingExecutor;
+  private final Semaphore downloadPermits = new Semaphore(MAX_DOWNLOAD_COUNT, true);
+  // A server that supplies a returning one already carries that server's load.
+  private final Semaphore uploadPermits =
+      new Semaphore(
+          Math.ceilDiv(Runtime.getRuntime().availableProcessors(), PROCESSORS_PER_UPLOAD), true);
+
+  @VisibleForTesting
+  final BacklogScheduler copyScheduler = new BacklogScheduler(MAX_LOG_COPY_COUNT, System::nanoTime);
+
+  @VisibleForTesting
+  final BacklogScheduler applyScheduler =
+      new BacklogScheduler(MAX_APPLIED_BACKLOG_COUNT, System::nanoTime);
+
+  private final Map<Integer, SupervisedReplica> replicas = new ConcurrentHashMap<>();
+  private long lastTickMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  private long deletablePosition;
+  private long lastRotationPosition;
+  private volatile long expiredPosition;
+
+  private Journal(
+      JournalOptions options,
+      PeerTransport transport,
+      UnaryOperator<SegmentStore> segmentStoreDecorator,
+      Closer resources)
+      throws IOException {
+    this.options = options;
+    this.resources = resources;
+    dataDirectory = resources.register(DataDirectory.open(options));
+    Marker marker = resources.register(openMarker(options));
+    marker.acquireLock();
+    if (Files.exists(BOOT_ID_FILE)) {
+      marker.recordBootId(Files.readAllLines(BOOT_ID_FILE).getFirst(), options.shardCount());
+    }
+    SegmentStore segmentStore =
+        resources.register(
+            segmentStoreDecorator.apply(new FileSegmentStore(dataDirectory.getLogDirectory())));
+    long segmentBytes =
+        Math.clamp(options.snapshotIntervalBytes() / 4, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
+    sharedLog =
+        resources.register(
+            new SharedLog(
+                segmentStore,
+                marker,
+                options.shardCount(),
+                segmentBytes,
+                dataDirectory.verifyConfirmation(options.diskConfirmedCurrent())));
+    // Follows the recovery of the log, so that an interrupted start can be repeated.
+    dataDirectory.recordConfirmation(options.diskConfirmedCurrent());
+    storeResources = resources.register(new StoreResources());
+
+    blockingExecutor =
+        Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("journal-io-", 0).daemon().factory());
+    resources.register(blockingExecutor::close);
+    dispatcher = new RpcDispatcher(transport);
+    resources
+        .register(new PeriodicTasks("journal-tick"))
+        .scheduleTask(TICK_INTERVAL, this::handleTick);
+    resources
+        .register(new PeriodicTasks("journal-maintenance"))
+        .scheduleTask(MAINTENANCE_INTERVAL, this::runMaintenance);
+    // On a thread of their own, because they wait for the disk.
+    PeriodicTasks fileTasks = resources.register(new PeriodicTasks("log-maintenance"));
+    scheduleFileTask(fileTasks, MAINTENANCE_INTERVAL, this::reclaimSegments);
+    scheduleFileTask(fileTasks, BOUNDS_SYNC_INTERVAL, sharedLog::syncBounds);
+    scheduleFileTask(
+        fileTasks, SEGMENT_VERIFICATION_INTERVAL, sharedLog.getRepairer()::verifyNextSegment);
+    scheduleFileTask(fileTasks, LOG_EXPIRY_INTERVAL, this::expireLog);
+  }
+
+  /**
+   * Locks the data directory, recovers the log and registers the journal's handlers.
+   *
+   * @throws IOException with a message for the operator, for example if the directory belongs to
+   *     another node or is in use
+   */
+  public static Journal open(JournalOptions options, PeerTransport transport) throws IOException {
+    return open(options, transport, store -> store);
+  }
+
+  /** Opens a journal whose log files are accessed through {@code segmentStoreDecorator}. */
+  static Journal open(
+      JournalOptions options,
+      PeerTransport transport,
+      UnaryOperator<SegmentStore> segmentStoreDecorator)
+      throws IOException {
+    Closer resources = Closer.create();
+    try {
+      return new Journal(options, transport, segmentStoreDecorator, resources);
+    } catch (IOException | RuntimeException e) {
+      resources.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Starts this node's replica of {@code shard} in the background. After a failure the replica
+   * repairs its storage and starts again, with another {@link ReplicaListener#onStateLoaded}.
+   *
+   * @param assignment names the shard's voters; the first campaigns first. They bootstrap the shard
+   *     if all their logs are empty, and are otherwise asked for the actual voters. A node that is
+   *     about to be added passes the current ones, without itself.
+   * @param shardExecutor runs tasks one at a time and in order until {@link #close} has returned
+   */
+  public Replica startReplica(
+      int shard, VoterAssignment assignment, Executor shardExecutor, ReplicaListener listener) {
+    var context =
+        new ReplicaContext(
+            options.nodeName(),
+            List.copyOf(assignment.voterNames()),
+            sharedLog.getShardLog(shard),
+            dispatcher.openChannel(shard),
+            listener,
+            shardExecutor,
+            blockingExecutor,
+            copyScheduler,
+            applyScheduler);
+    var replica =
+        new SupervisedReplica(
+            context,
+            assignment,
+            dataDirectory.getShardDirectory(shard),
+            storeResources,
+            downloadPermits);
+    replicas.put(shard, replica);
+    replica.start(uploadPermits);
+    return replica;
+  }
+
+  /**
+   * Tells a running replica of {@code shard} where to find its group, in case all the voters with
+   * which it was started have been replaced.
+   */
+  public void updateAssignment(int shard, VoterAssignment assignment) {
+    requireNonNull(replicas.get(shard)).setAssignment(assignment);
+  }
+
+  /**
+   * Stops this node's replica of {@code shard}, if it runs, and deletes its data, if there is any.
+   * The leader's {@link Replica#getVoterNames} must exclude this node. Must not run on a shard's
+   * executor.
+   */
+  public void removeReplica(int shard) throws IOException {
+    SupervisedReplica replica = replicas.remove(shard);
+    if (replica != null) {
+      replica.requestClose();
+      replica.awaitClose();
+      dispatcher.closeChannel(shard);
+    }
+    sharedLog.getShardLog(shard).writeTombstone();
+    FileOperations.deleteDirectory(dataDirectory.getShardDirectory(shard));
+  }
+
+  /**
+   * Returns whether {@link #removeReplica} would lower no redundancy: this node has no store of
+   * {@code shard}, or each voter in {@code assignment} confirms a complete copy. Blocks.
+   */
+  public boolean canRemoveReplica(int shard, VoterAssignment assignment) {
+    return Files.notExists(dataDirectory.getShardDirectory(shard))
+        || CopyVerification.verifyCopies(dispatcher.createClientChannel(shard), assignment);
+  }
+
+  /** Returns whether a replica of {@code shard} runs, with its state and every finished history. */
+  public boolean hasCompleteCopy(int shard) {
+    SupervisedReplica replica = replicas.get(shard);
+    return replica != null && replica.hasCompleteCopy();
+  }
+
+  /**
+   * Sends no heartbeat, entry or vote request of {@code shard} for {@code duration}, so that its
+   * other replicas elect a leader. It needs neither the disk nor the shard's executor.
+   */
+  public void suspendLeadership(int shard, Duration duration) {
+    dispatcher.suspendLeaderRequests(shard, duration);
+  }
+
+  /**
+   * Returns the shards that wait for an operator, because two of their voters have lost records.
+   */
+  public List<Integer> listLostShards() {
+    return listShards(SupervisedReplica::isAwaitingLossAcceptance);
+  }
+
+  /** Evaluates {@code filter} once for each replica, because its result can change at any time. */
+  @VisibleForTesting
+  List<Integer> listShards(Predicate<SupervisedReplica> filter) {
+    return replicas.entrySet().stream()
+        .filter(entry -> filter.test(entry.getValue()))
+        .map(Map.Entry::getKey)
+        .sorted()
+        .toList();
+  }
+
+  /** Lets the {@link #listLostShards} join with the longest remaining log, and returns them. */
+  public List<Integer> acceptDataLoss() {
+    List<Integer> shards = listLostShards();
+    replicas.values().forEach(SupervisedReplica::acceptDataLoss);
+    return shards;
+  }
+
+  /** Returns whether the last write and sync of the log took over 500 ms. */
+  public boolean isDiskSlow() {
+    return sharedLog.isLastWriteSlow();
+  }
+
+  /** Stops every replica and releases the data directory. Must not run on a shard's executor. */
+  @Override
+  public void close() {
+    replicas.values().forEach(SupervisedReplica::requestClose);
+    replicas.values().forEach(SupervisedReplica::awaitClose);
+    try {
+      resources.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void handleTick() {
+    long nowMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    long elapsedMillis = Math.min(nowMillis - lastTickMillis, MAX_TICK_GAP_MILLIS);
+    lastTickMillis = nowMillis;
+    replicas.values().forEach(replica -> replica.handleTick(elapsedMillis));
+  }
+
+  private void runMaintenance() {
+    var policy =
+        new SnapshotPolicy(
+            options.snapshotIntervalBytes(), options.shardCount(), sharedLog.getSyncedPosition());
+    for (SupervisedReplica replica : replicas.values()) {
+      replica.runMaintenance(policy, expiredPosition);
+    }
+  }
+
+  private void reclaimSegments() throws IOException {
+    // Deletion lags by one interval, so that a read of a just released entry still succeeds.
+    sharedLog.deleteSegmentsBefore(deletablePosition);
+    deletablePosition = sharedLog.getRetainedPosition();
+    new EntryRelocator(sharedLog, options.snapshotIntervalBytes()).relocateEntries();
+  }
+
+  /**
+   * Makes the shards release the entries that preceded the previous call. A log that hardly grows
+   * would otherwise retain the payloads of expired tasks.
+   */
+  @VisibleForTesting
+  synchronized void expireLog() throws IOException {
+    expiredPosition = lastRotationPosition;
+    // Recovery has just started a segment.
+    lastRotationPosition =
+        lastRotationPosition == 0 ? sharedLog.getSyncedPosition() : sharedLog.rotateSegment();
+  }
+
+  private static void scheduleFileTask(PeriodicTasks tasks, Duration interval, FileTask task) {
+    tasks.scheduleTask(
+        interval,
+        () -> {
+          try {
+            task.run();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+  }
+
+  // The name does not depend on the data directory, so that the node's use of another directory
+  // invalidates the marker for this one.
+  private static Marker openMarker(JournalOptions options) throws IOException {
+    String fileName =
+        "%s@%s.marker"
+            .formatted(
+                URLEncoder.encode(options.nodeName(), UTF_8),
+                URLEncoder.encode(options.clusterName(), UTF_8));
+    return new Marker(Files.createDirectories(options.markerDirectory()).resolve(fileName));
+  }
+}

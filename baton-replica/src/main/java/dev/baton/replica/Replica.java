@@ -1,0 +1,56 @@
+package dev.baton.replica;
+
+import dev.baton.core.port.ReplicatedLog;
+import dev.baton.core.rejoin.LogPosition;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** This server's member of one shard's Raft group. Methods are thread-safe and do not block. */
+public interface Replica extends ReplicatedLog {
+  /** Returns whether the replica has satisfied the rejoin rules, so that it votes. */
+  boolean hasJoined();
+
+  /**
+   * Returns whether the replica has joined and applies entries. Until then it is at most a witness,
+   * which stores and acknowledges entries but neither proposes nor serves reads.
+   */
+  boolean hasState();
+
+  /** Returns whether the replica is so far behind its leader that a read would time out. */
+  boolean hasBacklog();
+
+  /** Returns the name of the node that this replica believes to be the leader. */
+  @Nullable String getLeaderName();
+
+  /**
+   * Completes, on the shard's executor, once the listener has received every entry that was
+   * committed before this call. Concurrent calls share a ReadIndex round. Fails within 1.5 seconds
+   * if there is no quorum or the replica lags.
+   */
+  CompletableFuture<Void> awaitReadIndex();
+
+  /**
+   * Returns whether this replica leads, and {@code nodeName} is responsive, nearly current and no
+   * witness.
+   */
+  boolean isFollowerCurrent(String nodeName);
+
+  /** Ends this replica's leadership, and asks {@code nodeName} to campaign at once. */
+  void transferLeadership(String nodeName);
+
+  /**
+   * Returns every node that may be a voter according to this replica's log: during a change and
+   * shortly after it, both the old and the new one. The list of a lagging replica is stale.
+   */
+  List<String> getVoterNames();
+
+  /**
+   * Replaces one voter by joint consensus, and completes with a committed position at or after the
+   * change. It is idempotent, and fails if this replica does not lead, {@code oldName} is the
+   * leader, another change is running, the replica of {@code newName} has not joined, no follower
+   * is current, or too few voters have confirmed the state and the histories. A change that has
+   * failed may still take effect.
+   */
+  CompletableFuture<LogPosition> replaceVoter(String oldName, String newName);
+}

@@ -1,0 +1,28 @@
+package dev.baton.replica;
+
+import dev.baton.core.port.Election;
+import dev.baton.core.port.StateStore;
+import dev.baton.protocol.LogEntry;
+
+/**
+ * Receives a replica's events, in order, on the shard's executor. An exception from a method stops
+ * the replica.
+ */
+public interface ReplicaListener {
+  /**
+   * The state was opened or replaced by a snapshot. The listener discards what it derived from an
+   * earlier store. The entries that follow are those after the store's applied index.
+   */
+  void onStateLoaded(StateStore store);
+
+  void onEntryCommitted(long index, long term, LogEntry entry);
+
+  /** The listener must write all delivered entries to the store before it returns. */
+  void onSnapshotRequested();
+
+  /** This replica leads, and all entries of earlier terms have been delivered. */
+  void onLeadershipStarted(Election election);
+
+  /** The leadership has ended. It never starts again in the same term. */
+  void onLeadershipStopped();
+}

@@ -1,0 +1,70 @@
+package dev.baton.replica.catchup;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.Message;
+import dev.baton.replica.rpc.RpcMethod;
+import dev.baton.replica.rpc.ShardChannel;
+import dev.baton.transport.Lane;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
+
+/** Sends the requests of a replica that is catching up. Its waits end when the replica closes. */
+final class CatchUpClient {
+
+  private static final Duration BULK_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration CLOSE_POLL_INTERVAL = Duration.ofMillis(100);
+  private static final int RETRY_POLL_COUNT = 10;
+
+  private final ShardChannel channel;
+  private final BooleanSupplier closed;
+
+  CatchUpClient(ShardChannel channel, BooleanSupplier closed) {
+    this.channel = channel;
+    this.closed = closed;
+  }
+
+  /** Each timeout moves the calling thread to the end of the queue of {@code permits}. */
+  void acquirePermit(Semaphore permits) {
+    while (!Uninterruptibles.tryAcquireUninterruptibly(permits, CLOSE_POLL_INTERVAL)) {
+      checkOpen();
+    }
+  }
+
+  void delayRetry() {
+    for (int count = 0; count < RETRY_POLL_COUNT; count++) {
+      checkOpen();
+      Uninterruptibles.sleepUninterruptibly(CLOSE_POLL_INTERVAL);
+    }
+  }
+
+  <Q extends Message, R extends Message> CompletableFuture<R> sendBulkRequest(
+      String peerName, RpcMethod<Q, R> method, Q request) {
+    return channel.sendRequest(peerName, Lane.BULK, method, request, BULK_TIMEOUT);
+  }
+
+  <R> R awaitResponse(CompletableFuture<R> response) throws CatchUpException {
+    while (true) {
+      checkOpen();
+      try {
+        return requireNonNull(Uninterruptibles.getUninterruptibly(response, CLOSE_POLL_INTERVAL));
+      } catch (ExecutionException e) {
+        throw new CatchUpException("A request to a peer failed: " + e.getMessage(), e);
+      } catch (TimeoutException _) {
+        // The transport enforces the request's own timeout.
+      }
+    }
+  }
+
+  void checkOpen() {
+    if (closed.getAsBoolean()) {
+      throw new CancellationException("The replica has stopped");
+    }
+  }
+}

@@ -1,0 +1,232 @@
+package dev.baton.replica.catchup;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Stopwatch;
+import com.google.protobuf.ByteString;
+import dev.baton.core.port.Keyspace;
+import dev.baton.core.port.Mutation;
+import dev.baton.core.state.HistoryCatalog;
+import dev.baton.replica.format.CheckpointManifest;
+import dev.baton.replica.format.CloseCheckpointRequest;
+import dev.baton.replica.format.OpenCheckpointRequest;
+import dev.baton.replica.format.ReadChunkRequest;
+import dev.baton.replica.format.ReadChunkResponse;
+import dev.baton.replica.raft.ReplicaContext;
+import dev.baton.replica.rpc.RpcMethod;
+import dev.baton.storage.log.ShardLog;
+import dev.baton.storage.store.KeyRange;
+import dev.baton.storage.store.RocksStateStore;
+import dev.baton.storage.store.StoreDirectory;
+import dev.baton.storage.store.StoreView;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Replaces a witness's state with a peer's checkpoint. {@link HistoryBackfill} copies the rest. */
+public final class CheckpointDownloader {
+  private static final Logger logger = LoggerFactory.getLogger(CheckpointDownloader.class);
+  private static final int MAX_CHUNK_ATTEMPT_COUNT = 10;
+
+  private final ReplicaContext context;
+  private final ShardLog log;
+  private final StoreDirectory storeDirectory;
+  private final LogRetention retention;
+  private final Semaphore downloadPermits;
+  private final CatchUpClient client;
+  private ByteString lastFinishKey = ByteString.EMPTY;
+
+  public CheckpointDownloader(
+      ReplicaContext context,
+      StoreDirectory storeDirectory,
+      LogRetention retention,
+      Semaphore downloadPermits,
+      BooleanSupplier stopped) {
+    this.context = context;
+    this.log = context.log();
+    this.storeDirectory = storeDirectory;
+    this.retention = retention;
+    this.downloadPermits = downloadPermits;
+    this.client = new CatchUpClient(context.channel(), stopped);
+  }
+
+  /**
+   * Blocks until the log holds every entry that the store lacks. Throws {@link
+   * CancellationException} once it is stopped.
+   */
+  public void downloadMissingState() throws IOException {
+    retention.setSuspended(true);
+    // The index of an interrupted import is incomplete, and its start has checked the histories.
+    if (!canReplayLog() && storeDirectory.getStore().getAppliedIndex() > 0) {
+      try (StoreView view = storeDirectory.getStore().openView()) {
+        byte[] key = HistoryCatalog.findLastFinishKey(view);
+        lastFinishKey = key == null ? ByteString.EMPTY : ByteString.copyFrom(key);
+      }
+    }
+    while (!canReplayLog() && !tryPeers()) {
+      client.delayRetry();
+    }
+  }
+
+  private boolean canReplayLog() {
+    return storeDirectory.getStore().getAppliedIndex() >= log.getFirstIndex() - 1;
+  }
+
+  private boolean tryPeers() throws IOException {
+    List<String> peerNames = CopySources.listNodeNames(context);
+    checkState(
+        !peerNames.isEmpty(), "shard=%s has no peer to repair its store from", log.getShard());
+    retention.setSuspended(false);
+    for (String peerName : peerNames) {
+      client.acquirePermit(downloadPermits);
+      try {
+        retention.setSuspended(true);
+        replaceState(peerName, openCheckpoint(peerName));
+        return true;
+      } catch (CatchUpException e) {
+        retention.setSuspended(false);
+        logger.warn(
+            "Cannot download a checkpoint of shard={} from node={}. {}",
+            log.getShard(),
+            peerName,
+            e.getMessage());
+      } finally {
+        downloadPermits.release();
+      }
+    }
+    return false;
+  }
+
+  private CheckpointManifest openCheckpoint(String peerName) throws CatchUpException {
+    OpenCheckpointRequest request =
+        OpenCheckpointRequest.newBuilder()
+            .setMinIndex(log.getFirstIndex() - 1)
+            .setLastFinishKey(lastFinishKey)
+            .build();
+    return client.awaitResponse(
+        client.sendBulkRequest(peerName, RpcMethod.OPEN_CHECKPOINT, request));
+  }
+
+  private void replaceState(String peerName, CheckpointManifest manifest) throws IOException {
+    logger.info("Downloading a checkpoint of shard={} from node={}", log.getShard(), peerName);
+    var stopwatch = Stopwatch.createStarted();
+    try {
+      RocksStateStore store = reopenStore();
+      startImport(store, manifest);
+      long sizeBytes = importChunks(peerName, manifest.getCheckpointId(), store);
+      store.write(manifest.getIndex(), List.of());
+      store.flush();
+      logger.info(
+          "Installed a checkpoint of shard={}: {} bytes in {}",
+          log.getShard(),
+          sizeBytes,
+          stopwatch);
+    } finally {
+      // If this request is lost, the peer closes the checkpoint after its idle timeout.
+      var _ =
+          client.sendBulkRequest(
+              peerName,
+              RpcMethod.CLOSE_CHECKPOINT,
+              CloseCheckpointRequest.newBuilder()
+                  .setCheckpointId(manifest.getCheckpointId())
+                  .build());
+    }
+  }
+
+  // A read that is still running on the old object then fails, and cannot see a partial import.
+  private RocksStateStore reopenStore() throws IOException {
+    storeDirectory.getStore().flush();
+    storeDirectory.closeStore();
+    storeDirectory.openStore();
+    return storeDirectory.getStore();
+  }
+
+  /**
+   * Retains only the finished histories, of which this may be one of the last copies, and only if
+   * the sender knows the last of them. Any other event may belong to writes that were given up,
+   * whose task instances have been used again.
+   */
+  private void startImport(RocksStateStore store, CheckpointManifest manifest) {
+    var deletedRanges = new ArrayList<>(KeyRange.listStateRanges());
+    var deletions = new ArrayList<Mutation>();
+    byte[] cursor = HistoryCatalog.getCursorAt(0);
+    byte[] unfinishedCursor = store.getBackfillCursor();
+    if (store.getAppliedIndex() < 0) {
+      cursor = requireNonNull(unfinishedCursor);
+    } else if (manifest.getLastFinishUnknown()
+        || store.get(Keyspace.INDEX, lastFinishKey.toByteArray()) == null) {
+      deletedRanges.add(KeyRange.forAllHistories());
+    } else {
+      HistoryCatalog.scanUnfinishedEvents(
+          store, key -> deletions.add(new Mutation(Keyspace.HISTORY, key, null)));
+      cursor = HistoryCatalog.roundCursorDown(lastFinishKey.toByteArray());
+      if (unfinishedCursor != null && Arrays.compareUnsigned(unfinishedCursor, cursor) < 0) {
+        cursor = unfinishedCursor;
+      }
+    }
+    store.startImport(
+        deletedRanges,
+        deletions,
+        cursor,
+        HistoryCatalog.getCursorAt(manifest.getFirstEntryTimeMillis()));
+  }
+
+  private long importChunks(String peerName, long checkpointId, RocksStateStore store)
+      throws CatchUpException {
+    var pendingChunks = new ArrayDeque<CompletableFuture<ReadChunkResponse>>();
+    long importedChunkCount = 0;
+    int windowSize = CheckpointReader.MAX_PENDING_CHUNK_COUNT;
+    int failureCount = 0;
+    long sizeBytes = 0;
+    while (true) {
+      while (pendingChunks.size() < windowSize) {
+        ReadChunkRequest request =
+            ReadChunkRequest.newBuilder()
+                .setCheckpointId(checkpointId)
+                .setChunkIndex(importedChunkCount + pendingChunks.size())
+                .build();
+        pendingChunks.add(client.sendBulkRequest(peerName, RpcMethod.READ_CHUNK, request));
+      }
+      ReadChunkResponse chunk;
+      try {
+        chunk = client.awaitResponse(pendingChunks.removeFirst());
+      } catch (CatchUpException e) {
+        if (++failureCount == MAX_CHUNK_ATTEMPT_COUNT) {
+          throw e;
+        }
+        // On a slow link, the last requests of a full window time out behind the first.
+        windowSize = 1;
+        pendingChunks.clear();
+        client.delayRetry();
+        continue;
+      }
+      importedChunkCount++;
+      failureCount = 0;
+      windowSize = Math.min(windowSize + 1, CheckpointReader.MAX_PENDING_CHUNK_COUNT);
+      if (chunk.getKeyspace().isEmpty()) {
+        return sizeBytes;
+      }
+      Keyspace keyspace = Keyspace.valueOf(chunk.getKeyspace());
+      store.importValues(
+          IntStream.range(0, chunk.getKeysCount())
+              .mapToObj(
+                  index ->
+                      new Mutation(
+                          keyspace,
+                          chunk.getKeys(index).toByteArray(),
+                          chunk.getValues(index).toByteArray()))
+              .toList());
+      sizeBytes += chunk.getSerializedSize();
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package dev.baton.replica.catchup;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.protobuf.Empty;
+import dev.baton.core.port.Keyspace;
+import dev.baton.protocol.LogEntry;
+import dev.baton.replica.format.CheckpointManifest;
+import dev.baton.replica.format.CloseCheckpointRequest;
+import dev.baton.replica.format.OpenCheckpointRequest;
+import dev.baton.replica.format.ReadChunkRequest;
+import dev.baton.replica.format.ReadChunkResponse;
+import dev.baton.storage.format.SnapshotDescriptor;
+import dev.baton.storage.log.EntryLocation;
+import dev.baton.storage.log.RecordType;
+import dev.baton.storage.log.ShardLog;
+import dev.baton.storage.store.RocksStateStore;
+import dev.baton.storage.store.StoreDirectory;
+import dev.baton.storage.store.StoreView;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
+
+/** Holds the checkpoints that peers are reading from one shard's store. */
+public final class CheckpointExporter {
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
+
+  private final ShardLog log;
+  private final StoreDirectory storeDirectory;
+  private final BooleanSupplier hasState;
+  private final Map<Long, CheckpointReader> readersById = new ConcurrentHashMap<>();
+
+  public CheckpointExporter(ShardLog log, StoreDirectory storeDirectory, BooleanSupplier hasState) {
+    this.log = log;
+    this.storeDirectory = storeDirectory;
+    this.hasState = hasState;
+  }
+
+  /** Closes the checkpoints whose receivers have stopped reading. */
+  public void closeIdleCheckpoints() {
+    readersById.forEach(
+        (checkpointId, reader) -> {
+          if (reader.getIdleDuration().compareTo(IDLE_TIMEOUT) > 0) {
+            closeReader(checkpointId);
+          }
+        });
+  }
+
+  CheckpointManifest openCheckpoint(OpenCheckpointRequest request) throws IOException {
+    checkState(hasState.getAsBoolean(), "The replica of shard=%s has no state", log.getShard());
+    long firstEntryTimeMillis = readFirstEntryTimeMillis();
+    // Read before the view is opened, so that the view is at or after the snapshot.
+    SnapshotDescriptor snapshot = log.getSnapshot();
+    RocksStateStore store = storeDirectory.getStore();
+    StoreView view = store.openView();
+    try {
+      // Configuration entries do not advance the store's applied index.
+      long index = Math.max(view.getAppliedIndex(), snapshot.getIndex());
+      checkState(
+          view.getAppliedIndex() >= snapshot.getStoreAppliedIndex()
+              && index >= request.getMinIndex(),
+          "The store has appliedIndex=%s, expected at least %s",
+          view.getAppliedIndex(),
+          Math.max(request.getMinIndex(), snapshot.getStoreAppliedIndex()));
+      boolean isLastFinishUnknown =
+          !request.getLastFinishKey().isEmpty()
+              && view.get(Keyspace.INDEX, request.getLastFinishKey().toByteArray()) == null;
+      long checkpointId = ThreadLocalRandom.current().nextLong();
+      readersById.put(checkpointId, new CheckpointReader(view));
+      return CheckpointManifest.newBuilder()
+          .setCheckpointId(checkpointId)
+          .setIndex(index)
+          .setFirstEntryTimeMillis(firstEntryTimeMillis)
+          .setLastFinishUnknown(isLastFinishUnknown)
+          .build();
+    } catch (RuntimeException e) {
+      view.close();
+      throw e;
+    }
+  }
+
+  ReadChunkResponse readChunk(ReadChunkRequest request) throws IOException {
+    CheckpointReader reader = readersById.get(request.getCheckpointId());
+    if (reader == null) {
+      throw new IOException("checkpointId=%d is not open".formatted(request.getCheckpointId()));
+    }
+    return reader.readChunk(request.getChunkIndex());
+  }
+
+  Empty closeCheckpoint(CloseCheckpointRequest request) {
+    closeReader(request.getCheckpointId());
+    return Empty.getDefaultInstance();
+  }
+
+  private long readFirstEntryTimeMillis() throws IOException {
+    for (long index = log.getFirstIndex(); index <= log.getLastIndex(); index++) {
+      EntryLocation location = log.findEntry(index);
+      if (location != null && location.type() == RecordType.DATA) {
+        return LogEntry.parseFrom(log.readPayload(index, location)).getTimeMillis();
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
+  private void closeReader(long checkpointId) {
+    CheckpointReader reader = readersById.remove(checkpointId);
+    if (reader != null) {
+      reader.close();
+    }
+  }
+}

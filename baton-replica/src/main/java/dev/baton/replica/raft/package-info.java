@@ -1,0 +1,5 @@
+/** Runs a SOFAJRaft node on the shared log, the state store and the peer transport. */
+@NullMarked
+package dev.baton.replica.raft;
+
+import org.jspecify.annotations.NullMarked;

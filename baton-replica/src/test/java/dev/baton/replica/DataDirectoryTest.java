@@ -1,0 +1,94 @@
+package dev.baton.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataDirectoryTest {
+  @TempDir Path root;
+
+  @BeforeEach
+  void createDirectory() throws IOException {
+    try (DataDirectory directory = openDirectory("zimlo", "a1", 24)) {
+      Files.createDirectories(directory.getShardDirectory(0));
+    }
+  }
+
+  @Test
+  void refusesOtherIdentity() throws IOException {
+    assertRefusedWithoutChange("staging", "a1", 24, "cluster_name=zimlo, expected staging");
+    assertRefusedWithoutChange("zimlo", "b1", 24, "node_name=a1, expected b1");
+    assertRefusedWithoutChange("zimlo", "a1", 12, "shard_count=24, expected 12");
+  }
+
+  @Test
+  void refusesNewerFormat() throws IOException {
+    Files.writeString(root.resolve("identity.properties"), "format_version=99\n");
+
+    assertRefusedWithoutChange("zimlo", "a1", 24, "format_version=99, expected 5");
+  }
+
+  @Test
+  void migratesFormatWithoutLogBounds() throws IOException {
+    Path file = root.resolve("identity.properties");
+    Files.writeString(file, Files.readString(file).replace("format_version=5", "format_version=4"));
+
+    openDirectory("zimlo", "a1", 24).close();
+
+    assertThat(file).content().contains("format_version=5");
+    assertThat(root.resolve("log/bounds")).isNotEmptyFile();
+  }
+
+  @Test
+  void refusesLogWithoutIdentity() throws IOException {
+    Files.delete(root.resolve("identity.properties"));
+    Files.createDirectory(root.resolve("log"));
+
+    assertRefusedWithoutChange("zimlo", "a1", 24, "no identity.properties");
+  }
+
+  @Test
+  void refusesDirectoryInUse() throws IOException {
+    try (var _ = openDirectory("zimlo", "a1", 24)) {
+      assertRefusedWithoutChange("zimlo", "a1", 24, "in use by another server");
+    }
+  }
+
+  private void assertRefusedWithoutChange(
+      String clusterName, String nodeName, int shardCount, String expectedMessage)
+      throws IOException {
+    List<String> expectedFiles = describeFiles();
+
+    assertThatThrownBy(() -> openDirectory(clusterName, nodeName, shardCount))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining(expectedMessage);
+    assertThat(describeFiles()).isEqualTo(expectedFiles);
+  }
+
+  private List<String> describeFiles() throws IOException {
+    try (Stream<Path> files = Files.walk(root)) {
+      return files.map(file -> file + " " + file.toFile().lastModified()).sorted().toList();
+    }
+  }
+
+  private DataDirectory openDirectory(String clusterName, String nodeName, int shardCount)
+      throws IOException {
+    return DataDirectory.open(
+        new JournalOptions(
+            clusterName,
+            nodeName,
+            shardCount,
+            root,
+            root.resolve("marker"),
+            false,
+            JournalOptions.DEFAULT_SNAPSHOT_INTERVAL_BYTES));
+  }
+}

@@ -1,0 +1,108 @@
+package dev.baton.replica;
+
+import static dev.baton.replica.TestCluster.awaitCondition;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.baton.replica.rpc.RpcMethod;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+class HistoryBackfillTest extends ClusterTestBase {
+  @Test
+  void commitsBeforeFinishedHistoriesAreCopiedAndMergesPartialCopies() throws IOException {
+    cluster.network.setFilter(
+        (senderName, _, _, serviceId) -> {
+          // A request can arrive after its sender has crashed.
+          TestNode sender = cluster.getNode(senderName);
+          return serviceId != RpcMethod.READ_HISTORY.serviceId()
+              || (sender != null && sender.isCopyingRecentHistories());
+        });
+
+    // Each round commits with the node that the previous round left without older histories.
+    for (String name : List.of("c", "b")) {
+      cluster.crashNode(name);
+      cluster.commitValues(TaskSequence.LIVE_TASK_COUNT + 10);
+      cluster.commitUntilLogIsTruncated();
+      cluster.startNode(name);
+      awaitCondition()
+          .ignoreExceptions()
+          .untilAsserted(() -> cluster.getNode(name).replica.awaitReadIndex().get());
+      assertThatThrownBy(cluster.getNode(name)::getLocalValues).hasMessageContaining("is missing");
+    }
+    cluster.crashNode("a");
+    cluster.startNode("d");
+    awaitCondition()
+        .untilAsserted(
+            () ->
+                assertThatThrownBy(cluster.awaitLeader().replica.replaceVoter("a", "d")::join)
+                    .hasMessageContaining("still copying the history"));
+    cluster.crashNode("d");
+
+    cluster.network.clearFilter();
+    cluster.assertNoLossOnAnyNode();
+  }
+
+  @Test
+  void copiesConflictOfTaskThatFinishedBeforeOutage() throws IOException {
+    cluster.commitValues(TaskSequence.LIVE_TASK_COUNT + 10);
+    cluster.commitUntilLogIsTruncated();
+    cluster.crashNode("c");
+    cluster.commitValues(5);
+    assertThat(cluster.awaitLeader().proposeEntry(TestNode.createConflictEntry()))
+        .succeedsWithin(TIMEOUT);
+    cluster.commitUntilLogIsTruncated();
+    long expectedEventCount = cluster.awaitLeader().countStoredEvents();
+
+    cluster.startNode("c");
+
+    cluster.assertNoLoss("c");
+    awaitCondition()
+        .untilAsserted(
+            () ->
+                assertThat(cluster.getNode("c").countStoredEvents()).isEqualTo(expectedEventCount));
+  }
+
+  @Test
+  void deletesHistoriesThatExpiredDuringOutage() throws IOException {
+    cluster.crashNode("c");
+    cluster.commitUntilLogIsTruncated();
+    assertThat(cluster.awaitLeader().proposeEntry(TestNode.createExpiryEntry()))
+        .succeedsWithin(TIMEOUT);
+    cluster.commitValues(1100);
+    long expectedEventCount = cluster.awaitLeader().countStoredEvents();
+    List<Long> expectedValues = cluster.awaitLeader().getLocalValues();
+
+    cluster.startNode("c");
+
+    TestNode node = cluster.getNode("c");
+    awaitCondition().ignoreExceptions().until(() -> node.getLocalValues().equals(expectedValues));
+    awaitCondition().until(() -> node.countStoredEvents() == expectedEventCount);
+  }
+
+  @Test
+  void copiesOldestHistoryLast() throws IOException {
+    cluster.commitValues(2 * TaskSequence.LIVE_TASK_COUNT);
+    cluster.commitUntilLogIsTruncated();
+    cluster.crashNode("c");
+    cluster.restoreDisk("c");
+    var requestCount = new AtomicInteger();
+    cluster.network.setFilter(
+        (senderName, _, _, serviceId) -> {
+          TestNode sender = cluster.getNode(senderName);
+          return serviceId != RpcMethod.READ_HISTORY.serviceId()
+              || (sender != null && sender.isCopyingRecentHistories())
+              || requestCount.incrementAndGet() == 1;
+        });
+
+    cluster.startNode("c");
+
+    TestNode node = cluster.getNode("c");
+    awaitCondition().until(() -> requestCount.get() > 1 || node.journal.hasCompleteCopy(0));
+    assertThatThrownBy(node::getLocalValues).hasMessageContaining("instance=1 is missing");
+    cluster.network.clearFilter();
+    cluster.assertNoLoss("c");
+  }
+}

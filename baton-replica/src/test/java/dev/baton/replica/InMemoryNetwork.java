@@ -1,0 +1,182 @@
+package dev.baton.replica;
+
+import com.google.protobuf.ByteString;
+import dev.baton.transport.Lane;
+import dev.baton.transport.PeerTransport;
+import dev.baton.transport.PeerUnreachableException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Connects {@link PeerTransport}s in one process. An isolated node's messages vanish silently. */
+final class InMemoryNetwork implements AutoCloseable {
+  /** Observes each request at delivery, and drops it by returning false. */
+  @FunctionalInterface
+  interface RequestFilter {
+    boolean allowsRequest(String senderName, String receiverName, Lane lane, int serviceId);
+  }
+
+  // Stands for the real transport's detection of a dead connection.
+  private static final long MAX_TIMEOUT_MILLIS = 3000;
+
+  private final Map<String, NodeTransport> transports = new ConcurrentHashMap<>();
+  private final Map<String, Long> isolationStartNanos = new ConcurrentHashMap<>();
+  private final ExecutorService deliveryExecutor = Executors.newSingleThreadExecutor();
+  private volatile RequestFilter filter = (_, _, _, _) -> true;
+
+  private volatile int suspendedServiceId = -1;
+  private final Queue<Runnable> suspendedDeliveries = new LinkedBlockingQueue<>();
+
+  /** Returns the transport of a new process of {@code nodeName}. */
+  PeerTransport createTransport(String nodeName) {
+    var transport = new NodeTransport(nodeName);
+    transports.put(nodeName, transport);
+    return transport;
+  }
+
+  void isolateNode(String nodeName) {
+    isolationStartNanos.putIfAbsent(nodeName, System.nanoTime());
+  }
+
+  /** Ends the isolation, and fails the requests that it swallowed, as a reconnection does. */
+  void reconnectNode(String nodeName) {
+    isolationStartNanos.remove(nodeName);
+    for (NodeTransport transport : transports.values()) {
+      for (CompletableFuture<?> response; (response = transport.lostResponses.poll()) != null; ) {
+        response.completeExceptionally(new IOException("The connection was reset"));
+      }
+    }
+  }
+
+  void setFilter(RequestFilter newFilter) {
+    filter = newFilter;
+  }
+
+  void clearFilter() {
+    filter = (_, _, _, _) -> true;
+  }
+
+  /** Delays the requests of {@code serviceId}, without a timeout, until {@link #resumeRequests}. */
+  void suspendRequests(int serviceId) {
+    suspendedServiceId = serviceId;
+  }
+
+  boolean hasSuspendedRequests() {
+    return !suspendedDeliveries.isEmpty();
+  }
+
+  void resumeRequests() {
+    deliveryExecutor.execute(
+        () -> {
+          suspendedServiceId = -1;
+          suspendedDeliveries.forEach(Runnable::run);
+          suspendedDeliveries.clear();
+        });
+  }
+
+  /** Returns the size of the requests that the latest process of {@code nodeName} has received. */
+  long getReceivedRequestBytes(String nodeName) {
+    return transports.get(nodeName).receivedRequestBytes.get();
+  }
+
+  @Override
+  public void close() {
+    deliveryExecutor.close();
+  }
+
+  private final class NodeTransport implements PeerTransport {
+    private final String localName;
+    private final Map<Integer, Handler> handlers = new ConcurrentHashMap<>();
+    private final Queue<CompletableFuture<?>> lostResponses = new LinkedBlockingQueue<>();
+
+    private final AtomicLong receivedRequestBytes = new AtomicLong();
+
+    NodeTransport(String localName) {
+      this.localName = localName;
+    }
+
+    @Override
+    public void registerHandler(int serviceId, Handler handler) {
+      handlers.put(serviceId, handler);
+    }
+
+    @Override
+    public CompletableFuture<ByteString> sendRequest(
+        String nodeName,
+        Lane lane,
+        int orderingKey,
+        int serviceId,
+        ByteString request,
+        Duration timeout) {
+      var response = new CompletableFuture<ByteString>();
+      Runnable delivery =
+          () -> {
+            var _ =
+                callHandler(nodeName, lane, serviceId, request)
+                    .whenComplete(
+                        (reply, failure) ->
+                            deliverMessage(
+                                nodeName,
+                                response,
+                                () -> {
+                                  if (failure == null) {
+                                    response.complete(reply);
+                                  } else {
+                                    response.completeExceptionally(failure);
+                                  }
+                                }));
+          };
+      deliverMessage(
+          nodeName,
+          response,
+          () -> {
+            if (serviceId == suspendedServiceId) {
+              suspendedDeliveries.add(delivery);
+            } else {
+              delivery.run();
+            }
+          });
+      return serviceId == suspendedServiceId
+          ? response
+          : response.orTimeout(
+              Math.min(timeout.toMillis(), MAX_TIMEOUT_MILLIS), TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public Duration getSilenceDuration(String nodeName) {
+      Long startNanos = findIsolationStart(nodeName);
+      return startNanos == null ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - startNanos);
+    }
+
+    private CompletableFuture<ByteString> callHandler(
+        String nodeName, Lane lane, int serviceId, ByteString request) {
+      NodeTransport receiver = transports.get(nodeName);
+      Handler handler = receiver == null ? null : receiver.handlers.get(serviceId);
+      if (handler == null || !filter.allowsRequest(localName, nodeName, lane, serviceId)) {
+        return CompletableFuture.failedFuture(new PeerUnreachableException(nodeName));
+      }
+      receiver.receivedRequestBytes.addAndGet(request.size());
+      return handler.handleRequest(localName, request);
+    }
+
+    private void deliverMessage(String peerName, CompletableFuture<?> response, Runnable delivery) {
+      if (findIsolationStart(peerName) == null) {
+        deliveryExecutor.execute(delivery);
+      } else {
+        lostResponses.add(response);
+      }
+    }
+
+    private Long findIsolationStart(String peerName) {
+      return isolationStartNanos.getOrDefault(peerName, isolationStartNanos.get(localName));
+    }
+  }
+}

@@ -1,0 +1,181 @@
+package dev.baton.replica;
+
+import static dev.baton.replica.TestCluster.awaitCondition;
+import static dev.baton.replica.TestCluster.getOtherNames;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.protocol.LogEntry;
+import dev.baton.replica.rpc.RpcMethod;
+import dev.baton.transport.Lane;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+class ReplicationTest extends ClusterTestBase {
+  @Test
+  void resendsNoEntriesWhileFollowerCannotApplyThem() {
+    TestNode leader = cluster.awaitLeader();
+    List<String> followerNames = TestCluster.getOtherNames(leader.name);
+    cluster.crashNode(followerNames.getFirst());
+    TestNode follower = cluster.getNode(followerNames.getLast());
+    int entryBytes = 1 << 20;
+    var requestCount = new AtomicInteger();
+    var applyPermit = new Semaphore(0);
+    follower.shardExecutor.execute(applyPermit::acquireUninterruptibly);
+    try {
+      // The follower holds about 40 unapplied entries of this size.
+      for (int value = 100; value < 138; value++) {
+        assertThat(leader.proposeEntry(TestNode.createEntry(value, entryBytes)))
+            .succeedsWithin(TIMEOUT);
+      }
+      for (int value = 138; value < 146; value++) {
+        var _ = leader.proposeEntry(TestNode.createEntry(value, entryBytes));
+      }
+      cluster.network.setFilter(
+          (_, _, lane, _) -> lane != Lane.REPLICATION || requestCount.incrementAndGet() > 0);
+      awaitCondition().until(() -> requestCount.get() >= 30);
+      long receivedBytes = cluster.network.getReceivedRequestBytes(follower.name);
+
+      awaitCondition().until(() -> requestCount.get() >= 45);
+
+      assertThat(cluster.network.getReceivedRequestBytes(follower.name))
+          .isLessThan(receivedBytes + entryBytes);
+    } finally {
+      applyPermit.release();
+    }
+    awaitCondition().until(() -> follower.getLocalValues().contains(145L));
+  }
+
+  @Test
+  void deliversProposedObjectToLeader() {
+    LogEntry entry = TestNode.createEntry(1000);
+
+    assertThat(cluster.awaitLeader().proposeEntry(entry)).succeedsWithin(TIMEOUT).isSameAs(entry);
+  }
+
+  @Test
+  void refusesReadsAndWritesOnIsolatedLeader() {
+    TestNode oldLeader = cluster.awaitLeader();
+    int acknowledgedCount = cluster.getAcknowledgedCount();
+
+    cluster.network.isolateNode(oldLeader.name);
+    CompletableFuture<List<Long>> read = oldLeader.readValues();
+    CompletableFuture<Void> proposals = cluster.proposeValues(oldLeader, 50);
+
+    assertThat(read).failsWithin(TIMEOUT).withThrowableOfType(ExecutionException.class);
+    assertThat(proposals).succeedsWithin(TIMEOUT);
+    assertThat(cluster.getAcknowledgedCount()).isEqualTo(acknowledgedCount);
+    cluster.commitValues(5);
+    long newTerm = cluster.awaitLeader().leaderTerms.getLast();
+    cluster.network.reconnectNode(oldLeader.name);
+    cluster.assertNoLossOnAnyNode();
+    assertThat(cluster.awaitLeader().leaderTerms)
+        .as("the old leader forces no election")
+        .endsWith(newTerm);
+    assertThat(oldLeader.getLocalValues()).isEqualTo(cluster.awaitLeader().getLocalValues());
+  }
+
+  @Test
+  void refusesReadsOnLaggingFollower() {
+    String followerName = cluster.getFollowerName();
+    cluster.network.setFilter(
+        (_, receiverName, lane, _) ->
+            !receiverName.equals(followerName) || lane != Lane.REPLICATION);
+    cluster.commitValues(5);
+
+    assertThat(cluster.getNode(followerName).readValues())
+        .failsWithin(TIMEOUT)
+        .withThrowableOfType(ExecutionException.class);
+    cluster.network.clearFilter();
+    cluster.assertNoLoss(followerName);
+  }
+
+  @Test
+  void answersAFollowersReadWithoutHeartbeats() {
+    cluster.commitValues(5);
+    cluster.assertNoLossOnAnyNode();
+    TestNode leader = cluster.awaitLeader();
+    TestNode follower = cluster.getNode(cluster.getFollowerName());
+
+    cluster.network.suspendRequests(RpcMethod.APPEND_ENTRIES.serviceId());
+
+    assertThat(follower.readValues()).succeedsWithin(TIMEOUT).isEqualTo(leader.getLocalValues());
+  }
+
+  @Test
+  void transfersLeadership() {
+    TestNode oldLeader = cluster.awaitLeader();
+    TestNode target = cluster.getNode(getOtherNames(oldLeader.name).getLast());
+    awaitCondition().until(() -> oldLeader.replica.isFollowerCurrent(target.name));
+
+    oldLeader.replica.transferLeadership(target.name);
+
+    awaitCondition().until(() -> target.isLeader() && !oldLeader.isLeader());
+    awaitCondition().until(() -> target.name.equals(oldLeader.replica.getLeaderName()));
+    cluster.commitValues(5);
+    cluster.assertNoLossOnAnyNode();
+  }
+
+  @Test
+  void startsNewTermAfterFailedTransfer() {
+    TestNode oldLeader = cluster.awaitLeader();
+    long oldTerm = oldLeader.leaderTerms.getLast();
+    String targetName = cluster.getFollowerName();
+    cluster.crashNode(targetName);
+
+    oldLeader.replica.transferLeadership(targetName);
+
+    awaitCondition().until(() -> cluster.awaitLeader().leaderTerms.getLast() > oldTerm);
+    assertThat(oldLeader.leaderTerms).doesNotHaveDuplicates();
+    cluster.commitValues(5);
+    cluster.assertNoLossOnAnyNode();
+  }
+
+  @Test
+  void restartsReplicaAfterListenerFailure() {
+    TestNode leader = cluster.awaitLeader();
+    leader.failNextEntry.set(true);
+
+    cluster.commitValues(10);
+
+    cluster.assertNoLossOnAnyNode();
+    assertThat(leader.loadCount).hasValue(2);
+  }
+
+  @Test
+  void restartsAllNodesFromSnapshots() throws IOException {
+    cluster.commitUntilLogIsTruncated();
+
+    TestCluster.NODE_NAMES.forEach(cluster::crashNode);
+    cluster.startAllNodes();
+
+    cluster.commitValues(5);
+    cluster.assertNoLossOnAnyNode();
+  }
+
+  @Test
+  void installsSnapshotAfterCrashDuringTransfer() throws IOException {
+    String followerName = cluster.getFollowerName();
+    cluster.crashNode(followerName);
+    cluster.commitUntilLogIsTruncated();
+    var chunkCount = new AtomicInteger();
+    cluster.network.setFilter(
+        (_, _, _, serviceId) ->
+            serviceId != RpcMethod.READ_CHUNK.serviceId() || chunkCount.incrementAndGet() <= 2);
+    cluster.startNode(followerName);
+    awaitCondition().until(() -> chunkCount.get() > 2);
+
+    cluster.crashNode(followerName);
+    cluster.network.clearFilter();
+    cluster.startNode(followerName);
+
+    cluster.assertNoLoss(followerName);
+    cluster.crashNode(cluster.awaitLeader().name);
+    cluster.commitValues(5);
+    cluster.assertNoLossOnAnyNode();
+  }
+}

@@ -1,0 +1,182 @@
+package dev.baton.replica;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.baton.core.port.Election;
+import dev.baton.core.port.StateStore;
+import dev.baton.core.rejoin.LossTerms;
+import dev.baton.core.rejoin.VoterAssignment;
+import dev.baton.protocol.Command;
+import dev.baton.protocol.ExpireTasks;
+import dev.baton.protocol.LogEntry;
+import dev.baton.protocol.ResolveEffect;
+import dev.baton.protocol.StartTask;
+import dev.baton.replica.catchup.ReplicaStatus;
+import dev.baton.storage.FaultySegmentStore;
+import dev.baton.transport.PeerTransport;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** One run of a server with one shard, whose state is the list of the committed values. */
+final class TestNode implements ReplicaListener, AutoCloseable {
+
+  final String name;
+  final Replica replica;
+  final AtomicInteger loadCount = new AtomicInteger();
+  final List<Long> leaderTerms = new CopyOnWriteArrayList<>();
+  final AtomicBoolean failNextEntry = new AtomicBoolean();
+  FaultySegmentStore disk;
+  volatile LossTerms lossTerms = LossTerms.NONE;
+
+  final Journal journal;
+  final ExecutorService shardExecutor = Executors.newSingleThreadExecutor();
+  private final Map<Long, CompletableFuture<LogEntry>> proposals = new HashMap<>();
+  private volatile StateStore store;
+  private volatile long leaderTerm;
+  private volatile long lastAppliedIndex;
+
+  TestNode(JournalOptions options, PeerTransport transport, VoterAssignment assignment)
+      throws IOException {
+    name = options.nodeName();
+    journal =
+        Journal.open(
+            options, transport, segmentStore -> disk = new FaultySegmentStore(segmentStore));
+    replica = journal.startReplica(0, assignment, shardExecutor, this);
+  }
+
+  static LogEntry createEntry(long value) {
+    return createEntry(value, TaskSequence.PAYLOAD_BYTES);
+  }
+
+  static LogEntry createEntry(long value, int sizeBytes) {
+    var padding = StartTask.newBuilder().setTaskId("x".repeat(sizeBytes));
+    return LogEntry.newBuilder()
+        .setSequence(value)
+        .setTimeMillis(value)
+        .addCommands(Command.newBuilder().setStartTask(padding))
+        .build();
+  }
+
+  static LogEntry createExpiryEntry() {
+    return LogEntry.newBuilder()
+        .addCommands(Command.newBuilder().setExpireTasks(ExpireTasks.getDefaultInstance()))
+        .build();
+  }
+
+  static LogEntry createConflictEntry() {
+    return LogEntry.newBuilder()
+        .addCommands(Command.newBuilder().setResolveEffect(ResolveEffect.getDefaultInstance()))
+        .build();
+  }
+
+  boolean isLeader() {
+    return leaderTerm != 0;
+  }
+
+  /** Completes with the entry as it was delivered, and fails if the leadership ends first. */
+  CompletableFuture<LogEntry> proposeEntry(LogEntry entry) {
+    var commit = new CompletableFuture<LogEntry>();
+    try {
+      shardExecutor.execute(
+          () -> {
+            proposals.put(entry.getSequence(), commit);
+            if (isLeader()) {
+              replica.propose(leaderTerm, entry);
+            } else {
+              failProposals();
+            }
+          });
+    } catch (RejectedExecutionException e) {
+      // Another thread has stopped this node since the caller selected it.
+      commit.completeExceptionally(e);
+    }
+    return commit;
+  }
+
+  /** Returns the values in commit order, after a ReadIndex round. */
+  CompletableFuture<List<Long>> readValues() {
+    return replica.awaitReadIndex().thenApply(_ -> getLocalValues());
+  }
+
+  List<Long> getLocalValues() {
+    return TaskSequence.readValues(store);
+  }
+
+  boolean isCopyingRecentHistories() {
+    return ((ReplicaStatus) replica).findStateIndex().isEmpty();
+  }
+
+  StateStore getStore() {
+    return store;
+  }
+
+  long getLastAppliedIndex() {
+    return lastAppliedIndex;
+  }
+
+  long countStoredEvents() {
+    return TaskSequence.countEvents(store);
+  }
+
+  @Override
+  public void onStateLoaded(StateStore loadedStore) {
+    store = loadedStore;
+    loadCount.incrementAndGet();
+  }
+
+  // Not idempotent, so that a repeated delivery shows as a repeated value.
+  @Override
+  public void onEntryCommitted(long index, long term, LogEntry entry) {
+    checkState(!failNextEntry.getAndSet(false), "Injected listener failure");
+    lastAppliedIndex = index;
+    store.write(
+        index,
+        entry.getCommands(0).hasStartTask()
+            ? TaskSequence.appendValue(store, term, entry.getSequence())
+            : entry.getCommands(0).hasResolveEffect()
+                ? TaskSequence.appendConflict()
+                : TaskSequence.expireFinishedTasks(store));
+    CompletableFuture<LogEntry> commit = proposals.remove(entry.getSequence());
+    if (commit != null) {
+      commit.complete(entry);
+    }
+  }
+
+  @Override
+  public void onLeadershipStarted(Election election) {
+    lossTerms = election.lossTerms();
+    leaderTerms.add(election.term());
+    leaderTerm = election.term();
+  }
+
+  @Override
+  public void onSnapshotRequested() {}
+
+  @Override
+  public void onLeadershipStopped() {
+    leaderTerm = 0;
+    failProposals();
+  }
+
+  @Override
+  public void close() {
+    journal.close();
+    shardExecutor.close();
+  }
+
+  private void failProposals() {
+    proposals
+        .values()
+        .forEach(commit -> commit.completeExceptionally(new IOException(name + " does not lead")));
+    proposals.clear();
+  }
+}

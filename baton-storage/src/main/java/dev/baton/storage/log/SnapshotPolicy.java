@@ -1,0 +1,43 @@
+package dev.baton.storage.log;
+
+/**
+ * Decides when a shard saves a snapshot, and how much log it retains for a peer that is behind.
+ *
+ * @param syncedPosition the current end of the shared log, in bytes
+ */
+public record SnapshotPolicy(long intervalBytes, int shardCount, long syncedPosition) {
+  // Bounds the index in memory and the replay at start when entries are small.
+  private static final long INTERVAL_ENTRY_COUNT = 20_000;
+  // Entries are cheaper to send than a checkpoint, but the disk use must level off.
+  private static final int MAX_RETAINED_INTERVAL_COUNT = 8;
+
+  /** Returns whether the shard of {@code log} saves a snapshot now. */
+  public boolean isSnapshotDue(ShardLog log, long appliedIndex) {
+    // Until a snapshot records a change as committed, a rejoining peer waits for the old voter too.
+    if (log.getVoterHistory().hasRemovedVoter(appliedIndex)) {
+      return true;
+    }
+    long snapshotIndex = log.getSnapshot().getIndex();
+    long growthBytes = log.getBytesSince(snapshotIndex);
+    long lastIndex = log.getLastIndex();
+    long entryCount = lastIndex - snapshotIndex;
+    return hasCompletedInterval(log.getShard(), syncedPosition, growthBytes, intervalBytes)
+        || hasCompletedInterval(log.getShard(), lastIndex, entryCount, INTERVAL_ENTRY_COUNT);
+  }
+
+  /** Returns whether a peer that lacks the entries from {@code index} on needs a checkpoint. */
+  public boolean exceedsRetentionLimit(ShardLog log, long index) {
+    return log.getBytesSince(index) > MAX_RETAINED_INTERVAL_COUNT * intervalBytes
+        || log.getLastIndex() - index > MAX_RETAINED_INTERVAL_COUNT * INTERVAL_ENTRY_COUNT;
+  }
+
+  /**
+   * Returns whether a counter at {@code position}, which has grown by {@code growth} since the last
+   * snapshot, has passed the end of another interval. Each shard's intervals have their own offset,
+   * because simultaneous flushes of all shards compete with the log's fsync.
+   */
+  boolean hasCompletedInterval(int shard, long position, long growth, long interval) {
+    return growth - Math.floorMod(position - interval / shardCount * shard, interval)
+        >= interval / 2;
+  }
+}

@@ -1,0 +1,79 @@
+package dev.baton.storage.store;
+
+import dev.baton.storage.file.FileOperations;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Opens one shard's store, and deletes a corrupt one. One thread opens and closes it. */
+public final class StoreDirectory {
+  private final Path stateDirectory;
+  private final StoreResources resources;
+  private final Consumer<Throwable> failureHandler;
+  private volatile @Nullable RocksStateStore store;
+  private volatile boolean failed;
+  private volatile boolean corrupt;
+
+  public StoreDirectory(
+      Path shardDirectory, StoreResources resources, Consumer<Throwable> failureHandler) {
+    this.stateDirectory = shardDirectory.resolve("state");
+    this.resources = resources;
+    this.failureHandler = failureHandler;
+  }
+
+  /** Returns the open store. Any thread may call this. */
+  public RocksStateStore getStore() {
+    RocksStateStore openStore = store;
+    if (openStore == null) {
+      throw new IllegalStateException(
+          "The state store in %s is not open".formatted(stateDirectory));
+    }
+    return openStore;
+  }
+
+  /** Returns whether the store is open and holds the history of every finished task. */
+  public boolean hasCompleteHistory() {
+    RocksStateStore openStore = store;
+    return openStore != null && !failed && openStore.getBackfillCursor() == null;
+  }
+
+  /** Opens the store unless it is open and healthy. A corrupt one is replaced by an empty one. */
+  public void openStore() throws IOException {
+    if (failed) {
+      closeStore();
+      if (corrupt) {
+        FileOperations.deleteDirectory(stateDirectory);
+      }
+      corrupt = false;
+      failed = false;
+    }
+    if (store == null) {
+      FileOperations.createDirectory(stateDirectory);
+      store = new RocksStateStore(stateDirectory, resources, this::recordFailure);
+    }
+  }
+
+  /** Replaces the store by an empty one. */
+  public void resetStore() throws IOException {
+    corrupt = true;
+    failed = true;
+    openStore();
+  }
+
+  public void closeStore() {
+    RocksStateStore openStore = store;
+    store = null;
+    if (openStore != null) {
+      openStore.close();
+    }
+  }
+
+  private void recordFailure(StoreException failure) {
+    if (failure.isCorruption()) {
+      corrupt = true;
+    }
+    failed = true;
+    failureHandler.accept(failure);
+  }
+}

@@ -1,0 +1,14 @@
+<configuration>
+  <!-- The tests inject faults, so the expected errors go to a file and not to the console. -->
+  <appender name="file" class="ch.qos.logback.core.FileAppender">
+    <file>target/test.log</file>
+    <append>false</append>
+    <encoder>
+      <pattern>%d{HH:mm:ss.SSS} %level [%thread] %logger{0}: %message%n</pattern>
+    </encoder>
+  </appender>
+  <logger name="com.alipay.sofa.jraft" level="ERROR"/>
+  <root level="INFO">
+    <appender-ref ref="file"/>
+  </root>
+</configuration>

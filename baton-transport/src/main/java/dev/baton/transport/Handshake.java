@@ -1,0 +1,55 @@
+package dev.baton.transport;
+
+import dev.baton.protocol.PeerHello;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps servers whose configurations or formats are incompatible from exchanging requests. */
+final class Handshake {
+  static final int FORMAT_VERSION = 3;
+
+  private Handshake() {}
+
+  static PeerHello createHello(TransportConfig config, String targetName) {
+    return PeerHello.newBuilder()
+        .setFormatVersion(FORMAT_VERSION)
+        .setClusterName(config.clusterName())
+        .setShardCount(config.shardCount())
+        .setSenderName(config.nodeName())
+        .setTargetName(targetName)
+        .setMembership(config.membershipHolder().getMembership())
+        .build();
+  }
+
+  /**
+   * Returns why the server with {@code config} refuses {@code hello}, or null if it accepts. The
+   * membership in {@code hello} can extend {@code peerNames}.
+   */
+  static @Nullable String findMismatch(
+      TransportConfig config, Set<String> peerNames, PeerHello hello) {
+    if (hello.getFormatVersion() != FORMAT_VERSION) {
+      return formatMismatch("format_version", hello.getFormatVersion(), FORMAT_VERSION);
+    }
+    if (!hello.getClusterName().equals(config.clusterName())) {
+      return formatMismatch("cluster_name", hello.getClusterName(), config.clusterName());
+    }
+    if (hello.getShardCount() != config.shardCount()) {
+      return formatMismatch("shard_count", hello.getShardCount(), config.shardCount());
+    }
+    if (!hello.getTargetName().equals(config.nodeName())) {
+      return formatMismatch("target node", hello.getTargetName(), config.nodeName());
+    }
+    config.membershipHolder().offerMembership(hello.getMembership());
+    if (!peerNames.contains(hello.getSenderName())) {
+      return formatMismatch(
+          "sender node",
+          hello.getSenderName(),
+          "one of " + peerNames + "; see 'baton cluster add-node'");
+    }
+    return null;
+  }
+
+  private static String formatMismatch(String key, Object actual, Object expected) {
+    return "%s=%s, expected %s".formatted(key, actual, expected);
+  }
+}

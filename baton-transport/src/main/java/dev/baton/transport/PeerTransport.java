@@ -1,0 +1,37 @@
+package dev.baton.transport;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Requests and replies between servers. Methods are thread-safe and do not block. Handlers and
+ * futures run on I/O threads, and must not block either.
+ */
+public interface PeerTransport {
+  /** Serves the requests of one service. A failed future fails the sender's future. */
+  @FunctionalInterface
+  interface Handler {
+    CompletableFuture<ByteString> handleRequest(String senderName, ByteString request);
+  }
+
+  /** Service IDs 0 to 63 belong to the journal, and 64 to 127 to the server. */
+  void registerHandler(int serviceId, Handler handler);
+
+  /**
+   * Sends {@code request} at most once. Requests with the same node, lane and {@code orderingKey}
+   * reach the handler in order, except across a reconnection or a change of route. The future fails
+   * with {@link PeerUnreachableException} if the request was certainly not sent, and with another
+   * exception as soon as the connection is lost or {@code timeout} has passed.
+   */
+  CompletableFuture<ByteString> sendRequest(
+      String nodeName,
+      Lane lane,
+      int orderingKey,
+      int serviceId,
+      ByteString request,
+      Duration timeout);
+
+  /** Returns the time since {@code nodeName} last answered, directly or through another server. */
+  Duration getSilenceDuration(String nodeName);
+}

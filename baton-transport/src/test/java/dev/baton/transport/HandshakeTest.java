@@ -1,0 +1,64 @@
+package dev.baton.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import com.google.protobuf.ByteString;
+import dev.baton.protocol.PeerHello;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.net.InetSocketAddress;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class HandshakeTest {
+  private static final InetSocketAddress ADDRESS =
+      InetSocketAddress.createUnresolved("localhost", 0);
+  private static final TransportConfig CONFIG =
+      new TransportConfig("test", 4, "a", ADDRESS, null, new EmptyMembershipHolder());
+
+  private final EmbeddedChannel channel =
+      new EmbeddedChannel(new InboundConnection(CONFIG, Set.of("b"), new ServiceRegistry()));
+
+  static Stream<Arguments> listMismatches() {
+    return Stream.of(
+        arguments(createHello().setClusterName("other"), "cluster_name=other, expected test"),
+        arguments(createHello().setShardCount(8), "shard_count=8, expected 4"),
+        arguments(createHello().setFormatVersion(99), "format_version=99, expected 3"),
+        arguments(createHello().setTargetName("b"), "target node=b, expected a"),
+        arguments(createHello().setSenderName("x"), "sender node=x"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listMismatches")
+  void refusesMismatch(PeerHello.Builder hello, String expectedCause) {
+    writeFrame(Frame.createConnectionFrame(Frame.HELLO, hello.build().toByteString()));
+
+    ByteBuf buffer = channel.readOutbound();
+    Frame reply = Frame.decode(buffer.skipBytes(Integer.BYTES));
+    buffer.release();
+    assertThat(reply.type()).isEqualTo(Frame.ERROR);
+    assertThat(reply.payload().toStringUtf8()).contains(expectedCause);
+    assertThat(channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void closesConnectionOnRequestBeforeHello() {
+    writeFrame(new Frame(Frame.REQUEST, 1, 1, ByteString.EMPTY));
+
+    assertThat(channel.outboundMessages()).isEmpty();
+    assertThat(channel.isOpen()).isFalse();
+  }
+
+  private static PeerHello.Builder createHello() {
+    return Handshake.createHello(CONFIG, "a").toBuilder().setSenderName("b");
+  }
+
+  private void writeFrame(Frame frame) {
+    channel.writeInbound(frame.encode().skipBytes(Integer.BYTES));
+  }
+}
