@@ -15,7 +15,7 @@ JOBS ?= 1
 
 test-faults:
 	bin/baton fault-test --jobs $(JOBS) \
-		$(filter-out scenarios/zimlo% scenarios/main-job% scenarios/peak-% scenarios/scale-%,$(wildcard scenarios/*.yaml))
+		$(filter-out scenarios/aged-% scenarios/zimlo% scenarios/main-job% scenarios/peak-% scenarios/scale-%,$(wildcard scenarios/*.yaml))
 
 # The examples are separate projects, which resolve the SDK from the local Maven repository.
 test-examples: install-sdk
@@ -26,12 +26,12 @@ test-examples: install-sdk
 # The benchmarks are outside the Maven build, so an API change would break them unnoticed.
 compile-benchmarks:
 	bin/baton --version
-	find benchmarks/features/src benchmarks/restate/adapter/src -name '*.java' \
+	find benchmarks/datapath/src benchmarks/features/src benchmarks/restate/adapter/src -name '*.java' \
 		-exec "$$(bin/find-jdk)/bin/javac" -proc:none -cp 'baton-cli/target/lib/*' \
 		-sourcepath baton-testkit/src/main/java -d target/benchmarks {} +
 
 install-sdk:
-	bin/maven --quiet --projects baton-testkit --also-make -Dmaven.test.skip install
+	bin/maven --quiet --activate-profiles documentation --projects baton-testkit --also-make -Dmaven.test.skip install
 
 format:
 	bin/maven --quiet spotless:apply
@@ -41,7 +41,7 @@ dist:
 	set -e; version=$$(bin/baton --version); name=baton-$${version#baton }; \
 	rm -rf target/$$name; \
 	mkdir -p target/$$name/bin target/$$name/lib; \
-	cp bin/baton bin/find-jdk bin/jvm.options bin/worker.jvm.options target/$$name/bin; \
+	cp bin/baton bin/find-jdk bin/*jvm.options target/$$name/bin; \
 	cp baton-cli/target/lib/*.jar target/$$name/lib; \
 	cp -R CHANGELOG.md LICENSE README.md deploy docs journal scenarios target/$$name; \
 	tar -czf target/$$name.tar.gz -C target $$name

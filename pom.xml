@@ -6,7 +6,7 @@
 
   <groupId>dev.baton</groupId>
   <artifactId>baton-parent</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <description>A durable task runner that survives the loss of a region.</description>
 
@@ -145,6 +145,16 @@
         <version>11.8.1</version>
       </dependency>
       <dependency>
+        <groupId>com.github.luben</groupId>
+        <artifactId>zstd-jni</artifactId>
+        <version>1.5.7-9</version>
+      </dependency>
+      <dependency>
+        <groupId>it.unimi.dsi</groupId>
+        <artifactId>fastutil-core</artifactId>
+        <version>8.5.18</version>
+      </dependency>
+      <dependency>
         <groupId>io.vertx</groupId>
         <artifactId>vertx-core</artifactId>
         <version>${vertx.version}</version>
@@ -259,6 +269,7 @@
             <includes>
               <include>src/*/java/**/*.java</include>
               <include>examples/*/src/**/*.java</include>
+              <include>benchmarks/datapath/src/**/*.java</include>
               <include>benchmarks/features/src/**/*.java</include>
             </includes>
             <googleJavaFormat>
@@ -271,6 +282,45 @@
   </build>
 
   <profiles>
+    <!-- Source JARs, and Javadoc JARs of the modules that set maven.javadoc.skip to false. -->
+    <profile>
+      <id>documentation</id>
+      <properties>
+        <maven.javadoc.skip>true</maven.javadoc.skip>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-source-plugin</artifactId>
+            <version>3.3.1</version>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>jar-no-fork</goal>
+                </goals>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-javadoc-plugin</artifactId>
+            <version>3.11.2</version>
+            <configuration>
+              <doclint>all,-missing</doclint>
+              <detectOfflineLinks>false</detectOfflineLinks>
+              <excludePackageNames>dev.baton.sdk.*</excludePackageNames>
+            </configuration>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>jar</goal>
+                </goals>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+
     <!-- Static analysis: Error Prone on all code, NullAway on the main sources. -->
     <profile>
       <id>lint</id>

@@ -7,7 +7,7 @@
   <parent>
     <groupId>dev.baton</groupId>
     <artifactId>baton-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
 
   <artifactId>baton-harness</artifactId>
@@ -41,7 +41,6 @@
     <dependency>
       <groupId>it.unimi.dsi</groupId>
       <artifactId>fastutil-core</artifactId>
-      <version>8.5.18</version>
     </dependency>
   </dependencies>
 </project>

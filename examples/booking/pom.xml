@@ -7,7 +7,7 @@
   <properties>
     <maven.compiler.release>21</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <baton.version>0.1.0</baton.version>
+    <baton.version>0.2.0</baton.version>
   </properties>
 
   <dependencies>

@@ -1,5 +1,6 @@
 package dev.baton.cli;
 
+import com.google.common.net.HostAndPort;
 import dev.baton.server.BatonServer;
 import dev.baton.server.ServerOptions;
 import dev.baton.server.config.ConfigWatcher;
@@ -44,6 +45,15 @@ final class ServerCommand implements Callable<Integer> {
   private Path dataDirectory;
 
   @Option(
+      names = "--listen",
+      paramLabel = "HOST[:PORT]",
+      defaultValue = "${env:BATON_LISTEN}",
+      description =
+          "The address to bind, such as 0.0.0.0, if others reach this server through NAT. Its peers"
+              + " connect to the next port. Default: BATON_LISTEN, or the node's address.")
+  private @Nullable String listenAddress;
+
+  @Option(
       names = "--marker-dir",
       paramLabel = "DIR",
       defaultValue = "${env:BATON_MARKER_DIR}",
@@ -66,6 +76,7 @@ final class ServerCommand implements Callable<Integer> {
     CarrierThreads.limitCount(CORES_PER_CARRIER);
     var configWatcher = new ConfigWatcher(configFile, nodeName);
     var options =
+<<<<<<< HEAD
         new ServerOptions(nodeName, dataDirectory, selectMarkerDirectory(), diskConfirmedCurrent);
     AsyncLogging.installQueue(AsyncLogging.getRootLogger());
     try {
@@ -75,6 +86,32 @@ final class ServerCommand implements Callable<Integer> {
     } finally {
       AsyncLogging.stopQueue();
     }
+||||||| 866e7f8
+        new ServerOptions(nodeName, dataDirectory, selectMarkerDirectory(), diskConfirmedCurrent);
+    BatonServer server = BatonServer.start(configWatcher.getInitialConfig(), options);
+    ShutdownHook.closeOnShutdown(
+        () -> {
+          try (server) {
+            server.drain();
+          }
+        });
+    configWatcher.watchFiles(server::reloadConfig);
+=======
+        new ServerOptions(
+            nodeName,
+            dataDirectory,
+            selectMarkerDirectory(),
+            diskConfirmedCurrent,
+            listenAddress == null ? null : HostAndPort.fromString(listenAddress));
+    BatonServer server = BatonServer.start(configWatcher.getInitialConfig(), options);
+    ShutdownHook.closeOnShutdown(
+        () -> {
+          try (server) {
+            server.drain();
+          }
+        });
+    configWatcher.watchFiles(server::reloadConfig);
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     return ExitCode.OK;
   }
 

@@ -25,7 +25,18 @@ class ArchitectureTest {
   void modulesDependOnlyOnTheModulesBelowThem() {
     var architecture = layeredArchitecture().consideringOnlyDependenciesInLayers();
     for (String module :
-        List.of("protocol", "core", "journal", "gateway", "server", "sdk", "harness", "cli")) {
+        List.of(
+            "protocol",
+            "core",
+            "raft",
+            "transport",
+            "storage",
+            "replica",
+            "gateway",
+            "server",
+            "sdk",
+            "harness",
+            "cli")) {
       architecture = architecture.layer(module).definedBy("dev.baton." + module + "..");
     }
     architecture
@@ -33,12 +44,19 @@ class ArchitectureTest {
         .mayNotAccessAnyLayer()
         .whereLayer("core")
         .mayOnlyAccessLayers("protocol")
-        .whereLayer("journal")
-        .mayOnlyAccessLayers("core", "protocol")
+        .whereLayer("raft")
+        .mayNotAccessAnyLayer()
+        .whereLayer("transport")
+        .mayOnlyAccessLayers("protocol")
+        .whereLayer("storage")
+        .mayOnlyAccessLayers("raft", "core", "protocol")
+        .whereLayer("replica")
+        .mayOnlyAccessLayers("storage", "transport", "raft", "core", "protocol")
         .whereLayer("gateway")
         .mayOnlyAccessLayers("core", "protocol")
         .whereLayer("server")
-        .mayOnlyAccessLayers("journal", "gateway", "core", "protocol")
+        .mayOnlyAccessLayers(
+            "replica", "storage", "transport", "raft", "gateway", "core", "protocol")
         .whereLayer("sdk")
         .mayOnlyAccessLayers("protocol")
         .whereLayer("harness")
@@ -47,10 +65,10 @@ class ArchitectureTest {
   }
 
   @Test
-  void coreUsesNoSocketsOrFiles() {
+  void coreAndRaftUseNoSocketsOrFiles() {
     noClasses()
         .that()
-        .resideInAPackage("dev.baton.core..")
+        .resideInAnyPackage("dev.baton.core..", "dev.baton.raft..")
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage("java.io..", "java.net..", "java.nio.file..", "java.nio.channels..")
@@ -58,10 +76,10 @@ class ArchitectureTest {
   }
 
   @Test
-  void coreUsesNoThreadsClocksOrUnseededRandomness() {
+  void coreAndRaftUseNoThreadsClocksOrUnseededRandomness() {
     noClasses()
         .that()
-        .resideInAPackage("dev.baton.core..")
+        .resideInAnyPackage("dev.baton.core..", "dev.baton.raft..")
         .should()
         .dependOnClassesThat(
             JavaClass.Predicates.belongToAnyOf(

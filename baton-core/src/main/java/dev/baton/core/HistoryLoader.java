@@ -9,21 +9,24 @@ import dev.baton.core.state.ShardState;
 import dev.baton.core.state.Task;
 import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.TaskHistory;
-import dev.baton.protocol.plan.CompactHistories;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.concurrent.RejectedExecutionException;
 
 /**
  * Sends task histories to their owners. A load cannot be refused, so it waits here while the read
- * executor is full. Workers bound the number of their outstanding loads.
+ * executor or the server's memory for histories is full. Workers bound the number of their
+ * outstanding loads.
  */
 final class HistoryLoader {
   private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(10).toNanos();
   private static final long MAX_BACKOFF_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private final Deque<Runnable> waitingLoads = new ArrayDeque<>();
+  private final Set<Load> waitingLoads = new LinkedHashSet<>();
   private final Deque<Runnable> retries = new ArrayDeque<>();
   private final ShardEnvironment environment;
   private long backoffNanos = MIN_BACKOFF_NANOS;
@@ -48,6 +51,7 @@ final class HistoryLoader {
       ShardState state, WorkerSession session, TaskHistory.Builder history, Runnable retry) {
     Task task = requireNonNull(state.getTasks().findLiveTask(history.getExecution().getTaskId()));
     history.setTypeVersion(task.getProgress().getTypeVersion());
+<<<<<<< HEAD
     var reader = new HistoryReader(state.getStore(), task);
     boolean isCompactPlan =
         session.getHello().getCompactPlanTypesList().contains(task.getGroup().getType());
@@ -68,6 +72,31 @@ final class HistoryLoader {
           sendHistory(session, history);
         });
     startWaitingLoads();
+||||||| 866e7f8
+    var reader = new HistoryReader(state.getStore(), task);
+    boolean isCompactPlan =
+        session.getHello().getCompactPlanTypesList().contains(task.getGroup().getType());
+    waitingLoads.add(
+        () -> {
+          try {
+            history.addAllEvents(reader.readSerializedEvents(0, reader.getEventCount()));
+            if (isCompactPlan) {
+              CompactHistories.compactHistory(history);
+            }
+          } catch (RuntimeException e) {
+            // An empty history would tell the worker that it does not own the task.
+            environment.shardExecutor().execute(() -> retries.add(retry));
+            return;
+          }
+          sendHistory(session, history);
+        });
+    startWaitingLoads();
+=======
+    var load = new Load(state, task, session, history, retry);
+    if (!load.tryStart()) {
+      waitingLoads.add(load);
+    }
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   void tick() {
@@ -86,6 +115,7 @@ final class HistoryLoader {
     startWaitingLoads();
   }
 
+<<<<<<< HEAD
   private void handleFailure(int shard, RuntimeException cause, Runnable retry) {
     retries.add(retry);
     long nowNanos = environment.monotonicClock().getNanos();
@@ -95,14 +125,79 @@ final class HistoryLoader {
     }
   }
 
+||||||| 866e7f8
+=======
+  /** Smaller loads pass one that must wait, so that a large history does not delay other tasks. */
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   private void startWaitingLoads() {
-    while (!waitingLoads.isEmpty()) {
-      try {
-        environment.readExecutor().execute(waitingLoads.element());
-      } catch (RejectedExecutionException e) {
-        return;
+    long refusedBytes = Long.MAX_VALUE;
+    for (Iterator<Load> loads = waitingLoads.iterator(); loads.hasNext(); ) {
+      Load load = loads.next();
+      if (load.getHistoryBytes() < refusedBytes) {
+        if (load.tryStart()) {
+          loads.remove();
+        } else {
+          refusedBytes = load.getHistoryBytes();
+        }
       }
-      waitingLoads.remove();
+    }
+  }
+
+  private void queueRetry(Runnable retry) {
+    environment.shardExecutor().execute(() -> retries.add(retry));
+  }
+
+  /** Holds no event until it starts. */
+  private final class Load {
+    private final ShardState state;
+    private final Task task;
+    private final WorkerSession session;
+    private final TaskHistory.Builder history;
+    private final Runnable retry;
+
+    Load(
+        ShardState state,
+        Task task,
+        WorkerSession session,
+        TaskHistory.Builder history,
+        Runnable retry) {
+      this.state = state;
+      this.task = task;
+      this.session = session;
+      this.history = history;
+      this.retry = retry;
+    }
+
+    long getHistoryBytes() {
+      return task.getProgress().getHistoryBytes();
+    }
+
+    boolean tryStart() {
+      Runnable releaseMemory = session.tryReserveLoad(getHistoryBytes());
+      if (releaseMemory == null) {
+        return false;
+      }
+      var reader = new HistoryReader(state, task);
+      try {
+        environment.readExecutor().execute(() -> readAndSend(reader, releaseMemory));
+        return true;
+      } catch (RejectedExecutionException e) {
+        releaseMemory.run();
+        return false;
+      }
+    }
+
+    private void readAndSend(HistoryReader reader, Runnable releaseMemory) {
+      try {
+        history.addAllEvents(reader.readSerializedEvents(0, reader.getEventCount()));
+        sendHistory(session, history);
+      } catch (RuntimeException e) {
+        environment.metrics().recordReadFailure("the history of task_id=" + task.getId(), e);
+        // An empty history would tell the worker that it does not own the task.
+        queueRetry(retry);
+      } finally {
+        releaseMemory.run();
+      }
     }
   }
 }

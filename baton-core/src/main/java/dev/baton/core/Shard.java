@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.apply.ApplyObserver;
 import dev.baton.core.apply.StateMachine;
+import dev.baton.core.leader.LeaderStarter;
 import dev.baton.core.leader.LoadDecision;
 import dev.baton.core.leader.ResultOutbox;
 import dev.baton.core.leader.ShardLeader;
@@ -19,12 +20,14 @@ import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.port.ShardSettings;
 import dev.baton.core.port.StateStore;
 import dev.baton.core.port.WorkerSession;
+import dev.baton.core.query.PreparedQuery;
 import dev.baton.core.query.QueryPlanner;
 import dev.baton.core.state.ShardState;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.LogEntry;
+import dev.baton.protocol.Messages;
 import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.ShardSummary;
@@ -32,9 +35,9 @@ import dev.baton.protocol.TaskHistory;
 import dev.baton.protocol.TaskUpdate;
 import dev.baton.protocol.WorkerMessage;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,8 +52,13 @@ public final class Shard {
 
   private final ShardLeader.ReplicaParts replica;
   private final HistoryLoader historyLoader;
+  private final SampleSender samples;
   private WorkerDirectory workers;
   private @Nullable LoadedState loaded;
+
+  /** Set from the election until the leadership ends. */
+  private @Nullable LeaderStarter starter;
+
   private @Nullable ShardLeader leader;
   private @Nullable PendingTerm pendingTerm;
 
@@ -64,7 +72,8 @@ public final class Shard {
             new StartAdmission(),
             new SuspectTasks());
     historyLoader = new HistoryLoader(environment);
-    workers = new WorkerDirectory(settings.region(), List.of());
+    samples = new SampleSender(settings, historyLoader, environment.monotonicClock().getNanos());
+    workers = new WorkerDirectory(settings.region(), List.of(), Set.of());
   }
 
   /** Loads the live tasks of {@code store}, at the start and after each installed snapshot. */
@@ -85,7 +94,13 @@ public final class Shard {
       return;
     }
     stopLeading();
+<<<<<<< HEAD
 
+||||||| 866e7f8
+    replica.clock().observeEntry(entry);
+=======
+    replica.clock().observeEntry(term, entry);
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     requireNonNull(loaded).followerStateMachine().applyEntry(index, term, entry);
   }
 
@@ -100,6 +115,7 @@ public final class Shard {
    */
   public void startLeading(ReplicatedLog log, Election election) {
     stopLeading();
+<<<<<<< HEAD
     pendingTerm = new PendingTerm(log, election, replica.environment().monotonicClock().getNanos());
     startPendingTerm();
   }
@@ -110,6 +126,17 @@ public final class Shard {
         && replica.clock().canStartTerm(requireNonNull(loaded).state(), pending.electedAtNanos())) {
       pendingTerm = null;
       leader = new ShardLeader(replica, loaded.state(), workers, pending.log(), pending.election());
+||||||| 866e7f8
+    leader = new ShardLeader(replica, requireNonNull(loaded).state(), workers, log, election);
+=======
+    starter = new LeaderStarter(replica, log, election);
+    tryStartLeader();
+  }
+
+  private void tryStartLeader() {
+    if (leader == null && starter != null) {
+      leader = starter.tryStartLeader(requireNonNull(loaded).state(), workers);
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     }
   }
 
@@ -117,13 +144,21 @@ public final class Shard {
     pendingTerm = null;
     ShardLeader stopped = leader;
     leader = null;
+    starter = null;
     if (stopped != null) {
       stopped.stopLeading();
     }
   }
 
   public boolean isLeader() {
-    return leader != null;
+    return starter != null;
+  }
+
+  /**
+   * Returns whether this replica leads, and holds calls until an operator vouches for the disks.
+   */
+  public boolean isDataLossSuspected() {
+    return leader != null && requireNonNull(loaded).state().isDataLossSuspected();
   }
 
   /**
@@ -149,7 +184,13 @@ public final class Shard {
    * Returns whether this replica can be removed without leaving the outcome of any call unknown.
    */
   public boolean isDrained() {
+<<<<<<< HEAD
     return leader == null && pendingTerm == null && areResultsSaved();
+||||||| 866e7f8
+    return leader == null && areResultsSaved();
+=======
+    return !isLeader() && areResultsSaved();
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   /**
@@ -157,9 +198,17 @@ public final class Shard {
    * between calls is therefore the batching delay, and should be a few milliseconds on a leader.
    */
   public void tick() {
+<<<<<<< HEAD
     startPendingTerm();
+||||||| 866e7f8
+=======
+    tryStartLeader();
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     if (leader != null) {
       leader.tick();
+      samples.stopWarmUps();
+    } else if (loaded != null && samples.isActive()) {
+      samples.sendSampleIfDue(loaded.state(), replica.environment().monotonicClock().getNanos());
     }
     replica.outbox().sendReport(leader == null ? 0 : leader.getTerm());
     historyLoader.tick();
@@ -178,8 +227,8 @@ public final class Shard {
   }
 
   /**
-   * Reads the applied state, and calls {@code callback} once, on any thread. For a linearizable
-   * result the caller first waits for the read index.
+   * Reads the applied state, and calls {@code callback} once, on any thread and possibly before
+   * returning. For a linearizable result the caller first waits for the read index.
    */
   public void submitQuery(Query query, Consumer<QueryResult> callback) {
     if (loaded == null) {
@@ -188,20 +237,51 @@ public final class Shard {
               RESULT_CODE_NO_QUORUM, "The replica has not loaded its state."));
       return;
     }
-    Supplier<QueryResult> read = QueryPlanner.prepareQuery(loaded.state(), query);
+    PreparedQuery read;
     try {
-      replica.environment().readExecutor().execute(() -> callback.accept(read.get()));
+      read = QueryPlanner.prepareQuery(loaded.state(), query);
+    } catch (RuntimeException e) {
+      callback.accept(reportQueryFailure(query, e));
+      return;
+    }
+    if (read.isInline()) {
+      callback.accept(runRead(query, read));
+      return;
+    }
+    try {
+      replica.environment().readExecutor().execute(() -> callback.accept(runRead(query, read)));
     } catch (RejectedExecutionException e) {
       callback.accept(
           QueryPlanner.buildFailure(RESULT_CODE_OVERLOADED, "The server's read queue is full."));
     }
   }
 
+<<<<<<< HEAD
   /** Returns the log entry format that a replica needs for the applied state, or 0 without one. */
   public int getFormatVersion() {
     return loaded == null ? 0 : loaded.state().getRecord().getFormatVersion();
   }
 
+||||||| 866e7f8
+=======
+  private QueryResult runRead(Query query, PreparedQuery read) {
+    try {
+      return read.readResult();
+    } catch (RuntimeException e) {
+      return reportQueryFailure(query, e);
+    }
+  }
+
+  /** The store is being replaced by a snapshot or repaired, and another replica can answer. */
+  private QueryResult reportQueryFailure(Query query, RuntimeException cause) {
+    String subject = "query=" + query.getKindCase() + " of shard=" + replica.settings().shard();
+    replica.environment().metrics().recordReadFailure(subject, cause);
+    return QueryPlanner.buildFailure(
+        RESULT_CODE_NO_QUORUM, "The replica's store cannot be read: " + cause);
+  }
+
+  /** Returns the total size of the live tasks' histories. */
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   public long getLiveHistoryBytes() {
     return loaded == null ? 0 : loaded.state().getTasks().getLiveHistoryBytes();
   }
@@ -215,10 +295,24 @@ public final class Shard {
 
   /** Sets the sessions that may own groups: those with a valid lease that are not draining. */
   public void setWorkers(List<? extends WorkerSession> sessions) {
-    workers = new WorkerDirectory(replica.settings().region(), List.copyOf(sessions));
+    setWorkers(sessions, Set.of());
+  }
+
+  /** Each of {@code slowSessions} owns only the groups that no other session can own. */
+  public void setWorkers(List<? extends WorkerSession> sessions, Set<WorkerSession> slowSessions) {
+    workers = new WorkerDirectory(replica.settings().region(), List.copyOf(sessions), slowSessions);
+    samples.setWorkers(sessions);
+    sessions.stream()
+        .flatMap(session -> session.getHello().getTaskTypesList().stream())
+        .forEach(type -> replica.environment().metrics().recordOfferedType(type.getName()));
     if (leader != null) {
       leader.setWorkers(workers);
     }
+  }
+
+  /** Returns whether a new worker of this region still replays samples of this shard's tasks. */
+  public boolean isWarmingUpWorkers() {
+    return loaded != null && samples.isActive();
   }
 
   /** Returns whether {@code session} still owns a group of this shard. */
@@ -239,7 +333,9 @@ public final class Shard {
   }
 
   private void submitUpdate(WorkerSession session, TaskUpdate update) {
-    if (leader == null) {
+    if (Messages.isSample(update.getExecution())) {
+      samples.finishSample(session, update.getExecution());
+    } else if (leader == null) {
       replica.environment().metrics().recordFencedUpdate();
     } else {
       leader.submitUpdate(session, update);
@@ -247,6 +343,10 @@ public final class Shard {
   }
 
   private void answerLoad(WorkerSession session, ExecutionId execution, boolean isIsolated) {
+    if (loaded != null && Messages.isSample(execution)) {
+      samples.answerLoad(loaded.state(), session, execution);
+      return;
+    }
     TaskHistory.Builder history = TaskHistory.newBuilder().setExecution(execution);
     LoadDecision decision =
         leader == null ? null : leader.recordLoad(session, execution, isIsolated);

@@ -2,6 +2,7 @@ package dev.baton.core;
 
 import static dev.baton.protocol.Outcome.OUTCOME_SUCCEEDED;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_DUPLICATE;
+<<<<<<< HEAD
 import static dev.baton.protocol.ResultCode.RESULT_CODE_OK;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_TASK_NOT_FOUND;
 import static dev.baton.protocol.TaskState.TASK_STATE_COMPLETED;
@@ -248,6 +249,136 @@ final class ClockTest extends ShardFixture {
     assertThat(getOutcomes()).isEmpty();
     runFor(Duration.ofMillis(20));
     assertThat(getOutcomes()).containsExactly(OUTCOME_SUCCEEDED);
+||||||| 866e7f8
+=======
+import static dev.baton.protocol.ResultCode.RESULT_CODE_NOT_LEADER;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_OK;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_TASK_NOT_FOUND;
+import static dev.baton.protocol.TaskState.TASK_STATE_COMPLETED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.protocol.TaskSnapshot;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No setting and no single clock shortens a timer or a retention. */
+final class ClockTest extends ShardFixture {
+  private static final Duration LARGE_ERROR = Duration.ofDays(8);
+
+  @Test
+  void remembersIdForItsRetentionAfterHistoryRetentionIsRaised() {
+    historyRetention = Duration.ofSeconds(3);
+    takeOver();
+    startTask(TASK_ID);
+    changeState(TASK_ID, 0, TASK_STATE_COMPLETED);
+    runFor(Duration.ofSeconds(10));
+    assertThat(queryTask(TASK_ID).getCode()).isEqualTo(RESULT_CODE_TASK_NOT_FOUND);
+
+    historyRetention = ID_RETENTION;
+    takeOver();
+
+    runFor(ID_RETENTION.minusMinutes(1));
+    assertThat(startTask(TASK_ID)).isEqualTo(RESULT_CODE_DUPLICATE);
+    runFor(Duration.ofMinutes(2));
+    assertThat(startTask(TASK_ID)).isEqualTo(RESULT_CODE_OK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 1})
+  void ignoresWrongClockOfRestartedLeaderWhileAnotherRegionIsDown(int sign) {
+    startTask("finished");
+    changeState("finished", 0, TASK_STATE_COMPLETED);
+    startSleep(Duration.ofMinutes(30));
+    clockErrors.remove("c");
+    clockErrors.put("a", LARGE_ERROR.multipliedBy(sign));
+
+    takeOver();
+
+    runFor(Duration.ofMinutes(29));
+    assertThat(getOutcomes()).isEmpty();
+    assertThat(queryTask("finished").getCode()).isEqualTo(RESULT_CODE_OK);
+    assertCalendarTimeIsTrue();
+    runFor(Duration.ofMinutes(1));
+    assertThat(getOutcomes()).containsExactly(OUTCOME_SUCCEEDED);
+  }
+
+  @Test
+  void waitsForClockOfSecondRegionBeforeLeading() {
+    clockErrors.keySet().retainAll(List.of("a"));
+    takeOver();
+    assertThat(startTask(TASK_ID)).isEqualTo(RESULT_CODE_NOT_LEADER);
+
+    clockErrors.put("b", Duration.ZERO);
+    settle();
+
+    assertThat(startTask(TASK_ID)).isEqualTo(RESULT_CODE_OK);
+  }
+
+  @Test
+  void countsDowntimeOfAllRegionsWhateverTheirClocksDifferBy() {
+    clockErrors.putAll(Map.of("a", Duration.ofMinutes(5), "b", Duration.ofMinutes(-3)));
+    runFor(Duration.ofSeconds(3));
+    startSleep(Duration.ofMinutes(30));
+
+    advanceClock(Duration.ofMinutes(20));
+    clockErrors.remove("b");
+    takeOver();
+
+    runFor(Duration.ofMinutes(10).minusMillis(1_020));
+    assertThat(getOutcomes()).isEmpty();
+    runFor(Duration.ofMillis(40));
+    assertThat(getOutcomes()).containsExactly(OUTCOME_SUCCEEDED);
+  }
+
+  @Test
+  void keepsTimerThatStartedWhileLogTimeLaggedWallClocks() {
+    clockErrors.replaceAll((name, error) -> Duration.ofMinutes(1));
+    runFor(Duration.ofSeconds(3));
+    startSleep(Duration.ofMinutes(30));
+
+    runFor(Duration.ofMinutes(10));
+    takeOver();
+
+    runFor(Duration.ofMinutes(20).minusMillis(1_020));
+    assertThat(getOutcomes()).isEmpty();
+    runFor(Duration.ofMillis(40));
+    assertThat(getOutcomes()).containsExactly(OUTCOME_SUCCEEDED);
+  }
+
+  @Test
+  void showsTrueTimeAgainOnceWrongClocksAreCorrected() {
+    clockErrors.replaceAll((name, error) -> LARGE_ERROR);
+    takeOver();
+
+    clockErrors.replaceAll((name, error) -> Duration.ZERO);
+    runFor(Duration.ofSeconds(3));
+
+    assertCalendarTimeIsTrue();
+  }
+
+  @Test
+  void refusesResendIfOneClockShowsThatKeyRetentionHasPassed() {
+    startEffect(RecordingGateway.DEDUPLICATING);
+    Duration downtime = RecordingGateway.KEY_RETENTION.multipliedBy(2);
+    advanceClock(downtime);
+    clockErrors.remove("c");
+    clockErrors.put("a", downtime.negated());
+
+    takeOver();
+    runFor(Duration.ofSeconds(30));
+
+    assertThat(gateway.calls).hasSize(1);
+    assertThat(listEffects(false)).hasSize(1);
+  }
+
+  private void startSleep(Duration duration) {
+    startTask(TASK_ID);
+    scheduleStep(TASK_ID, 0, buildSleep(duration));
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   private void assertCalendarTimeIsTrue() {

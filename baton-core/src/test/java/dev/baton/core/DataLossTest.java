@@ -12,6 +12,7 @@ import static dev.baton.protocol.Outcome.OUTCOME_NOT_APPLIED;
 import static dev.baton.protocol.Outcome.OUTCOME_SUCCEEDED;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_DUPLICATE;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_OK;
+<<<<<<< HEAD
 import static dev.baton.protocol.StepKind.STEP_KIND_QUERY;
 import static dev.baton.protocol.StepKind.STEP_KIND_SIGNAL;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -430,6 +431,237 @@ final class DataLossTest extends ShardFixture {
   private void assertEffectIsSent() {
     scheduleStep(TASK_ID, 0, buildEffect(PLAIN));
     assertThat(shard.buildSummary().getDataLossSuspected()).isFalse();
+||||||| 866e7f8
+=======
+import static dev.baton.protocol.StepKind.STEP_KIND_SIGNAL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.baton.core.port.DiskProof;
+import dev.baton.core.port.StatusQueryResult;
+import dev.baton.protocol.Command;
+import dev.baton.protocol.DecideDataLoss;
+import dev.baton.protocol.EffectSummary;
+import dev.baton.protocol.ResultCode;
+import dev.baton.protocol.StepResult;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A shard whose log may lack acknowledged writes repeats no effect. */
+final class DataLossTest extends ShardFixture {
+  private static final Duration LONG_DOWNTIME = Duration.ofMinutes(11);
+
+  @Test
+  void holdsEffectOfSurvivingTaskUntilDisksAreConfirmed() {
+    startTask(TASK_ID);
+    restartMachines(LONG_DOWNTIME, "a", "b", "c");
+
+    scheduleStep(TASK_ID, 0, buildEffect(PLAIN));
+    takeOver();
+    runFor(Duration.ofMinutes(2));
+
+    assertThat(shard.isDataLossSuspected()).isTrue();
+    assertThat(gateway.calls).isEmpty();
+    assertThat(gateway.openReservationCount).isZero();
+    assertListedReason("disks_unconfirmed");
+
+    assertThat(decideLoss(false)).isEqualTo(RESULT_CODE_OK);
+    runFor(Duration.ofMillis(200));
+    getOnlyElement(gateway.calls).sendAndCompleteWith(ATTEMPT_STATUS_DECLINED);
+    settle();
+
+    assertThat(getOutcomes()).containsExactly(OUTCOME_DECLINED);
+    assertThat(shard.isDataLossSuspected()).isFalse();
+    assertThat(decideLoss(true)).isEqualTo(RESULT_CODE_DUPLICATE);
+  }
+
+  @Test
+  void holdsEffectThatWasWaitingForItsFirstAttempt() {
+    gateway.hasCapacity = false;
+    startTask(TASK_ID);
+    scheduleStep(TASK_ID, 0, buildEffect(PLAIN));
+    gateway.hasCapacity = true;
+
+    restartMachines(LONG_DOWNTIME, "a", "c");
+
+    assertThat(gateway.calls).isEmpty();
+    assertListedReason("disks_unconfirmed");
+  }
+
+  @Test
+  void holdsTimeoutOfSurvivingTaskUntilOperatorDecides() {
+    var signalWait =
+        buildSleep(Duration.ofMinutes(1)).setKind(STEP_KIND_SIGNAL).setSignalName("approved");
+    startTask(TASK_ID);
+    scheduleStep(TASK_ID, 0, signalWait);
+    restartMachines(LONG_DOWNTIME, "a", "b", "c");
+    startTask("later");
+    scheduleStep("later", 0, signalWait);
+
+    runFor(Duration.ofMinutes(2));
+
+    assertThat(getOutcomes()).isEmpty();
+    assertThat(getResults("later")).hasSize(1);
+    decideLoss(false);
+    runFor(Duration.ofMillis(200));
+    assertThat(getOutcomes()).containsExactly(OUTCOME_NOT_APPLIED);
+  }
+
+  @Test
+  void keepsOwnUnknownAttemptWhenDisksAreConfirmed() {
+    startEffect(PLAIN).sendAndCompleteWith(ATTEMPT_STATUS_UNKNOWN);
+    settle();
+    restartMachines(LONG_DOWNTIME, "a", "b", "c");
+
+    decideLoss(false);
+    runFor(Duration.ofMinutes(1));
+
+    assertThat(gateway.calls).hasSize(1);
+    assertListedReason("test_reason");
+  }
+
+  @Test
+  void queriesEffectOfSurvivingTaskAfterRestoreIsAccepted() {
+    startTask(TASK_ID);
+    restartMachines(LONG_DOWNTIME, "a", "b", "c");
+    scheduleStep(TASK_ID, 0, buildEffect(QUERYABLE));
+
+    assertThat(decideLoss(true)).isEqualTo(RESULT_CODE_OK);
+    runFor(Duration.ofSeconds(1));
+    assertListedReason("data_loss");
+    StepResult stored = StepResult.newBuilder().setOutcome(OUTCOME_SUCCEEDED).build();
+    gateway.statusQueries.getLast().accept(new StatusQueryResult.Completed(stored));
+    settle();
+
+    assertThat(gateway.calls).isEmpty();
+    assertThat(getOutcomes()).containsExactly(OUTCOME_SUCCEEDED);
+  }
+
+  @Test
+  void sendsDeduplicatedEffectOnlyWithinKeyRetentionOfLastSurvivingEntry() {
+    startTask(TASK_ID);
+    acceptLoss();
+    scheduleStep(TASK_ID, 0, buildEffect(DEDUPLICATING));
+    runFor(Duration.ofSeconds(1));
+    getOnlyElement(gateway.calls).sendAndCompleteWith(ATTEMPT_STATUS_SUCCEEDED);
+
+    runFor(RecordingGateway.KEY_RETENTION);
+    scheduleStep(TASK_ID, 1, buildEffect(DEDUPLICATING).setName("ticket"));
+    runFor(Duration.ofSeconds(30));
+
+    assertThat(gateway.calls).hasSize(1);
+    assertListedReason("data_loss");
+  }
+
+  /** The lost writes may have sent the effect before the task was cancelled or timed out. */
+  @ParameterizedTest
+  @ValueSource(strings = {PLAIN, DEDUPLICATING})
+  void listsEffectThatIsScheduledAfterCancellationWithoutSendingIt(String provider) {
+    scheduleEffectAfterRestoreAndCancellation(provider);
+
+    decideLoss(true);
+    runFor(Duration.ofMinutes(2));
+
+    assertThat(gateway.calls).hasSize(1);
+    assertThat(getOutcomes()).containsExactly(OUTCOME_SUCCEEDED);
+    assertListedReason("data_loss");
+  }
+
+  @Test
+  void dropsEffectThatIsScheduledAfterCancellationOnceDisksAreConfirmed() {
+    scheduleEffectAfterRestoreAndCancellation(PLAIN);
+    assertListedReason("disks_unconfirmed");
+
+    decideLoss(false);
+    runFor(Duration.ofSeconds(1));
+
+    assertThat(gateway.calls).hasSize(1);
+    assertThat(getOutcomes()).containsExactly(OUTCOME_SUCCEEDED, OUTCOME_NOT_APPLIED);
+  }
+
+  @Test
+  void runsTaskThatStartsAfterLossUnderHigherEpoch() {
+    startTask("survivor");
+    long epoch = getSnapshot("survivor").getSummary().getOwnerEpoch();
+    acceptLoss();
+    startTask(TASK_ID);
+    takeOver();
+
+    scheduleStep(TASK_ID, 0, buildEffect(PLAIN));
+
+    assertThat(shard.isDataLossSuspected()).isFalse();
+    assertThat(getOnlyElement(gateway.calls).call().ownerEpoch()).isGreaterThan(epoch + 1_000_000);
+  }
+
+  @Test
+  void holdsNothingAfterShortOutageOfAllMachines() {
+    startTask(TASK_ID);
+    restartMachines(Duration.ofMinutes(9), "a", "b", "c");
+    assertEffectIsSent();
+  }
+
+  @Test
+  void holdsNothingIfTwoMarkersHaveSurvived() {
+    startTask(TASK_ID);
+    restartMachines(LONG_DOWNTIME, "a");
+    assertEffectIsSent();
+  }
+
+  @Test
+  void holdsNothingIfOneClockIsFarAhead() {
+    startTask(TASK_ID);
+    clockErrors.put("a", Duration.ofDays(8));
+    restartMachines(Duration.ZERO, "a", "b", "c");
+    assertEffectIsSent();
+  }
+
+  @Test
+  void countsConfirmedDiskAsCurrent() {
+    startTask(TASK_ID);
+    diskProofs.put("b", new DiskProof(2, true));
+    restartMachines(LONG_DOWNTIME, "a");
+    assertEffectIsSent();
+  }
+
+  private void restartMachines(Duration downtime, String... nodeNames) {
+    for (String name : nodeNames) {
+      diskProofs.put(name, new DiskProof(2, false));
+    }
+    advanceClock(downtime);
+    takeOver();
+    runFor(Duration.ofSeconds(3));
+  }
+
+  private void scheduleEffectAfterRestoreAndCancellation(String provider) {
+    startEffect(PLAIN).sendAndCompleteWith(ATTEMPT_STATUS_SUCCEEDED);
+    settle();
+    restartMachines(LONG_DOWNTIME, "a", "b", "c");
+    cancelTask();
+    scheduleStep(TASK_ID, 1, buildEffect(provider).setName("ticket").setDurationMillis(1_000));
+  }
+
+  private void acceptLoss() {
+    acceptedLossTerm = term;
+    takeOver();
+  }
+
+  private ResultCode decideLoss(boolean isAccepted) {
+    return executeCommand(
+        Command.newBuilder()
+            .setDecideDataLoss(DecideDataLoss.newBuilder().setAccepted(isAccepted)));
+  }
+
+  private void assertListedReason(String expectedReason) {
+    assertThat(listEffects(false))
+        .extracting(EffectSummary::getReason)
+        .containsExactly(expectedReason);
+  }
+
+  private void assertEffectIsSent() {
+    scheduleStep(TASK_ID, 0, buildEffect(PLAIN));
+    assertThat(shard.isDataLossSuspected()).isFalse();
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     assertThat(gateway.calls).hasSize(1);
   }
 }

@@ -25,7 +25,8 @@ class HistoryCatalogTest extends ShardFixture {
     finishTask(TASK_ID);
 
     assertThat(HistoryCatalog.listLiveInstances(store)).containsExactly(1);
-    assertThat(listFinishedHistories(cursor)).containsExactly(new FinishedHistory(2, 2, true));
+    assertThat(listFinishedHistories(cursor))
+        .containsExactly(new FinishedHistory(TASK_ID, 2, 2, true));
     assertThat(listExpiredEventKeys()).isEmpty();
   }
 
@@ -36,7 +37,8 @@ class HistoryCatalogTest extends ShardFixture {
 
     writeEvent(StateKeys.encodeEventKey(1, 1), null);
 
-    assertThat(listFinishedHistories(cursor)).containsExactly(new FinishedHistory(1, 2, false));
+    assertThat(listFinishedHistories(cursor))
+        .containsExactly(new FinishedHistory(TASK_ID, 1, 2, false));
     assertThat(queryTask(TASK_ID).getCode()).isEqualTo(RESULT_CODE_NO_QUORUM);
   }
 

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.baton.core.port.WorkerSession;
 import dev.baton.protocol.ExecutionId;
+import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.Hello;
 import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.TaskHistory;
@@ -22,17 +23,29 @@ final class RecordingWorker implements WorkerSession {
   final List<TaskNotification> notifications = new ArrayList<>();
   final List<TaskHistory> histories = new ArrayList<>();
   long queueingDelayMillis;
+<<<<<<< HEAD
   boolean failsToSend;
+||||||| 866e7f8
+=======
+  boolean isBroken;
+  long availableLoadBytes = Long.MAX_VALUE;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   private final Map<String, ExecutionId> executions = new HashMap<>();
   private final Hello hello;
 
   RecordingWorker(String name, String region, int version) {
-    hello =
+    this(
         Hello.newBuilder()
+            .setFormatVersion(FormatVersions.WORKER_PROTOCOL.newest())
             .setWorkerName(name)
             .setRegion(region)
+            .setReplaysSamples(true)
             .addTaskTypes(TaskType.newBuilder().setName(TASK_TYPE).setVersion(version))
-            .build();
+            .build());
+  }
+
+  RecordingWorker(Hello hello) {
+    this.hello = hello;
   }
 
   ExecutionId getExecution(String taskId) {
@@ -50,8 +63,22 @@ final class RecordingWorker implements WorkerSession {
   }
 
   @Override
+  public Runnable tryReserveLoad(long historyBytes) {
+    if (historyBytes > availableLoadBytes) {
+      return null;
+    }
+    availableLoadBytes -= historyBytes;
+    return () -> availableLoadBytes += historyBytes;
+  }
+
+  @Override
   public void sendMessage(ServerMessage message) {
+<<<<<<< HEAD
     checkState(!failsToSend, "The session cannot send");
+||||||| 866e7f8
+=======
+    checkState(!isBroken, "The session is broken");
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     if (message.hasHistory()) {
       histories.add(message.getHistory());
     } else if (message.hasNotification()) {

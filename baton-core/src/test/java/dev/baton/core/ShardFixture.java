@@ -6,9 +6,15 @@ import static dev.baton.protocol.StepKind.STEP_KIND_SLEEP;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import dev.baton.core.port.DiskProof;
 import dev.baton.core.port.Election;
 import dev.baton.core.port.MinimumCommitLatency;
+<<<<<<< HEAD
 import dev.baton.core.port.PeerSampler;
+||||||| 866e7f8
+=======
+import dev.baton.core.port.ReplicaSample;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.port.ShardMetrics;
 import dev.baton.core.port.ShardSettings;
@@ -42,7 +48,6 @@ import dev.baton.protocol.TaskUpdate;
 import dev.baton.protocol.TerminateTask;
 import dev.baton.protocol.WorkerMessage;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -64,13 +69,17 @@ abstract class ShardFixture {
   final List<LogEntry> committedEntries = new ArrayList<>();
   final List<Command> forwardedCommands = new ArrayList<>();
   final Set<Long> liveLeaderTerms = new HashSet<>();
+  final List<String> failedReads = new ArrayList<>();
+  final List<String> taskMetrics = new ArrayList<>();
   RecordingWorker worker;
   Shard shard;
   InMemoryStateStore store = new InMemoryStateStore();
+  ObservedStore observedStore;
   long term;
   int readCount;
   int historyReadFailureCount;
   boolean areAllVotersAlive;
+<<<<<<< HEAD
   LossTerms lossTerms = LossTerms.NONE;
   long wallClockOffsetMillis = INITIAL_WALL_MILLIS;
   Duration historyRetention = HISTORY_RETENTION;
@@ -79,6 +88,20 @@ abstract class ShardFixture {
   /** The error of the wall clock of each other region that answers. */
   final Map<String, Duration> peerClockErrors =
       new TreeMap<>(Map.of("b", Duration.ZERO, "c", Duration.ZERO));
+||||||| 866e7f8
+  long wallClockOffsetMillis = 1_800_000_000_000L;
+=======
+  long acceptedLossTerm;
+  Duration lastEntryAge = Duration.ZERO;
+  int formatVersion = FormatVersions.CLUSTER.newest();
+  Duration historyRetention = HISTORY_RETENTION;
+
+  /** The servers that a leader can sample, with the error of each one's wall clock. */
+  final Map<String, Duration> clockErrors =
+      new TreeMap<>(Map.of("a", Duration.ZERO, "b", Duration.ZERO, "c", Duration.ZERO));
+
+  final Map<String, DiskProof> diskProofs = new TreeMap<>();
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
   private final Deque<LogEntry> proposedEntries = new ArrayDeque<>();
   private final Deque<Runnable> shardQueue = new ArrayDeque<>();
@@ -101,8 +124,15 @@ abstract class ShardFixture {
             new ShardSettings("test", 0, "a", historyRetention, ID_RETENTION),
             new ShardEnvironment(
                 () -> nowNanos,
+<<<<<<< HEAD
                 () -> Instant.ofEpochMilli(wallClockOffsetMillis).plusNanos(nowNanos),
                 new Peers(),
+||||||| 866e7f8
+                () -> Instant.ofEpochMilli(wallClockOffsetMillis).plusNanos(nowNanos),
+=======
+                this::sampleReplicas,
+                () -> formatVersion,
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
                 gateway,
                 (shardIndex, command, callback) -> forwardedCommands.add(command),
                 shardQueue::add,
@@ -113,19 +143,67 @@ abstract class ShardFixture {
                 new MinimumCommitLatency(),
                 new ShardMetrics() {
                   @Override
+<<<<<<< HEAD
                   public void recordHistoryReadFailure(int shardIndex, RuntimeException cause) {
                     historyReadFailureCount++;
                   }
                 }));
     shard.loadState(store);
+||||||| 866e7f8
+                new ShardMetrics() {}));
+    shard.loadState(store);
+=======
+                  public void recordTaskStart(String type) {
+                    taskMetrics.add("started");
+                  }
+
+                  @Override
+                  public void recordTaskOutcome(String type, TaskState state, long ageMillis) {
+                    taskMetrics.add(state + " " + ageMillis);
+                  }
+
+                  @Override
+                  public void recordReadFailure(String subject, RuntimeException cause) {
+                    failedReads.add(subject + ": " + cause.getMessage());
+                  }
+                }));
+    observedStore = new ObservedStore(store);
+    shard.loadState(observedStore);
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     replaceWorker(1);
     startNextTerm();
+  }
+
+  long getTrueWallMillis() {
+    return 1_800_000_000_000L + nowNanos / 1_000_000;
+  }
+
+  private List<ReplicaSample> sampleReplicas() {
+    List<ReplicaSample> samples = new ArrayList<>();
+    clockErrors.forEach(
+        (name, error) -> {
+          long wallMillis = getTrueWallMillis() + error.toMillis();
+          DiskProof proof = diskProofs.getOrDefault(name, new DiskProof(1, false));
+          samples.add(new ReplicaSample(name, wallMillis, wallMillis, proof));
+        });
+    return samples.size() < 2 ? List.of() : samples;
   }
 
   void startNextTerm() {
     shard.startLeading(
         (unusedTerm, entry) -> proposedEntries.add(entry),
+<<<<<<< HEAD
         new Election(++term, nowNanos, areAllVotersAlive, liveLeaderTerms::contains, lossTerms));
+||||||| 866e7f8
+        new Election(++term, nowNanos, areAllVotersAlive, liveLeaderTerms::contains));
+=======
+        new Election(
+            ++term,
+            nowNanos - lastEntryAge.toNanos(),
+            areAllVotersAlive,
+            liveLeaderTerms::contains,
+            acceptedLossTerm));
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   void takeOver() {
@@ -162,10 +240,14 @@ abstract class ShardFixture {
 
   /** Runs the queued callbacks and proposes their commands, but commits nothing. */
   void proposeCommands() {
+    runQueuedCallbacks();
+    shard.tick();
+  }
+
+  void runQueuedCallbacks() {
     while (!shardQueue.isEmpty()) {
       shardQueue.remove().run();
     }
-    shard.tick();
   }
 
   void commitEntries() {
@@ -216,6 +298,19 @@ abstract class ShardFixture {
         .setTaskId(taskId)
         .setDigest(ByteString.copyFromUtf8("digest"))
         .setSpecification(TaskSpecification.newBuilder().setType(RecordingWorker.TASK_TYPE));
+  }
+
+  void commitFormat3Command(Duration delay, Command.Builder command) {
+    advanceClock(delay);
+    LogEntry last = committedEntries.getLast();
+    commitEntry(
+        last.toBuilder()
+            .setFormatVersion(3)
+            .setSequence(last.getSequence() + 1)
+            .setTimeMillis(last.getTimeMillis() + delay.toMillis())
+            .clearCommands()
+            .addCommands(command)
+            .build());
   }
 
   ResultCode startTask(String taskId) {

@@ -17,6 +17,7 @@ import dev.baton.protocol.ListTasks;
 import dev.baton.protocol.Query;
 import dev.baton.protocol.StartTask;
 import dev.baton.protocol.StepId;
+import dev.baton.protocol.TaskFilter;
 import dev.baton.protocol.TaskPage;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,17 +70,18 @@ class TaskSearchTest extends ShardFixture {
   void findsLiveAndFinishedTasksThatMatchEveryFilter() {
     createTasks();
 
-    assertThat(listTaskIds(ListTasks.newBuilder().putLabels("parity", "1")))
+    assertThat(listTaskIds(TaskFilter.newBuilder().putLabels("parity", "1")))
         .containsExactlyInAnyOrder("1", "3", "5", "7", "9");
-    assertThat(listTaskIds(ListTasks.newBuilder().setState(TASK_STATE_FAILED)))
+    assertThat(listTaskIds(TaskFilter.newBuilder().setState(TASK_STATE_FAILED)))
         .containsExactlyInAnyOrder("0", "1", "2", "3");
     assertThat(
             listTaskIds(
-                ListTasks.newBuilder().setState(TASK_STATE_COMPLETED).putLabels("parity", "0")))
+                TaskFilter.newBuilder().setState(TASK_STATE_COMPLETED).putLabels("parity", "0")))
         .containsExactlyInAnyOrder("4", "6");
-    assertThat(listTaskIds(ListTasks.newBuilder().putLabels("parity", "0").putLabels("order", "2")))
+    assertThat(
+            listTaskIds(TaskFilter.newBuilder().putLabels("parity", "0").putLabels("order", "2")))
         .containsExactly("2");
-    assertThat(listTaskIds(ListTasks.newBuilder().putLabels("parity", "2"))).isEmpty();
+    assertThat(listTaskIds(TaskFilter.newBuilder().putLabels("parity", "2"))).isEmpty();
   }
 
   @Test
@@ -91,7 +93,7 @@ class TaskSearchTest extends ShardFixture {
     runFor(HISTORY_RETENTION.plusMinutes(1));
 
     assertThat(listIndexKeys("parity=0")).isEmpty();
-    assertThat(listTaskIds(ListTasks.newBuilder().putLabels("parity", "0"))).containsExactly("8");
+    assertThat(listTaskIds(TaskFilter.newBuilder().putLabels("parity", "0"))).containsExactly("8");
   }
 
   @Test
@@ -114,13 +116,14 @@ class TaskSearchTest extends ShardFixture {
     return keys;
   }
 
-  private List<String> listTaskIds(ListTasks.Builder filter) {
+  private List<String> listTaskIds(TaskFilter.Builder filter) {
+    ListTasks.Builder query = ListTasks.newBuilder().setFilter(filter);
     List<String> taskIds = new ArrayList<>();
     do {
-      TaskPage page = executeQuery(Query.newBuilder().setListTasks(filter.setLimit(2))).getTasks();
+      TaskPage page = executeQuery(Query.newBuilder().setListTasks(query.setLimit(2))).getTasks();
       page.getTasksList().forEach(task -> taskIds.add(task.getTaskId()));
-      filter.setAfter(page.getNextCursor());
-    } while (!filter.getAfter().isEmpty());
+      query.setAfter(page.getNextCursor());
+    } while (!query.getAfter().isEmpty());
     return taskIds;
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.ResultCode;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class WorkerBacklogTest extends ShardFixture {
@@ -13,8 +14,17 @@ class WorkerBacklogTest extends ShardFixture {
     worker.queueingDelayMillis = 3_001;
     assertThat(submitStart()).isEqualTo(ResultCode.RESULT_CODE_OVERLOADED);
 
-    worker.queueingDelayMillis = 3_000;
+    worker.queueingDelayMillis = 2_999;
     assertThat(submitStart()).isEqualTo(ResultCode.RESULT_CODE_OK);
+  }
+
+  @Test
+  void limitsSurgeBeforeTheDelayIsLong() {
+    worker.queueingDelayMillis = 1_500;
+
+    assertThat(Stream.generate(this::submitStart).limit(50).toList())
+        .startsWith(ResultCode.RESULT_CODE_OK)
+        .endsWith(ResultCode.RESULT_CODE_OVERLOADED);
   }
 
   @Test

@@ -6,6 +6,7 @@ import static dev.baton.protocol.TaskState.TASK_STATE_COMPLETED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.baton.core.port.EventRun;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.Mutation;
 import dev.baton.core.port.StateStore;
@@ -29,6 +30,22 @@ class WriteBehindTest extends ShardFixture {
     assertThat(getSnapshot(TASK_ID).getEventsCount()).isEqualTo(2);
     assertThat(startTask(TASK_ID)).isEqualTo(RESULT_CODE_DUPLICATE);
     assertThat(store.getAppliedIndex()).isEqualTo(savedIndex);
+  }
+
+  @Test
+  void countsTheHistoryBytesOfLiveTasksAcrossAReload() {
+    startTask("earlier");
+    long oneTaskBytes = shard.getLiveHistoryBytes();
+    assertThat(oneTaskBytes).isPositive();
+
+    startTask(TASK_ID);
+    assertThat(shard.getLiveHistoryBytes()).isGreaterThan(oneTaskBytes);
+    changeState(TASK_ID, 0, TASK_STATE_COMPLETED);
+    assertThat(shard.getLiveHistoryBytes()).isEqualTo(oneTaskBytes);
+
+    shard.saveState();
+    shard.loadState(store);
+    assertThat(shard.getLiveHistoryBytes()).isEqualTo(oneTaskBytes);
   }
 
   @Test
@@ -60,6 +77,11 @@ class WriteBehindTest extends ShardFixture {
     public void scan(
         Keyspace keyspace, byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
       store.scan(keyspace, fromKey, toKey, visitor);
+    }
+
+    @Override
+    public void appendEvents(List<EventRun> runs) {
+      store.appendEvents(runs);
     }
 
     @Override

@@ -3,11 +3,14 @@ package dev.baton.gateway;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.ImmutableList;
 import dev.baton.gateway.config.PluginConfig;
 import dev.baton.gateway.spi.RequestAuthenticator;
 import dev.baton.gateway.spi.ResponseClassifier;
 import dev.baton.gateway.spi.StatusQuery;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
@@ -15,6 +18,9 @@ import java.util.Map;
 
 /** Instantiates a provider's plug-in in a class loader of its own. */
 final class PluginLoader {
+  private static final ImmutableList<Class<?>> EXTENSION_POINTS =
+      ImmutableList.of(RequestAuthenticator.class, ResponseClassifier.class, StatusQuery.class);
+
   private PluginLoader() {}
 
   /** Throws IllegalArgumentException with the cause if the plug-in cannot be used. */
@@ -41,12 +47,28 @@ final class PluginLoader {
               .formatted(config.className(), Throwables.getRootCause(e)),
           e);
     }
+    Class<?>[] interfaces =
+        EXTENSION_POINTS.stream().filter(type -> type.isInstance(plugin)).toArray(Class<?>[]::new);
     checkArgument(
-        plugin instanceof RequestAuthenticator
-            || plugin instanceof ResponseClassifier
-            || plugin instanceof StatusQuery,
+        interfaces.length > 0,
         "plugin.class_name=%s must implement RequestAuthenticator, ResponseClassifier or StatusQuery",
         config.className());
-    return plugin;
+    return synchronizePlugin(plugin, interfaces);
+  }
+
+  /** A provider uses several threads, and a plug-in need not be thread-safe. */
+  private static Object synchronizePlugin(Object plugin, Class<?>[] interfaces) {
+    return Proxy.newProxyInstance(
+        PluginLoader.class.getClassLoader(),
+        interfaces,
+        (_, method, arguments) -> {
+          synchronized (plugin) {
+            try {
+              return method.invoke(plugin, arguments);
+            } catch (InvocationTargetException e) {
+              throw e.getTargetException();
+            }
+          }
+        });
   }
 }

@@ -15,7 +15,12 @@ import dev.baton.gateway.http.ExchangeResult;
 import dev.baton.gateway.http.GrpcStatus;
 import dev.baton.gateway.http.HostResolver;
 import dev.baton.gateway.http.HttpSender;
+<<<<<<< HEAD
 import dev.baton.gateway.limit.ReplyMemory;
+||||||| 866e7f8
+=======
+import dev.baton.gateway.http.SenderGroup;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.gateway.spi.Classification;
 import dev.baton.gateway.spi.OutboundRequest;
 import dev.baton.gateway.spi.ProviderReply;
@@ -32,7 +37,12 @@ import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+<<<<<<< HEAD
 import java.util.Objects;
+||||||| 866e7f8
+=======
+import java.util.OptionalLong;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -55,23 +65,40 @@ final class ProviderClient {
   private final StatusQuery statusQuery;
   private final RequestSubmitter submitter;
   private final List<HttpSender> senders = new ArrayList<>();
+<<<<<<< HEAD
   private final HttpSender callSender;
   // Status queries have a quarter of the connections, so that neither kind of backlog delays the
   // other.
   private final HttpSender querySender;
   private final @Nullable OAuth2Authenticator oauth2;
+||||||| 866e7f8
+  private final HttpSender callSender;
+  // Status queries have their own connections, so that neither kind of backlog delays the other.
+  private final HttpSender querySender;
+=======
+  private final SenderGroup callSenders;
+  // Status queries have their own connections, so that neither kind of backlog delays the other.
+  private final SenderGroup querySenders;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
   /**
    * Throws IllegalArgumentException if a file or class that {@code config} names cannot be used.
    */
+<<<<<<< HEAD
   ProviderClient(ProviderConfig config, EventLoop eventLoop, ReplyMemory replyMemory) {
     this.replyMemory = replyMemory;
+||||||| 866e7f8
+  ProviderClient(ProviderConfig config, EventLoop eventLoop) {
+=======
+  ProviderClient(ProviderConfig config, List<EventLoop> eventLoops) {
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     this.config = config;
     policy = ProviderPolicies.createPolicy(config);
     requestFactory = new RequestFactory(config);
     Endpoint endpoint =
         Endpoint.createEndpoint(
             config.baseUrl(), config.httpVersion(), config, HostResolver.SYSTEM);
+<<<<<<< HEAD
     int queryConnectionCount =
         config.statusQuery() == null ? 0 : Math.ceilDiv(endpoint.maxConnectionCount() - 1, 4);
     callSender =
@@ -83,6 +110,17 @@ final class ProviderClient {
             ? callSender
             : new HttpSender(eventLoop, endpoint.withMaxConnectionCount(queryConnectionCount));
     senders.addAll(List.of(callSender, querySender));
+||||||| 866e7f8
+    Endpoint endpoint = Endpoint.createEndpoint(config.baseUrl(), config.httpVersion(), config);
+    callSender = new HttpSender(eventLoop, endpoint);
+    querySender = new HttpSender(eventLoop, endpoint);
+    senders.addAll(List.of(callSender, querySender));
+=======
+    callSenders = new SenderGroup(eventLoops, endpoint);
+    querySenders = new SenderGroup(List.of(eventLoops.getFirst()), endpoint);
+    senders.addAll(callSenders.getSenders());
+    senders.addAll(querySenders.getSenders());
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
     Object plugin = config.plugin() == null ? null : PluginLoader.loadPlugin(config.plugin());
     classifier =
@@ -98,7 +136,13 @@ final class ProviderClient {
           "oauth2 cannot be combined with a RequestAuthenticator plug-in");
       var tokenSender =
           new HttpSender(
+<<<<<<< HEAD
               eventLoop,
+||||||| 866e7f8
+              eventLoop, Endpoint.createEndpoint(config.oauth2().tokenUrl(), null, config));
+=======
+              eventLoops.getFirst(),
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
               Endpoint.createEndpoint(
                   config.oauth2().tokenUrl(), null, config, HostResolver.SYSTEM));
       senders.add(tokenSender);
@@ -107,7 +151,7 @@ final class ProviderClient {
               config.oauth2(), tokenSender, replyMemory.createQuota(/* isEffect= */ false));
       authenticator = oauth2;
     }
-    submitter = new RequestSubmitter(config, eventLoop, authenticator);
+    submitter = new RequestSubmitter(config, authenticator);
   }
 
   /** Keeps a reload from depending on the token endpoint. */
@@ -126,11 +170,18 @@ final class ProviderClient {
   }
 
   boolean isReachable() {
+<<<<<<< HEAD
     return listRequiredSenders().stream().allMatch(HttpSender::isReachable)
         && querySender.isReachable();
+||||||| 866e7f8
+    return callSender.isReachable() && querySender.isReachable();
+=======
+    return callSenders.isReachable() && querySenders.isReachable();
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   boolean isResponding() {
+<<<<<<< HEAD
     return listRequiredSenders().stream().allMatch(HttpSender::isResponding);
   }
 
@@ -139,12 +190,24 @@ final class ProviderClient {
     return oauth2 != null && oauth2.needsToken()
         ? List.of(callSender, oauth2.getSender())
         : List.of(callSender);
+||||||| 866e7f8
+    return callSender.isResponding();
+=======
+    return callSenders.isResponding();
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   long getMaxOpenCallCount() {
-    // The excess covers the reservations whose permits are still being committed.
-    long connectionCapacity = Math.ceilDiv(callSender.getMaxRequestCount() * 9, 8);
-    return Math.min(config.maxConcurrentCallsPerServer(), connectionCapacity);
+    return Math.min(config.maxConcurrentCallsPerServer(), getMaxOpenRequestCount(callSenders));
+  }
+
+  long getMaxOpenQueryCount() {
+    return getMaxOpenRequestCount(querySenders);
+  }
+
+  private static long getMaxOpenRequestCount(SenderGroup group) {
+    // The excess covers the requests that wait for their permit or a rate limit.
+    return Math.ceilDiv(group.getMaxRequestCount() * 9, 8);
   }
 
   long getMaxOpenQueryCount() {
@@ -153,11 +216,11 @@ final class ProviderClient {
   }
 
   boolean canSendCall() {
-    return callSender.isReachable() && !callSender.isSaturated();
+    return callSenders.isReachable() && !callSenders.isSaturated();
   }
 
   boolean canQueryStatus() {
-    return querySender.isReachable() && !querySender.isSaturated();
+    return querySenders.isReachable() && !querySenders.isSaturated();
   }
 
   @Nullable String findRequestError(ProviderRequest request, boolean isEffect) {
@@ -170,16 +233,45 @@ final class ProviderClient {
   }
 
   void sendCall(ProviderCall call, SendPermit permit, Consumer<AttemptResult> callback) {
+<<<<<<< HEAD
+||||||| 866e7f8
+    String method = call.request().getMethod();
+    String path = call.request().getPath();
+    boolean canFetchReplyAgain =
+        call.effectKey().isEmpty()
+            || config.deduplication() != null
+            || config.statusQuery() != null;
+=======
+    String method = call.request().getMethod();
+    String path = call.request().getPath();
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     submitter.submitRequest(
-        callSender,
+        callSenders.selectSender(),
         () -> requestFactory.createCallRequest(call),
         permit,
         replyMemory.createQuota(!call.effectKey().isEmpty()),
         (result, redactor) ->
             callback.accept(
                 switch (result) {
+<<<<<<< HEAD
                   case ExchangeResult.Replied(ProviderReply reply, boolean truncated) ->
                       createResult(call, reply, truncated, redactor);
+||||||| 866e7f8
+                  case ExchangeResult.Replied(_, boolean truncated)
+                      when truncated && canFetchReplyAgain ->
+                      AttemptResults.createResult(
+                          AttemptStatus.ATTEMPT_STATUS_UNKNOWN, "response_truncated");
+                  case ExchangeResult.Replied(ProviderReply reply, _) ->
+                      AttemptResults.createResult(
+                          classifier.classifyReply(method, path, reply), reply);
+=======
+                  case ExchangeResult.Replied(ProviderReply reply) ->
+                      AttemptResults.createResult(
+                          classifyReply(method, path, reply),
+                          call.request(),
+                          reply,
+                          config.acceptedTimeout());
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
                   case ExchangeResult.NotSent(String reason) ->
                       AttemptResults.createResult(AttemptStatus.ATTEMPT_STATUS_NOT_SENT, reason);
                   case ExchangeResult.Unprocessed(String reason) ->
@@ -195,15 +287,26 @@ final class ProviderClient {
       SendPermit permit,
       BiConsumer<StatusQueryResult, @Nullable ProviderReply> callback) {
     submitter.submitRequest(
-        querySender,
+        querySenders.selectSender(),
         () -> createStatusRequest(effectKey),
         permit,
+<<<<<<< HEAD
         replyMemory.createQuota(/* isEffect= */ true),
         (result, redactor) -> {
           if (result instanceof ExchangeResult.Replied(ProviderReply reply, boolean truncated)
               && !truncated
               && !GrpcStatus.isUnsuccessful(reply)) {
             callback.accept(parseStatusReply(effectKey, reply, redactor), reply);
+||||||| 866e7f8
+        result -> {
+          if (result instanceof ExchangeResult.Replied(ProviderReply reply, boolean truncated)
+              && !truncated) {
+            callback.accept(parseStatusReply(effectKey, reply), reply);
+=======
+        result -> {
+          if (result instanceof ExchangeResult.Replied(ProviderReply reply)) {
+            callback.accept(parseStatusReply(effectKey, reply), reply);
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
           } else {
             callback.accept(new StatusQueryResult.Inconclusive(), null);
           }
@@ -211,7 +314,21 @@ final class ProviderClient {
   }
 
   void probeEndpoint() {
+<<<<<<< HEAD
     listRequiredSenders().forEach(HttpSender::probeEndpoint);
+||||||| 866e7f8
+    callSender.probeEndpoint();
+=======
+    callSenders.getPrimarySender().probeEndpoint();
+  }
+
+  void monitorPath(boolean isRequested) {
+    callSenders.getPrimarySender().monitorPath(isRequested);
+  }
+
+  OptionalLong findPathDelayMillis() {
+    return callSenders.getPrimarySender().findPathDelayMillis();
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   void stopProbing() {
@@ -233,6 +350,7 @@ final class ProviderClient {
         : new RuleStatusQuery(config.rules());
   }
 
+<<<<<<< HEAD
   private AttemptResult createResult(
       ProviderCall call, ProviderReply reply, boolean truncated, CredentialRedactor redactor) {
     Classification outcome = classifyReply(call.request(), reply);
@@ -274,6 +392,13 @@ final class ProviderClient {
       logger.warn("Cannot classify a reply from {}", config.baseUrl(), new RedactedException(e));
       return Classification.UNKNOWN;
     }
+||||||| 866e7f8
+=======
+  private Classification classifyReply(String method, String path, ProviderReply reply) {
+    Classification outcome = classifier.classifyReply(method, path, reply);
+    boolean isPositive = outcome == Classification.SUCCEEDED || outcome == Classification.ACCEPTED;
+    return isPositive && GrpcStatus.isUnsuccessful(reply) ? Classification.UNKNOWN : outcome;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   private OutboundRequest createStatusRequest(String effectKey) {
@@ -290,8 +415,17 @@ final class ProviderClient {
     return requestFactory.resolveRequest(statusQuery.createRequest(effectKey, request));
   }
 
+<<<<<<< HEAD
   private StatusQueryResult parseStatusReply(
       String effectKey, ProviderReply reply, CredentialRedactor redactor) {
+||||||| 866e7f8
+  private StatusQueryResult parseStatusReply(String effectKey, ProviderReply reply) {
+=======
+  private StatusQueryResult parseStatusReply(String effectKey, ProviderReply reply) {
+    if (GrpcStatus.isUnsuccessful(reply)) {
+      return new StatusQueryResult.Inconclusive();
+    }
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     try {
       StatusQueryResult result = requireNonNull(statusQuery.parseReply(effectKey, reply));
       if (result instanceof StatusQueryResult.Completed(StepResult stepResult)

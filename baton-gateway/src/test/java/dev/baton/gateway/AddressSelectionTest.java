@@ -11,6 +11,7 @@ import dev.baton.gateway.config.ProviderConfig;
 import dev.baton.gateway.http.Endpoint;
 import dev.baton.gateway.http.ExchangeResult;
 import dev.baton.gateway.http.HttpSender;
+<<<<<<< HEAD
 import dev.baton.gateway.limit.ReplyMemory;
 import dev.baton.gateway.spi.OutboundRequest;
 import io.netty.channel.EventLoopGroup;
@@ -167,6 +168,145 @@ class AddressSelectionTest {
         new OutboundRequest("GET", path, Map.of(), ByteString.EMPTY),
         VALID_PERMIT,
         new ReplyMemory(1 << 20).createQuota(/* isEffect= */ true),
+||||||| 866e7f8
+=======
+import dev.baton.gateway.spi.OutboundRequest;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.UnknownHostException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The provider's host name has two loopback addresses, each with a server on the same port. */
+class AddressSelectionTest {
+  private static final InetAddress PROVIDER_ADDRESS = InetAddress.ofLiteral("127.0.0.1");
+  private static final InetAddress OTHER_ADDRESS = InetAddress.ofLiteral("127.0.0.2");
+
+  @AutoClose final StubProvider provider = new StubProvider();
+  private final EventLoopGroup eventLoops =
+      new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+  private final AtomicInteger lookupCount = new AtomicInteger();
+  private volatile List<InetAddress> addresses = List.of(OTHER_ADDRESS, PROVIDER_ADDRESS);
+
+  @AfterEach
+  void stopEventLoops() {
+    var _ = eventLoops.shutdownGracefully(0, 5, SECONDS).awaitUninterruptibly();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"close", "invalid", "stall"})
+  void connectsToSecondAddressAfterFailedHandshake(String failure) throws IOException {
+    var connectionCount = new AtomicInteger();
+    try (var _ =
+        startOtherServer(
+            socket -> {
+              connectionCount.incrementAndGet();
+              if (failure.equals("invalid")) {
+                socket.getOutputStream().write("HTTP/1.1 400 Bad Request\r\n\r\n".getBytes(UTF_8));
+              }
+              if (!failure.equals("close")) {
+                socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+              }
+            })) {
+      HttpSender sender = createSender("2");
+
+      assertThat(startRequest(sender, "/holds").join()).isInstanceOf(ExchangeResult.Replied.class);
+      assertThat(connectionCount).hasValue(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1.1", "2"})
+  void movesBusyConnectionToNewAddressWithoutLosingCalls(String httpVersion) throws IOException {
+    try (var _ = startOtherServer(this::forwardToProvider)) {
+      addresses = List.of(OTHER_ADDRESS);
+      HttpSender sender = createSender(httpVersion);
+      provider.setHandler(_ -> {});
+      var slow = startRequest(sender, "/slow");
+      waitUntil(() -> provider.arrivals.size() == 1);
+      provider.setHandler(arrival -> arrival.sendReply(200, "{}"));
+      assertThat(isRequestForwarded(sender)).isTrue();
+
+      addresses = List.of(PROVIDER_ADDRESS);
+
+      waitUntil(() -> !isRequestForwarded(sender));
+      provider.arrivals.getFirst().sendReply(200, "{}");
+      assertThat(slow.join()).isInstanceOf(ExchangeResult.Replied.class);
+      assertThat(isRequestForwarded(sender)).isFalse();
+    }
+  }
+
+  @Test
+  void keepsConnectionWhileResolverFails() {
+    addresses = List.of(PROVIDER_ADDRESS);
+    HttpSender sender = createSender("2");
+    assertThat(isRequestForwarded(sender)).isFalse();
+
+    addresses = List.of();
+    lookupCount.set(0);
+    waitUntil(() -> !isRequestForwarded(sender) && lookupCount.get() >= 2);
+
+    assertThat(provider.countConnections()).isOne();
+  }
+
+  private ScriptedSocketServer startOtherServer(ScriptedSocketServer.Script script)
+      throws IOException {
+    return new ScriptedSocketServer(new ServerSocket(provider.getPort(), 0, OTHER_ADDRESS), script);
+  }
+
+  /** Connects from the other address, by which the provider can identify forwarded requests. */
+  private void forwardToProvider(Socket client) throws IOException {
+    try (var upstream = new Socket(PROVIDER_ADDRESS, provider.getPort(), OTHER_ADDRESS, 0)) {
+      ScriptedSocketServer.runScript(
+          upstream, _ -> client.getInputStream().transferTo(upstream.getOutputStream()));
+      upstream.getInputStream().transferTo(client.getOutputStream());
+    }
+  }
+
+  private boolean isRequestForwarded(HttpSender sender) {
+    assertThat(startRequest(sender, "/holds").join()).isInstanceOf(ExchangeResult.Replied.class);
+    String source = provider.arrivals.getLast().request().remoteAddress().hostAddress();
+    return source.equals(OTHER_ADDRESS.getHostAddress());
+  }
+
+  private HttpSender createSender(String httpVersion) {
+    ProviderConfig config =
+        GatewayFixture.parseConfig(
+            "{base_url: 'http://provider.test:%d', connect_timeout: 8s, idle_timeout: 60s}"
+                .formatted(provider.getPort()));
+    return new HttpSender(
+        eventLoops.next(),
+        Endpoint.createEndpoint(config.baseUrl(), httpVersion, config, this::resolveHost));
+  }
+
+  private List<InetAddress> resolveHost(String host) throws UnknownHostException {
+    lookupCount.incrementAndGet();
+    List<InetAddress> current = addresses;
+    if (current.isEmpty()) {
+      throw new UnknownHostException(host);
+    }
+    return current;
+  }
+
+  private static CompletableFuture<ExchangeResult> startRequest(HttpSender sender, String path) {
+    var result = new CompletableFuture<ExchangeResult>();
+    sender.sendRequest(
+        new OutboundRequest("GET", path, Map.of(), ByteString.EMPTY),
+        VALID_PERMIT,
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
         result::complete);
     return result.orTimeout(30, SECONDS);
   }

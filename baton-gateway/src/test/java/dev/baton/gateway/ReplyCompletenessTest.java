@@ -5,6 +5,7 @@ import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_UNKNOWN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+<<<<<<< HEAD
 import dev.baton.core.port.ProviderCall;
 import dev.baton.core.port.StatusQueryResult;
 import dev.baton.protocol.AttemptResult;
@@ -313,6 +314,137 @@ class ReplyCompletenessTest {
         arrival -> arrival.addReplyHeader("Content-Encoding", encoding).sendReply(200, "{}"));
 
     assertThat(fixture.sendCall("/holds").getResponse().getBodyOmitted()).isEqualTo(isOmitted);
+||||||| 866e7f8
+=======
+import dev.baton.core.port.StatusQueryResult;
+import dev.baton.protocol.AttemptStatus;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.vertx.core.buffer.Buffer;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.zip.GZIPOutputStream;
+import javax.net.ssl.SSLSocketFactory;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ReplyCompletenessTest {
+  private static TestCertificate certificate;
+
+  @AutoClose final GatewayFixture fixture = new GatewayFixture();
+  @AutoClose final StubProvider provider = new StubProvider();
+
+  @BeforeAll
+  static void generateCertificate(@TempDir Path directory) throws Exception {
+    certificate = TestCertificate.generateCertificate(directory, "server", "ip:127.0.0.1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2, 9, ATTEMPT_STATUS_UNKNOWN",
+    "1.1, 9, ATTEMPT_STATUS_UNKNOWN",
+    "2, 0, ATTEMPT_STATUS_SUCCEEDED",
+    "1.1, 0, ATTEMPT_STATUS_SUCCEEDED"
+  })
+  void readsGrpcStatusFromTrailers(String version, String grpcStatus, AttemptStatus expected) {
+    fixture.configureProvider(provider.getUrl(), "http_version: '" + version + "'");
+    replyWithGrpcStatus(grpcStatus);
+
+    assertThat(fixture.sendCall("/holds").getStatus()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"grpc-status, 9", "content-type, application/grpc+proto"})
+  void leavesGrpcReplyWithoutSuccessfulStatusUnknown(String headerName, String value) {
+    fixture.configureProvider(provider.getUrl(), "http_version: '2'");
+    provider.setHandler(
+        arrival -> arrival.addReplyHeader(headerName, value).request().response().end());
+
+    assertThat(fixture.sendCall("/holds").getStatus()).isEqualTo(ATTEMPT_STATUS_UNKNOWN);
+  }
+
+  @Test
+  void appliesResponseRuleToGrpcStatus() {
+    fixture.configureProvider(
+        provider.getUrl(),
+        "response_rules:",
+        "- {when: {status_codes: [200], headers: {grpc-status: '9'}}, outcome: declined}");
+    replyWithGrpcStatus("9");
+
+    assertThat(fixture.sendCall("/holds").getStatus()).isEqualTo(ATTEMPT_STATUS_DECLINED);
+  }
+
+  @Test
+  void ignoresStatusReplyWithGrpcError() {
+    fixture.configureProvider(provider.getUrl(), "status_query: {path: '/effects/{key}'}");
+    replyWithGrpcStatus("9");
+
+    assertThat(fixture.queryStatus(GatewayFixture.KEY))
+        .isEqualTo(new StatusQueryResult.Inconclusive());
+  }
+
+  @Test
+  void leavesTruncatedGzipBodyUnknown() throws IOException {
+    var compressed = new ByteArrayOutputStream();
+    try (var output = new GZIPOutputStream(compressed)) {
+      output.write("{\"status\": \"declined\"}".getBytes(UTF_8));
+    }
+    fixture.configureProvider(provider.getUrl());
+    provider.setHandler(
+        arrival ->
+            arrival
+                .addReplyHeader("Content-Encoding", "gzip")
+                .request()
+                .response()
+                .end(Buffer.buffer(compressed.toByteArray()).slice(0, 20)));
+
+    assertThat(fixture.sendCall("/holds").getStatus()).isEqualTo(ATTEMPT_STATUS_UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "status=ok, true, ATTEMPT_STATUS_SUCCEEDED",
+    "status=ok, false, ATTEMPT_STATUS_UNKNOWN",
+    "'[1, 2', true, ATTEMPT_STATUS_UNKNOWN",
+    "'[1, 2]', false, ATTEMPT_STATUS_SUCCEEDED"
+  })
+  void trustsTlsClosureAlertOnlyForUnstructuredBody(
+      String body, boolean sendsClosureAlert, AttemptStatus expected) throws IOException {
+    var context =
+        (JdkSslContext)
+            SslContextBuilder.forServer(
+                    certificate.certificateFile().toFile(), certificate.keyFile().toFile())
+                .sslProvider(SslProvider.JDK)
+                .build();
+    SSLSocketFactory factory = context.context().getSocketFactory();
+    ScriptedSocketServer.Script script =
+        socket -> {
+          var tlsSocket = factory.createSocket(socket, null, /* autoClose= */ false);
+          InputStream input = tlsSocket.getInputStream();
+          for (int next = input.read(); next != '}'; next = input.read()) {
+            if (next < 0) {
+              return;
+            }
+          }
+          tlsSocket.getOutputStream().write(("HTTP/1.1 200 OK\r\n\r\n" + body).getBytes(UTF_8));
+          if (sendsClosureAlert) {
+            tlsSocket.shutdownOutput();
+          }
+        };
+    try (var server = new ScriptedSocketServer(script)) {
+      fixture.configureProvider(
+          server.getUrl().replace("http", "https"), certificate.formatTlsSetting(certificate));
+
+      assertThat(fixture.sendCall("/holds").getStatus()).isEqualTo(expected);
+    }
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   private void replyWithGrpcStatus(String grpcStatus) {

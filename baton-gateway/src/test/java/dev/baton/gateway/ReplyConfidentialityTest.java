@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.port.StatusQueryResult;
 import dev.baton.protocol.AttemptResult;
+<<<<<<< HEAD
 import dev.baton.protocol.AttemptStatus;
 import dev.baton.protocol.Outcome;
 import dev.baton.protocol.ProviderResponse;
@@ -265,6 +266,138 @@ class ReplyConfidentialityTest {
                 200,
                 "{\"state\": \"completed\", \"status_code\": 200, \"body\": %s}".formatted(body)));
     return (StatusQueryResult.Completed) fixture.queryStatus(KEY);
+||||||| 866e7f8
+=======
+import dev.baton.protocol.ProviderResponse;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The gateway's results are journaled whole, so they must not hold what a provider echoes. */
+class ReplyConfidentialityTest {
+  private static final String SECRET = "sk_test_4eC39HqLyjWD";
+  private static final String HEADERS = "headers: {Authorization: Bearer %s}".formatted(SECRET);
+  private static final String PLUGIN_SOURCE =
+      """
+      import dev.baton.core.port.StatusQueryResult;
+      import dev.baton.gateway.spi.*;
+      import java.util.Map;
+
+      public class QuotingPlugin implements ResponseClassifier, StatusQuery {
+        public QuotingPlugin(Map<String, String> settings) {}
+
+        public Classification classifyResponse(String method, String path, ProviderReply reply) {
+          throw quoteBody(reply);
+        }
+
+        public StatusQueryResult parseReply(String effectKey, ProviderReply reply) {
+          throw quoteBody(reply);
+        }
+
+        private static RuntimeException quoteBody(ProviderReply reply) {
+          return new IllegalStateException(new NumberFormatException(reply.body().toStringUtf8()));
+        }
+      }
+      """;
+
+  private static Path jarFile;
+
+  @AutoClose final GatewayFixture fixture = new GatewayFixture();
+  @AutoClose final StubProvider provider = new StubProvider();
+  @AutoClose final LogCapture log = new LogCapture();
+
+  @BeforeAll
+  static void buildPlugin(@TempDir Path directory) throws IOException {
+    jarFile =
+        PluginJars.buildJar(
+            Files.writeString(directory.resolve("QuotingPlugin.java"), PLUGIN_SOURCE), directory);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {207, 302, 401, 403, 407, 429, 500})
+  void reportsOnlyStatusCodeOfReplyThatIsNoOutcome(int statusCode) {
+    fixture.configureProvider(provider.getUrl(), HEADERS);
+    provider.setHandler(
+        arrival -> {
+          String authorization = arrival.request().getHeader("Authorization");
+          arrival
+              .request()
+              .response()
+              .setStatusCode(statusCode)
+              .putHeader("Content-Type", "text/plain; rejected=" + authorization)
+              .end("Rejected " + authorization);
+        });
+
+    AttemptResult result = fixture.sendCall("/captures");
+
+    assertThat(result.getResponse())
+        .isEqualTo(ProviderResponse.newBuilder().setStatusCode(statusCode).build());
+    assertThat(result + log.getText()).doesNotContain(SECRET);
+  }
+
+  @Test
+  void logsNoMessageOfClassifierException() {
+    configureQuotingPlugin();
+
+    fixture.sendCall("/captures");
+
+    assertLogNamesFailureWithoutBody();
+  }
+
+  @Test
+  void logsNoMessageOfStatusQueryException() {
+    configureQuotingPlugin();
+
+    fixture.queryStatus(KEY);
+
+    assertLogNamesFailureWithoutBody();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 202, 400})
+  void masksConfiguredCredentialInSavedReply(int statusCode) {
+    fixture.configureProvider(provider.getUrl(), HEADERS);
+    provider.setHandler(
+        arrival -> arrival.sendReply(statusCode, "{\"key\": \"%s\"}".formatted(SECRET)));
+
+    assertThat(fixture.sendCall("/captures").getResponse().getBody().toStringUtf8())
+        .isEqualTo("{\"key\": \"********\"}");
+  }
+
+  @Test
+  void masksOAuth2TokenInSavedReply() {
+    fixture.configureProvider(
+        provider.getUrl(),
+        "oauth2: {token_url: '%s/token', client_id: a, client_secret: b}"
+            .formatted(provider.getUrl()));
+    provider.setHandler(
+        arrival -> arrival.sendReply(200, "{\"access_token\": \"%s\"}".formatted(SECRET)));
+
+    assertThat(fixture.sendCall("/captures").getResponse().getBody().toStringUtf8())
+        .isEqualTo("{\"access_token\": \"********\"}");
+  }
+
+  @Test
+  void masksCredentialInStoredReply() {
+    fixture.configureProvider(provider.getUrl(), HEADERS, "status_query: {path: '/{key}'}");
+    provider.setHandler(
+        arrival ->
+            arrival.sendReply(
+                200,
+                "{\"state\": \"completed\", \"status_code\": 400, \"body\": [\"%s\"]}"
+                    .formatted(SECRET)));
+
+    var completed = (StatusQueryResult.Completed) fixture.queryStatus(KEY);
+
+    assertThat(completed.result().getResponse().getBody().toStringUtf8())
+        .isEqualTo("[\"********\"]");
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   private void configureQuotingPlugin() {

@@ -2,10 +2,10 @@ package dev.baton.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -17,6 +17,7 @@ public final class EffectKeys {
   private static final int KEY_LENGTH = 20;
   private static final int ENCODED_BYTE_COUNT = 13;
   private static final int BASE32_BLOCK_LENGTH = 8;
+  private static final int MAX_UTF8_BYTES_PER_CHARACTER = 3;
   private static final BaseEncoding BASE32 = BaseEncoding.base32().lowerCase().omitPadding();
   private static final Pattern KEY_PATTERN = Pattern.compile("[a-z2-7]{" + KEY_LENGTH + "}");
 
@@ -28,12 +29,18 @@ public final class EffectKeys {
    */
   public static String deriveKey(
       String clusterName, StepId step, long startedAtMillis, String stepName) {
-    Hasher hasher = Hashing.sha256().newHasher();
-    hasher.putLong(step.getInstance()).putLong(startedAtMillis).putInt(step.getStepIndex());
-    for (String text : List.of(clusterName, step.getTaskId(), stepName)) {
-      hasher.putInt(text.length()).putString(text, UTF_8);
+    List<String> texts = List.of(clusterName, step.getTaskId(), stepName);
+    int characterCount = clusterName.length() + step.getTaskId().length() + stepName.length();
+    // One update of the digest costs far less than one for each field.
+    ByteBuffer input =
+        ByteBuffer.allocate(
+                2 * Long.BYTES + 4 * Integer.BYTES + MAX_UTF8_BYTES_PER_CHARACTER * characterCount)
+            .order(ByteOrder.LITTLE_ENDIAN);
+    input.putLong(step.getInstance()).putLong(startedAtMillis).putInt(step.getStepIndex());
+    for (String text : texts) {
+      input.putInt(text.length()).put(text.getBytes(UTF_8));
     }
-    byte[] bytes = hasher.hash().asBytes();
+    byte[] bytes = Hashing.sha256().hashBytes(input.array(), 0, input.position()).asBytes();
     ByteBuffer.wrap(bytes).putInt(TaskHash.computeSlot(step.getTaskId()));
     return BASE32.encode(bytes, 0, ENCODED_BYTE_COUNT).substring(0, KEY_LENGTH);
   }

@@ -37,6 +37,17 @@ public final class InputBodies {
         .build();
   }
 
+  /** As {@link #restoreBody}, but the body does not retain the input. */
+  public static StepDefinition restoreBodyAsCopy(StepDefinition step, Supplier<ByteString> input) {
+    if (!step.getRequest().hasBodyInInput()) {
+      return step;
+    }
+    StepDefinition.Builder restored = restoreBody(step, input).toBuilder();
+    ProviderRequest.Builder request = restored.getRequestBuilder();
+    request.setBody(ByteString.copyFrom(request.getBody().asReadOnlyByteBuffer()));
+    return restored.build();
+  }
+
   /** Returns the approximate size that a journaled update has with its bodies. */
   public static long computeRestoredBytes(TaskUpdate update) {
     return update.getSerializedSize()

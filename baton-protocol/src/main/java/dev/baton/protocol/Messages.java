@@ -5,10 +5,16 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import java.io.UncheckedIOException;
+import java.util.List;
 
 /** Parses Protobuf messages that consist mostly of payloads. */
 public final class Messages {
   private Messages() {}
+
+  /** Returns whether {@code execution} replays a task that its worker does not own. */
+  public static boolean isSample(ExecutionId execution) {
+    return execution.getEpoch() == 0;
+  }
 
   /**
    * Returns a message whose byte fields share the memory of {@code bytes}, and so retain all of it.
@@ -23,5 +29,12 @@ public final class Messages {
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Parses each event with {@link #parseWithoutCopy}. */
+  public static List<HistoryEvent> parseEvents(TaskHistory history) {
+    return history.getEventsList().stream()
+        .map(event -> parseWithoutCopy(HistoryEvent.parser(), event))
+        .toList();
   }
 }

@@ -7,7 +7,7 @@ import com.google.common.base.Utf8;
 import com.google.common.hash.Hashing;
 import java.time.Duration;
 
-/** The rules for step names and durations that plans and task code share. */
+/** The rules for steps that servers, plans and task code share. */
 public final class StepRules {
   /** Keeps every deadline far from overflow, also in nanoseconds. */
   public static final Duration MAX_DURATION = Duration.ofDays(36_500);
@@ -24,6 +24,15 @@ public final class StepRules {
         "a name must have 1 to %s bytes of UTF-8, but has %s",
         Limits.MAX_NAME_BYTES,
         byteCount);
+  }
+
+  /** Returns the result with which a local step completes in the entry that schedules it. */
+  public static StepResult buildLocalResult(StepDefinition definition) {
+    return StepResult.newBuilder()
+        .setOutcome(
+            definition.getLocalFailure() ? Outcome.OUTCOME_DECLINED : Outcome.OUTCOME_SUCCEEDED)
+        .setValue(definition.getLocalValue())
+        .build();
   }
 
   /** Returns the name of the step that compensates {@code stepName}; attempts count from 1. */

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 /** The layout of a data directory, with the exclusive right to use it. */
 final class DataDirectory implements Closeable {
   private static final Logger logger = LoggerFactory.getLogger(DataDirectory.class);
-  private static final int FORMAT_VERSION = 5;
+  private static final int FORMAT_VERSION = 6;
   private static final String FORMAT_VERSION_KEY = "format_version";
   private static final String FORMAT_VERSION_WITHOUT_BOUNDS = "4";
   private static final String IDENTITY_FILE_NAME = "identity.properties";

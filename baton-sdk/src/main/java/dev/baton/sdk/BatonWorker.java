@@ -10,6 +10,7 @@ import dev.baton.sdk.runtime.TaskRegistry;
 import dev.baton.sdk.runtime.TaskRuntime;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -26,6 +27,7 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class BatonWorker implements AutoCloseable {
   private final TaskRuntime runtime;
   private final ConnectionPool connections;
+  private final List<WorkerMetric> metrics;
   private final Thread maintenanceThread;
 
   private BatonWorker(Builder builder) {
@@ -38,6 +40,7 @@ public final class BatonWorker implements AutoCloseable {
     connections =
         new ConnectionPool(
             builder.endpoint, runtime.createHello(builder.name, builder.region), runtime);
+    metrics = runtime.createMetrics(connections::getSessionCount);
     maintenanceThread =
         Thread.ofPlatform().name("baton-maintenance").start(runtime::runMaintenanceLoop);
     connections.start();
@@ -51,6 +54,11 @@ public final class BatonWorker implements AutoCloseable {
   /** Returns the number of servers with which this worker has a session, for health checks. */
   public int getSessionCount() {
     return connections.getSessionCount();
+  }
+
+  /** Returns a fixed list of metrics, each of which reads its current value. */
+  public List<WorkerMetric> getMetrics() {
+    return metrics;
   }
 
   /** Blocks until the worker is closed, and closes it when the JVM shuts down, as on SIGTERM. */

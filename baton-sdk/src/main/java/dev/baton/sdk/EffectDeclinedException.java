@@ -24,4 +24,10 @@ public final class EffectDeclinedException extends TaskFailedException {
   public ProviderReply getReply() {
     return reply;
   }
+
+  /** Records no stack trace: a decline is an ordinary outcome, which every replay throws again. */
+  @Override
+  public synchronized Throwable fillInStackTrace() {
+    return this;
+  }
 }

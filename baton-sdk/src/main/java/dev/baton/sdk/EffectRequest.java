@@ -1,15 +1,20 @@
 package dev.baton.sdk;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.Header;
 import dev.baton.protocol.PathTemplate;
 import dev.baton.protocol.ProviderRequest;
+import dev.baton.protocol.ReplyHeaders;
 import dev.baton.sdk.runtime.Payloads;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -23,26 +28,41 @@ import org.jspecify.annotations.Nullable;
  * replaced by the next path value, percent-encoded. The reply type is a class that Jackson maps,
  * {@link Void} to ignore the body, or {@link ProviderReply}.
  */
-public final class EffectRequest<T> {
+public final class EffectRequest<T> implements StepRequest {
   private final ProviderRequest request;
   private final Class<T> replyType;
   private final @Nullable Duration timeout;
+<<<<<<< HEAD
   private final @Nullable Function<? super T, @Nullable EffectRequest<?>> compensation;
+||||||| 866e7f8
+  private final @Nullable Function<? super T, EffectRequest<?>> compensation;
+=======
+  private final @Nullable Function<? super T, ? extends @Nullable StepRequest> compensation;
+  private final List<String> supersededStepNames;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
   private EffectRequest(
       ProviderRequest request,
       Class<T> replyType,
       @Nullable Duration timeout,
+<<<<<<< HEAD
       @Nullable Function<? super T, @Nullable EffectRequest<?>> compensation) {
+||||||| 866e7f8
+      @Nullable Function<? super T, EffectRequest<?>> compensation) {
+=======
+      @Nullable Function<? super T, ? extends @Nullable StepRequest> compensation,
+      List<String> supersededStepNames) {
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     Payloads.checkSize(request.getBody());
     this.request = request;
     this.replyType = replyType;
     this.timeout = timeout;
     this.compensation = compensation;
+    this.supersededStepNames = supersededStepNames;
   }
 
   public static <T> EffectRequest<T> of(ProviderRequest request, Class<T> replyType) {
-    return new EffectRequest<>(request, replyType, null, null);
+    return new EffectRequest<>(request, replyType, null, null, List.of());
   }
 
   /** Returns a request with any method and no body. */
@@ -107,19 +127,65 @@ public final class EffectRequest<T> {
         request.toBuilder().addHeaders(Header.newBuilder().setName(name).setValue(value)));
   }
 
+  /**
+   * Saves this header of the reply for {@link ProviderReply#getHeader}. No other header is saved.
+   *
+   * @throws IllegalArgumentException for a cookie's or a credential's name, or a ninth name
+   */
+  public EffectRequest<T> withReplyHeader(String name) {
+    ProviderRequest.Builder changed =
+        request.toBuilder().addReplyHeaderNames(Ascii.toLowerCase(name));
+    String error = ReplyHeaders.findError(changed.getReplyHeaderNamesList());
+    checkArgument(error == null, "%s", error);
+    return withRequest(changed);
+  }
+
   /** Stops trying after {@code timeout}, but only once the call is known to have had no effect. */
   public EffectRequest<T> withTimeout(Duration timeout) {
-    return new EffectRequest<>(request, replyType, timeout, compensation);
+    return new EffectRequest<>(request, replyType, timeout, compensation, supersededStepNames);
   }
 
   /**
+<<<<<<< HEAD
    * Declares the effect that reverses this one. If this one succeeds and the task then fails, is
+||||||| 866e7f8
+   * Declares the effect that reverses this one. If this one succeeds and the task then fails, is
+   * cancelled or times out, {@code compensation} is called with the reply.
+=======
+   * Declares the step that reverses this effect. If it succeeds and the task then fails, is
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
    * cancelled or times out, {@code compensation} is called with the reply. It returns null if there
    * is nothing to reverse.
    */
   public EffectRequest<T> withCompensation(
+<<<<<<< HEAD
       Function<? super T, @Nullable EffectRequest<?>> compensation) {
     return new EffectRequest<>(request, replyType, timeout, compensation);
+||||||| 866e7f8
+  public EffectRequest<T> withCompensation(Function<? super T, EffectRequest<?>> compensation) {
+    return new EffectRequest<>(request, replyType, timeout, compensation);
+=======
+      Function<? super T, ? extends @Nullable StepRequest> compensation) {
+    return new EffectRequest<>(request, replyType, timeout, compensation, supersededStepNames);
+  }
+
+  /**
+   * Drops the compensation of the earlier step {@code stepName} if this effect succeeds, as a
+   * capture supersedes the void of its authorization. The outcome decides, whether or not the code
+   * has waited for it.
+   */
+  public EffectRequest<T> withSupersededStep(String stepName) {
+    return new EffectRequest<>(
+        request,
+        replyType,
+        timeout,
+        compensation,
+        ImmutableList.<String>builder().addAll(supersededStepNames).add(stepName).build());
+  }
+
+  public List<String> getSupersededStepNames() {
+    return supersededStepNames;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   public ProviderRequest getProviderRequest() {
@@ -134,11 +200,18 @@ public final class EffectRequest<T> {
     return timeout;
   }
 
+<<<<<<< HEAD
   public @Nullable Function<? super T, @Nullable EffectRequest<?>> getCompensation() {
+||||||| 866e7f8
+  public @Nullable Function<? super T, EffectRequest<?>> getCompensation() {
+=======
+  public @Nullable Function<? super T, ? extends @Nullable StepRequest> getCompensation() {
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     return compensation;
   }
 
   private EffectRequest<T> withRequest(ProviderRequest.Builder changedRequest) {
-    return new EffectRequest<>(changedRequest.build(), replyType, timeout, compensation);
+    return new EffectRequest<>(
+        changedRequest.build(), replyType, timeout, compensation, supersededStepNames);
   }
 }

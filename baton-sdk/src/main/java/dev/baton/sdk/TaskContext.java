@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,11 +50,72 @@ public interface TaskContext {
 
   /**
    * Runs {@code code} once all earlier results are committed, and saves its result. The code may
-   * run again if the result was not saved. It must not use this context. If it throws, the task is
-   * suspended, so return a value for a failure that the task handles.
+   * run again if the result was not saved. It must not use this context. A checked exception is
+   * retried under {@link RetryPolicy#DEFAULT}. The last one, or an unchecked one, suspends the
+   * task.
    */
   @CanIgnoreReturnValue
   <T> T runLocalStep(String stepName, Class<T> resultType, Callable<T> code);
+
+  /**
+   * Runs {@code step} once all earlier results are committed, retries it after exceptions, and
+   * saves its result or its failure. A cancellation does not interrupt the attempts. An {@link
+   * Error}, a {@link NullPointerException}, a {@link ClassCastException} or an {@link
+   * IndexOutOfBoundsException} is a defect, and suspends the task.
+   *
+   * @throws LocalStepFailedException if the retry policy allows no further attempt
+   */
+  @CanIgnoreReturnValue
+  <T> T runLocalStep(String stepName, LocalStep<T> step);
+
+  /**
+   * Replaces the compensation of an earlier step. It keeps that step's position in the order, and
+   * runs only if that step has succeeded.
+   *
+   * @throws IllegalArgumentException if no step of this name was given a compensation
+   */
+  void replaceCompensation(String stepName, StepRequest compensation);
+
+  /**
+   * Drops the compensation of an earlier step. If the reason is another effect's success, use
+   * {@link EffectRequest#withSupersededStep}.
+   *
+   * @throws IllegalArgumentException if no step of this name was given a compensation
+   */
+  void dropCompensation(String stepName);
+
+  /**
+   * Runs {@code code}, whose steps neither a cancellation nor the task's timeout interrupts. A
+   * detached effect among them is also sent after the task has failed or was cancelled.
+   *
+   * <pre>{@code
+   * } catch (TaskCancelledException e) {
+   *   context.runUninterruptibly(() -> context.startEffect("email-cancelled", email).detach());
+   *   throw e;
+   * }
+   * }</pre>
+   */
+  default void runUninterruptibly(Runnable code) {
+    callUninterruptibly(
+        () -> {
+          code.run();
+          return true;
+        });
+  }
+
+  /** As {@link #runUninterruptibly}, for code with a result. */
+  @CanIgnoreReturnValue
+  <T> T callUninterruptibly(Supplier<T> code);
+
+  /**
+   * Adds a label by which the task can be searched, or replaces its value. It is saved with the
+   * next step, wait or result. It is not a step, so a deployment may add or remove the call. Labels
+   * are visible without access to payloads.
+   *
+   * @throws IllegalArgumentException if the task would have more than 32 labels, {@code key} or
+   *     {@code value} exceeds 255 bytes, or {@code key} is empty or contains {@code =}
+   */
+  void putLabel(String key, String value);
 
   default void sleep(String stepName, Duration duration) {
     startSleep(stepName, duration).get();

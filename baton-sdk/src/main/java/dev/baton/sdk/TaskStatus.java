@@ -3,6 +3,7 @@ package dev.baton.sdk;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A task's status document. States, kinds and outcomes are spelled as in the HTTP API. */
@@ -12,6 +13,7 @@ public record TaskStatus(
     String state,
     @Nullable String reason,
     @JsonProperty("owner_epoch") long ownerEpoch,
+    Map<String, String> labels,
     List<StepStatus> steps,
     @Nullable JsonNode result) {
 

@@ -23,7 +23,6 @@ import dev.baton.protocol.TaskState;
 import dev.baton.protocol.TaskUpdate;
 import dev.baton.protocol.WorkerMessage;
 import dev.baton.protocol.json.JsonCodec;
-import dev.baton.protocol.plan.CompactHistories;
 import dev.baton.protocol.plan.Plan;
 import dev.baton.sdk.plan.PlanTask;
 import dev.baton.sdk.runtime.RuntimeSession;
@@ -36,16 +35,9 @@ import java.util.concurrent.LinkedBlockingQueue;
 
 /**
  * Runs and replays a plan in memory. A new worker would otherwise load classes while its first
- * tasks wait, and interpret the replays of its first takeover. Each takes seconds on a busy
- * machine.
+ * tasks wait, which takes seconds on a busy machine.
  */
 final class WorkerWarmUp {
-  /** Reaches the optimizing compiler's threshold for the methods that run for each step. */
-  private static final int COMPILATION_RUN_COUNT = 4_000;
-
-  /** With fewer cores, the compilation would delay the worker's first tasks. */
-  private static final int MIN_COMPILATION_CORE_COUNT = 4;
-
   private static final String BODY =
       """
       {"reference":"sample","items":[{"id":1,"unit_amount":19.90,"is_refundable_fare":false}]}""";
@@ -64,7 +56,6 @@ final class WorkerWarmUp {
           .setType(Plan.TASK_TYPE)
           .setTypeVersion(PlanTask.VERSION)
           .setInput(ByteString.copyFromUtf8(INPUT))
-          .setIgnoresReplies(true)
           .build();
 
   private static final StepResult RESULT =
@@ -87,14 +78,14 @@ final class WorkerWarmUp {
             .openSession(reply -> replies.add(reply.toByteString()));
   }
 
-  /** Returns when the classes are loaded. Compilation continues in the background. */
   static synchronized void warmUpOnce() {
     if (hasRun) {
       return;
     }
     hasRun = true;
-    runSamples(1);
+    runPlan();
     // Unlike a plan, other tasks also map JSON to their own types.
+<<<<<<< HEAD
     JsonCodec.TYPED_VALUE.readValue(SPECIFICATION.getInput(), PlanTask.Result.class);
     if (Runtime.getRuntime().availableProcessors() >= MIN_COMPILATION_CORE_COUNT) {
       Thread.ofPlatform()
@@ -102,16 +93,23 @@ final class WorkerWarmUp {
           .name("baton-warm-up")
           .start(() -> runSamples(COMPILATION_RUN_COUNT));
     }
+||||||| 866e7f8
+    JsonCodec.PAYLOAD.readValue(SPECIFICATION.getInput(), PlanTask.Result.class);
+    if (Runtime.getRuntime().availableProcessors() >= MIN_COMPILATION_CORE_COUNT) {
+      Thread.ofPlatform()
+          .daemon()
+          .name("baton-warm-up")
+          .start(() -> runSamples(COMPILATION_RUN_COUNT));
+    }
+=======
+    JsonCodec.PAYLOAD.readValue(SPECIFICATION.getInput(), PlanTask.Result.class);
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
-  static void runSamples(int runCount) {
+  static void runPlan() {
     var warmUp = new WorkerWarmUp();
     try (warmUp.session) {
-      for (int instance = 0; instance < runCount; instance++) {
-        warmUp.replayTask(
-            warmUp.runTask(
-                ExecutionId.newBuilder().setTaskId("warm-up").setInstance(instance).build()));
-      }
+      warmUp.replayTask(warmUp.runTask(ExecutionId.newBuilder().setTaskId("warm-up").build()));
     }
   }
 
@@ -138,7 +136,6 @@ final class WorkerWarmUp {
       }
       update = takeReply().getUpdate();
     }
-    CompactHistories.compactHistory(history);
     return history.build();
   }
 

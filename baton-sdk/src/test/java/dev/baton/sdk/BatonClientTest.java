@@ -68,6 +68,41 @@ class BatonClientTest extends ServerFixture {
   }
 
   @Test
+  void doesNotReportNoQuorumForAServerThatMayHaveSavedTheRequest() {
+    String url =
+        startRecordingServer(
+            503,
+            () ->
+                "{\"code\":\"%s\"}"
+                    .formatted(requests.size() == 1 ? "COMMIT_UNKNOWN" : "NO_QUORUM"));
+
+    try (var client = new BatonClient(ClusterEndpoint.of(url), Duration.ofSeconds(2))) {
+      assertThatThrownBy(() -> client.startTask("trip", "book", 1))
+          .hasMessageContainingAll(BatonException.UNAVAILABLE, "COMMIT_UNKNOWN")
+          .hasMessageNotContaining("NO_QUORUM");
+    }
+  }
+
+  @Test
+  void sendsTheTraceParentOfAStart() throws Exception {
+    String traceParent = "00-" + "a1".repeat(16) + "-" + "b2".repeat(8) + "-01";
+    String url =
+        startServer(
+            request -> {
+              requests.add(request.getHeader("traceparent"));
+              request.response().setStatusCode(201).end("{}");
+            });
+
+    try (var client = new BatonClient(ClusterEndpoint.of(url))) {
+      client.startTask("trip", "book", 1, StartOptions.DEFAULT.withTraceParent(traceParent));
+    }
+
+    assertThat(requests).containsOnly(traceParent);
+    assertThatThrownBy(() -> StartOptions.DEFAULT.withTraceParent("00-0-0-01"))
+        .hasMessageContaining("traceParent must be");
+  }
+
+  @Test
   void sendsTheStartOptions() throws Exception {
     String url = startRecordingServer(201, () -> "{}");
 

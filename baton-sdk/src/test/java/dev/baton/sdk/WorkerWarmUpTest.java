@@ -7,6 +7,6 @@ import org.junit.jupiter.api.Test;
 class WorkerWarmUpTest {
   @Test
   void completesEveryReplayOfSuccessiveSamples() {
-    assertThatCode(() -> WorkerWarmUp.runSamples(100)).doesNotThrowAnyException();
+    assertThatCode(WorkerWarmUp::runPlan).doesNotThrowAnyException();
   }
 }

@@ -19,11 +19,11 @@ final class HttpListener implements Closeable {
   private static final int MAX_THREAD_COUNT = 16;
 
   /**
-   * A connection stays on one event loop, and a few can carry the clients of two regions. A
-   * saturated loop would also delay the tasks of the workers that share it.
+   * Each busy loop costs wake-ups. But a connection stays on one loop, and a saturated loop would
+   * delay the tasks of the workers that share it. See journal/http-cost.md.
    */
   private final int threadCount =
-      Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, MAX_THREAD_COUNT);
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREAD_COUNT);
 
   private final HttpApi api;
   private final Vertx vertx;

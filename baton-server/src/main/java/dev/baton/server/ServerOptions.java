@@ -1,11 +1,44 @@
 package dev.baton.server;
 
+import com.google.common.net.HostAndPort;
+import dev.baton.server.config.NodeConfig;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of one server process that are not part of the cluster configuration.
  *
+<<<<<<< HEAD
  * @see dev.baton.replica.JournalOptions
+||||||| 866e7f8
+ * @see dev.baton.journal.JournalOptions
+=======
+ * @param listenAddress replaces the host of the node's address for binding, and its port if it has
+ *     one
+ * @see dev.baton.replica.ReplicaHostOptions
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
  */
 public record ServerOptions(
-    String nodeName, Path dataDirectory, Path markerDirectory, boolean diskConfirmedCurrent) {}
+    String nodeName,
+    Path dataDirectory,
+    Path markerDirectory,
+    boolean diskConfirmedCurrent,
+    @Nullable HostAndPort listenAddress) {
+  public ServerOptions {
+    if (listenAddress != null) {
+      NodeConfig.checkAddress("--listen", listenAddress.withDefaultPort(1));
+    }
+  }
+
+  /** For a server that listens on its node's address. */
+  public ServerOptions(
+      String nodeName, Path dataDirectory, Path markerDirectory, boolean diskConfirmedCurrent) {
+    this(nodeName, dataDirectory, markerDirectory, diskConfirmedCurrent, null);
+  }
+
+  HostAndPort resolveListenAddress(NodeConfig node) {
+    return listenAddress == null
+        ? node.address()
+        : listenAddress.withDefaultPort(node.address().getPort());
+  }
+}

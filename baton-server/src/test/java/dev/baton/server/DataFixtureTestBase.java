@@ -48,12 +48,16 @@ abstract class DataFixtureTestBase extends ServerTestBase {
 
   /** Does not wait for readiness. */
   void startServers(long snapshotIntervalBytes) throws IOException {
+    startServers(snapshotIntervalBytes, RETENTION);
+  }
+
+  void startServers(long snapshotIntervalBytes, Duration retention) throws IOException {
     ClusterConfig base = cluster.getConfig();
     var config =
         new ClusterConfig(
             base.clusterName(),
             base.shardCount(),
-            RETENTION,
+            retention,
             RETENTION,
             snapshotIntervalBytes,
             base.nodes(),
@@ -62,6 +66,11 @@ abstract class DataFixtureTestBase extends ServerTestBase {
     for (String nodeName : NODE_NAMES) {
       cluster.startServer(nodeName, config);
     }
+<<<<<<< HEAD
+||||||| 866e7f8
+=======
+    waitUntilReady();
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   void waitUntilReady() {

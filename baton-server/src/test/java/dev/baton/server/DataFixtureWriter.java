@@ -1,9 +1,15 @@
 package dev.baton.server;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.baton.protocol.FormatVersions;
+<<<<<<< HEAD
 import dev.baton.replica.JournalOptions;
+||||||| 866e7f8
+=======
+import dev.baton.replica.ReplicaHostOptions;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -53,6 +59,12 @@ class DataFixtureWriter extends DataFixtureTestBase {
       waitForStatus(idPrefix + FINISHED, "/state", "completed");
       startTask(idPrefix + WAITING);
       waitForStatus(idPrefix + WAITING, "/steps/1/state", "pending");
+      // A signal that stays queued, in a log entry that is large enough to be compressed.
+      String value = "\"" + "note".repeat(2_000) + "\"";
+      assertThat(
+              sendRequest("PUT", "/v1/tasks/" + idPrefix + WAITING + "/signals/unused", value)
+                  .statusCode())
+          .isBetween(200, 202);
       startTask(idPrefix + UNRESOLVED);
       await().atMost(InProcessCluster.TIMEOUT).until(replyPermits::hasQueuedThreads);
     }
@@ -62,8 +74,14 @@ class DataFixtureWriter extends DataFixtureTestBase {
   private void restartServers() throws IOException {
     stopServers();
     replyPermits.release();
+<<<<<<< HEAD
     startServers(JournalOptions.DEFAULT_SNAPSHOT_INTERVAL_BYTES);
     waitUntilReady();
+||||||| 866e7f8
+    startServers(JournalOptions.DEFAULT_SNAPSHOT_INTERVAL_BYTES);
+=======
+    startServers(ReplicaHostOptions.DEFAULT_SNAPSHOT_INTERVAL_BYTES);
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   private void stopServers() throws IOException {

@@ -3,7 +3,10 @@ package dev.baton.server;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
+import com.google.common.net.HostAndPort;
 import dev.baton.harness.system.LoopbackPorts;
+import dev.baton.protocol.FormatRange;
+import dev.baton.protocol.FormatVersions;
 import dev.baton.sdk.ClusterEndpoint;
 import dev.baton.server.config.ClusterConfig;
 import dev.baton.server.config.ConfigLoader;
@@ -79,11 +82,31 @@ final class InProcessCluster implements AutoCloseable {
     startServer(nodeName, config);
   }
 
+  void startServer(String nodeName, FormatRange formats) throws IOException {
+    startServer(nodeName, config, formats);
+  }
+
   void startServer(String nodeName, ClusterConfig serverConfig) throws IOException {
+    startServer(nodeName, serverConfig, FormatVersions.CLUSTER);
+  }
+
+  private void startServer(String nodeName, ClusterConfig serverConfig, FormatRange formats)
+      throws IOException {
     var options =
         new ServerOptions(
             nodeName, getDataDirectory(nodeName), directory.resolve("markers"), false);
-    servers.put(nodeName, BatonServer.start(serverConfig, options));
+    servers.put(nodeName, BatonServer.start(serverConfig, options, formats));
+  }
+
+  void startServer(String nodeName, HostAndPort listenAddress) throws IOException {
+    var options =
+        new ServerOptions(
+            nodeName,
+            getDataDirectory(nodeName),
+            directory.resolve("markers"),
+            false,
+            listenAddress);
+    servers.put(nodeName, BatonServer.start(config, options));
   }
 
   ClusterConfig getConfig() {

@@ -299,7 +299,7 @@ class MembershipChangeTest extends ServerTestBase {
         .untilAsserted(
             () -> {
               JsonNode status = fetchCluster(serverName);
-              assertThat(status.path("nodes").findValuesAsText("name"))
+              assertThat(status.path("nodes").valueStream().map(node -> node.path("name").asText()))
                   .as("%s", status)
                   .hasSameElementsAs(expectedNames);
             });

@@ -3,7 +3,6 @@ package dev.baton.testkit;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Lists;
-import com.google.common.reflect.Reflection;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.HistoryEvent;
@@ -14,14 +13,10 @@ import dev.baton.protocol.TaskNotification;
 import dev.baton.protocol.TaskSnapshot;
 import dev.baton.protocol.TaskState;
 import dev.baton.protocol.WorkerMessage;
-import dev.baton.sdk.TaskContext;
 import dev.baton.sdk.TaskDefinition;
 import dev.baton.sdk.runtime.TaskRegistry;
-import java.lang.reflect.InvocationTargetException;
 import java.time.Instant;
 import java.time.InstantSource;
-import java.util.List;
-import java.util.concurrent.Callable;
 
 /** Checks, before a deployment, that new code can continue a task that old code has run. */
 public final class HistoryReplayer {
@@ -29,7 +24,6 @@ public final class HistoryReplayer {
   private static final int TYPE_VERSION = 1;
 
   private final TaskSnapshot snapshot;
-  private volatile boolean hasReachedNewLocalStep;
 
   private HistoryReplayer(byte[] exportedHistory) {
     try {
@@ -53,18 +47,14 @@ public final class HistoryReplayer {
       byte[] exportedHistory, Class<I> inputType, TaskDefinition<I, ?> definition) {
     var replayer = new HistoryReplayer(exportedHistory);
     String type = replayer.snapshot.getEvents(0).getStarted().getType();
-    replayer.runReplay(
-        TaskRegistry.EMPTY.withTaskType(
-            type,
-            TYPE_VERSION,
-            inputType,
-            (context, input) -> definition.run(replayer.disableLocalSteps(context), input)));
+    replayer.runReplay(TaskRegistry.EMPTY.withTaskType(type, TYPE_VERSION, inputType, definition));
   }
 
   private void runReplay(TaskRegistry registry) {
     var clock =
         InstantSource.fixed(
             Instant.ofEpochMilli(snapshot.getEventsList().getLast().getTimeMillis()));
+    // Without an epoch the execution is a sample, which runs no local step.
     var execution = ExecutionId.newBuilder().setTaskId(snapshot.getSummary().getTaskId());
     try (var worker = new InProcessWorker("replayer", registry, clock)) {
       worker.sendMessage(
@@ -85,31 +75,10 @@ public final class HistoryReplayer {
           worker.sendMessage(history);
         }
         StateChanged change = message.getUpdate().getStateChange();
-        if (change.getState() == TaskState.TASK_STATE_SUSPENDED && !hasReachedNewLocalStep) {
+        if (change.getState() == TaskState.TASK_STATE_SUSPENDED) {
           throw new AssertionError(change.getReason());
         }
       }
     }
-  }
-
-  private TaskContext disableLocalSteps(TaskContext context) {
-    Callable<?> replacement =
-        () -> {
-          hasReachedNewLocalStep = true;
-          throw new IllegalStateException("The replay has reached the end of the history");
-        };
-    return Reflection.newProxy(
-        TaskContext.class,
-        (proxy, method, arguments) -> {
-          int codeIndex = List.of(method.getParameterTypes()).indexOf(Callable.class);
-          if (codeIndex >= 0) {
-            arguments[codeIndex] = replacement;
-          }
-          try {
-            return method.invoke(context, arguments);
-          } catch (InvocationTargetException e) {
-            throw e.getTargetException();
-          }
-        });
   }
 }

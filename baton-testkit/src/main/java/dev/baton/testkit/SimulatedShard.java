@@ -3,14 +3,17 @@ package dev.baton.testkit;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.baton.core.Shard;
+import dev.baton.core.port.DiskProof;
 import dev.baton.core.port.Election;
 import dev.baton.core.port.MinimumCommitLatency;
+import dev.baton.core.port.ReplicaSample;
 import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.port.ShardMetrics;
 import dev.baton.core.port.ShardSettings;
 import dev.baton.core.state.InMemoryStateStore;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
+import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.GetTask;
 import dev.baton.protocol.LogEntry;
 import dev.baton.protocol.Query;
@@ -50,8 +53,17 @@ final class SimulatedShard implements AutoCloseable {
                 "test", 0, InProcessWorker.REGION, StepRules.MAX_DURATION, StepRules.MAX_DURATION),
             new ShardEnvironment(
                 () -> TimeUnit.MILLISECONDS.toNanos(clock.getElapsedMillis()),
+<<<<<<< HEAD
                 clock,
                 List::of,
+||||||| 866e7f8
+                clock,
+=======
+                () ->
+                    List.of(
+                        new ReplicaSample("test", clock.millis(), clock.millis(), DiskProof.NONE)),
+                FormatVersions.CLUSTER::newest,
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
                 gateway,
                 (shardIndex, command, callback) -> {
                   throw new IllegalStateException("The only leader never forwards a command");
@@ -66,7 +78,7 @@ final class SimulatedShard implements AutoCloseable {
     long lastForeignEntryNanos = -TimeUnit.HOURS.toNanos(1);
     shard.startLeading(
         (term, entry) -> clock.scheduleAction(0, () -> applyEntry(entry)),
-        new Election(TERM, lastForeignEntryNanos, /* areAllVotersAlive= */ true, term -> false));
+        new Election(TERM, lastForeignEntryNanos, /* areAllVotersAlive= */ true, term -> false, 0));
   }
 
   TaskRegistry getRegistry() {
@@ -94,6 +106,11 @@ final class SimulatedShard implements AutoCloseable {
     shard.submitCommand(command.build(), future::complete);
     runUntilQuiescent();
     checkResultCode(future.resultNow().getCode(), future.resultNow().getMessage());
+  }
+
+  /** For an action of the clock. A rejection is ignored, as a provider ignores it. */
+  void submitCommand(Command.Builder command) {
+    shard.submitCommand(command.build(), result -> {});
   }
 
   TaskSnapshot getTask(String taskId) {

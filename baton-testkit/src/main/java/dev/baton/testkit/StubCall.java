@@ -14,6 +14,11 @@ public record StubCall(ProviderRequest request, String effectKey) {
     return request.getMethod() + " " + request.getPath();
   }
 
+  /** Returns the body as UTF-8 text, such as XML or a form. {@link #request} has its bytes. */
+  public String getBodyText() {
+    return request.getBody().toStringUtf8();
+  }
+
   public <T> T readBody(Class<T> type) {
     return Payloads.decodeValue(request.getBody(), type);
   }

@@ -12,7 +12,6 @@ import dev.baton.core.port.StatusQueryResult;
 import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.AttemptStatus;
 import dev.baton.protocol.ProviderRequest;
-import dev.baton.protocol.StepResult;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,13 +27,20 @@ final class StubGateway implements EffectGateway {
   private static final Duration KEY_RETENTION = Duration.ofHours(24);
   private static final long HOLD_INTERVAL_MILLIS = 1;
 
+  /** Stands for the outcome endpoint of the HTTP API. */
+  interface WebhookReceiver {
+    void receiveWebhook(String taskId, String effectKey, StubReply outcome);
+  }
+
   private final SimulatedClock clock;
   private final Map<String, StubProvider> providersByName = new HashMap<>();
   private final List<StubCall> appliedEffects = new ArrayList<>();
   private final Set<String> sentEffectKeys = new HashSet<>();
+  private final WebhookReceiver webhookReceiver;
   private boolean losesFirstReplies;
 
-  StubGateway(SimulatedClock clock) {
+  StubGateway(SimulatedClock clock, WebhookReceiver webhookReceiver) {
+    this.webhookReceiver = webhookReceiver;
     this.clock = clock;
   }
 
@@ -80,7 +86,7 @@ final class StubGateway implements EffectGateway {
     return new Reservation() {
       @Override
       public void sendCall(ProviderCall call, SendPermit permit, Consumer<AttemptResult> callback) {
-        clock.scheduleAction(0, () -> trySendCall(call, permit, callback));
+        clock.scheduleAction(0, () -> trySendCall(taskId, call, permit, callback));
       }
 
       @Override
@@ -90,34 +96,54 @@ final class StubGateway implements EffectGateway {
 
   @Override
   public boolean tryQueryStatus(
+<<<<<<< HEAD
       String provider,
       String taskId,
       String effectKey,
       SendPermit permit,
       Consumer<StatusQueryResult> callback) {
+||||||| 866e7f8
+      String provider, String effectKey, Consumer<StatusQueryResult> callback) {
+=======
+      String provider, String taskId, String effectKey, Consumer<StatusQueryResult> callback) {
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     StubReply stored = requireNonNull(providersByName.get(provider)).findStoredReply(effectKey);
     callback.accept(
         stored == null
             ? new StatusQueryResult.NotFound()
-            : new StatusQueryResult.Completed(stored.getResult()));
+            : stored.isAccepted()
+                ? new StatusQueryResult.InProgress()
+                : new StatusQueryResult.Completed(stored.getResult()));
     return true;
   }
 
-  private void trySendCall(ProviderCall call, SendPermit permit, Consumer<AttemptResult> callback) {
+  private void trySendCall(
+      String taskId, ProviderCall call, SendPermit permit, Consumer<AttemptResult> callback) {
     switch (permit.tryConsume()) {
       case HOLD ->
-          clock.scheduleAction(HOLD_INTERVAL_MILLIS, () -> trySendCall(call, permit, callback));
+          clock.scheduleAction(
+              HOLD_INTERVAL_MILLIS, () -> trySendCall(taskId, call, permit, callback));
       case DROP ->
           callback.accept(createFailure(AttemptStatus.ATTEMPT_STATUS_NOT_SENT, "permit_revoked"));
       case SEND -> {
         StubProvider provider = requireNonNull(providersByName.get(call.request().getProvider()));
-        StubReply reply = provider.handleCall(new StubCall(call.request(), call.effectKey()));
+        var stubCall = new StubCall(call.request(), call.effectKey());
+        StubReply reply = provider.handleCall(stubCall);
+        StubReply.Webhook webhook = reply.getWebhook();
+        if (webhook != null) {
+          clock.scheduleAction(
+              webhook.delay().toMillis(),
+              () -> {
+                provider.storeReply(stubCall, webhook.outcome());
+                webhookReceiver.receiveWebhook(taskId, call.effectKey(), webhook.outcome());
+              });
+        }
         boolean isFirstAttempt =
             !call.effectKey().isEmpty() && sentEffectKeys.add(call.effectKey());
         AttemptResult result =
             reply.isLost() || (losesFirstReplies && isFirstAttempt)
                 ? createFailure(AttemptStatus.ATTEMPT_STATUS_UNKNOWN, "request_timeout")
-                : convertResult(reply.getResult());
+                : reply.buildAttemptResult(call.request());
         clock.scheduleAction(reply.getLatency().toMillis(), () -> callback.accept(result));
       }
     }
@@ -125,15 +151,5 @@ final class StubGateway implements EffectGateway {
 
   private static AttemptResult createFailure(AttemptStatus status, String reason) {
     return AttemptResult.newBuilder().setStatus(status).setReason(reason).build();
-  }
-
-  private static AttemptResult convertResult(StepResult result) {
-    AttemptStatus status =
-        switch (result.getOutcome()) {
-          case OUTCOME_SUCCEEDED -> AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
-          case OUTCOME_DECLINED -> AttemptStatus.ATTEMPT_STATUS_DECLINED_STORED;
-          default -> AttemptStatus.ATTEMPT_STATUS_NOT_APPLIED;
-        };
-    return AttemptResult.newBuilder().setStatus(status).setResponse(result.getResponse()).build();
   }
 }

@@ -1,7 +1,7 @@
 package dev.baton.testkit;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.baton.protocol.Outcome;
+import dev.baton.protocol.AttemptStatus;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -61,13 +61,21 @@ public final class StubProvider {
               .formatted(call.request().getProvider(), call.getRequestLine()));
     }
     StubReply reply = handler.apply(call);
-    Outcome outcome = reply.getResult().getOutcome();
-    if (!call.effectKey().isEmpty() && outcome != Outcome.OUTCOME_NOT_APPLIED) {
-      storedRepliesByKey.put(call.effectKey(), reply.withDeliveredReply());
-      if (outcome == Outcome.OUTCOME_SUCCEEDED) {
+    if (call.effectKey().isEmpty() && reply.isAccepted()) {
+      throw new AssertionError("Query \"%s\" cannot be accepted".formatted(call.getRequestLine()));
+    }
+    storeReply(call, reply);
+    return reply;
+  }
+
+  /** Records the provider's state of an effect, as a reply or a webhook is about to report it. */
+  void storeReply(StubCall call, StubReply reply) {
+    if (!call.effectKey().isEmpty()
+        && reply.getStatus() != AttemptStatus.ATTEMPT_STATUS_NOT_APPLIED) {
+      storedRepliesByKey.put(call.effectKey(), reply.toStoredReply());
+      if (reply.getStatus() == AttemptStatus.ATTEMPT_STATUS_SUCCEEDED) {
         appliedEffectListener.accept(call);
       }
     }
-    return reply;
   }
 }

@@ -38,7 +38,7 @@ public final class TaskTestEnvironment implements AutoCloseable {
 
   public TaskTestEnvironment(Instant startTime) {
     clock = new SimulatedClock(startTime);
-    gateway = new StubGateway(clock);
+    gateway = new StubGateway(clock, this::receiveWebhook);
     shard = new SimulatedShard(clock, gateway);
   }
 
@@ -121,5 +121,9 @@ public final class TaskTestEnvironment implements AutoCloseable {
   @Override
   public void close() {
     shard.close();
+  }
+
+  private void receiveWebhook(String taskId, String effectKey, StubReply outcome) {
+    new TestTask(shard, taskId).receiveWebhook(effectKey, outcome);
   }
 }

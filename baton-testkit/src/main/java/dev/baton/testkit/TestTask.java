@@ -4,17 +4,22 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.baton.protocol.Attribution;
 import dev.baton.protocol.CancelTask;
 import dev.baton.protocol.Command;
+import dev.baton.protocol.EffectProgressed;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.ResolveEffect;
 import dev.baton.protocol.RetryTask;
 import dev.baton.protocol.SignalTask;
 import dev.baton.protocol.StateChanged;
+import dev.baton.protocol.StepId;
+import dev.baton.protocol.StepScheduled;
+import dev.baton.protocol.StepState;
 import dev.baton.protocol.TaskState;
 import dev.baton.protocol.TerminateTask;
 import dev.baton.sdk.runtime.Payloads;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 
 /** A task of a {@link TaskTestEnvironment}, with the actions of clients and operators. */
 public final class TestTask {
@@ -61,21 +66,17 @@ public final class TestTask {
                 TerminateTask.newBuilder().setTaskId(taskId).setAttribution(ATTRIBUTION)));
   }
 
-  /** Supplies the outcome of an unresolved effect, as an operator or a webhook does. */
+  /** Supplies the outcome of an unresolved or accepted effect, as an operator or a webhook does. */
   public void resolveEffect(String stepName, StubReply outcome) {
-    EffectSummary effect =
-        shard.getTask(taskId).getUnresolvedEffectsList().stream()
-            .filter(candidate -> candidate.getStepName().equals(stepName))
+    StepScheduled effect =
+        listSteps().stream()
+            .filter(step -> step.getDefinition().getName().equals(stepName) && awaitsOutcome(step))
             .findFirst()
             .orElseThrow(
-                () -> new AssertionError("Step \"" + stepName + "\" is not unresolved: " + this));
-    shard.executeCommand(
-        Command.newBuilder()
-            .setResolveEffect(
-                ResolveEffect.newBuilder()
-                    .setStep(effect.getStep())
-                    .setResult(outcome.getResult())
-                    .setAttribution(ATTRIBUTION)));
+                () ->
+                    new AssertionError(
+                        "Step \"" + stepName + "\" is not unresolved or accepted: " + this));
+    shard.executeCommand(createResolution(effect, outcome));
   }
 
   /**
@@ -110,10 +111,11 @@ public final class TestTask {
   }
 
   public List<String> getStepNames() {
-    return shard.getTask(taskId).getEventsList().stream()
-        .filter(HistoryEvent::hasStepScheduled)
-        .map(event -> event.getStepScheduled().getDefinition().getName())
-        .toList();
+    return listSteps().stream().map(step -> step.getDefinition().getName()).toList();
+  }
+
+  public Map<String, String> getLabels() {
+    return shard.getTask(taskId).getSummary().getLabelsMap();
   }
 
   public List<String> getUnresolvedStepNames() {
@@ -131,6 +133,46 @@ public final class TestTask {
   public String toString() {
     return "task id=%s state=%s reason=\"%s\" steps=%s unresolved=%s"
         .formatted(taskId, getState(), getReason(), getStepNames(), getUnresolvedStepNames());
+  }
+
+  void receiveWebhook(String effectKey, StubReply outcome) {
+    listSteps().stream()
+        .filter(step -> step.getEffectKey().equals(effectKey))
+        .forEach(effect -> shard.submitCommand(createResolution(effect, outcome)));
+  }
+
+  private Command.Builder createResolution(StepScheduled effect, StubReply outcome) {
+    return Command.newBuilder()
+        .setResolveEffect(
+            ResolveEffect.newBuilder()
+                .setStep(
+                    StepId.newBuilder()
+                        .setTaskId(taskId)
+                        .setInstance(shard.getTask(taskId).getSummary().getInstance())
+                        .setStepIndex(effect.getStepIndex()))
+                .setResult(outcome.getResult())
+                .setAttribution(ATTRIBUTION));
+  }
+
+  private boolean awaitsOutcome(StepScheduled step) {
+    for (HistoryEvent event : shard.getTask(taskId).getEventsList().reversed()) {
+      if (event.hasStepCompleted()
+          && event.getStepCompleted().getStepIndex() == step.getStepIndex()) {
+        return false;
+      }
+      EffectProgressed progress = event.getEffectProgressed();
+      if (event.hasEffectProgressed() && progress.getStepIndex() == step.getStepIndex()) {
+        return progress.getState() != StepState.STEP_STATE_PENDING;
+      }
+    }
+    return false;
+  }
+
+  private List<StepScheduled> listSteps() {
+    return shard.getTask(taskId).getEventsList().stream()
+        .filter(HistoryEvent::hasStepScheduled)
+        .map(HistoryEvent::getStepScheduled)
+        .toList();
   }
 
   private boolean isStopped() {

@@ -207,4 +207,69 @@ class CompensationTest extends EnvironmentFixture {
     assertThat(task.getReason()).isEqualTo("sold out");
     assertThat(listAppliedEffects()).containsExactly("POST /seat", "DELETE /seat-1");
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void continuesPastACompensationThatCannotBeSent(boolean isRefusedByServer) {
+    environment.forceTakeoverAtEveryStep();
+    provider.stubReply("POST /capture", DECLINE);
+    TestTask task =
+        startTask(
+            (context, input) -> {
+              context.runEffect("seat", createCompensatedRequest("seat"));
+              context.runEffect(
+                  "room",
+                  createRequest("room")
+                      .withCompensation(
+                          room ->
+                              isRefusedByServer
+                                  ? EffectRequest.delete("unknown", "/")
+                                  : EffectRequest.delete("shop", "/{id}")));
+              context.sleep("delay", Duration.ofMinutes(30));
+              return context.runEffect("capture", createCompensatedRequest("capture"));
+            });
+    assertThat(task.awaitStop()).isEqualTo(TASK_STATE_COMPENSATION_FAILED);
+    assertThat(task.getReason()).contains("room\"", isRefusedByServer ? "\"unknown\"" : "{id}");
+    assertThat(listAppliedEffects()).endsWith("POST /room", "DELETE /seat-1");
+
+    deployCode(CompensationTest::bookTrip);
+    task.retry();
+
+    assertThat(task.awaitStop()).isEqualTo(TASK_STATE_FAILED);
+    assertThat(listAppliedEffects()).endsWith("POST /room", "DELETE /seat-1", "DELETE /room-1");
+  }
+
+  @Test
+  void declinedCompensationDefersTheRemainingOnes() {
+    provider.stubReply("POST /capture", DECLINE).stubReply("DELETE /room-1", DECLINE);
+    TestTask task = startTask(CompensationTest::bookTrip);
+
+    assertThat(task.awaitStop()).isEqualTo(TASK_STATE_COMPENSATION_FAILED);
+    assertThat(listAppliedEffects()).containsExactly("POST /seat", "POST /room");
+  }
+
+  @Test
+  void replaysTheStepsThatBuildACompensation() {
+    environment.forceTakeoverAtEveryStep();
+    TestTask task =
+        startTask(
+            (context, input) -> {
+              for (String name : List.of("seat", "room")) {
+                context.runEffect(
+                    name,
+                    createRequest(name)
+                        .withCompensation(
+                            resource ->
+                                EffectRequest.delete("shop", "/{id}", resource.id())
+                                    .withJsonBody(context.generateUuid())));
+              }
+              throw new TaskFailedException("sold out");
+            });
+
+    assertThat(task.awaitStop()).isEqualTo(TASK_STATE_FAILED);
+    assertCompensatedInReverseOrder();
+    assertThat(provider.getReceivedCalls().subList(2, 4))
+        .extracting(call -> call.request().getBody())
+        .doesNotHaveDuplicates();
+  }
 }

@@ -3,12 +3,13 @@ package dev.baton.cli.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.baton.protocol.plan.Plan;
+import dev.baton.sdk.BatonException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -48,9 +49,10 @@ public final class TaskCommand {
           "result/status_code",
           "provider",
           "effect_key",
-          "reason");
+          "reason",
+          "discarded");
   private static final List<String> LIST_COLUMNS =
-      List.of("id", "type", "state", "owner_region", "started_at", "labels");
+      List.of("id", "type", "type_version", "state", "owner_region", "started_at", "labels");
 
   @Command(name = "start", description = "Starts a task. Repeating it with the same ID is safe.")
   int startTask(
@@ -103,15 +105,7 @@ public final class TaskCommand {
   @Command(name = "list", description = "Lists the tasks that match every filter.")
   int listTasks(
       @Mixin ClientOptions options,
-      @Option(
-              names = "--state",
-              paramLabel = "STATE",
-              description = "Such as running or suspended.")
-          @Nullable String state,
-      @Option(names = "--type", paramLabel = "NAME", description = "A task type.")
-          @Nullable String type,
-      @Option(names = "--label", paramLabel = "KEY=VALUE", description = "A label. Repeatable.")
-          @Nullable List<String> labels,
+      @Mixin TaskFilterOptions filter,
       @Option(
               names = "--limit",
               paramLabel = "COUNT",
@@ -119,13 +113,41 @@ public final class TaskCommand {
               description = "Default: ${DEFAULT-VALUE}.")
           int limit)
       throws InterruptedException {
-    ApiPath path = ApiPath.of("/v1/tasks").withQuery("state", state).withQuery("type", type);
-    for (String label : Objects.requireNonNullElse(labels, List.<String>of())) {
-      path = path.withQuery("label", label);
-    }
+    String type = filter.getType();
     try (ApiClient client = options.openClient()) {
-      JsonNode listing = client.getListing(path, "tasks", limit);
+      JsonNode listing = client.getListing(filter.createListingPath(), "tasks", limit);
+      if (type != null && isEmptyListing(listing) && !isKnownType(client, type)) {
+        return options
+            .createOutput()
+            .reportNotFound(
+                "No retained task has --type=%s, and no worker is known to offer it"
+                    .formatted(type));
+      }
       return options.createOutput().printListing(listing, "tasks", LIST_COLUMNS);
+    }
+  }
+
+  private static boolean isEmptyListing(JsonNode listing) {
+    return listing.path("tasks").isEmpty() && !listing.path("incomplete").asBoolean();
+  }
+
+  /** No configuration lists the task types, so only tasks and workers show that one exists. */
+  private static boolean isKnownType(ApiClient client, String type) throws InterruptedException {
+    return type.equals(Plan.TASK_TYPE)
+        || isOfferedType(client, type)
+        || !isEmptyListing(
+            client.getListing(ApiPath.of("/v1/tasks").withQuery("type", type), "tasks", 1));
+  }
+
+  private static boolean isOfferedType(ApiClient client, String type) throws InterruptedException {
+    try {
+      return client.getJson(ApiPath.of("/v1/cluster")).findValues("task_types").stream()
+          .anyMatch(types -> types.findValuesAsText("name").contains(type));
+    } catch (BatonException e) {
+      if (e.getCode().equals("FORBIDDEN")) {
+        return false; // The client role lists tasks, but not workers.
+      }
+      throw e;
     }
   }
 
@@ -210,6 +232,55 @@ public final class TaskCommand {
       @Mixin ReasonOption reason)
       throws InterruptedException {
     submitAction(options, id, "terminate", reason.createBody());
+  }
+
+  @Command(name = "retry-all", description = "Retries every task that matches the filter.")
+  int retryTasks(
+      @Mixin BulkOptions options,
+      @Option(
+              names = "--to-type-version",
+              paramLabel = "NUMBER",
+              description = "Moves the tasks to this version of their code.")
+          @Nullable Integer toTypeVersion)
+      throws InterruptedException {
+    return new BulkAction(options, "retry", toTypeVersion).runAction();
+  }
+
+  @Command(name = "cancel-all", description = "Cancels every task that matches the filter.")
+  int cancelTasks(@Mixin BulkOptions options) throws InterruptedException {
+    return new BulkAction(options, "cancel", /* toTypeVersion= */ null).runAction();
+  }
+
+  @Command(name = "terminate-all", description = "Terminates every task that matches the filter.")
+  int terminateTasks(@Mixin BulkOptions options) throws InterruptedException {
+    return new BulkAction(options, "terminate", /* toTypeVersion= */ null).runAction();
+  }
+
+  @Command(
+      name = "reset",
+      description =
+          "Resumes a suspended task at an earlier step, unless that would repeat an effect.")
+  void resetTask(
+      @Mixin ClientOptions options,
+      @Parameters(paramLabel = "ID") String id,
+      @Mixin ResetOptions reset)
+      throws InterruptedException {
+    submitAction(options, id, "reset", reset.createBody());
+  }
+
+  @Command(
+      name = "delete-payloads",
+      description = "Deletes a finished task's history. Its ID stays remembered.")
+  void deletePayloads(
+      @Mixin ClientOptions options,
+      @Parameters(paramLabel = "ID") String id,
+      @Mixin ReasonOption reason)
+      throws InterruptedException {
+    options.submitChange(
+        "POST",
+        ApiPath.of("/v1/tasks/{id}/delete-payloads", id),
+        reason.createBody(),
+        "Deleted the payloads of task " + id);
   }
 
   @Command(name = "export", description = "Saves a task's history for replay in the test kit.")

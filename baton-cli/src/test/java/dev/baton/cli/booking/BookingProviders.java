@@ -94,7 +94,10 @@ final class BookingProviders implements AutoCloseable {
     if (isNewKey || request.path().startsWith("/messages/")) {
       effectsByBookingId.put(bookingId, request.method() + " " + request.path());
     }
-    request.response().setStatusCode(isWithheld(reply) ? 500 : 200);
+    request
+        .response()
+        .setStatusCode(isWithheld(reply) ? 500 : 200)
+        .putHeader("Request-Id", createReference("request", bookingId));
     vertx.setTimer(LATENCY_MILLIS, _ -> request.response().end(reply.encode()));
   }
 

@@ -2,7 +2,9 @@ package dev.baton.cli.booking;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.ByteString;
 import dev.baton.harness.cluster.BatonSystem;
 import dev.baton.harness.cluster.ClusterLayout;
 import dev.baton.harness.cluster.ClusterSpec;
@@ -20,6 +22,7 @@ import dev.baton.harness.system.Sandbox;
 import dev.baton.harness.workload.Settings;
 import dev.baton.sdk.BatonClient;
 import dev.baton.sdk.ClusterEndpoint;
+import dev.baton.sdk.FailoverHttpClient;
 import dev.baton.sdk.TaskStatus;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -38,7 +41,8 @@ import java.util.concurrent.Future;
 /**
  * Runs examples/booking on the test cluster. Region a is lost directly after it has received the
  * new release, so its bookings move back to the previous release before the deployment continues.
- * Throughout, every third customer cancels while the capture's outcome is unknown.
+ * Throughout, every third customer cancels while the capture's outcome is unknown, and the ledger
+ * refuses the first writes of every fourth booking.
  */
 public final class BookingScenario {
   private static final String IN_SANDBOX_ARGUMENT = "--in-sandbox";
@@ -48,11 +52,14 @@ public final class BookingScenario {
   private static final int BOOKINGS_PER_PHASE = 80;
   private static final int MAX_BOOKINGS_BEFORE_CRASH = 6 * BOOKINGS_PER_PHASE;
   private static final Duration START_INTERVAL = Duration.ofMillis(125);
+  private static final Duration SEARCH_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(30);
 
   private final TestCluster cluster;
   private final BookingProviders providers;
+  private final LedgerFiles ledger;
   private final BatonClient client;
+  private final FailoverHttpClient httpClient;
   private final Path mainClassFile;
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final Map<Customer, Future<TaskStatus>> bookings = new LinkedHashMap<>();
@@ -73,17 +80,17 @@ public final class BookingScenario {
     var layout = new ClusterLayout(spec, List.of(), network, directory);
     mainClassFile =
         Files.writeString(directory.root().resolve("worker-main-class"), PREVIOUS_MAIN_CLASS);
-    var system = new BookingSystem(new BatonSystem(layout), layout, mainClassFile);
+    ledger = new LedgerFiles(Files.createDirectory(directory.root().resolve("ledger")));
+    var system =
+        new BookingSystem(new BatonSystem(layout), layout, mainClassFile, ledger.directory());
     cluster =
         new TestCluster(
             layout, _ -> system, new CoreAllocation(List.of(), spec), SEED, null, scope);
-    client =
-        scope.register(
-            new BatonClient(
-                ClusterEndpoint.of(
-                    layout.listHosts().stream()
-                        .map(host -> layout.getServerUrl(host).toString())
-                        .toList())));
+    var endpoint =
+        ClusterEndpoint.of(
+            layout.listHosts().stream().map(host -> layout.getServerUrl(host).toString()).toList());
+    client = scope.register(new BatonClient(endpoint));
+    httpClient = scope.register(new FailoverHttpClient(endpoint, SEARCH_TIMEOUT));
   }
 
   public static void main(String[] arguments) throws Exception {
@@ -156,7 +163,9 @@ public final class BookingScenario {
   private void startBookings(String phase) throws InterruptedException {
     System.out.println(phase);
     for (int index = 0; index < BOOKINGS_PER_PHASE; index++) {
-      var customer = new Customer(client, providers, "trip-" + bookings.size(), index % 3 == 0);
+      var customer =
+          new Customer(
+              client, providers, ledger, "trip-" + bookings.size(), index % 3 == 0, index % 4 == 0);
       boolean spansDeployment = index % 10 == 0;
       if (!spansDeployment) {
         promptlyConfirmedIds.add(customer.bookingId());
@@ -173,22 +182,48 @@ public final class BookingScenario {
     return !Customer.getStepState(status, "email-reminder").isEmpty();
   }
 
-  private void checkBookings() throws InterruptedException, ExecutionException {
+  /** A ticket whose outcome came from a status query has no reply header, and so no label. */
+  private void checkSearchByReplyHeader(List<TaskStatus> statuses)
+      throws IOException, InterruptedException {
+    String bookingId =
+        statuses.stream()
+            .filter(status -> status.labels().containsKey("ticket-request"))
+            .findFirst()
+            .orElseThrow()
+            .id();
+    String path =
+        "/v1/tasks?label=ticket-request:" + BookingProviders.createReference("request", bookingId);
+    JsonNode page =
+        new ObjectMapper().readTree(httpClient.sendRequest("GET", path, ByteString.EMPTY).body());
+    assertThat(page.path("tasks").findValuesAsText("id")).containsExactly(bookingId);
+  }
+
+  private void checkBookings() throws IOException, InterruptedException, ExecutionException {
     List<TaskStatus> statuses = new ArrayList<>();
     for (Future<TaskStatus> booking : bookings.values()) {
       statuses.add(booking.get());
     }
-    bookings.forEach((customer, status) -> customer.checkBooking(status.resultNow()));
+    for (var booking : bookings.entrySet()) {
+      booking.getKey().checkBooking(booking.getValue().resultNow());
+    }
+    long retriedCount =
+        statuses.stream()
+            .filter(
+                status -> !Customer.getStepState(status, "baton:attempt-1:record-sale").isEmpty())
+            .count();
+    assertThat(retriedCount).as("bookings with a retried ledger write").isPositive();
+    checkSearchByReplyHeader(statuses);
     cluster.checkProcesses();
     long previousReleaseCount = statuses.stream().filter(status -> !hasReminder(status)).count();
     assertThat(previousReleaseCount)
         .as("bookings of the previous release")
         .isStrictlyBetween(0L, (long) statuses.size());
     System.out.printf(
-        "PASSED: %d bookings, %d begun by the previous release, %d cancelled during an unknown capture, %d emails listed as unresolved%n",
+        "PASSED: %d bookings, %d begun by the previous release, %d cancelled during an unknown capture, %d with a retried ledger write, %d emails listed as unresolved%n",
         statuses.size(),
         previousReleaseCount,
         bookings.keySet().stream().filter(Customer::cancelsDuringCapture).count(),
+        retriedCount,
         statuses.stream()
             .flatMap(status -> status.steps().stream())
             .filter(step -> step.state().equals("unresolved"))

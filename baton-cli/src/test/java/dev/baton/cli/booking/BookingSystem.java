@@ -12,11 +12,12 @@ import java.util.List;
 import java.util.Map;
 
 /** Baton's servers with the example's workers, whose main class each start reads from a file. */
-record BookingSystem(BatonSystem baton, ClusterLayout layout, Path mainClassFile)
+record BookingSystem(
+    BatonSystem baton, ClusterLayout layout, Path mainClassFile, Path ledgerDirectory)
     implements SystemUnderTest {
   @Override
   public List<String> buildWorkerCommand(HostId host, List<String> javaOptions) {
-    List<String> arguments = new ArrayList<>(List.of(host.region()));
+    List<String> arguments = new ArrayList<>(List.of(host.region(), ledgerDirectory.toString()));
     layout.listHosts().forEach(server -> arguments.add(layout.getServerUrl(server).toString()));
     return JavaCommand.buildCommand(javaOptions, "@" + mainClassFile, arguments);
   }

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.sdk.BatonClient;
 import dev.baton.sdk.TaskStatus;
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -18,8 +20,10 @@ import java.util.function.Predicate;
 record Customer(
     BatonClient client,
     BookingProviders providers,
+    LedgerFiles ledger,
     String bookingId,
-    boolean cancelsDuringCapture) {
+    boolean cancelsDuringCapture,
+    boolean hasLedgerOutage) {
   private static final Duration STATUS_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
   private static final Duration CONFIRMATION_DELAY = Duration.ofSeconds(4);
@@ -38,12 +42,18 @@ record Customer(
           "ada@example.com");
 
   /** Confirms the offer once {@code confirmationGate} is open, and returns the final status. */
-  TaskStatus runBooking(CountDownLatch confirmationGate) throws InterruptedException {
+  TaskStatus runBooking(CountDownLatch confirmationGate) throws IOException, InterruptedException {
     if (cancelsDuringCapture) {
       providers.withholdCapture(bookingId);
     }
+    if (hasLedgerOutage) {
+      ledger.blockWrites(bookingId);
+    }
     client.startTask(bookingId, "book-trip", TRIP);
     Thread.sleep(CONFIRMATION_DELAY);
+    if (hasLedgerOutage) {
+      ledger.unblockWrites(bookingId);
+    }
     confirmationGate.await();
     client.signalTask(bookingId, "customer-confirmed", true);
     if (cancelsDuringCapture) {
@@ -61,10 +71,10 @@ record Customer(
                 && status.steps().stream().noneMatch(step -> step.state().equals("pending")));
   }
 
-  void checkBooking(TaskStatus status) {
+  void checkBooking(TaskStatus status) throws IOException {
     List<String> effects = providers.listEffects(bookingId);
     String description = status + " with effects " + effects;
-    for (String template : List.of("reminder", "itinerary")) {
+    for (String template : List.of("reminder", "itinerary", "cancellation")) {
       Set<Integer> expectedCounts =
           switch (getStepState(status, "email-" + template)) {
             case "completed" -> Set.of(1);
@@ -85,7 +95,8 @@ record Customer(
         .containsExactlyInAnyOrder("POST /holds", "POST /reservations");
     assertThat(bookingEffects.stream().skip(2))
         .as(description)
-        .containsExactlyElementsOf(listExpectedEffectsAfterConfirmation());
+        .containsExactlyElementsOf(listExpectedEffectsAfterHolds(status));
+    checkStepsOfNewRelease(status, description);
     if (!cancelsDuringCapture) {
       assertThat(status.result().path("payment").asText())
           .as(description)
@@ -100,6 +111,38 @@ record Customer(
         .map(TaskStatus.StepStatus::state)
         .findFirst()
         .orElse("");
+  }
+
+  private void checkStepsOfNewRelease(TaskStatus status, String description) throws IOException {
+    if (!hasAuthorization(status)) {
+      assertThat(ledger.listEntries(bookingId)).as(description).isEmpty();
+      return;
+    }
+    assertThat(ledger.listEntries(bookingId))
+        .as(description)
+        .containsExactlyInAnyOrderElementsOf(
+            cancelsDuringCapture
+                ? List.of("sale 419.90", "reversal 419.90")
+                : List.of("sale 419.90"));
+    assertThat(getStepState(status, "email-cancellation"))
+        .as(description)
+        .isIn(cancelsDuringCapture ? List.of("completed", "unresolved") : List.of(""));
+    assertThat(status.labels())
+        .as(description)
+        .containsEntry("reservation", createReference("reservations", bookingId));
+  }
+
+  private static boolean hasAuthorization(TaskStatus status) {
+    return !getStepState(status, "baton:version:authorization").isEmpty();
+  }
+
+  /** Every booking reaches its capture, so no authorization may be voided. */
+  private List<String> listExpectedEffectsAfterHolds(TaskStatus status) {
+    List<String> effects = new ArrayList<>(listExpectedEffectsAfterConfirmation());
+    if (hasAuthorization(status)) {
+      effects.addFirst("POST /authorizations");
+    }
+    return effects;
   }
 
   private List<String> listExpectedEffectsAfterConfirmation() {

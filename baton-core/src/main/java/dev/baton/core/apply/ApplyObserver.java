@@ -17,6 +17,8 @@ public interface ApplyObserver {
 
   default void onTaskStarted(Task task, TaskSpecification specification) {}
 
+  default void onStateChanged(Task task) {}
+
   /** The task's execution is obsolete. It must be replayed if the task is active. */
   default void onExecutionInvalidated(Task task) {}
 

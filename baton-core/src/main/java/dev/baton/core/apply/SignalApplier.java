@@ -7,7 +7,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
-import dev.baton.core.port.Keyspace;
+import dev.baton.core.state.AttachmentTable.SignalMatch;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.StateKeys;
@@ -20,10 +20,15 @@ import dev.baton.protocol.SignalReceived;
 import dev.baton.protocol.SignalTask;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.TaskProgress;
+<<<<<<< HEAD
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+||||||| 866e7f8
+import java.util.Arrays;
+=======
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import org.jspecify.annotations.Nullable;
 
 /** Saves signals and hands them, in order of arrival, to the steps that wait for them. */
@@ -41,12 +46,9 @@ final class SignalApplier {
     if (task == null) {
       return CommandResults.rejectUnknownTask(signal.getTaskId());
     }
-    byte[] digestKey =
-        StateKeys.encodeSignalDigestKey(task.getInstance(), signal.getName(), signal.getSignalId());
-    byte[] digest = signal.getDigest().toByteArray();
-    byte[] savedDigest = state.getTransaction().getIndexValue(digestKey);
-    if (savedDigest != null) {
-      return Arrays.equals(savedDigest, digest)
+    SignalMatch match = state.getAttachments().matchSignal(task, signal);
+    if (match != SignalMatch.ABSENT) {
+      return match == SignalMatch.SAME_VALUE
           ? CommandResults.DUPLICATE
           : CommandResults.buildRejection(
               RESULT_CODE_SIGNAL_CONFLICT,
@@ -70,7 +72,7 @@ final class SignalApplier {
           "The task has reached the limit of %d unconsumed signals.",
           Limits.MAX_QUEUED_SIGNAL_COUNT);
     }
-    state.getTransaction().putValue(Keyspace.INDEX, digestKey, digest);
+    state.getAttachments().addSignal(task, signal);
     int sequence =
         state.appendEvent(
             task,
@@ -117,7 +119,7 @@ final class SignalApplier {
         StateKeys.encodeSignalValueKey(
             task.getInstance(), progress.getQueuedSignals(index).getSequence());
     byte[] value = requireNonNull(state.getTransaction().getIndexValue(key));
-    state.getTransaction().deleteValue(Keyspace.INDEX, key);
+    state.getAttachments().deleteValue(task, key);
     progress.removeQueuedSignals(index).setHistoryBytes(progress.getHistoryBytes() - value.length);
     return ByteString.copyFrom(value);
   }
@@ -129,9 +131,9 @@ final class SignalApplier {
         .addQueuedSignals(QueuedSignal.newBuilder().setName(signal.getName()).setSequence(sequence))
         .setHistoryBytes(progress.getHistoryBytes() + signal.getValue().size());
     state
-        .getTransaction()
+        .getAttachments()
         .putValue(
-            Keyspace.INDEX,
+            task,
             StateKeys.encodeSignalValueKey(task.getInstance(), sequence),
             signal.getValue().toByteArray());
   }

@@ -14,7 +14,6 @@ import static dev.baton.protocol.StepState.STEP_STATE_UNRESOLVED;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import dev.baton.core.port.Keyspace;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.StateKeys;
@@ -91,12 +90,22 @@ public final class StepTransitions {
 
   /** Saves {@code record} with the step state that follows from it. */
   void updateCall(OpenStep step, OpenStepRecord.Builder record) {
+<<<<<<< HEAD
     updateCall(step, record, null);
   }
 
   /** {@code acceptance} is the reply with which the provider has accepted the effect, if any. */
   void updateCall(
       OpenStep step, OpenStepRecord.Builder record, @Nullable ProviderResponse acceptance) {
+||||||| 866e7f8
+=======
+    updateCall(step, record, /* acceptedResponse= */ null);
+  }
+
+  /** Also adds {@code acceptedResponse}, the reply that accepted the effect, to the history. */
+  void updateCall(
+      OpenStep step, OpenStepRecord.Builder record, @Nullable ProviderResponse acceptedResponse) {
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     if (record.getHasProvisionalDecline() && record.getUncertainAttemptsCount() == 0) {
       byte[] decline =
           state.getTransaction().getIndexValue(StateKeys.encodeProvisionalDeclineKey(step));
@@ -109,9 +118,23 @@ public final class StepTransitions {
     }
     OpenStepRecord previous = step.getRecord();
     record.setState(computeCallState(step, record));
+<<<<<<< HEAD
     if (record.getState() == STEP_STATE_UNRESOLVED
         && previous.getState() != STEP_STATE_UNRESOLVED) {
       record.setListedAtMillis(state.getCalendarMillis(step.getTask()));
+||||||| 866e7f8
+    if (record.getState() == STEP_STATE_UNRESOLVED
+        && previous.getState() != STEP_STATE_UNRESOLVED) {
+      record.setListedAtMillis(state.getTimeMillis());
+=======
+    if (record.getState() == STEP_STATE_ACCEPTED
+        && state.getTimeMillis() >= OpenStep.getAcceptedDeadlineMillis(record)
+        && !state.isApplyingFormat3()) {
+      record.setAcceptedOverdue(true).setReason("accepted_timeout");
+    }
+    if (OpenStep.getVisibleState(record) == STEP_STATE_UNRESOLVED && !step.isUnresolved()) {
+      record.setListedAtMillis(state.getCalendarMillis());
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       if (record.getReason().isEmpty()) {
         record.setReason(
             state.isProviderPaused(record.getProvider())
@@ -120,7 +143,13 @@ public final class StepTransitions {
       }
     }
     state.getSteps().updateStep(step, record.build());
+<<<<<<< HEAD
     recordProgress(step, previous, acceptance);
+||||||| 866e7f8
+    recordProgress(step, previous);
+=======
+    recordProgress(step, previous, acceptedResponse);
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     if (!step.hasOpenPermit()) {
       observer.onCallWaiting(step);
     }
@@ -137,19 +166,34 @@ public final class StepTransitions {
   StepResult completeStep(OpenStep step, StepCompleted.Builder completion, long receivedAtMillis) {
     Task task = step.getTask();
     OpenStepRecord record = step.getRecord();
+<<<<<<< HEAD
     ProviderResponse response = completion.getResult().getResponse();
     if (!canSaveReply(task, response)) {
       completion.getResultBuilder().setResponse(omitBody(response));
+||||||| 866e7f8
+    int bodyBytes = completion.getResult().getResponse().getBody().size();
+    if (bodyBytes > 0 && !task.hasHistoryCapacity(bodyBytes)) {
+      completion.getResultBuilder().getResponseBuilder().clearBody().setBodyOmitted(true);
+=======
+    if (!canSaveBody(step, completion.getResult().getResponse())) {
+      completion.getResultBuilder().getResponseBuilder().clearBody().setBodyOmitted(true);
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     }
     Outcome outcome = completion.getResult().getOutcome();
     if (record.getKind() == STEP_KIND_EFFECT
         && (outcome != OUTCOME_SUCCEEDED || completion.hasAttribution())) {
       // Apply never reads the history, so this record is what a late report is compared with.
+<<<<<<< HEAD
       // Only a resolution can contradict the provider's own success, and it describes the effect.
+||||||| 866e7f8
+      // Nothing can contradict the provider's own success.
+=======
+      // The provider's own success, the common case, has none. See EffectIdentity.
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       state
-          .getTransaction()
+          .getAttachments()
           .putValue(
-              Keyspace.INDEX,
+              task,
               StateKeys.encodeSavedOutcomeKey(task.getInstance(), step.getIndex()),
               step.buildSummary().toBuilder()
                   .clearReason()
@@ -172,6 +216,7 @@ public final class StepTransitions {
     return completion.getResult();
   }
 
+<<<<<<< HEAD
   /** A reply that task code may need, for example to compensate, can exceed the history limit. */
   boolean canSaveReply(Task task, ProviderResponse response) {
     if (state.isFormat3()) {
@@ -195,6 +240,15 @@ public final class StepTransitions {
   private ProviderResponse omitBody(ProviderResponse response) {
     ProviderResponse.Builder omitted = response.toBuilder().clearBody().setBodyOmitted(true);
     return (state.isFormat3() ? omitted : omitted.clearContentType()).build();
+||||||| 866e7f8
+=======
+  boolean canSaveBody(OpenStep step, ProviderResponse response) {
+    int bodyBytes = response.getBody().size();
+    return bodyBytes == 0
+        || (state.isApplyingFormat3()
+            ? step.getTask().hasHistoryCapacity(bodyBytes)
+            : step.getTask().hasReplyCapacity(step.getRecord(), bodyBytes));
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   void recordCompletion(Task task, StepKind kind, StepCompleted completion, long receivedAtMillis) {
@@ -207,6 +261,11 @@ public final class StepTransitions {
     progress
         .setBlocked(false)
         .setLastResultAtMillis(Math.max(progress.getLastResultAtMillis(), receivedAtMillis));
+    if (kind == STEP_KIND_EFFECT
+        && completion.getResult().getInterruption() == INTERRUPTION_TASK_STOPPING
+        && !state.isApplyingFormat3()) {
+      progress.setHasDroppedEffect(true);
+    }
     state.appendEvent(task, HistoryEvent.newBuilder().setStepCompleted(completion));
     observer.onStepCompleted(task, kind, completion);
   }
@@ -236,11 +295,20 @@ public final class StepTransitions {
   }
 
   private void recordProgress(
+<<<<<<< HEAD
       OpenStep step, OpenStepRecord previous, @Nullable ProviderResponse acceptance) {
+||||||| 866e7f8
+  private void recordProgress(OpenStep step, OpenStepRecord previous) {
+=======
+      OpenStep step, OpenStepRecord previous, @Nullable ProviderResponse acceptedResponse) {
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     OpenStepRecord record = step.getRecord();
+    StepState visibleState = OpenStep.getVisibleState(record);
     boolean hasNewDetail =
-        !record.getReason().equals(previous.getReason())
+        acceptedResponse != null
+            || !record.getReason().equals(previous.getReason())
             || record.getLastStatusCode() != previous.getLastStatusCode();
+<<<<<<< HEAD
     Task task = step.getTask();
     // Repeated attempts must leave the history's capacity to the task's steps.
     boolean recordsAttempt =
@@ -261,6 +329,38 @@ public final class StepTransitions {
         event.setResponse(fitToHistory(task, acceptance));
       }
       state.appendEvent(task, HistoryEvent.newBuilder().setEffectProgressed(event));
+||||||| 866e7f8
+    if (record.getState() != previous.getState()
+        || (hasNewDetail && step.getTask().hasHistoryCapacity(0))) {
+      state.appendEvent(
+          step.getTask(),
+          HistoryEvent.newBuilder()
+              .setEffectProgressed(
+                  EffectProgressed.newBuilder()
+                      .setStepIndex(step.getIndex())
+                      .setState(record.getState())
+                      .setAttempt(record.getAttemptCount())
+                      .setReason(record.getReason())
+                      .setStatusCode(record.getLastStatusCode())));
+=======
+    if (visibleState == OpenStep.getVisibleState(previous)
+        && !(hasNewDetail && step.getTask().hasHistoryCapacity(0))) {
+      return;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     }
+    EffectProgressed.Builder event =
+        EffectProgressed.newBuilder()
+            .setStepIndex(step.getIndex())
+            .setState(visibleState)
+            .setAttempt(record.getAttemptCount())
+            .setReason(record.getReason())
+            .setStatusCode(record.getLastStatusCode());
+    if (acceptedResponse != null) {
+      event.setAcceptedResponse(acceptedResponse);
+      if (!canSaveBody(step, acceptedResponse)) {
+        event.getAcceptedResponseBuilder().clearBody().setBodyOmitted(true);
+      }
+    }
+    state.appendEvent(step.getTask(), HistoryEvent.newBuilder().setEffectProgressed(event));
   }
 }

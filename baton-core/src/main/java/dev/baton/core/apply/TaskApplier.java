@@ -1,6 +1,7 @@
 package dev.baton.core.apply;
 
 import static dev.baton.protocol.Interruption.INTERRUPTION_TASK_STOPPING;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_STALE_COMMAND;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_TASK_ID_CONFLICT;
 import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
 import static dev.baton.protocol.TaskState.TASK_STATE_CANCELLED;
@@ -14,6 +15,7 @@ import com.google.protobuf.ByteString;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.Task;
+import dev.baton.core.state.TaskFilters;
 import dev.baton.core.state.TaskTable;
 import dev.baton.protocol.Attribution;
 import dev.baton.protocol.CancelRequested;
@@ -23,6 +25,7 @@ import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.RetryTask;
 import dev.baton.protocol.StartTask;
 import dev.baton.protocol.StateChanged;
+import dev.baton.protocol.TaskFilter;
 import dev.baton.protocol.TaskHeader;
 import dev.baton.protocol.TaskProgress;
 import dev.baton.protocol.TaskProgressOrBuilder;
@@ -34,11 +37,14 @@ import java.util.function.Function;
 
 /** Applies the commands that start a task or change its state. */
 final class TaskApplier {
+  private static final String CANNOT_CONTINUE_PREFIX = "The task was stopped and cannot continue: ";
+
   private final ShardState state;
   private final TaskTable tasks;
   private final ApplyObserver observer;
   private final StepTransitions steps;
   private final OwnershipApplier ownership;
+  private final ResetApplier resets;
 
   TaskApplier(
       ShardState state, ApplyObserver observer, StepTransitions steps, OwnershipApplier ownership) {
@@ -47,6 +53,7 @@ final class TaskApplier {
     this.observer = observer;
     this.steps = steps;
     this.ownership = ownership;
+    resets = new ResetApplier(state, steps);
   }
 
   /** Adds an unsigned duration to a time, without overflow. */
@@ -59,7 +66,7 @@ final class TaskApplier {
   CommandResult applyStart(StartTask command) {
     Task existing = tasks.findTask(command.getTaskId());
     if (existing != null) {
-      return existing.getHeader().getDigest().equals(command.getDigest())
+      return existing.hasDigest(command.getDigest())
           ? CommandResults.DUPLICATE
           : CommandResults.buildRejection(
               RESULT_CODE_TASK_ID_CONFLICT,
@@ -73,22 +80,37 @@ final class TaskApplier {
         TaskHeader.newBuilder()
             .setTaskId(command.getTaskId())
             .setInstance(instance)
-            .setType(specification.getType())
+            .setType(specification.getType().intern())
 
             // A copy, because the command shares the memory of its whole entry.
             .setDigest(ByteString.copyFrom(command.getDigest().asReadOnlyByteBuffer()))
             .setStartedAtMillis(state.getCalendarMillis())
+<<<<<<< HEAD
             .setIgnoresReplies(specification.getIgnoresReplies() && !state.isFormat3())
+||||||| 866e7f8
+            .setStartedAtMillis(state.getTimeMillis())
+=======
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
             .setTraceParent(specification.getTraceParent())
-            .setInputBytes(specification.getInput().size());
+            .setInputBytes(specification.getInput().size())
+            .setIgnoresReplies(specification.getIgnoresReplies() && !state.isApplyingFormat3());
     specification.getLabelsMap().forEach(header::putLabels);
     if (specification.getTimeoutMillis() != 0) {
       header.setTimeoutAtMillis(
           computeDeadlineMillis(state.getTimeMillis(), specification.getTimeoutMillis()));
     }
     Task task = tasks.createTask(header.build(), specification.getTypeVersion());
+<<<<<<< HEAD
     if (!state.isFormat3()) {
       tasks.editProgress(task).setLastResultAtMillis(state.getTimeMillis());
+||||||| 866e7f8
+=======
+    if (!state.isApplyingFormat3()) {
+      tasks
+          .editProgress(task)
+          .setLastResultAtMillis(state.getTimeMillis())
+          .setAttachmentKeySuffixes(ByteString.EMPTY);
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     }
     state.appendEvent(task, HistoryEvent.newBuilder().setStarted(specification));
     observer.onTaskStarted(task, specification);
@@ -96,21 +118,29 @@ final class TaskApplier {
   }
 
   CommandResult applyCancel(CancelTask command) {
-    return applyToTask(command.getTaskId(), task -> cancelTask(task, command.getRequest()));
+    return applyToTask(
+        command.getTaskId(),
+        command.getCondition(),
+        task -> cancelTask(task, command.getRequest()));
   }
 
   CommandResult applyRetry(RetryTask command) {
-    return applyToTask(command.getTaskId(), task -> retryTask(task, command));
+    return applyToTask(
+        command.getTaskId(), command.getCondition(), task -> retryTask(task, command));
   }
 
   CommandResult applyTerminate(TerminateTask command) {
-    return applyToTask(command.getTaskId(), task -> terminateTask(task, command.getAttribution()));
+    return applyToTask(
+        command.getTaskId(),
+        command.getCondition(),
+        task -> terminateTask(task, command.getAttribution()));
   }
 
   /**
    * Applies the state that the task's code has reached. A cancelled task compensates instead if it
    * would complete without one of its effects, or be suspended although it has been retried.
    */
+<<<<<<< HEAD
   void applyReportedState(Task task, TaskUpdate update) {
     StateChanged.Builder change = update.getStateChange().toBuilder().clearAttribution();
     if (isCancelling(task)
@@ -165,6 +195,57 @@ final class TaskApplier {
   }
 
   private void changeState(Task task, StateChanged.Builder change, Set<Integer> detachedIndexes) {
+||||||| 866e7f8
+  void changeState(Task task, StateChanged.Builder change) {
+=======
+  void applyReportedState(Task task, StateChanged.Builder change) {
+    boolean isCancelling = isCancelling(task);
+    if (isCancelling && change.getState() == TASK_STATE_COMPLETED && hasInterruptedEffect(task)) {
+      startCompensating(task, "The task was stopped before all its effects were applied.");
+    } else if (isCancelling
+        && change.getState() == TASK_STATE_SUSPENDED
+        && task.getProgress().getRetried()) {
+      startCompensating(task, CANNOT_CONTINUE_PREFIX + change.getReason());
+    } else {
+      changeState(task, change);
+    }
+  }
+
+  /** Ends the execution of a task whose update is refused. A cancelled task does not need it. */
+  void stopAfterRefusal(Task task, String refusal) {
+    if (isCancelling(task)) {
+      startCompensating(task, CANNOT_CONTINUE_PREFIX + refusal);
+    } else {
+      changeState(
+          task, StateChanged.newBuilder().setState(TASK_STATE_SUSPENDED).setReason(refusal));
+      steps.invalidateExecution(task);
+    }
+  }
+
+  /** Returns whether the task is cancelled or has timed out, and does not compensate yet. */
+  private boolean isCancelling(Task task) {
+    return task.getProgress().getCancelRequested()
+        && !task.getProgress().getCompensating()
+        && !state.isApplyingFormat3();
+  }
+
+  /** An open effect counts too, because it is dropped if its attempt does not apply. */
+  private static boolean hasInterruptedEffect(Task task) {
+    return task.getProgress().getHasDroppedEffect()
+        || task.getOpenSteps().stream()
+            .map(OpenStep::getRecord)
+            .anyMatch(step -> step.getKind() == STEP_KIND_EFFECT && !step.getUninterruptible());
+  }
+
+  /** The owner replays the task's code up to its last recorded step, and then compensates. */
+  private void startCompensating(Task task, String reason) {
+    changeState(
+        task, StateChanged.newBuilder().setState(TASK_STATE_COMPENSATING).setReason(reason));
+    steps.invalidateExecution(task);
+  }
+
+  private void changeState(Task task, StateChanged.Builder change) {
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     TaskProgress.Builder progress = tasks.editProgress(task);
     if (change.getState() == TASK_STATE_CANCELLED && progress.getTimedOut()) {
       change.setState(TASK_STATE_FAILED).setReason("The task's timeout has passed.");
@@ -181,15 +262,31 @@ final class TaskApplier {
         interruptTask(task, detachedIndexes);
       }
     } else if (task.isFinished()) {
+<<<<<<< HEAD
       progress.setFinishedAtMillis(state.getCalendarMillis(task)).clearQueuedSignals();
       interruptTask(task, Set.of());
+||||||| 866e7f8
+      progress.setFinishedAtMillis(state.getTimeMillis()).clearQueuedSignals();
+      interruptTask(task);
+=======
+      progress.setFinishedAtMillis(state.getCalendarMillis()).clearQueuedSignals();
+      interruptTask(task);
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     }
     state.appendEvent(task, HistoryEvent.newBuilder().setStateChanged(change));
+    observer.onStateChanged(task);
   }
 
-  private CommandResult applyToTask(String taskId, Function<Task, CommandResult> applier) {
+  private CommandResult applyToTask(
+      String taskId, TaskFilter condition, Function<Task, CommandResult> applier) {
     Task task = tasks.findRetainedTask(taskId);
-    return task == null ? CommandResults.rejectUnknownTask(taskId) : applier.apply(task);
+    if (task == null) {
+      return CommandResults.rejectUnknownTask(taskId);
+    }
+    return TaskFilters.matchesTask(condition, task)
+        ? applier.apply(task)
+        : CommandResults.buildRejection(
+            RESULT_CODE_STALE_COMMAND, "The task with id=%s does not match the filter.", taskId);
   }
 
   private CommandResult cancelTask(Task task, CancelRequested request) {
@@ -222,6 +319,7 @@ final class TaskApplier {
   }
 
   private CommandResult retryTask(Task task, RetryTask command) {
+<<<<<<< HEAD
     boolean changesVersion =
         command.getTypeVersion() != 0
             && command.getTypeVersion() != task.getProgress().getTypeVersion();
@@ -229,6 +327,24 @@ final class TaskApplier {
       return changesVersion && !state.isFormat3()
           ? correctVersion(task, command)
           : CommandResults.DUPLICATE;
+||||||| 866e7f8
+    if (task.isActive() || task.isFinished()) {
+      return task.isActive() && task.getProgress().getRetried()
+          ? CommandResults.DUPLICATE
+          : CommandResults.rejectTaskState("retry", task);
+=======
+    if (command.hasReset()) {
+      CommandResult result =
+          resets.discardSteps(task, command.getReset(), command.getAttribution());
+      if (!CommandResults.isOk(result)) {
+        return result;
+      }
+    }
+    if (task.isActive() || task.isFinished()) {
+      return task.isActive() && task.getProgress().getRetried()
+          ? CommandResults.DUPLICATE
+          : CommandResults.rejectTaskState("retry", task);
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     }
     if (task.isActive() || task.isFinished()) {
       return CommandResults.rejectTaskState("retry", task);
@@ -293,13 +409,22 @@ final class TaskApplier {
   private boolean mayContinue(OpenStep step) {
     Task task = step.getTask();
     if (!task.isFinished()) {
-      return step.getRecord().getCompensation();
+      return step.getRecord().getCompensation() || step.getRecord().getUninterruptible();
     }
+<<<<<<< HEAD
     // A cancellation or the start of the compensations has already interrupted what it must.
     boolean continuesEffects =
         state.isFormat3()
             ? task.getProgress().getState() == TASK_STATE_COMPLETED
             : !task.getProgress().getTerminated();
     return continuesEffects && step.getRecord().getKind() == STEP_KIND_EFFECT;
+||||||| 866e7f8
+    return task.getProgress().getState() == TASK_STATE_COMPLETED
+        && step.getRecord().getKind() == STEP_KIND_EFFECT;
+=======
+    return step.getRecord().getKind() == STEP_KIND_EFFECT
+        && (task.getProgress().getState() == TASK_STATE_COMPLETED
+            || (step.getRecord().getUninterruptible() && !task.getProgress().getTerminated()));
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 }

@@ -17,9 +17,6 @@ record CommandAdmission(LeaderContext context, StartAdmission starts) {
 
   private static final long MAX_QUEUED_BYTES = 32 << 20;
 
-  /** Longer than the backlog of an ordinary takeover. */
-  private static final long MAX_WORKER_DELAY_MILLIS = 3_000;
-
   /** Returns null if {@code command} is admitted. A start then counts toward the rate limit. */
   @Nullable CommandResult findRefusal(Command command, WorkerDirectory workers) {
     int shard = context.settings().shard();
@@ -45,21 +42,17 @@ record CommandAdmission(LeaderContext context, StartAdmission starts) {
                 .setName(task.getType())
                 .setVersion(task.getTypeVersion())
                 .build());
-    if (workerDelayMillis > MAX_WORKER_DELAY_MILLIS) {
-      return CommandResults.buildRejection(
-          RESULT_CODE_OVERLOADED,
-          "The workers of shard=%d delay tasks of this type by %d ms.",
-          shard,
-          workerDelayMillis);
-    }
-    long delayNanos = context.proposals().getQueueingDelayNanos();
-    if (!starts.tryAdmitStart(delayNanos, context.clock().getMillis())) {
-      return CommandResults.buildRejection(
-          RESULT_CODE_OVERLOADED,
-          "The commits of shard=%d are delayed by %d ms, so it limits new tasks.",
-          shard,
-          NANOSECONDS.toMillis(delayNanos));
-    }
-    return null;
+    long commitDelayMillis = NANOSECONDS.toMillis(context.proposals().getQueueingDelayNanos());
+    Load load =
+        Load.selectHigher(
+            new Load(Load.Signal.COMMIT_DELAY, commitDelayMillis),
+            new Load(Load.Signal.WORKER_DELAY, workerDelayMillis));
+    return starts.tryAdmitStart(load, context.clock().getMillis())
+        ? null
+        : CommandResults.buildRejection(
+            RESULT_CODE_OVERLOADED,
+            "The leader of shard=%d limits new tasks: %s.",
+            shard,
+            load.describeCause());
   }
 }

@@ -1,6 +1,7 @@
 package dev.baton.core.leader;
 
 import static dev.baton.protocol.StepKind.STEP_KIND_LOCAL;
+import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.port.WorkerSession;
 import dev.baton.core.state.OpenStep;
@@ -29,8 +30,10 @@ final class OwnerNotifier {
   private final Map<OwnershipGroup, Assignment> assignments = new HashMap<>();
   private final Map<StepKey, Speculation> speculations = new HashMap<>();
   private final int shard;
+  private final long term;
 
-  OwnerNotifier(int shard) {
+  OwnerNotifier(int shard, long term) {
+    this.term = term;
     this.shard = shard;
   }
 
@@ -44,9 +47,18 @@ final class OwnerNotifier {
     return assignment == null ? null : assignment.getOwner();
   }
 
-  /** Records an applied transfer, and wakes the group's runnable tasks. */
-  void assignGroup(OwnershipGroup group, @Nullable WorkerSession owner) {
-    assignments.put(group, new Assignment(group.getEpoch(), owner));
+  /** Returns whether {@code session} owns the task and {@code execution} is its current one. */
+  boolean isCurrentOwner(Task task, WorkerSession session, ExecutionId execution) {
+    Assignment assignment = findAssignment(task.getGroup());
+    return assignment != null
+        && session.equals(assignment.getOwner())
+        && execution.getTerm() == term
+        && task.isCurrentExecution(execution, assignment.getEpoch());
+  }
+
+  /** Records a transfer, and wakes the group's runnable tasks. */
+  void assignGroup(OwnershipGroup group, long epoch, @Nullable WorkerSession owner) {
+    assignments.put(group, new Assignment(epoch, owner));
     group.getRunnableTasks().forEach(this::restartExecution);
   }
 
@@ -72,7 +84,11 @@ final class OwnerNotifier {
   }
 
   void announceStart(Task task, TaskSpecification specification) {
-    sendNotification(task, TaskNotification.newBuilder().setStarted(specification));
+    sendNotification(
+        task,
+        TaskNotification.newBuilder()
+            .setStarted(specification)
+            .setStartedAtMillis(task.getHeader().getStartedAtMillis()));
   }
 
   void restartExecution(Task task) {
@@ -136,7 +152,8 @@ final class OwnerNotifier {
         .setShard(shard)
         .setTaskId(task.getId())
         .setInstance(task.getInstance())
-        .setEpoch(task.getGroup().getEpoch())
+        .setTerm(term)
+        .setEpoch(requireNonNull(findAssignment(task.getGroup())).getEpoch())
         .setGeneration(task.getProgress().getGeneration())
         .build();
   }

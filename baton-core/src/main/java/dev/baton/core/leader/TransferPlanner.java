@@ -56,7 +56,9 @@ final class TransferPlanner {
       if (owner == null) {
         isTransferNeeded =
             target != null || (owners.findAssignment(group) == null && !group.isEmpty());
-      } else if (target == null || !workers.getSessions().contains(owner)) {
+      } else if (target == null
+          || !workers.getSessions().contains(owner)
+          || (workers.isSlow(owner) && !workers.isSlow(target))) {
         isTransferNeeded = true;
       } else {
         isTransferNeeded =

@@ -12,26 +12,28 @@ import static dev.baton.protocol.TaskState.TASK_STATE_UNSPECIFIED;
 import com.google.protobuf.ByteString;
 import dev.baton.core.port.EffectGateway;
 import dev.baton.protocol.ByteRange;
+import dev.baton.protocol.LabelRules;
 import dev.baton.protocol.Limits;
 import dev.baton.protocol.ProviderRequest;
+import dev.baton.protocol.ReplyHeaders;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.TaskHeader;
 import dev.baton.protocol.TaskUpdate;
 import dev.baton.protocol.plan.Plan;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a worker's update against the limits and the providers' configuration. */
 final class UpdateValidator {
   private UpdateValidator() {}
 
-  /** Returns why the task must be suspended instead of updated, or null. */
+  /** Returns why {@code update} must be refused, or null. */
   static @Nullable String findError(TaskHeader task, TaskUpdate update, EffectGateway gateway) {
     for (StepDefinition step : update.getStepsList()) {
-      int nameBytes = step.getNameBytes().size();
-      if (nameBytes == 0 || nameBytes > Limits.MAX_NAME_BYTES) {
+      if (!hasValidName(step)) {
         return "A step name has "
-            + nameBytes
+            + step.getNameBytes().size()
             + " bytes, expected 1 to "
             + Limits.MAX_NAME_BYTES
             + ".";
@@ -42,6 +44,12 @@ final class UpdateValidator {
               : "body_in_input is not the range of its body in a plan's input.";
       if (error != null) {
         return "Cannot run step \"" + step.getName() + "\": " + error;
+      }
+    }
+    for (Map.Entry<String, String> label : update.getLabelsMap().entrySet()) {
+      String error = LabelRules.findError(label.getKey(), label.getValue());
+      if (error != null) {
+        return error;
       }
     }
     if (!update.hasStateChange()) {
@@ -55,10 +63,29 @@ final class UpdateValidator {
     };
   }
 
+<<<<<<< HEAD
   private static @Nullable String findStepError(
       TaskHeader task, StepDefinition step, EffectGateway gateway) {
+||||||| 866e7f8
+  private static @Nullable String findStepError(StepDefinition step, EffectGateway gateway) {
+=======
+  /** Returns whether {@code update} has one step, a compensation that a history can record. */
+  static boolean isSingleCompensation(TaskUpdate update) {
+    return update.getStepsCount() == 1
+        && update.getSteps(0).getCompensation()
+        && update.getSteps(0).getKind() == STEP_KIND_EFFECT
+        && hasValidName(update.getSteps(0));
+  }
+
+  private static boolean hasValidName(StepDefinition step) {
+    return !step.getName().isEmpty() && step.getNameBytes().size() <= Limits.MAX_NAME_BYTES;
+  }
+
+  private static @Nullable String findStepError(StepDefinition step, EffectGateway gateway) {
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     return switch (step.getKind()) {
       case STEP_KIND_EFFECT, STEP_KIND_QUERY -> {
+<<<<<<< HEAD
         String sizeError = findSizeError("The request body", step.getRequest().getBody());
         // The server that accepted a plan had its providers, so this one is about to load them.
         boolean awaitsReload =
@@ -66,6 +93,18 @@ final class UpdateValidator {
                 && gateway.getPolicy(step.getRequest().getProvider()) == null;
         yield sizeError != null || awaitsReload
             ? sizeError
+||||||| 866e7f8
+        String sizeError = findSizeError("The request body", step.getRequest().getBody());
+        yield sizeError != null
+            ? sizeError
+=======
+        String error = findSizeError("The request body", step.getRequest().getBody());
+        if (error == null) {
+          error = ReplyHeaders.findError(step.getRequest().getReplyHeaderNamesList());
+        }
+        yield error != null
+            ? error
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
             : gateway.findRequestError(step.getRequest(), step.getKind() == STEP_KIND_EFFECT);
       }
       case STEP_KIND_LOCAL -> findSizeError("The result", step.getLocalValue());

@@ -4,10 +4,21 @@ import java.util.List;
 
 /**
  * One shard's sorted key-value state. The shard's thread writes, and any thread may read. After a
- * crash the store holds the result of a prefix of the writes. Every method throws an unchecked
- * exception once the store is closed or has detected corruption.
+ * crash the store holds the result of a prefix of the writes, and possibly events that were
+ * appended after them. Every method throws an unchecked exception once the store is closed or has
+ * detected corruption.
  */
 public interface StateStore extends StateReader {
   /** Atomically applies, in order, the mutations of the log entries up to {@code appliedIndex}. */
   void write(long appliedIndex, List<Mutation> mutations);
+
+  /**
+   * Adds events to {@link Keyspace#HISTORY}, at the latest with the next {@link #write}. A scan
+   * within one task finds them at once. The replay of a log may append an event again, which
+   * replaces it.
+   */
+  void appendEvents(List<EventRun> runs);
+
+  /** Announces that the tasks after {@code expiredKey} in the queue of histories expire next. */
+  default void prefetchExpiries(byte[] expiredKey) {}
 }

@@ -2,6 +2,7 @@ package dev.baton.core.port;
 
 import dev.baton.protocol.Hello;
 import dev.baton.protocol.ServerMessage;
+import org.jspecify.annotations.Nullable;
 
 /** One connection of a worker to this server. Sessions are compared by identity. */
 public interface WorkerSession {
@@ -10,6 +11,19 @@ public interface WorkerSession {
   /** Returns the delay that the worker reported with its last pong. */
   default long getQueueingDelayMillis() {
     return 0;
+  }
+
+  /** Returns how long the worker takes to answer a ping at present. */
+  default long getPingDelayMillis(long nowNanos) {
+    return 0;
+  }
+
+  /**
+   * Reserves the server's memory for reading a history and passing it to {@link #sendMessage}.
+   * Returns the action that releases it, or null if earlier histories must be sent first.
+   */
+  default @Nullable Runnable tryReserveLoad(long historyBytes) {
+    return () -> {};
   }
 
   /**

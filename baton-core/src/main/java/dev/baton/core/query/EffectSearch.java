@@ -13,17 +13,26 @@ import dev.baton.core.state.ShardState;
 import dev.baton.core.state.StateKeys;
 import dev.baton.core.state.StoredValues;
 import dev.baton.core.state.Task;
-import dev.baton.core.state.TaskTable;
 import dev.baton.protocol.EffectKeys;
 import dev.baton.protocol.EffectPage;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.FindEffects;
 import dev.baton.protocol.HistoryEvent;
+<<<<<<< HEAD
 import dev.baton.protocol.ProviderResponse;
+||||||| 866e7f8
+=======
+import dev.baton.protocol.ProviderRequest;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.StepCompleted;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.StepScheduled;
+<<<<<<< HEAD
+||||||| 866e7f8
+=======
+import java.util.ArrayList;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,8 +51,17 @@ final class EffectSearch {
     }
   }
 
+  /** An open effect, whose request is in the event {@code scheduledSequence}. */
+  private record OpenEffect(EffectSummary summary, HistoryReader history, int scheduledSequence) {}
+
   private final StateReader store;
+<<<<<<< HEAD
   private final boolean needsHistory;
+||||||| 866e7f8
+=======
+  private final FindEffects query;
+  private final List<OpenEffect> openEffects = new ArrayList<>();
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
   private final SetMultimap<Integer, String> missingKeysBySlot = LinkedHashMultimap.create();
   private final ListMultimap<Integer, Candidate> candidatesBySlot = ArrayListMultimap.create();
@@ -51,17 +69,23 @@ final class EffectSearch {
 
   EffectSearch(ShardState state, FindEffects query) {
     store = state.getStore();
+<<<<<<< HEAD
     needsHistory = query.getIncludeRequestContentType();
+||||||| 866e7f8
+=======
+    this.query = query;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
     query.getEffectKeysList().stream()
         .filter(EffectKeys::isWellFormed)
         .forEach(key -> missingKeysBySlot.put(EffectKeys.getSlot(key), key));
     for (int slot : List.copyOf(missingKeysBySlot.keySet())) {
-      searchOpenSteps(state.getTasks(), slot);
+      searchOpenSteps(state, slot);
     }
   }
 
   QueryResult readEffects() {
+    openEffects.forEach(this::addOpenEffect);
     List.copyOf(missingKeysBySlot.keySet()).forEach(this::searchHistories);
     if (!missingKeysBySlot.isEmpty()) {
       searchConflicts();
@@ -69,18 +93,46 @@ final class EffectSearch {
     return QueryPlanner.startResult().setEffects(effects).build();
   }
 
-  private void searchOpenSteps(TaskTable tasks, int slot) {
+  private void searchOpenSteps(ShardState state, int slot) {
     Set<String> missingKeys = missingKeysBySlot.get(slot);
     byte[] prefix = StateKeys.encodeSlotPrefix(slot);
     for (Task task :
-        tasks.getLiveTasks().subMap(prefix, StateKeys.computePrefixEnd(prefix)).values()) {
+        state
+            .getTasks()
+            .getLiveTasks()
+            .subMap(prefix, StateKeys.computePrefixEnd(prefix))
+            .values()) {
+      var candidate = new Candidate(task.buildStepId(0), new HistoryReader(state, task));
       for (OpenStep step : task.getOpenSteps()) {
+<<<<<<< HEAD
         if (!needsHistory && missingKeys.remove(step.getRecord().getEffectKey())) {
           effects.addEffects(step.buildSummary());
+||||||| 866e7f8
+        if (missingKeys.remove(step.getRecord().getEffectKey())) {
+          effects.addEffects(step.buildSummary());
+=======
+        if (missingKeys.remove(step.getRecord().getEffectKey())) {
+          openEffects.add(
+              new OpenEffect(
+                  step.buildSummary(),
+                  candidate.history(),
+                  step.getRecord().getScheduledSequence()));
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
         }
       }
-      candidatesBySlot.put(slot, new Candidate(store, task));
+      candidatesBySlot.put(slot, candidate);
     }
+  }
+
+  private void addOpenEffect(OpenEffect effect) {
+    EffectSummary.Builder summary = effect.summary().toBuilder();
+    if (query.getIncludeRequestContentType()) {
+      int sequence = effect.scheduledSequence();
+      HistoryEvent event = effect.history().readEvents(sequence, sequence + 1).getFirst();
+      summary.setRequestContentType(
+          event.getStepScheduled().getDefinition().getRequest().getContentType());
+    }
+    effects.addEffects(summary);
   }
 
   private void searchHistories(int slot) {
@@ -94,6 +146,7 @@ final class EffectSearch {
         (key, value) -> candidates.add(new Candidate(store, Task.parseArchivedTask(value))));
     // An expired task has no events, and the first event is no step.
     for (Candidate task :
+<<<<<<< HEAD
         Iterables.filter(candidates, candidate -> candidate.history().getEventCount() > 1)) {
       searchHistory(task, missingKeys);
     }
@@ -129,6 +182,63 @@ final class EffectSearch {
       if (event.hasEffectConflicted() && conflicted != null) {
         conflicted.setListedConflict(readListedConflict(conflicted.getStep()));
       }
+||||||| 866e7f8
+        Iterables.filter(candidates, candidate -> candidate.history().getEventCount() > 1)) {
+      for (HistoryEvent event : task.history().readEvents(1, task.history().getEventCount())) {
+        StepScheduled step = event.getStepScheduled();
+        if (missingKeys.remove(step.getEffectKey())) {
+          effects.addEffects(
+              EffectSummary.newBuilder()
+                  .setEffectKey(step.getEffectKey())
+                  .setStep(task.firstStep().toBuilder().setStepIndex(step.getStepIndex()))
+                  .setProvider(step.getDefinition().getRequest().getProvider()));
+        }
+      }
+=======
+        Iterables.filter(
+            candidates,
+            candidate -> !missingKeys.isEmpty() && candidate.history().getEventCount() > 1)) {
+      Map<Integer, EffectSummary.Builder> incompleteMatches = new HashMap<>();
+      task.history()
+          .scanEvents(
+              1,
+              event -> {
+                if (missingKeys.remove(event.getStepScheduled().getEffectKey())) {
+                  StepScheduled step = event.getStepScheduled();
+                  incompleteMatches.put(step.getStepIndex(), addMatch(task, step));
+                } else if (event.hasStepCompleted()) {
+                  StepCompleted completion = event.getStepCompleted();
+                  EffectSummary.Builder match = incompleteMatches.remove(completion.getStepIndex());
+                  if (match != null) {
+                    setCompletion(match, completion);
+                  }
+                }
+                return !missingKeys.isEmpty() || !incompleteMatches.isEmpty();
+              });
+    }
+  }
+
+  private EffectSummary.Builder addMatch(Candidate task, StepScheduled step) {
+    ProviderRequest request = step.getDefinition().getRequest();
+    return effects
+        .addEffectsBuilder()
+        .setEffectKey(step.getEffectKey())
+        .setStep(task.firstStep().toBuilder().setStepIndex(step.getStepIndex()))
+        .setStepName(step.getDefinition().getName())
+        .setProvider(request.getProvider())
+        .setRequestContentType(request.getContentType());
+  }
+
+  private void setCompletion(EffectSummary.Builder effect, StepCompleted completion) {
+    effect.setAttemptCount(completion.getAttemptCount()).setCompletion(completion);
+    if (completion.getResult().getResponse().getBody().size() > query.getMaxBodyBytes()) {
+      effect
+          .getCompletionBuilder()
+          .getResultBuilder()
+          .getResponseBuilder()
+          .clearBody()
+          .setBodyOmitted(true);
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     }
   }
 

@@ -1,10 +1,17 @@
 package dev.baton.core.query;
 
-import static dev.baton.protocol.ResultCode.RESULT_CODE_NO_QUORUM;
+import static dev.baton.core.query.PreparedQuery.createStoreRead;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_OK;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_UNSPECIFIED;
+import static dev.baton.protocol.TaskState.TASK_STATE_COMPENSATION_FAILED;
+import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 
+<<<<<<< HEAD
 import com.google.common.collect.EnumMultiset;
+||||||| 866e7f8
+=======
+import com.google.common.collect.Maps;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import com.google.common.collect.Multiset;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.StateReader;
@@ -16,52 +23,61 @@ import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.ResultCode;
 import dev.baton.protocol.ShardSummary;
+<<<<<<< HEAD
 import dev.baton.protocol.TaskState;
 import java.util.function.Supplier;
+||||||| 866e7f8
+import java.util.function.Supplier;
+=======
+import dev.baton.protocol.TaskTypeCount;
+import java.util.List;
+import java.util.Map;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
 /** Splits a query into what it reads from the heap, now, and from the store, later. */
 public final class QueryPlanner {
   private QueryPlanner() {}
 
-  /** Runs on the shard's thread. The returned function may run on any thread. */
-  public static Supplier<QueryResult> prepareQuery(ShardState state, Query query) {
+  /** Runs on the shard's thread. Throws if the store fails. */
+  public static PreparedQuery prepareQuery(ShardState state, Query query) {
     // The frequent queries read unsaved changes from the heap.
     boolean listsUnresolvedEffects =
         query.hasListEffects() && !query.getListEffects().getConflicted();
     if (!query.hasGetTask() && !query.hasGetSummary() && !listsUnresolvedEffects) {
-      try {
-        state.saveChanges();
-      } catch (RuntimeException e) {
-        return () -> reportStoreFailure(e);
-      }
+      state.saveChanges();
     }
-    Supplier<QueryResult> read = prepareRead(state, query);
-    return () -> {
-      try {
-        return read.get();
-      } catch (RuntimeException e) {
-        return reportStoreFailure(e);
-      }
-    };
+    return prepareRead(state, query);
   }
 
-  /** The store is being replaced by a snapshot or repaired, and another replica can answer. */
-  private static QueryResult reportStoreFailure(RuntimeException cause) {
-    return buildFailure(RESULT_CODE_NO_QUORUM, "The replica's store cannot be read: " + cause);
-  }
-
-  private static Supplier<QueryResult> prepareRead(ShardState state, Query query) {
+  private static PreparedQuery prepareRead(ShardState state, Query query) {
     return switch (query.getKindCase()) {
       case GET_TASK -> TaskReader.prepareSnapshot(state, query.getGetTask());
+<<<<<<< HEAD
       case FIND_EFFECTS -> new EffectSearch(state, query.getFindEffects())::readEffects;
       case LIST_TASKS -> new TaskListing(state, query.getListTasks())::readPage;
       case LIST_EFFECTS -> new EffectListing(state, query.getListEffects())::readPage;
       case FIND_START -> TaskReader.prepareStartLookup(state, query.getFindStart());
       case GET_SUMMARY -> prepareSummary(state);
       case GET_MEMBERSHIP -> () -> readMembership(state.getStore());
+||||||| 866e7f8
+      case FIND_EFFECTS -> new EffectSearch(state, query.getFindEffects())::readEffects;
+      case LIST_TASKS -> new TaskListing(state, query.getListTasks())::readPage;
+      case LIST_EFFECTS -> new EffectListing(state, query.getListEffects())::readPage;
+      case GET_SUMMARY -> prepareSummary(state);
+      case GET_MEMBERSHIP -> () -> readMembership(state.getStore());
+=======
+      case FIND_EFFECTS ->
+          createStoreRead(new EffectSearch(state, query.getFindEffects())::readEffects);
+      case LIST_TASKS -> createStoreRead(new TaskListing(state, query.getListTasks())::readPage);
+      case LIST_EFFECTS ->
+          createStoreRead(new EffectListing(state, query.getListEffects())::readPage);
+      case GET_SUMMARY -> wrapResult(startResult().setSummary(buildSummary(state)).build());
+      case GET_MEMBERSHIP -> createStoreRead(() -> readMembership(state.getStore()));
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       case KIND_NOT_SET ->
-          () ->
-              buildFailure(RESULT_CODE_UNSPECIFIED, "This release does not know the query's kind.");
+          wrapResult(
+              buildFailure(
+                  RESULT_CODE_UNSPECIFIED, "This release does not know the query's kind."));
     };
   }
 
@@ -76,12 +92,39 @@ public final class QueryPlanner {
   public static ShardSummary buildSummary(ShardState state) {
     return ShardSummary.newBuilder()
         .setLiveTaskCount(state.getTasks().getLiveTaskCount())
+<<<<<<< HEAD
         .putAllUnresolvedCountsByProvider(state.getSteps().countUnresolvedEffectsByProvider())
         .setDataLossSuspected(state.isDataLossSuspected())
         .setLossDecisionSupported(
             state.getRecord().getFormatVersion() >= FormatVersions.DATA_LOSS_LOG_ENTRY)
+||||||| 866e7f8
+        .putAllUnresolvedCountsByProvider(state.getSteps().countUnresolvedEffectsByProvider())
+=======
+        .setSuspendedTaskCount(state.getTasks().getHaltedTaskCount(TASK_STATE_SUSPENDED))
+        .setCompensationFailedTaskCount(
+            state.getTasks().getHaltedTaskCount(TASK_STATE_COMPENSATION_FAILED))
+        .addAllTasksWithoutWorker(countTasksWithoutWorker(state))
+        .putAllUnresolvedCountsByProvider(countNames(state.getSteps().getUnresolvedProviders()))
+        .putAllConflictedCountsByProvider(countNames(state.getConflicts().getProviders()))
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
         .putAllPausedProviders(state.getRecord().getPausedProvidersMap())
         .build();
+  }
+
+  private static List<TaskTypeCount> countTasksWithoutWorker(ShardState state) {
+    return state.getOwnership().getGroups().stream()
+        .filter(group -> !group.getRecord().hasOwner() && !group.getRunnableTasks().isEmpty())
+        .map(
+            group ->
+                TaskTypeCount.newBuilder()
+                    .setType(group.getType())
+                    .setTaskCount(group.getRunnableTasks().size())
+                    .build())
+        .toList();
+  }
+
+  private static Map<String, Long> countNames(Multiset<String> names) {
+    return Maps.asMap(names.elementSet(), name -> (long) names.count(name));
   }
 
   private static QueryResult readMembership(StateReader store) {
@@ -89,6 +132,7 @@ public final class QueryPlanner {
     return startResult().setMembership(StoredValues.parseMembership(value)).build();
   }
 
+<<<<<<< HEAD
   private static Supplier<QueryResult> prepareSummary(ShardState state) {
     ShardSummary.Builder summary = buildSummary(state).toBuilder();
     Multiset<TaskState> taskStates = EnumMultiset.create(TaskState.class);
@@ -106,5 +150,12 @@ public final class QueryPlanner {
             .setSummary(
                 summary.putAllConflictedCountsByProvider(EffectListing.countConflicts(store)))
             .build();
+||||||| 866e7f8
+  private static Supplier<QueryResult> prepareSummary(ShardState state) {
+    return startResult().setSummary(buildSummary(state))::build;
+=======
+  private static PreparedQuery wrapResult(QueryResult result) {
+    return new PreparedQuery(() -> result, /* isInline= */ true);
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 }

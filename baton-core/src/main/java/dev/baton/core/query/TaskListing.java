@@ -1,7 +1,5 @@
 package dev.baton.core.query;
 
-import static dev.baton.protocol.TaskState.TASK_STATE_UNSPECIFIED;
-
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
@@ -11,8 +9,10 @@ import dev.baton.core.state.SearchIndex;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.StateKeys;
 import dev.baton.core.state.Task;
+import dev.baton.core.state.TaskFilters;
 import dev.baton.protocol.ListTasks;
 import dev.baton.protocol.QueryResult;
+import dev.baton.protocol.TaskFilter;
 import dev.baton.protocol.TaskPage;
 import dev.baton.protocol.TaskSummary;
 import java.util.Arrays;
@@ -29,7 +29,7 @@ final class TaskListing {
   private static final int MAX_EXAMINED_COUNT = 20_000;
 
   private final StateReader store;
-  private final ListTasks query;
+  private final TaskFilter filter;
   private final int limit;
   private final byte[] fromKey;
   private final NavigableMap<byte[], TaskSummary> matches = new TreeMap<>(Arrays::compareUnsigned);
@@ -39,7 +39,7 @@ final class TaskListing {
 
   TaskListing(ShardState state, ListTasks query) {
     this.store = state.getStore();
-    this.query = query;
+    filter = query.getFilter();
     limit = Math.max(1, query.getLimit());
     fromKey = StateKeys.computeResumeKey(StateKeys.encodeArchivePrefix(), query.getAfter());
     Source source = new Source();
@@ -56,9 +56,7 @@ final class TaskListing {
         lastKey == null
             ? StateKeys.computePrefixEnd(StateKeys.encodeArchivePrefix())
             : StateKeys.computeSuccessor(lastKey);
-    boolean matchesArchivedTasks =
-        query.getState() == TASK_STATE_UNSPECIFIED || Task.isFinalState(query.getState());
-    if (matchesArchivedTasks && Arrays.compareUnsigned(fromKey, toKey) < 0) {
+    if (TaskFilters.canMatchFinishedTask(filter) && Arrays.compareUnsigned(fromKey, toKey) < 0) {
       scanArchivedTasks(toKey);
     }
     TaskPage.Builder page = TaskPage.newBuilder();
@@ -77,7 +75,7 @@ final class TaskListing {
   private void scanArchivedTasks(byte[] toKey) {
     Source source = new Source();
     List<byte[]> termPrefixes =
-        SearchIndex.listTermPrefixes(query.getState(), query.getLabelsMap());
+        SearchIndex.listTermPrefixes(filter.getState(), filter.getLabelsMap());
     if (termPrefixes.isEmpty()) {
       store.scan(Keyspace.INDEX, fromKey, toKey, source::examineArchivedTask);
       return;
@@ -95,14 +93,6 @@ final class TaskListing {
         });
   }
 
-  private boolean matchesFilter(Task task) {
-    return !task.isExpired()
-        && (query.getState() == TASK_STATE_UNSPECIFIED
-            || query.getState() == task.getProgress().getState())
-        && (query.getType().isEmpty() || query.getType().equals(task.getHeader().getType()))
-        && task.getHeader().getLabelsMap().entrySet().containsAll(query.getLabelsMap().entrySet());
-  }
-
   private final class Source {
     private int examinedCount;
     private int matchCount;
@@ -113,7 +103,7 @@ final class TaskListing {
 
     /** Returns whether the source should continue. */
     boolean examineTask(byte[] key, Task task) {
-      if (matchesFilter(task)) {
+      if (TaskFilters.matchesTask(filter, task)) {
         matches.put(key, task.buildSummary());
         matchCount++;
       }

@@ -6,11 +6,15 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.StateReader;
 import dev.baton.protocol.EffectSummary;
-import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.ShardRecord;
 import java.nio.ByteBuffer;
 import java.util.OptionalLong;
+<<<<<<< HEAD
 import java.util.concurrent.atomic.AtomicReference;
+||||||| 866e7f8
+=======
+import java.util.PrimitiveIterator;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -24,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HistoryCatalog {
   /** The history of a finished task, and whether the reader holds all its events. */
-  public record FinishedHistory(long instance, int eventCount, boolean complete) {}
+  public record FinishedHistory(String taskId, long instance, int eventCount, boolean complete) {}
 
   private HistoryCatalog() {}
 
@@ -56,19 +60,50 @@ public final class HistoryCatalog {
 
   /** Passes to {@code visitor} the keys of the events whose expiry this replica has missed. */
   public static void scanExpiredEvents(StateReader reader, Consumer<byte[]> visitor) {
-    LongStream.Builder retainedInstances = LongStream.builder();
+    var retainedInstances = new SparseBitSet();
+    var deletedInstances = new SparseBitSet();
+    scanTag(
+        reader,
+        Keyspace.INDEX,
+        StateKeys.DELETION,
+        (key, value) -> deletedInstances.add(ByteBuffer.wrap(key).getLong(1)));
     scanTag(
         reader,
         Keyspace.INDEX,
         StateKeys.HISTORY_EXPIRY,
-        (key, value) ->
-            retainedInstances.add(ByteBuffer.wrap(key).getLong(key.length - Long.BYTES)));
-    LongStream.of(listLiveInstances(reader)).forEach(retainedInstances);
+        (key, value) -> {
+          long instance = ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
+          if (!deletedInstances.contains(instance)) {
+            retainedInstances.add(instance);
+          }
+        });
+    LongStream.of(listLiveInstances(reader)).forEach(retainedInstances::add);
     retainedInstances.add(readShardRecord(reader).getLastInstance() + 1);
     long gapStart = 0;
-    for (long gapEnd : retainedInstances.build().sorted().toArray()) {
+    for (PrimitiveIterator.OfLong gapEnds = retainedInstances.createIterator();
+        gapEnds.hasNext(); ) {
+      long gapEnd = gapEnds.nextLong();
       if (gapStart < gapEnd) {
+<<<<<<< HEAD
         scanEvents(reader, gapStart, gapEnd, visitor);
+||||||| 866e7f8
+        reader.scan(
+            Keyspace.HISTORY,
+            StateKeys.encodeEventKey(gapStart, 0),
+            StateKeys.encodeEventKey(gapEnd, 0),
+            (key, value) -> {
+              visitor.accept(key);
+              return true;
+            });
+=======
+        reader.scanEventKeys(
+            StateKeys.encodeEventKey(gapStart, 0),
+            StateKeys.encodeEventKey(gapEnd, 0),
+            key -> {
+              visitor.accept(key);
+              return true;
+            });
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       }
       gapStart = gapEnd + 1;
     }
@@ -116,6 +151,30 @@ public final class HistoryCatalog {
 
   public static long getCursorMillis(byte[] cursor) {
     return ByteBuffer.wrap(cursor).getLong(1);
+<<<<<<< HEAD
+||||||| 866e7f8
+    return getCursorAt(ByteBuffer.wrap(cursor).getLong(1));
+=======
+  }
+
+  /** Returns the time of the first history after {@code cursor}, or {@link Long#MAX_VALUE}. */
+  public static long findFirstFinishMillis(StateReader reader, byte[] cursor) {
+    long[] timeMillis = {Long.MAX_VALUE};
+    scanQueue(
+        reader,
+        cursor,
+        (key, taskId) -> {
+          timeMillis[0] = getCursorMillis(key);
+          return false;
+        });
+    return timeMillis[0];
+  }
+
+  /** Returns whether {@code history} has neither expired nor been deleted. */
+  public static boolean isRetained(StateReader reader, FinishedHistory history) {
+    byte[] value = reader.get(Keyspace.INDEX, StateKeys.encodeArchiveKey(history.taskId()));
+    return value != null && Task.parseArchivedTask(value).getInstance() == history.instance();
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   /**
@@ -124,37 +183,44 @@ public final class HistoryCatalog {
    */
   public static void scanFinishedHistories(
       StateReader reader, byte[] cursor, BiPredicate<byte[], FinishedHistory> visitor) {
+    scanQueue(
+        reader,
+        cursor,
+        (key, value) -> {
+          String taskId = new String(value, UTF_8);
+          byte[] archiveKey = StateKeys.encodeArchiveKey(taskId);
+          Task task =
+              Task.parseArchivedTask(requireNonNull(reader.get(Keyspace.INDEX, archiveKey)));
+          return task.isExpired()
+              || visitor.test(
+                  key,
+                  new FinishedHistory(
+                      taskId,
+                      task.getInstance(),
+                      task.getProgress().getEventCount(),
+                      hasAllEvents(reader, task)));
+        });
+  }
+
+  private static boolean hasAllEvents(StateReader reader, Task task) {
+    int[] missingCount = {task.getProgress().getEventCount()};
+    reader.scanEventKeys(
+        StateKeys.encodeEventKey(task.getInstance(), 0),
+        StateKeys.encodeEventKey(task.getInstance(), missingCount[0]),
+        key -> --missingCount[0] > 0);
+    return missingCount[0] == 0;
+  }
+
+  private static void scanQueue(
+      StateReader reader, byte[] cursor, BiPredicate<byte[], byte[]> visitor) {
     reader.scan(
         Keyspace.INDEX,
         StateKeys.computeSuccessor(cursor),
         new byte[] {StateKeys.HISTORY_EXPIRY + 1},
-        (key, taskId) -> {
-          byte[] archiveKey = StateKeys.encodeArchiveKey(new String(taskId, UTF_8));
-          Task task =
-              Task.parseArchivedTask(requireNonNull(reader.get(Keyspace.INDEX, archiveKey)));
-          return visitor.test(
-              key,
-              new FinishedHistory(
-                  task.getInstance(),
-                  task.getProgress().getEventCount(),
-                  hasAllEvents(reader, task)));
-        });
+        visitor);
   }
 
-  // Invariant: a replica holds a prefix of the events up to the task's finish, and only conflicts
-  // are appended later. So the last event of another kind implies all earlier ones.
-  private static boolean hasAllEvents(StateReader reader, Task task) {
-    for (int sequence = task.getProgress().getEventCount() - 1; ; sequence--) {
-      byte[] event =
-          reader.get(Keyspace.HISTORY, StateKeys.encodeEventKey(task.getInstance(), sequence));
-      if (event == null
-          || !StoredValues.parseValue(HistoryEvent.parser(), event).hasEffectConflicted()) {
-        return event != null;
-      }
-    }
-  }
-
-  private static ShardRecord readShardRecord(StateReader reader) {
+  public static ShardRecord readShardRecord(StateReader reader) {
     ShardRecord.Builder record = ShardRecord.newBuilder();
     scanTag(
         reader,

@@ -1,8 +1,11 @@
 package dev.baton.core.state;
 
+import com.google.common.primitives.Longs;
+import dev.baton.core.port.EventRun;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.Mutation;
 import dev.baton.core.port.StateStore;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
@@ -38,7 +41,29 @@ public final class InMemoryStateStore implements StateStore {
   public synchronized void write(long appliedIndex, List<Mutation> mutations) {
     this.appliedIndex = appliedIndex;
     for (Mutation mutation : mutations) {
-      getValues(mutation.keyspace()).compute(mutation.key(), (key, previous) -> mutation.value());
+      NavigableMap<byte[], byte[]> values = getValues(mutation.keyspace());
+      if (mutation.isHistoryDeletion()) {
+        values
+            .subMap(
+                mutation.key(),
+                StateKeys.encodeEventKey(Longs.fromByteArray(mutation.key()) + 1, 0))
+            .clear();
+      } else {
+        values.compute(mutation.key(), (key, previous) -> mutation.value());
+      }
+    }
+  }
+
+  @Override
+  public synchronized void appendEvents(List<EventRun> runs) {
+    for (EventRun run : runs) {
+      int sequence = run.firstSequence();
+      for (ByteBuffer event : run.events()) {
+        byte[] value = new byte[event.remaining()];
+        event.get(event.position(), value);
+        getValues(Keyspace.HISTORY)
+            .put(StateKeys.encodeEventKey(run.instance(), sequence++), value);
+      }
     }
   }
 
@@ -54,6 +79,7 @@ public final class InMemoryStateStore implements StateStore {
   }
 
   private NavigableMap<byte[], byte[]> getValues(Keyspace keyspace) {
-    return keyspaces.computeIfAbsent(keyspace, unused -> new TreeMap<>(Arrays::compareUnsigned));
+    return keyspaces.computeIfAbsent(
+        keyspace, absentKeyspace -> new TreeMap<>(Arrays::compareUnsigned));
   }
 }

@@ -4,9 +4,13 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
 import dev.baton.core.port.Keyspace;
 import dev.baton.protocol.TaskState;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Finds archived tasks by label, or by a final state other than completed. An entry's key is the
@@ -16,7 +20,23 @@ import java.util.Map;
 public final class SearchIndex {
   private static final byte[] EMPTY_VALUE = {};
 
+  private static final Set<Long> STATE_HASHES =
+      Stream.of(TaskState.values())
+          .flatMap(state -> listTermPrefixes(state, Map.of()).stream())
+          .map(SearchIndex::getTermHash)
+          .collect(Collectors.toUnmodifiableSet());
+
   private SearchIndex() {}
+
+  /** Returns whether {@code indexKey} is that of an entry for a label. */
+  public static boolean isLabelKey(byte[] indexKey) {
+    return indexKey[0] == StateKeys.encodeSearchTag()[0]
+        && !STATE_HASHES.contains(getTermHash(indexKey));
+  }
+
+  private static long getTermHash(byte[] searchKey) {
+    return ByteBuffer.wrap(searchKey).getLong(1);
+  }
 
   /** Returns the key prefixes under which a task with this state and these labels is indexed. */
   public static List<byte[]> listTermPrefixes(TaskState state, Map<String, String> labels) {

@@ -11,6 +11,7 @@ import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.GroupRecord;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.InputBodies;
+import dev.baton.protocol.LogEntry;
 import dev.baton.protocol.OpenStepRecord;
 import dev.baton.protocol.ShardRecord;
 import dev.baton.protocol.ShardRecordOrBuilder;
@@ -20,21 +21,37 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated state of one shard. Only the appliers of committed entries change it. */
 public final class ShardState {
-  /** One write for many entries stores each task once. See journal/write-behind.md. */
-  private static final long SAVE_INTERVAL_MILLIS = 2_000;
+  /**
+   * The log makes the state durable, and one write for many entries stores each task once. Under
+   * load, a snapshot usually comes before these limits. See journal/write-behind.md.
+   */
+  private static final long SAVE_INTERVAL_MILLIS = 20_000;
 
-  private static final long MAX_UNSAVED_EVENT_BYTES = 4 << 20;
+  /** Bounds the time for which a save occupies the shard's thread. */
+  private static final int MAX_UNSAVED_RECORD_COUNT = 25_000;
+
+  /** Applies to events and to other values, separately. */
+  private static final int MAX_UNSAVED_BYTES = 4 << 20;
 
   private final StateStore store;
   private final StateTransaction transaction;
   private final TimerQueue timers = new TimerQueue();
+  private final EventBuffer events = new EventBuffer();
   private final OwnershipTable ownership;
   private final TaskTable tasks;
   private final StepTable steps;
+  private final ConflictTable conflicts;
+  private final AttachmentTable attachments;
   private final ShardRecord.Builder record =
+<<<<<<< HEAD
       ShardRecord.newBuilder().setFormatVersion(FormatVersions.OLDEST_LOG_ENTRY);
+||||||| 866e7f8
+      ShardRecord.newBuilder().setFormatVersion(FormatVersions.STORED_STATE);
+=======
+      ShardRecord.newBuilder().setFormatVersion(FormatVersions.STORED_STATE);
+  private int entryFormatVersion = FormatVersions.LOG_ENTRY;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   private long unsavedIndex;
-  private long unsavedEventBytes;
   private long savedAtMillis;
 
   /** Loads the metadata of the live tasks in {@code store}. */
@@ -43,8 +60,10 @@ public final class ShardState {
 
     transaction = new StateTransaction(store);
     ownership = new OwnershipTable(transaction);
-    tasks = new TaskTable(transaction, ownership, timers);
+    tasks = new TaskTable(transaction, ownership, timers, events);
     steps = new StepTable(transaction, timers, tasks);
+    conflicts = new ConflictTable(store, transaction);
+    attachments = new AttachmentTable(transaction, tasks);
     store.scan(
         Keyspace.LIVE,
         new byte[] {StateKeys.GROUP},
@@ -56,6 +75,10 @@ public final class ShardState {
   /** Returns the store, which lacks the changes since {@link #saveChanges}. */
   public StateReader getStore() {
     return store;
+  }
+
+  EventBuffer getEvents() {
+    return events;
   }
 
   public StateTransaction getTransaction() {
@@ -78,6 +101,19 @@ public final class ShardState {
     return steps;
   }
 
+  public ConflictTable getConflicts() {
+    return conflicts;
+  }
+
+  public AttachmentTable getAttachments() {
+    return attachments;
+  }
+
+  /** Lets the store read ahead what the next expiries need. */
+  public void prefetchExpiries() {
+    store.prefetchExpiries(record.getHistoryExpiryCursor().toByteArray());
+  }
+
   public ShardRecordOrBuilder getRecord() {
     return record;
   }
@@ -86,6 +122,7 @@ public final class ShardState {
     return record;
   }
 
+<<<<<<< HEAD
   /** Returns whether the current entry must be applied by the rules of format 3. */
   public boolean isFormat3() {
     return record.getFormatVersion() == 3;
@@ -119,6 +156,22 @@ public final class ShardState {
   }
 
   /** Returns the log time of the latest applied entry. */
+||||||| 866e7f8
+  /** Returns the time of the latest applied entry. */
+=======
+  /** Returns the time that users see for the latest applied entry. It can jump either way. */
+  public long getCalendarMillis() {
+    return getTimeMillis() + record.getSamples().getCalendarOffsetMillis();
+  }
+
+  /** Returns whether an operator has to say if the disks are current. */
+  public boolean isDataLossSuspected() {
+    return record.getDataLossesCount() > 0
+        && !record.getDataLossesList().stream().allMatch(DataLoss::getAccepted);
+  }
+
+  /** Returns the log time of the latest applied entry, in which durations are measured. */
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   public long getTimeMillis() {
     return record.getTimeMillis();
   }
@@ -145,32 +198,57 @@ public final class ShardState {
   public int appendEvent(Task task, HistoryEvent.Builder event) {
     TaskProgress.Builder progress = tasks.editProgress(task);
     int sequence = progress.getEventCount();
+<<<<<<< HEAD
     long calendarMillis = getCalendarMillis(task);
     progress.setCalendarOffsetMillis(calendarMillis - getTimeMillis());
     byte[] value =
+||||||| 866e7f8
+    byte[] value =
+=======
+    HistoryEvent value =
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
         event
             .setSequence(sequence)
+<<<<<<< HEAD
             .setTimeMillis(calendarMillis)
+||||||| 866e7f8
+            .setTimeMillis(getTimeMillis())
+=======
+            .setTimeMillis(getCalendarMillis())
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
             .setOwnerEpoch(task.group.getEpoch())
-            .build()
-            .toByteArray();
+            .build();
     // Reads restore a body that is stored as a range, so it counts toward the history's limit.
     int eventBytes =
-        value.length
+        value.getSerializedSize()
             + InputBodies.getRemovedBytes(event.getStepScheduled().getDefinition().getRequest());
     progress.setEventCount(sequence + 1).setHistoryBytes(progress.getHistoryBytes() + eventBytes);
-    task.addUnsavedEvent(value);
-    unsavedEventBytes += value.length;
+    events.addEvent(task, value);
     return sequence;
+  }
+
+  public void startEntry(LogEntry entry) {
+    entryFormatVersion = entry.getFormatVersion();
+  }
+
+  /**
+   * Returns whether the current entry has format 3. Replicas replay a log from different snapshots,
+   * so an entry must always be applied by the rules of the release that wrote it.
+   */
+  public boolean isApplyingFormat3() {
+    return entryFormatVersion == 3;
   }
 
   /** Ends the entry at {@code appliedIndex}, and saves the changes if enough have accumulated. */
   public void finishEntry(long appliedIndex) {
     steps.indexOverdueSteps(getTimeMillis());
     unsavedIndex = appliedIndex;
-    if (unsavedEventBytes >= MAX_UNSAVED_EVENT_BYTES
-        || getTimeMillis() - savedAtMillis >= SAVE_INTERVAL_MILLIS) {
+    if (getTimeMillis() - savedAtMillis >= SAVE_INTERVAL_MILLIS
+        || tasks.getUnsavedTaskCount() + transaction.getMutationCount() >= MAX_UNSAVED_RECORD_COUNT
+        || transaction.getValueBytes() >= MAX_UNSAVED_BYTES) {
       saveChanges();
+    } else if (events.getSizeBytes() >= MAX_UNSAVED_BYTES) {
+      events.moveEvents(store);
     }
   }
 
@@ -180,11 +258,11 @@ public final class ShardState {
    */
   public void saveChanges() {
     if (unsavedIndex != 0) {
+      events.moveEvents(store);
       transaction.putValue(Keyspace.LIVE, StateKeys.encodeShardKey(), record.build().toByteArray());
       transaction.commitMutations(unsavedIndex, tasks.listUnsavedChanges());
       tasks.markChangesSaved();
       unsavedIndex = 0;
-      unsavedEventBytes = 0;
       savedAtMillis = getTimeMillis();
     }
   }
@@ -207,16 +285,26 @@ public final class ShardState {
 
     private void loadShardRecord(ShardRecord stored) {
       checkState(
+<<<<<<< HEAD
           FormatVersions.isSupported(stored.getFormatVersion()),
           "The stored state has format_version=%s, expected %s to %s. Run the release that wrote it.",
+||||||| 866e7f8
+          stored.getFormatVersion() == FormatVersions.STORED_STATE,
+          "The stored state has format_version=%s, expected %s. Run the release that wrote it.",
+=======
+          stored.getFormatVersion() >= FormatVersions.OLDEST_STORED_STATE
+              && stored.getFormatVersion() <= FormatVersions.STORED_STATE,
+          "The stored state has format_version=%s, expected %s. Run the release that wrote it.",
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
           stored.getFormatVersion(),
           FormatVersions.OLDEST_LOG_ENTRY,
           FormatVersions.STORED_STATE);
-      record.mergeFrom(stored);
+      record.mergeFrom(stored).setFormatVersion(FormatVersions.STORED_STATE);
     }
 
     private void loadProgress(TaskProgress progress) {
       task = tasks.addTask(requireNonNull(header), progress.toBuilder().clearLatestStep().build());
+      task.isStored = true;
       if (progress.hasLatestStep()) {
         steps.loadLatestStep(task, progress.getLatestStep());
       }

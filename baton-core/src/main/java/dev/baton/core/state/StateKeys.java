@@ -5,10 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
+import dev.baton.core.port.Keyspace;
+import dev.baton.core.port.Mutation;
 import dev.baton.protocol.GroupId;
 import dev.baton.protocol.TaskHash;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /** The keys of the state store. Numbers are big-endian, so that keys sort by them. */
 public final class StateKeys {
@@ -18,8 +22,14 @@ public final class StateKeys {
   /** The tag of format 3's queue of retained IDs, by the time at which their history expired. */
   public static final byte ID_EXPIRY = 'X';
 
+<<<<<<< HEAD
   /** The tag of the queue of retained IDs, by their time in {@link #HISTORY_EXPIRY}. */
   public static final byte FINISH_TIME_ID_EXPIRY = 'Y';
+||||||| 866e7f8
+=======
+  /** The tag of the tasks in {@link #HISTORY_EXPIRY} whose history an operator has deleted. */
+  static final byte DELETION = 'R';
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
   // Keyspace.LIVE. A load depends on this order: groups, the shard, and then each task's parts.
   static final byte GROUP = 'G';
@@ -33,6 +43,7 @@ public final class StateKeys {
   // Keyspace.INDEX
   private static final byte ARCHIVE = 'A';
   private static final byte CONFLICT = 'C';
+  private static final byte REMEMBERED_ID = 'D';
   private static final byte ATTACHMENT = 'I';
   private static final byte SEARCH = 'L';
   private static final byte MEMBERSHIP = 'M';
@@ -40,6 +51,9 @@ public final class StateKeys {
   private static final byte SIGNAL_VALUE_PART = 1;
   private static final byte SAVED_OUTCOME_PART = 2;
   private static final byte PROVISIONAL_DECLINE_PART = 3;
+
+  /** Among 50 million remembered IDs, a new one collides with a probability below 1e-21. */
+  private static final int ID_HASH_BYTES = 12;
 
   private StateKeys() {}
 
@@ -81,6 +95,46 @@ public final class StateKeys {
     return Bytes.concat(encodeSlotPrefix(TaskHash.computeSlot(taskId)), taskId.getBytes(UTF_8));
   }
 
+  /** The key of a task whose history has expired. Its value is a prefix of the start's digest. */
+  static byte[] encodeRememberedIdKey(String taskId) {
+    byte[] key = new byte[1 + ID_HASH_BYTES];
+    key[0] = REMEMBERED_ID;
+    Hashing.sha256().hashString(taskId, UTF_8).writeBytesTo(key, 1, ID_HASH_BYTES);
+    return key;
+  }
+
+  /**
+   * The record in {@link #ID_EXPIRY} for keys of {@link #encodeRememberedIdKey}. Its key ends with
+   * the first hash, and its value holds the others.
+   */
+  public static Mutation encodeIdExpiry(long timeMillis, List<byte[]> rememberedIdKeys) {
+    byte[] key =
+        startKey(ID_EXPIRY, timeMillis, ID_HASH_BYTES)
+            .put(rememberedIdKeys.getFirst(), 1, ID_HASH_BYTES)
+            .array();
+    ByteBuffer value = ByteBuffer.allocate((rememberedIdKeys.size() - 1) * ID_HASH_BYTES);
+    rememberedIdKeys.stream().skip(1).forEach(idKey -> value.put(idKey, 1, ID_HASH_BYTES));
+    return new Mutation(Keyspace.INDEX, key, value.array());
+  }
+
+  /** Returns the keys that expire with a record of {@link #ID_EXPIRY}. */
+  public static List<byte[]> decodeIdExpiry(ByteString key, byte[] value) {
+    ByteString firstHash = key.substring(1 + Long.BYTES);
+    if (firstHash.size() != ID_HASH_BYTES) {
+      // Format 3 queued the ID itself.
+      return List.of(encodeArchiveKey(new String(value, UTF_8)));
+    }
+    ByteBuffer hashes = ByteBuffer.wrap(Bytes.concat(firstHash.toByteArray(), value));
+    List<byte[]> idKeys = new ArrayList<>();
+    while (hashes.hasRemaining()) {
+      byte[] idKey = new byte[1 + ID_HASH_BYTES];
+      idKey[0] = REMEMBERED_ID;
+      hashes.get(idKey, 1, ID_HASH_BYTES);
+      idKeys.add(idKey);
+    }
+    return idKeys;
+  }
+
   public static byte[] encodeSlotPrefix(int slot) {
     return ByteBuffer.allocate(1 + Integer.BYTES).put(ARCHIVE).putInt(slot).array();
   }
@@ -95,6 +149,10 @@ public final class StateKeys {
         .array();
   }
 
+  public static byte[] encodeSearchTag() {
+    return new byte[] {SEARCH};
+  }
+
   /** Also orders unresolved effects, so that both listings have the same cursors. */
   public static byte[] encodeConflictKey(long instance, int stepIndex) {
     return startKey(CONFLICT, instance, Integer.BYTES).putInt(stepIndex).array();
@@ -107,6 +165,21 @@ public final class StateKeys {
   /** The prefix of a task's signal and effect records, which expire with its history. */
   public static byte[] encodeAttachmentPrefix(long instance) {
     return startKey(ATTACHMENT, instance, 0).array();
+  }
+
+  /** The prefix of the signal and effect records of all tasks. */
+  public static byte[] encodeAttachmentTag() {
+    return new byte[] {ATTACHMENT};
+  }
+
+  /**
+   * Returns whether the record with {@code indexKey} holds a payload, which must not outlast it.
+   */
+  public static boolean isPayloadKey(byte[] indexKey) {
+    return indexKey.length > TASK_PART_OFFSET
+        && indexKey[0] == ATTACHMENT
+        && (indexKey[TASK_PART_OFFSET] == SIGNAL_VALUE_PART
+            || indexKey[TASK_PART_OFFSET] == PROVISIONAL_DECLINE_PART);
   }
 
   public static byte[] encodeSignalDigestKey(long instance, String name, String signalId) {
@@ -136,12 +209,26 @@ public final class StateKeys {
     return startKey(queue, timeMillis, Long.BYTES).putLong(instance).array();
   }
 
+<<<<<<< HEAD
   public static long decodeExpiryTimeMillis(ByteString expiryKey) {
     return ByteBuffer.wrap(expiryKey.toByteArray()).getLong(1);
   }
 
   public static long decodeExpiryInstance(ByteString expiryKey) {
     return ByteBuffer.wrap(expiryKey.toByteArray()).getLong(1 + Long.BYTES);
+||||||| 866e7f8
+=======
+  public static byte[] encodeDeletionKey(long instance) {
+    return startKey(DELETION, instance, 0).array();
+  }
+
+  public static long decodeExpiryInstance(ByteString expiryKey) {
+    return expiryKey.substring(1 + Long.BYTES).asReadOnlyByteBuffer().getLong();
+  }
+
+  public static long decodeExpiryTime(ByteString expiryKey) {
+    return expiryKey.substring(1).asReadOnlyByteBuffer().getLong();
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   /** Returns the lowest key above {@code key}. */

@@ -1,13 +1,16 @@
 package dev.baton.core.state;
 
+import com.google.common.collect.Iterators;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.Mutation;
 import dev.baton.core.port.StateStore;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +20,7 @@ public final class StateTransaction {
   private final NavigableMap<byte[], Mutation> indexMutations =
       new TreeMap<>(Arrays::compareUnsigned);
   private List<Mutation> otherMutations = new ArrayList<>();
+  private long valueBytes;
 
   StateTransaction(StateStore store) {
     this.store = store;
@@ -34,6 +38,7 @@ public final class StateTransaction {
   }
 
   public void putValue(Keyspace keyspace, byte[] key, byte[] value) {
+    valueBytes += value.length;
     addMutation(new Mutation(keyspace, key, value));
   }
 
@@ -41,14 +46,38 @@ public final class StateTransaction {
     addMutation(new Mutation(keyspace, key, null));
   }
 
-  /** Writes {@code taskMutations} first, so that an expiry also deletes unsaved events. */
+  public void deleteHistory(Task task) {
+    addMutation(
+        Mutation.createHistoryDeletion(task.getInstance(), task.getProgress().getEventCount()));
+  }
+
+  /**
+   * Scans {@link Keyspace#INDEX}, including this transaction's mutations, which {@code visitor}
+   * must not change.
+   */
+  public void scanIndex(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
+    var scan = new MergingScan(indexMutations.subMap(fromKey, toKey).values().iterator(), visitor);
+    store.scan(Keyspace.INDEX, fromKey, toKey, scan::visitStoredValue);
+    scan.visitMutationsBefore(toKey);
+  }
+
+  int getMutationCount() {
+    return indexMutations.size() + otherMutations.size();
+  }
+
+  /** Includes the values that later mutations have replaced. */
+  long getValueBytes() {
+    return valueBytes;
+  }
+
   void commitMutations(long appliedIndex, List<Mutation> taskMutations) {
-    List<Mutation> mutations = new ArrayList<>(taskMutations);
-    mutations.addAll(otherMutations);
+    List<Mutation> mutations = new ArrayList<>(otherMutations);
+    mutations.addAll(taskMutations);
     mutations.addAll(indexMutations.values());
     store.write(appliedIndex, mutations);
     otherMutations = new ArrayList<>();
     indexMutations.clear();
+    valueBytes = 0;
   }
 
   private void addMutation(Mutation mutation) {
@@ -56,6 +85,40 @@ public final class StateTransaction {
       indexMutations.put(mutation.key(), mutation);
     } else {
       otherMutations.add(mutation);
+    }
+  }
+
+  private static final class MergingScan {
+    private final Iterator<Mutation> mutations;
+    private final BiPredicate<byte[], byte[]> visitor;
+    private @Nullable Mutation nextMutation;
+    private boolean isStopped;
+
+    MergingScan(Iterator<Mutation> mutations, BiPredicate<byte[], byte[]> visitor) {
+      this.mutations = mutations;
+      nextMutation = Iterators.getNext(mutations, null);
+      this.visitor = visitor;
+    }
+
+    boolean visitStoredValue(byte[] key, byte[] value) {
+      visitMutationsBefore(key);
+      if (nextMutation == null || !Arrays.equals(nextMutation.key(), key)) {
+        visitValue(key, value);
+      }
+      return !isStopped;
+    }
+
+    void visitMutationsBefore(byte[] key) {
+      while (!isStopped
+          && nextMutation != null
+          && Arrays.compareUnsigned(nextMutation.key(), key) < 0) {
+        visitValue(nextMutation.key(), nextMutation.value());
+        nextMutation = Iterators.getNext(mutations, null);
+      }
+    }
+
+    private void visitValue(byte[] key, byte @Nullable [] value) {
+      isStopped = isStopped || (value != null && !visitor.test(key, value));
     }
   }
 }

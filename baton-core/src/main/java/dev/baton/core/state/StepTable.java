@@ -1,21 +1,32 @@
 package dev.baton.core.state;
 
-import static dev.baton.protocol.StepState.STEP_STATE_UNRESOLVED;
-
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
 import dev.baton.core.port.Keyspace;
 import dev.baton.protocol.OpenStepRecord;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+<<<<<<< HEAD
 import java.util.Map;
+||||||| 866e7f8
+import java.util.Map;
+=======
+import java.util.List;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
+<<<<<<< HEAD
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+||||||| 866e7f8
+import java.util.stream.Collectors;
+=======
+import java.util.function.Predicate;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
 /** The open steps of a shard, with the indexes of calls and unresolved effects. */
 public final class StepTable {
@@ -43,13 +54,21 @@ public final class StepTable {
     return calls.getElements();
   }
 
+  /** Returns the matching calls. Those of one task are in the same order on every replica. */
+  public List<OpenStep> listCalls(Predicate<OpenStep> filter) {
+    return getCalls().stream()
+        .filter(filter)
+        .sorted(Comparator.comparingInt(OpenStep::getIndex))
+        .toList();
+  }
+
   public Collection<OpenStep> getUnresolvedEffects(byte[] fromKey) {
     return Collections.unmodifiableCollection(unresolvedEffects.tailMap(fromKey).values());
   }
 
-  public Map<String, Long> countUnresolvedEffectsByProvider() {
-    return unresolvedProviders.entrySet().stream()
-        .collect(Collectors.toMap(Multiset.Entry::getElement, entry -> (long) entry.getCount()));
+  /** Returns a view that has the provider of each unresolved effect. */
+  public Multiset<String> getUnresolvedProviders() {
+    return Multisets.unmodifiableMultiset(unresolvedProviders);
   }
 
   public OpenStep createStep(Task task, OpenStepRecord record) {
@@ -58,29 +77,32 @@ public final class StepTable {
     task.latestStep = step;
     if (previous != null) {
       task.addEarlierStep(previous);
-      saveStep(previous);
     }
-    saveStep(step);
+    markUnsaved(step);
     return step;
   }
 
   public void updateStep(OpenStep step, OpenStepRecord record) {
-    setIndexed(step, false);
+    setListed(step, false);
     step.record = record;
-    setIndexed(step, true);
-    saveStep(step);
+    setListed(step, true);
+    setTimer(step, step.getTimerMillis());
+    markUnsaved(step);
   }
 
   public void removeStep(OpenStep step) {
-    setIndexed(step, false);
+    setListed(step, false);
+    setTimer(step, Long.MAX_VALUE);
     calls.remove(step);
     Task task = step.getTask();
     if (step.equals(task.latestStep)) {
       task.latestStep = null;
       tasks.editProgress(task);
     } else {
-      task.earlierSteps.remove(step.getIndex());
-      transaction.deleteValue(Keyspace.LIVE, encodeKey(step));
+      task.removeEarlierStep(step);
+    }
+    if (step.isStored) {
+      transaction.deleteValue(Keyspace.LIVE, step.encodeKey());
     }
   }
 
@@ -89,7 +111,10 @@ public final class StepTable {
   }
 
   void loadEarlierStep(Task task, OpenStepRecord record) {
-    task.addEarlierStep(indexStep(task, record));
+    OpenStep step = indexStep(task, record);
+    step.isStored = true;
+    step.isSaved = true;
+    task.addEarlierStep(step);
   }
 
   private OpenStep indexStep(Task task, OpenStepRecord record) {
@@ -98,16 +123,18 @@ public final class StepTable {
     if (step.isCall()) {
       calls.add(step);
     }
-    setIndexed(step, true);
+    setListed(step, true);
+    setTimer(step, step.getTimerMillis());
     return step;
   }
 
-  private void setIndexed(OpenStep step, boolean isIndexed) {
-    long timerMillis = step.getTimerMillis();
-    if (timerMillis != Long.MAX_VALUE) {
-      timers.setScheduled(
-          new TimerQueue.Timer(timerMillis, step.getTask(), step.getIndex()), isIndexed);
+  /** An unchanged timer keeps its identity, by which the leader knows that it has proposed it. */
+  private void setTimer(OpenStep step, long dueAtMillis) {
+    if (step.timer != null && step.timer.getDueAtMillis() != dueAtMillis) {
+      timers.removeTimer(step.timer);
+      step.timer = null;
     }
+<<<<<<< HEAD
     if (step.isListed || step.record.getState() == STEP_STATE_UNRESOLVED) {
       setListed(step, isIndexed);
     } else if (step.getOverdueMillis() != Long.MAX_VALUE) {
@@ -116,7 +143,21 @@ public final class StepTable {
       } else {
         stepsByOverdueTime.remove(step);
       }
+||||||| 866e7f8
+    if (step.record.getState() != STEP_STATE_UNRESOLVED) {
+      return;
+=======
+    if (step.timer == null && dueAtMillis != Long.MAX_VALUE) {
+      step.timer = timers.addTimer(dueAtMillis, step.getTask(), step.getIndex());
     }
+  }
+
+  private void setListed(OpenStep step, boolean isListed) {
+    if (!step.isUnresolved()) {
+      return;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+    }
+<<<<<<< HEAD
   }
 
   /** Lists the steps that are overdue at {@code nowMillis}. It changes nothing that is stored. */
@@ -129,6 +170,10 @@ public final class StepTable {
 
   private void setListed(OpenStep step, boolean isListed) {
     step.isListed = isListed;
+||||||| 866e7f8
+    if (isIndexed) {
+=======
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     if (isListed) {
       unresolvedEffects.put(step.encodeListingKey(), step);
       unresolvedProviders.add(step.record.getProvider());
@@ -138,15 +183,8 @@ public final class StepTable {
     }
   }
 
-  private void saveStep(OpenStep step) {
-    if (step.equals(step.getTask().latestStep)) {
-      tasks.editProgress(step.getTask());
-    } else {
-      transaction.putValue(Keyspace.LIVE, encodeKey(step), step.record.toByteArray());
-    }
-  }
-
-  private static byte[] encodeKey(OpenStep step) {
-    return StateKeys.encodeOpenStepKey(step.getTask().getInstance(), step.getIndex());
+  private void markUnsaved(OpenStep step) {
+    step.isSaved = false;
+    tasks.editProgress(step.getTask());
   }
 }

@@ -1,5 +1,6 @@
 package dev.baton.core.state;
 
+import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
 import static dev.baton.protocol.TaskState.TASK_STATE_CANCELLED;
 import static dev.baton.protocol.TaskState.TASK_STATE_COMPENSATING;
 import static dev.baton.protocol.TaskState.TASK_STATE_COMPLETED;
@@ -10,7 +11,9 @@ import static dev.baton.protocol.TaskState.TASK_STATE_UNSPECIFIED;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.ArchivedTask;
 import dev.baton.protocol.ExecutionId;
+import dev.baton.protocol.GroupRecord;
 import dev.baton.protocol.Limits;
+import dev.baton.protocol.OpenStepRecord;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.TaskHeader;
 import dev.baton.protocol.TaskProgress;
@@ -27,13 +30,18 @@ import org.jspecify.annotations.Nullable;
  * The metadata of one task. Its payloads are in the history. It changes through {@link TaskTable}.
  */
 public final class Task extends IntrusiveSet.Element {
+  /** A collision answers a conflicting start as a repeated one. Neither runs a task. */
+  private static final int REMEMBERED_DIGEST_BYTES = 6;
+
   // Copied from the header, which most commands then need not load from memory.
   private final String id;
   private final long instance;
+  private final long startedAtMillis;
 
-  final TaskHeader header;
+  TaskHeader header;
   final TaskProgress.Builder progress;
   OwnershipGroup group;
+  TimerQueue.@Nullable Timer timeoutTimer;
 
   /** The step that was opened last, while it is open. It is stored with the progress. */
   @Nullable OpenStep latestStep;
@@ -41,8 +49,11 @@ public final class Task extends IntrusiveSet.Element {
   /** The other open steps, of which most tasks have none. */
   Map<Integer, OpenStep> earlierSteps = Map.of();
 
-  /** The last events of the history, which the store does not hold yet. */
-  List<byte[]> unsavedEvents = List.of();
+  /** Identifies the task's latest events in the {@link EventBuffer}. */
+  long eventRunNumber = -1;
+
+  /** This task's part of {@link TaskTable#getLiveHistoryBytes}. */
+  int countedHistoryBytes;
 
   boolean isArchived;
 
@@ -51,10 +62,15 @@ public final class Task extends IntrusiveSet.Element {
 
   boolean isChangedByCommand;
   boolean isUnsaved;
+  boolean isHeaderUnsaved;
+
+  /** Whether {@code Keyspace.LIVE} has records of this task. */
+  boolean isStored;
 
   Task(TaskHeader header, TaskProgress progress, OwnershipGroup group) {
     id = header.getTaskId();
     instance = header.getInstance();
+    startedAtMillis = header.getStartedAtMillis();
     this.header = header;
     this.progress = progress.toBuilder();
     this.group = group;
@@ -69,13 +85,32 @@ public final class Task extends IntrusiveSet.Element {
   /** Decodes an archived task. Its group is a detached copy that keeps the last epoch and owner. */
   public static Task parseArchivedTask(byte[] value) {
     ArchivedTask archived = StoredValues.parseValue(ArchivedTask.parser(), value);
-    Task task =
-        new Task(
-            archived.getHeader(),
-            archived.getProgress(),
-            new OwnershipGroup(archived.getLastOwnership()));
+    return createArchivedTask(
+        archived.getHeader(), archived.getProgress(), archived.getLastOwnership());
+  }
+
+  static Task createExpiredTask(ByteString digest) {
+    return createArchivedTask(
+        TaskHeader.newBuilder().setDigest(digest).build(),
+        TaskProgress.getDefaultInstance(),
+        GroupRecord.getDefaultInstance());
+  }
+
+  private static Task createArchivedTask(
+      TaskHeader header, TaskProgress progress, GroupRecord lastOwnership) {
+    Task task = new Task(header, progress, new OwnershipGroup(lastOwnership));
     task.isArchived = true;
     return task;
+  }
+
+  static ByteString truncateDigest(ByteString digest) {
+    return digest.substring(0, Math.min(digest.size(), REMEMBERED_DIGEST_BYTES));
+  }
+
+  /** Returns whether a start with {@code digest} repeats this task's. */
+  public boolean hasDigest(ByteString digest) {
+    return header.getDigest().equals(digest)
+        || (isExpired() && header.getDigest().equals(truncateDigest(digest)));
   }
 
   public String getId() {
@@ -84,6 +119,10 @@ public final class Task extends IntrusiveSet.Element {
 
   public long getInstance() {
     return instance;
+  }
+
+  public long getStartedAtMillis() {
+    return startedAtMillis;
   }
 
   public TaskHeader getHeader() {
@@ -124,20 +163,18 @@ public final class Task extends IntrusiveSet.Element {
     earlierSteps.put(step.getIndex(), step);
   }
 
-  byte[] encodeProgress() {
-    if (latestStep != null) {
-      progress.setLatestStep(latestStep.getRecord());
+  void removeEarlierStep(OpenStep step) {
+    earlierSteps.remove(step.getIndex());
+    if (earlierSteps.isEmpty()) {
+      earlierSteps = Map.of();
     }
-    byte[] value = progress.build().toByteArray();
-    progress.clearLatestStep();
-    return value;
   }
 
-  void addUnsavedEvent(byte[] event) {
-    if (unsavedEvents.isEmpty()) {
-      unsavedEvents = new ArrayList<>();
-    }
-    unsavedEvents.add(event);
+  byte[] encodeProgress() {
+    // A copy, because a reference written to an old object costs the garbage collector more.
+    return (latestStep == null ? progress : progress.clone().setLatestStep(latestStep.record))
+        .build()
+        .toByteArray();
   }
 
   int getOpenStepCount() {
@@ -175,6 +212,24 @@ public final class Task extends IntrusiveSet.Element {
     return progress.getHistoryBytes() + additionalBytes <= Limits.MAX_HISTORY_BYTES;
   }
 
+  /**
+   * Returns whether the reply to {@code call} is saved with its body, which a compensation may
+   * need.
+   *
+   * <p>Invariant: a body that the code can read is omitted only once the history is over its limit,
+   * when the task can schedule no further effect.
+   */
+  public boolean hasReplyCapacity(OpenStepRecord call, long bodyBytes) {
+    if (header.getIgnoresReplies() || call.getCompensation()) {
+      return hasHistoryCapacity(bodyBytes);
+    }
+    int reserveBytes =
+        call.getKind() == STEP_KIND_EFFECT
+            ? Limits.EFFECT_REPLY_RESERVE_BYTES
+            : Limits.MAX_PAYLOAD_BYTES;
+    return hasHistoryCapacity(bodyBytes - reserveBytes);
+  }
+
   public StepId buildStepId(int stepIndex) {
     return StepId.newBuilder()
         .setTaskId(getId())
@@ -185,9 +240,14 @@ public final class Task extends IntrusiveSet.Element {
 
   /** Returns whether {@code execution} may still update the task. */
   public boolean isCurrentExecution(ExecutionId execution) {
+    return isActive() && isCurrentExecution(execution, group.getEpoch());
+  }
+
+  /** Returns whether {@code execution} is current once the task's group has {@code epoch}. */
+  public boolean isCurrentExecution(ExecutionId execution, long epoch) {
     return isActive()
         && execution.getInstance() == getInstance()
-        && execution.getEpoch() == group.getEpoch()
+        && execution.getEpoch() == epoch
         && execution.getGeneration() == progress.getGeneration();
   }
 

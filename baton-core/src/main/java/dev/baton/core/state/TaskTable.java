@@ -1,22 +1,30 @@
 package dev.baton.core.state;
 
+import static dev.baton.protocol.TaskState.TASK_STATE_COMPENSATION_FAILED;
 import static dev.baton.protocol.TaskState.TASK_STATE_RUNNING;
+import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Multiset;
+import com.google.protobuf.ByteString;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.Mutation;
 import dev.baton.protocol.ArchivedTask;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.TaskHeader;
 import dev.baton.protocol.TaskProgress;
+import dev.baton.protocol.TaskState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -25,21 +33,43 @@ import org.jspecify.annotations.Nullable;
  * step. It is then archived in the store.
  */
 public final class TaskTable {
-  private final Map<String, Task> liveTasks = new HashMap<>();
+  private final TaskIndex liveTasks = new TaskIndex();
   private final NavigableMap<byte[], Task> liveTasksByArchiveKey =
       new TreeMap<>(Arrays::compareUnsigned);
+
+  /** The live tasks that {@link #getLiveTasks} has yet to sort. Apply rarely needs their order. */
+  private Set<Task> unsortedTasks = new HashSet<>();
+
   private final List<Task> tasksChangedByCommand = new ArrayList<>();
   private final List<Task> unsavedTasks = new ArrayList<>();
   private final Map<String, Task> unsavedArchivedTasks = new HashMap<>();
+
+  /** The state of each task that waits for an operator. */
+  private final Map<Task, TaskState> haltedTasks = new HashMap<>();
+
+  private final Multiset<TaskState> haltedStates = EnumMultiset.create(TaskState.class);
   private final StateTransaction transaction;
   private final OwnershipTable ownership;
   private final TimerQueue timers;
+<<<<<<< HEAD
+||||||| 866e7f8
+=======
+  private final EventBuffer events;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   private long liveHistoryBytes;
 
-  TaskTable(StateTransaction transaction, OwnershipTable ownership, TimerQueue timers) {
+  @SuppressWarnings("unused") // See TaskIndex.prefetchTasks.
+  private int prefetchResult;
+
+  TaskTable(
+      StateTransaction transaction,
+      OwnershipTable ownership,
+      TimerQueue timers,
+      EventBuffer events) {
     this.transaction = transaction;
     this.ownership = ownership;
     this.timers = timers;
+    this.events = events;
   }
 
   public long getLiveHistoryBytes() {
@@ -47,20 +77,46 @@ public final class TaskTable {
   }
 
   public int getLiveTaskCount() {
-    return liveTasks.size();
+    return liveTasks.getTaskCount();
+  }
+
+  public long getLiveHistoryBytes() {
+    return liveHistoryBytes;
+  }
+
+  /** {@code state} must be suspended or compensation failed. */
+  public int getHaltedTaskCount(TaskState state) {
+    return haltedStates.count(state);
   }
 
   /** Returns the live tasks by {@link StateKeys#encodeArchiveKey}. */
   public NavigableMap<byte[], Task> getLiveTasks() {
+    if (!unsortedTasks.isEmpty()) {
+      unsortedTasks.forEach(
+          task -> liveTasksByArchiveKey.put(StateKeys.encodeArchiveKey(task.getId()), task));
+      unsortedTasks = new HashSet<>();
+    }
     return Collections.unmodifiableNavigableMap(liveTasksByArchiveKey);
   }
 
+  /**
+   * Returns an arbitrary live task or null, and other ones for the next values of {@code cursor}.
+   */
+  public @Nullable Task sampleLiveTask(int cursor) {
+    return liveTasks.findTaskInSlot(cursor);
+  }
+
+  /** Makes the lookups of these tasks that follow cheaper. */
+  public void prefetchTasks(List<String> taskIds) {
+    prefetchResult = liveTasks.prefetchTasks(taskIds);
+  }
+
   public @Nullable Task findLiveTask(String taskId) {
-    return liveTasks.get(taskId);
+    return liveTasks.findTask(taskId);
   }
 
   public @Nullable Task findLiveTask(StepId stepId) {
-    Task task = liveTasks.get(stepId.getTaskId());
+    Task task = liveTasks.findTask(stepId.getTaskId());
     return task != null && task.getInstance() == stepId.getInstance() ? task : null;
   }
 
@@ -71,19 +127,35 @@ public final class TaskTable {
 
   /** Returns a live task, or an archived one whose latest changes the store does not hold yet. */
   public @Nullable Task findTaskOnHeap(String taskId) {
-    Task task = liveTasks.get(taskId);
+    Task task = liveTasks.findTask(taskId);
     return task != null ? task : unsavedArchivedTasks.get(taskId);
   }
 
   /** Replaces an archived task by its digest, with which a repeated start is still recognized. */
   public void expireTask(Task task) {
     unsavedArchivedTasks.remove(task.getId());
-    ArchivedTask remembered =
-        ArchivedTask.newBuilder()
-            .setHeader(TaskHeader.newBuilder().setDigest(task.header.getDigest()))
-            .build();
     transaction.putValue(
-        Keyspace.INDEX, StateKeys.encodeArchiveKey(task.getId()), remembered.toByteArray());
+        Keyspace.INDEX,
+        StateKeys.encodeArchiveKey(task.getId()),
+        encodeExpiredTask(task.header.getDigest()));
+  }
+
+  /**
+   * Replaces the record of an expired task by a hash of its ID and a prefix of its digest. Returns
+   * the new key, which the caller queues for expiry.
+   */
+  public byte[] rememberId(String taskId, ByteString digest) {
+    byte[] key = StateKeys.encodeRememberedIdKey(taskId);
+    transaction.deleteValue(Keyspace.INDEX, StateKeys.encodeArchiveKey(taskId));
+    transaction.putValue(Keyspace.INDEX, key, Task.truncateDigest(digest).toByteArray());
+    return key;
+  }
+
+  private static byte[] encodeExpiredTask(ByteString digest) {
+    return ArchivedTask.newBuilder()
+        .setHeader(TaskHeader.newBuilder().setDigest(digest))
+        .build()
+        .toByteArray();
   }
 
   /** Returns the live, archived or expired task with this ID. */
@@ -93,7 +165,11 @@ public final class TaskTable {
       return task;
     }
     byte[] value = transaction.getIndexValue(StateKeys.encodeArchiveKey(taskId));
-    return value == null ? null : Task.parseArchivedTask(value);
+    if (value != null) {
+      return Task.parseArchivedTask(value);
+    }
+    byte[] digest = transaction.getIndexValue(StateKeys.encodeRememberedIdKey(taskId));
+    return digest == null ? null : Task.createExpiredTask(ByteString.copyFrom(digest));
   }
 
   /** Returns the live or archived task with this ID, unless it has expired. */
@@ -103,11 +179,9 @@ public final class TaskTable {
   }
 
   public Task createTask(TaskHeader header, int typeVersion) {
-    transaction.putValue(
-        Keyspace.LIVE,
-        StateKeys.encodeTaskKey(header.getInstance(), StateKeys.HEADER_PART),
-        header.toByteArray());
+
     Task task = addTask(header, TaskProgress.newBuilder().setTypeVersion(typeVersion).build());
+    task.isHeaderUnsaved = true;
     editProgress(task).setState(TASK_STATE_RUNNING);
     return task;
   }
@@ -125,6 +199,13 @@ public final class TaskTable {
     return task.progress;
   }
 
+  /** {@code task} must be live, because the search index holds the labels of an archived one. */
+  public void putLabels(Task task, Map<String, String> labels) {
+    task.header = task.header.toBuilder().putAllLabels(labels).build();
+    task.isHeaderUnsaved = true;
+    editProgress(task);
+  }
+
   public void changeVersion(Task task, int typeVersion) {
     leaveGroup(task);
     task.group = ownership.getOrCreateGroup(task.header, typeVersion);
@@ -138,6 +219,7 @@ public final class TaskTable {
   public void finishCommand(long nowMillis) {
     for (Task task : tasksChangedByCommand) {
       task.isChangedByCommand = false;
+      updateHaltedIndex(task);
       if (!task.isArchived && task.isFinished() && task.getOpenStepCount() == 0) {
         archiveTask(task, nowMillis);
       }
@@ -151,43 +233,30 @@ public final class TaskTable {
     tasksChangedByCommand.clear();
   }
 
-  /**
-   * Returns the events and the progress of the tasks that have unsaved changes. They are in key
-   * order, in which the store inserts them fastest.
-   */
+  int getUnsavedTaskCount() {
+    return unsavedTasks.size();
+  }
+
+  /** Returns the changed records of the live tasks in key order, which the store sorts fastest. */
   List<Mutation> listUnsavedChanges() {
     List<Mutation> mutations = new ArrayList<>();
     unsavedTasks.sort(Comparator.comparingLong(Task::getInstance));
-    for (Task task : unsavedTasks) {
-      int sequence = task.progress.getEventCount() - task.unsavedEvents.size();
-      for (byte[] event : task.unsavedEvents) {
-        mutations.add(
-            new Mutation(
-                Keyspace.HISTORY, StateKeys.encodeEventKey(task.getInstance(), sequence++), event));
-      }
-      if (!task.isArchived) {
-        mutations.add(
-            new Mutation(
-                Keyspace.LIVE,
-                StateKeys.encodeTaskKey(task.getInstance(), StateKeys.PROGRESS_PART),
-                task.encodeProgress()));
-      }
-    }
+    unsavedTasks.forEach(task -> LiveRecords.addMutations(task, mutations));
     return mutations;
   }
 
   void markChangesSaved() {
-    for (Task task : unsavedTasks) {
-      task.unsavedEvents = List.of();
-      task.isUnsaved = false;
-    }
+    unsavedTasks.forEach(LiveRecords::markSaved);
     unsavedTasks.clear();
     unsavedArchivedTasks.clear();
   }
 
   /** Removes the timer of the task's timeout, if there is one. */
   public void cancelTimeout(Task task) {
-    timers.setScheduled(buildTimeoutTimer(task), false);
+    if (task.timeoutTimer != null) {
+      timers.removeTimer(task.timeoutTimer);
+      task.timeoutTimer = null;
+    }
   }
 
   public void queueForExpiry(Task task, long nowMillis) {
@@ -200,13 +269,24 @@ public final class TaskTable {
   Task addTask(TaskHeader header, TaskProgress progress) {
     Task task =
         new Task(header, progress, ownership.getOrCreateGroup(header, progress.getTypeVersion()));
-    liveTasks.put(task.getId(), task);
-    liveTasksByArchiveKey.put(StateKeys.encodeArchiveKey(task.getId()), task);
+    liveTasks.addTask(task);
+    unsortedTasks.add(task);
     task.group.taskCount++;
     updateRunnableIndex(task);
+<<<<<<< HEAD
     countHistoryBytes(task);
     if (task.getPendingTimeoutMillis() != Long.MAX_VALUE) {
       timers.setScheduled(buildTimeoutTimer(task), true);
+||||||| 866e7f8
+    if (header.getTimeoutAtMillis() != 0 && !task.isStopping() && !task.isFinished()) {
+      timers.setScheduled(buildTimeoutTimer(task), true);
+=======
+    updateHaltedIndex(task);
+    countHistoryBytes(task);
+    if (header.getTimeoutAtMillis() != 0 && !task.isStopping() && !task.isFinished()) {
+      task.timeoutTimer =
+          timers.addTimer(header.getTimeoutAtMillis(), task, TimerQueue.TASK_TIMEOUT_INDEX);
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     }
     return task;
   }
@@ -219,15 +299,14 @@ public final class TaskTable {
 
   private void archiveTask(Task task, long nowMillis) {
     task.isArchived = true;
-    liveTasks.remove(task.getId());
-    liveTasksByArchiveKey.remove(StateKeys.encodeArchiveKey(task.getId()));
+    liveTasks.removeTask(task);
+    if (!unsortedTasks.remove(task)) {
+      liveTasksByArchiveKey.remove(StateKeys.encodeArchiveKey(task.getId()));
+    }
     leaveGroup(task);
     // A finished task keeps its last epoch and owner.
     task.group = new OwnershipGroup(task.group.record);
-    transaction.deleteValue(
-        Keyspace.LIVE, StateKeys.encodeTaskKey(task.getInstance(), StateKeys.HEADER_PART));
-    transaction.deleteValue(
-        Keyspace.LIVE, StateKeys.encodeTaskKey(task.getInstance(), StateKeys.PROGRESS_PART));
+    events.markArchived(task);
     SearchIndex.addTask(transaction, task);
     queueForExpiry(task, nowMillis);
   }
@@ -244,14 +323,27 @@ public final class TaskTable {
         Keyspace.INDEX, StateKeys.encodeArchiveKey(task.getId()), archived.toByteArray());
   }
 
-  private static TimerQueue.Timer buildTimeoutTimer(Task task) {
-    return new TimerQueue.Timer(
-        task.header.getTimeoutAtMillis(), task, TimerQueue.TASK_TIMEOUT_INDEX);
-  }
-
   private static void leaveGroup(Task task) {
     task.group.taskCount--;
     task.group.runnableTasks.remove(task);
+  }
+
+  private void countHistoryBytes(Task task) {
+    int historyBytes = task.isArchived ? 0 : Math.toIntExact(task.progress.getHistoryBytes());
+    liveHistoryBytes += historyBytes - task.countedHistoryBytes;
+    task.countedHistoryBytes = historyBytes;
+  }
+
+  private void updateHaltedIndex(Task task) {
+    TaskState previousState = haltedTasks.isEmpty() ? null : haltedTasks.remove(task);
+    if (previousState != null) {
+      haltedStates.remove(previousState);
+    }
+    TaskState state = task.progress.getState();
+    if (state == TASK_STATE_SUSPENDED || state == TASK_STATE_COMPENSATION_FAILED) {
+      haltedTasks.put(task, state);
+      haltedStates.add(state);
+    }
   }
 
   private static void updateRunnableIndex(Task task) {

@@ -1,35 +1,97 @@
 package dev.baton.core.state;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
-/** The pending timers of a shard. Every replica keeps it current, so a new leader scans nothing. */
+/**
+ * The pending timers of a shard. Every replica keeps it current, so a new leader scans nothing.
+ * Timers wait in unsorted buckets, and only a leader sorts those that are about to be due.
+ */
 public final class TimerQueue {
   /** The step index of the timer for a task's own timeout. */
   public static final int TASK_TIMEOUT_INDEX = -1;
 
+  private static final long BUCKET_MILLIS = 1_024;
+
   /** A deadline of a task or one of its steps. */
-  public record Timer(long dueAtMillis, Task task, int stepIndex) {}
+  public static final class Timer extends IntrusiveSet.Element {
+    private final long dueAtMillis;
+    private final Task task;
+    private final int stepIndex;
 
-  private final NavigableSet<Timer> timers =
-      new TreeSet<>(
-          Comparator.comparingLong(Timer::dueAtMillis)
-              .thenComparingLong(timer -> timer.task().getInstance())
-              .thenComparingInt(Timer::stepIndex));
+    /** Null once the timer has been sorted. */
+    private @Nullable IntrusiveSet<Timer> bucket;
 
-  /** Returns the timers, earliest first. */
-  public Collection<Timer> getTimers() {
-    return Collections.unmodifiableSet(timers);
+    private Timer(long dueAtMillis, Task task, int stepIndex) {
+      this.dueAtMillis = dueAtMillis;
+      this.task = task;
+      this.stepIndex = stepIndex;
+    }
+
+    public long getDueAtMillis() {
+      return dueAtMillis;
+    }
+
+    public Task getTask() {
+      return task;
+    }
+
+    public int getStepIndex() {
+      return stepIndex;
+    }
   }
 
-  void setScheduled(Timer timer, boolean isScheduled) {
-    if (isScheduled) {
-      timers.add(timer);
-    } else {
-      timers.remove(timer);
+  private final Map<Long, IntrusiveSet<Timer>> bucketsByNumber = new HashMap<>();
+  private final NavigableSet<Long> bucketNumbers = new TreeSet<>();
+  private final NavigableSet<Timer> sortedTimers =
+      new TreeSet<>(
+          Comparator.comparingLong(Timer::getDueAtMillis)
+              .thenComparingLong(timer -> timer.task.getInstance())
+              .thenComparingInt(Timer::getStepIndex));
+
+  /** Returns, earliest first, the timers that are due at {@code nowMillis}, and some later ones. */
+  public Collection<Timer> sortTimersUntil(long nowMillis) {
+    while (!bucketNumbers.isEmpty() && bucketNumbers.first() <= nowMillis / BUCKET_MILLIS) {
+      for (Timer timer :
+          requireNonNull(bucketsByNumber.remove(bucketNumbers.removeFirst())).getElements()) {
+        timer.bucket = null;
+        sortedTimers.add(timer);
+      }
+    }
+    return Collections.unmodifiableSet(sortedTimers);
+  }
+
+  Timer addTimer(long dueAtMillis, Task task, int stepIndex) {
+    var timer = new Timer(dueAtMillis, task, stepIndex);
+    timer.bucket =
+        bucketsByNumber.computeIfAbsent(
+            dueAtMillis / BUCKET_MILLIS,
+            number -> {
+              bucketNumbers.add(number);
+              return new IntrusiveSet<>();
+            });
+    timer.bucket.add(timer);
+    return timer;
+  }
+
+  void removeTimer(Timer timer) {
+    IntrusiveSet<Timer> bucket = timer.bucket;
+    if (bucket == null) {
+      sortedTimers.remove(timer);
+      return;
+    }
+    bucket.remove(timer);
+    if (bucket.getElements().isEmpty()) {
+      bucketsByNumber.remove(timer.dueAtMillis / BUCKET_MILLIS);
+      bucketNumbers.remove(timer.dueAtMillis / BUCKET_MILLIS);
     }
   }
 }

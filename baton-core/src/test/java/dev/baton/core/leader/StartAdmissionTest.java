@@ -48,7 +48,8 @@ final class StartAdmissionTest {
     int admittedCount = 0;
     for (int count = 0; count < 10 * ratePerSecond; count++) {
       nowMillis += 1_000 / ratePerSecond;
-      if (admission.tryAdmitStart(queueingDelay.toNanos(), nowMillis)) {
+      if (admission.tryAdmitStart(
+          new Load(Load.Signal.COMMIT_DELAY, queueingDelay.toMillis()), nowMillis)) {
         admittedCount++;
         observeStart();
       }

@@ -25,7 +25,7 @@ final class HistoryReaderTest {
     appendEvents(createTask(2), 1);
     saveChanges();
     appendEvents(task, 3 - savedCount);
-    var reader = new HistoryReader(store, task);
+    var reader = new HistoryReader(state, task);
 
     for (int first = 0; first < 3; first++) {
       for (int end = first + 1; end <= 3; end++) {
@@ -39,7 +39,7 @@ final class HistoryReaderTest {
   @Test
   void ignoresChangesAfterItsCreation() {
     appendEvents(task, 2);
-    var reader = new HistoryReader(store, task);
+    var reader = new HistoryReader(state, task);
     appendEvents(task, 1);
     saveChanges();
 
@@ -55,7 +55,7 @@ final class HistoryReaderTest {
     store.write(1, List.of(new Mutation(Keyspace.HISTORY, StateKeys.encodeEventKey(1, 0), null)));
 
     assertThatIllegalStateException()
-        .isThrownBy(() -> new HistoryReader(store, task).readEvents(0, 2));
+        .isThrownBy(() -> new HistoryReader(state, task).readEvents(0, 2));
   }
 
   private Task createTask(long instance) {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.baton.core.port.ReconciliationStrategy;
+import dev.baton.protocol.Limits;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -24,8 +25,10 @@ public record ProviderConfig(
     Duration requestTimeout,
     Duration connectTimeout,
     Duration idleTimeout,
+    Duration acceptedTimeout,
     Map<String, String> headers,
     @Nullable ProviderTlsConfig tls,
+    @Nullable ProxyConfig proxy,
     @Nullable OAuth2Config oauth2,
     IdempotencyKeyConfig idempotencyKey,
     @Nullable DeduplicationConfig deduplication,
@@ -44,6 +47,7 @@ public record ProviderConfig(
     // Shorter than the keep-alive timeout of common servers (2 s and up), because a request that
     // crosses the server's close of an idle connection has an unknown outcome.
     idleTimeout = requireNonNullElse(idleTimeout, Duration.ofSeconds(1));
+    acceptedTimeout = requireNonNullElse(acceptedTimeout, Limits.DEFAULT_ACCEPTED_TIMEOUT);
     headers = ConfigChecks.copyMap("headers", headers);
     idempotencyKey = requireNonNullElse(idempotencyKey, IdempotencyKeyConfig.DEFAULT);
     reconciliationStrategy =
@@ -63,9 +67,20 @@ public record ProviderConfig(
         tls == null || baseUrl.getScheme().equals("https"),
         "tls requires https, but base_url=%s",
         baseUrl);
+<<<<<<< HEAD
     ConfigChecks.checkTimeout("request_timeout", requestTimeout);
     ConfigChecks.checkTimeout("connect_timeout", connectTimeout);
     ConfigChecks.checkTimeout("idle_timeout", idleTimeout);
+||||||| 866e7f8
+    ConfigChecks.checkPositive("request_timeout", requestTimeout);
+    ConfigChecks.checkPositive("connect_timeout", connectTimeout);
+    ConfigChecks.checkPositive("idle_timeout", idleTimeout);
+=======
+    ConfigChecks.checkPositive("request_timeout", requestTimeout);
+    ConfigChecks.checkPositive("connect_timeout", connectTimeout);
+    ConfigChecks.checkPositive("idle_timeout", idleTimeout);
+    ConfigChecks.checkPositive("accepted_timeout", acceptedTimeout);
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     ConfigChecks.checkPositive("max_calls_per_second", maxCallsPerSecond);
     ConfigChecks.checkPositive("max_concurrent_calls_per_server", maxConcurrentCallsPerServer);
     ConfigChecks.checkPositive("max_connections_per_server", maxConnectionsPerServer);

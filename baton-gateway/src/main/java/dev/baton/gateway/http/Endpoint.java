@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.baton.gateway.config.ProviderConfig;
 import dev.baton.gateway.config.ProviderTlsConfig;
+import dev.baton.gateway.config.ProxyConfig;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
@@ -25,6 +26,7 @@ public record Endpoint(
     HostResolver resolver,
     @Nullable String httpVersion,
     @Nullable SslContext sslContext,
+    @Nullable ProxyConfig proxy,
     Duration connectTimeout,
     Duration requestTimeout,
     Duration idleTimeout,
@@ -43,6 +45,7 @@ public record Endpoint(
         resolver,
         httpVersion,
         sslContext,
+        config.proxy(),
         config.connectTimeout(),
         config.requestTimeout(),
         config.idleTimeout(),
@@ -50,12 +53,23 @@ public record Endpoint(
         config.deduplication() != null);
   }
 
+<<<<<<< HEAD
   public Endpoint withMaxConnectionCount(int count) {
     return new Endpoint(
         url,
         resolver,
         httpVersion,
         sslContext,
+||||||| 866e7f8
+=======
+  Endpoint withMaxConnectionCount(int count) {
+    return new Endpoint(
+        url,
+        resolver,
+        httpVersion,
+        sslContext,
+        proxy,
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
         connectTimeout,
         requestTimeout,
         idleTimeout,
@@ -65,6 +79,15 @@ public record Endpoint(
 
   boolean mayUseHttp2() {
     return httpVersion == null ? sslContext != null : httpVersion.equals("2");
+  }
+
+  /** Returns the host that is resolved and connected to. A proxy resolves the server's host. */
+  String getSocketHost() {
+    return (proxy == null ? url : proxy.url()).getHost();
+  }
+
+  int getSocketPort() {
+    return proxy == null ? getPort() : proxy.url().getPort();
   }
 
   int getPort() {

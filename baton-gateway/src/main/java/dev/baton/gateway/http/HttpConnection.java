@@ -4,12 +4,22 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+<<<<<<< HEAD
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.util.concurrent.Promise;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+||||||| 866e7f8
+=======
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.socket.nio.NioChannelOption;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Map;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import java.util.function.BooleanSupplier;
 import jdk.net.ExtendedSocketOptions;
 import org.slf4j.Logger;
@@ -39,15 +49,20 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
   private BooleanSupplier poolFull = () -> false;
   private boolean used;
   private boolean retired;
+<<<<<<< HEAD
   // The JDK cannot tell whether the end of that request is still in the socket.
   private boolean hasLargeSuccessfulRequest;
   private boolean resetsOnClose;
+||||||| 866e7f8
+=======
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
   /** TCP keep-alive detects a lost connection without a frame that the HTTP server could count. */
   HttpConnection(Channel channel, Endpoint endpoint, int keepAliveIntervalSeconds) {
     this.channel = channel;
     this.endpoint = endpoint;
     address = ((InetSocketAddress) channel.remoteAddress()).getAddress();
+<<<<<<< HEAD
     outputClosed = channel.eventLoop().newPromise();
     var _ = channel.closeFuture().addListener(_ -> outputClosed.trySuccess(true));
 
@@ -62,6 +77,27 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
                 NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL),
                 keepAliveIntervalSeconds,
                 NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT),
+||||||| 866e7f8
+=======
+    boolean isNio = channel instanceof NioSocketChannel;
+    channel
+        .config()
+        .setOptions(
+            Map.of(
+                ChannelOption.SO_KEEPALIVE,
+                true,
+                isNio
+                    ? NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE)
+                    : EpollChannelOption.TCP_KEEPIDLE,
+                keepAliveIntervalSeconds,
+                isNio
+                    ? NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL)
+                    : EpollChannelOption.TCP_KEEPINTVL,
+                keepAliveIntervalSeconds,
+                isNio
+                    ? NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT)
+                    : EpollChannelOption.TCP_KEEPCNT,
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
                 KEEP_ALIVE_PROBE_COUNT));
   }
 
@@ -108,7 +144,14 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
   /** Encodes the request of {@code exchange}. The caller flushes the channel. */
   final void writeRequest(Exchange exchange, long nowNanos) {
     used = true;
+<<<<<<< HEAD
     setResetOnClose(!hasLargeSuccessfulRequest);
+||||||| 866e7f8
+  /** Sets the listener that runs whenever {@link #canSend} may have become true. */
+  final void setCapacityListener(Runnable listener) {
+    capacityListener = listener;
+=======
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     encodeRequest(exchange, nowNanos);
   }
 

@@ -1,4 +1,7 @@
-/** The extension points for plug-ins. Their methods run on an I/O thread and must not block. */
+/**
+ * The extension points for plug-ins. Their methods run on I/O threads, one call at a time, and must
+ * not block.
+ */
 @NullMarked
 package dev.baton.gateway.spi;
 

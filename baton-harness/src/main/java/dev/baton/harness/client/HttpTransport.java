@@ -21,6 +21,7 @@ import io.vertx.core.http.RequestOptions;
 import io.vertx.core.net.TrustOptions;
 import java.io.IOException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -64,17 +65,20 @@ public final class HttpTransport implements AutoCloseable {
   private final List<EventLoop> eventLoops = new CopyOnWriteArrayList<>();
   private final List<List<URI>> serversByRegion;
   private final Map<String, String> headers;
+  private final int attemptTimeoutMillis;
   private final AtomicInteger unexpectedReplyCount = new AtomicInteger();
 
   public HttpTransport(List<List<URI>> serversByRegion) {
-    this(serversByRegion, Map.of(), null);
+    this(serversByRegion, Map.of(), null, TaskClient.REQUEST_TIMEOUT);
   }
 
   /** Adds {@code headers} to every request, and uses TLS unless {@code trustManagers} is null. */
   HttpTransport(
       List<List<URI>> serversByRegion,
       Map<String, String> headers,
-      @Nullable TrustManagerFactory trustManagers) {
+      @Nullable TrustManagerFactory trustManagers,
+      Duration attemptTimeout) {
+    attemptTimeoutMillis = (int) attemptTimeout.toMillis();
     this.headers = headers;
     this.serversByRegion = serversByRegion;
     var options =
@@ -87,7 +91,7 @@ public final class HttpTransport implements AutoCloseable {
             .setConnectTimeout(TIMEOUT_MILLIS)
             // Failures are silent, so only a timeout replaces the connection to a crashed server.
             .setIdleTimeoutUnit(TimeUnit.MILLISECONDS)
-            .setReadIdleTimeout(2 * TIMEOUT_MILLIS);
+            .setReadIdleTimeout(attemptTimeoutMillis + TIMEOUT_MILLIS);
     if (trustManagers != null) {
       options.setSsl(true).setUseAlpn(true).setTrustOptions(TrustOptions.wrap(trustManagers));
     }
@@ -126,7 +130,7 @@ public final class HttpTransport implements AutoCloseable {
               .setHost(server.getHost())
               .setPort(server.getPort())
               .setURI(target)
-              .setConnectTimeout(TIMEOUT_MILLIS);
+              .setConnectTimeout(attemptTimeoutMillis);
       eventLoop
           .context()
           .runOnContext(
@@ -161,7 +165,7 @@ public final class HttpTransport implements AutoCloseable {
       HttpClient client, RequestOptions options, @Nullable Supplier<Buffer> body, long sentNanos) {
     Promise<Response> response = Promise.promise();
     long timerId =
-        vertx.setTimer(TIMEOUT_MILLIS, _ -> response.tryFail(ReadTimeoutException.INSTANCE));
+        vertx.setTimer(attemptTimeoutMillis, _ -> response.tryFail(ReadTimeoutException.INSTANCE));
     client
         .request(options)
         .compose(

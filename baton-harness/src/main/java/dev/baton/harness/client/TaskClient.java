@@ -22,7 +22,7 @@ public interface TaskClient extends AutoCloseable {
   interface Request<T> {
     /**
      * Makes one attempt without blocking. {@code handler} is called once, on any thread, at the
-     * latest {@link #REQUEST_TIMEOUT} after the attempt was sent.
+     * latest when the attempt timeout of {@link #getFailover} has passed.
      */
     void send(int regionIndex, Consumer<Reply<T>> handler);
   }
@@ -49,6 +49,10 @@ public interface TaskClient extends AutoCloseable {
 
   /** The JSON body that a task posts to {@link CallId#formatPath} at a provider. */
   record CallRequest(String provider, Buffer body) {}
+
+  default ClientFailover getFailover() {
+    return ClientFailover.NEXT_REGION;
+  }
 
   /** {@code calls} creates the request of a step index, on any thread. */
   Request<Void> startTask(int taskIndex, TaskPlan plan, IntFunction<CallRequest> calls);

@@ -5,12 +5,14 @@ import static dev.baton.harness.workload.Settings.resolveValue;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Range;
+import dev.baton.harness.client.ClientFailover;
 import dev.baton.harness.disk.Disk;
 import dev.baton.harness.network.Topology;
 import dev.baton.harness.workload.Settings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@code cluster} section of a scenario.
@@ -23,6 +25,12 @@ import java.util.Map;
  * @param secure whether the servers require TLS and tokens, and the providers TLS
  * @param typedTasks whether the workload runs as typed SDK task code instead of {@code plan} tasks
  * @param derivedRequests whether the task code builds its requests, which the input otherwise holds
+<<<<<<< HEAD
+||||||| 866e7f8
+=======
+ * @param clientFailover how clients move on from a server that does not answer
+ * @param initialDataDirectory the files with which each server's data directory starts
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
  * @param serverConfig further top-level keys of the servers' configuration file
  * @param providerConfig further keys for every provider in that file
  */
@@ -37,7 +45,13 @@ public record ClusterSpec(
     boolean secure,
     boolean typedTasks,
     boolean derivedRequests,
+<<<<<<< HEAD
+||||||| 866e7f8
+=======
+    ClientFailover clientFailover,
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     Duration retention,
+    @Nullable String initialDataDirectory,
     Map<String, Object> serverConfig,
     Map<String, Object> providerConfig,
     List<String> serverJavaOptions,
@@ -59,6 +73,11 @@ public record ClusterSpec(
         coresPerRegion,
         serversPerRegion);
     checkArgument(typedTasks || !derivedRequests, "derived_requests needs typed_tasks: true");
+<<<<<<< HEAD
+||||||| 866e7f8
+=======
+    clientFailover = requireNonNullElse(clientFailover, ClientFailover.NEXT_REGION);
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     spareHosts = requireNonNullElse(spareHosts, Map.of());
     disk = requireNonNullElse(disk, Disk.Kind.PLAIN);
     retention =

@@ -32,6 +32,10 @@ public final class Host implements AutoCloseable {
     this.id = id;
     Path hostDirectory = layout.directory().getHostsDirectory().resolve(id.getName());
     disk = new Disk(layout.spec().disk(), hostDirectory);
+    String initialDataDirectory = layout.spec().initialDataDirectory();
+    if (initialDataDirectory != null) {
+      disk.copyInitialData(Path.of(initialDataDirectory));
+    }
     memoryDirectory = Files.createDirectory(memoryRoot.resolve(id.getName()));
     Path clockFile = hostDirectory.resolve("clock-offset");
     clock = new ClockOffsetFile(clockFile);

@@ -1,7 +1,9 @@
 package dev.baton.harness.cluster;
 
 import com.google.common.collect.ImmutableList;
+import com.sun.management.OperatingSystemMXBean;
 import dev.baton.harness.system.JavaCommand;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 
 /**
@@ -14,6 +16,9 @@ public record JavaOptions(CoreAllocation cores) {
   private static final double PROVIDER_HEAP_PERCENT = 8;
   private static final double SERVER_HEAP_PERCENT = 10;
   private static final double WORKER_HEAP_PERCENT = 6;
+
+  /** SDK code fills its heap, and this one keeps a region's workers under 4 GiB resident. */
+  private static final long MAX_WORKER_HEAP_BYTES = 3_700L << 20;
 
   /**
    * A pause of the harness would be measured as latency of the system under test. A small young
@@ -43,7 +48,11 @@ public record JavaOptions(CoreAllocation cores) {
   }
 
   List<String> listWorkerOptions() {
-    return createHostBuilder(WORKER_HEAP_PERCENT, LauncherOptions.listWorkerOptions(cores.spec()))
+    long machineBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    double heapPercent =
+        Math.min(WORKER_HEAP_PERCENT, 100.0 * MAX_WORKER_HEAP_BYTES / machineBytes);
+    return createHostBuilder(heapPercent, LauncherOptions.listWorkerOptions(cores.spec()))
         .addAll(cores.spec().workerJavaOptions())
         .build();
   }

@@ -14,11 +14,11 @@ public final class LauncherOptions {
     return readOptions("BATON_LAUNCHER_COMMON_OPTIONS");
   }
 
-  /** A worker for typed tasks represents a user's process, which is not {@code baton worker}. */
+  /** A worker for typed tasks has the options that docs/sdk.md recommends for a user's process. */
   public static List<String> listWorkerOptions(ClusterSpec spec) {
-    return spec.typedTasks()
-        ? listCommonOptions()
-        : Commands.joinWords(listCommonOptions(), readOptions("BATON_LAUNCHER_WORKER_OPTIONS"));
+    String variableName =
+        spec.typedTasks() ? "BATON_LAUNCHER_SDK_WORKER_OPTIONS" : "BATON_LAUNCHER_WORKER_OPTIONS";
+    return Commands.joinWords(listCommonOptions(), readOptions(variableName));
   }
 
   public static List<String> listAotCacheOptions() {

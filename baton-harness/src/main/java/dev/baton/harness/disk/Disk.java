@@ -5,6 +5,7 @@ import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
+import com.google.common.io.MoreFiles;
 import dev.baton.harness.system.Directories;
 import dev.baton.harness.system.HelperProcess;
 import dev.baton.harness.system.Libc;
@@ -97,6 +98,18 @@ public final class Disk implements AutoCloseable {
   public int discardUnsyncedWrites() {
     return Integer.parseInt(
         requireNonNull(volatileDisk).sendRequests(List.of("discard")).getFirst());
+  }
+
+  /** Links RocksDB's table files, which never change, so both must be on one file system. */
+  public void copyInitialData(Path sourceDirectory) throws IOException {
+    for (Path source : MoreFiles.fileTraverser().depthFirstPreOrder(sourceDirectory)) {
+      Path target = getDataDirectory().resolve(sourceDirectory.relativize(source));
+      if (MoreFiles.getFileExtension(source).equals("sst")) {
+        Files.createLink(target, source);
+      } else {
+        Files.copy(source, target);
+      }
+    }
   }
 
   public void eraseData() throws IOException {

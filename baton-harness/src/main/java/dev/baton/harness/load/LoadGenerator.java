@@ -56,7 +56,8 @@ public final class LoadGenerator implements AutoCloseable {
     this.providers = providers;
     providerEvents = new EventTailer(recordDirectory, Component.PROVIDERS);
     recorder = new EventWriter(recordDirectory, Component.CLIENTS);
-    sender = new RequestSender(thread, recorder, settings.regionShares().size());
+    sender =
+        new RequestSender(thread, recorder, settings.regionShares().size(), client.getFailover());
     statusReader =
         new StatusReader(client, sender, liveTasks, recorder, settings.startsPerSecond());
     driver = new TaskDriver(thread, client, sender, statusReader, liveTasks);

@@ -1,5 +1,7 @@
 package dev.baton.harness.load;
 
+import com.google.common.base.Ticker;
+import dev.baton.harness.client.ClientFailover;
 import dev.baton.harness.client.TaskClient.Reply;
 import dev.baton.harness.client.TaskClient.Request;
 import dev.baton.harness.record.Component;
@@ -21,6 +23,11 @@ final class RequestSender {
   /** One attempt and its reply. */
   record Attempt<T>(int regionIndex, Reply<T> reply) {}
 
+  /** Sends and records the attempts of one request. */
+  interface AttemptSender<T> {
+    void sendAttempt(int regionIndex, Consumer<Attempt<T>> handler);
+  }
+
   /** When a request is given up. */
   enum RetryPolicy {
     ONE_ATTEMPT,
@@ -31,11 +38,27 @@ final class RequestSender {
     /**
      * For the checker's reads, which accumulate during an outage and are not part of the workload.
      */
-    UNTIL_ANSWERED_WITH_LONG_BACKOFF
+    UNTIL_ANSWERED_WITH_LONG_BACKOFF;
+
+    boolean permitsRetry(int attemptCount, int overloadedCount, int regionCount) {
+      return switch (this) {
+        case ONE_ATTEMPT -> false;
+        case EACH_REGION_ONCE -> attemptCount < regionCount;
+        case UNTIL_OVERLOADED -> overloadedCount < regionCount;
+        case UNTIL_ANSWERED, UNTIL_ANSWERED_WITH_LONG_BACKOFF -> true;
+      };
+    }
+
+    /** Returns the wait after every region has been tried. */
+    Duration selectBackoff(Duration clientBackoff) {
+      return this == UNTIL_ANSWERED_WITH_LONG_BACKOFF ? LONG_BACKOFF : clientBackoff;
+    }
   }
 
   private final GeneratorThread thread;
   private final Consumer<Event> recorder;
+  private final ClientFailover failover;
+  private final SdkFailover sdkFailover;
   private final boolean[] regionFailed;
   private int previousRegionIndex;
   private int openRequestCount;
@@ -44,8 +67,11 @@ final class RequestSender {
   private long lagRecordedNanos = System.nanoTime();
   private boolean stopped;
 
-  RequestSender(GeneratorThread thread, Consumer<Event> recorder, int regionCount) {
+  RequestSender(
+      GeneratorThread thread, Consumer<Event> recorder, int regionCount, ClientFailover failover) {
     this.thread = thread;
+    this.failover = failover;
+    this.sdkFailover = new SdkFailover(thread::schedule, Ticker.systemTicker(), regionCount);
     this.recorder = recorder;
     this.regionFailed = new boolean[regionCount];
   }
@@ -102,14 +128,19 @@ final class RequestSender {
                     attempt.reply().sentNanos(),
                     attempt.reply().receivedNanos(),
                     attempt.reply().code()));
-    new OpenRequest<>(request, policy, attemptRecorder, last -> handler.accept(last.reply().code()))
-        .sendAttempt(regionIndex);
+    sendRequest(
+        request,
+        /* isWrite= */ true,
+        regionIndex,
+        policy,
+        attemptRecorder,
+        last -> handler.accept(last.reply().code()));
   }
 
   /** Passes the last attempt to {@code handler}. */
   <T> void sendRead(
       Request<T> request, int regionIndex, RetryPolicy policy, Consumer<Attempt<T>> handler) {
-    new OpenRequest<>(request, policy, _ -> {}, handler).sendAttempt(regionIndex);
+    sendRequest(request, /* isWrite= */ false, regionIndex, policy, _ -> {}, handler);
   }
 
   private void recordClientLag(long submittedNanos, long sentNanos) {
@@ -121,72 +152,82 @@ final class RequestSender {
     }
   }
 
-  private final class OpenRequest<T> {
-    private final Request<T> request;
+  private <T> void sendRequest(
+      Request<T> request,
+      boolean isWrite,
+      int regionIndex,
+      RetryPolicy policy,
+      Consumer<Attempt<T>> attemptHandler,
+      Consumer<Attempt<T>> lastAttemptHandler) {
+    openRequestCount++;
+    AttemptSender<T> attempts =
+        (attemptRegionIndex, handler) ->
+            sendAttempt(request, attemptRegionIndex, attemptHandler.andThen(handler));
+    Consumer<Attempt<T>> completion =
+        attempt -> {
+          openRequestCount--;
+          lastAttemptHandler.accept(attempt);
+        };
+    if (failover == ClientFailover.SDK && policy != RetryPolicy.ONE_ATTEMPT) {
+      sdkFailover.sendRequest(attempts, isWrite, regionIndex, policy, completion);
+    } else {
+      new NextRegionRequest<>(attempts, policy, completion).sendAttempt(regionIndex);
+    }
+  }
+
+  private <T> void sendAttempt(Request<T> request, int regionIndex, Consumer<Attempt<T>> handler) {
+    if (stopped) {
+      return;
+    }
+    openAttemptCount++;
+    long submittedNanos = System.nanoTime();
+    request.send(
+        regionIndex,
+        reply ->
+            thread.execute(
+                () -> {
+                  recordClientLag(submittedNanos, reply.sentNanos());
+                  openAttemptCount--;
+                  ReplyCode code = reply.code();
+                  regionFailed[regionIndex] = code.isRetryable() && code != ReplyCode.OVERLOADED;
+                  refusedRequestCount += code.isRefusal() ? 1 : 0;
+                  handler.accept(new Attempt<>(regionIndex, reply));
+                }));
+  }
+
+  /** A request under {@link ClientFailover#NEXT_REGION}, which has one open attempt at a time. */
+  private final class NextRegionRequest<T> {
+    private final AttemptSender<T> attempts;
     private final RetryPolicy policy;
-    private final Consumer<Attempt<T>> attemptHandler;
-    private final Consumer<Attempt<T>> lastAttemptHandler;
+    private final Consumer<Attempt<T>> completion;
     private int attemptCount;
     private int overloadedCount;
 
-    OpenRequest(
-        Request<T> request,
-        RetryPolicy policy,
-        Consumer<Attempt<T>> attemptHandler,
-        Consumer<Attempt<T>> lastAttemptHandler) {
-      this.request = request;
+    NextRegionRequest(
+        AttemptSender<T> attempts, RetryPolicy policy, Consumer<Attempt<T>> completion) {
+      this.attempts = attempts;
       this.policy = policy;
-      this.attemptHandler = attemptHandler;
-      this.lastAttemptHandler = lastAttemptHandler;
-      openRequestCount++;
+      this.completion = completion;
     }
 
     void sendAttempt(int regionIndex) {
-      if (stopped) {
-        return;
-      }
       attemptCount++;
-      openAttemptCount++;
-      long submittedNanos = System.nanoTime();
-      request.send(
-          regionIndex,
-          reply ->
-              thread.execute(
-                  () -> {
-                    recordClientLag(submittedNanos, reply.sentNanos());
-                    handleAttempt(new Attempt<>(regionIndex, reply));
-                  }));
+      attempts.sendAttempt(regionIndex, this::handleAttempt);
     }
 
     private void handleAttempt(Attempt<T> attempt) {
-      openAttemptCount--;
       ReplyCode code = attempt.reply().code();
-      attemptHandler.accept(attempt);
-      regionFailed[attempt.regionIndex()] = code.isRetryable() && code != ReplyCode.OVERLOADED;
       overloadedCount += code == ReplyCode.OVERLOADED ? 1 : 0;
-      refusedRequestCount += code.isRefusal() ? 1 : 0;
       int nextRegionIndex = getNextRegion(attempt.regionIndex());
-      if (!code.isRetryable() || !permitsRetry()) {
-        openRequestCount--;
-        lastAttemptHandler.accept(attempt);
+      if (!code.isRetryable()
+          || !policy.permitsRetry(attemptCount, overloadedCount, regionFailed.length)) {
+        completion.accept(attempt);
       } else if (attemptCount % regionFailed.length == 0) {
-        Duration backoff =
-            policy == RetryPolicy.UNTIL_ANSWERED_WITH_LONG_BACKOFF
-                ? LONG_BACKOFF
-                : BACKOFF_AFTER_ALL_REGIONS;
-        thread.schedule(backoff, () -> sendAttempt(nextRegionIndex));
+        thread.schedule(
+            policy.selectBackoff(BACKOFF_AFTER_ALL_REGIONS), () -> sendAttempt(nextRegionIndex));
       } else {
         sendAttempt(nextRegionIndex);
       }
-    }
-
-    private boolean permitsRetry() {
-      return switch (policy) {
-        case ONE_ATTEMPT -> false;
-        case EACH_REGION_ONCE -> attemptCount < regionFailed.length;
-        case UNTIL_OVERLOADED -> overloadedCount < regionFailed.length;
-        case UNTIL_ANSWERED, UNTIL_ANSWERED_WITH_LONG_BACKOFF -> true;
-      };
     }
   }
 }

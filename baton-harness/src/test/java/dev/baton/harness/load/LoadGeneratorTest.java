@@ -12,6 +12,11 @@ import dev.baton.harness.check.Rule;
 import dev.baton.harness.check.RunDescription;
 import dev.baton.harness.client.BatonHttpClient;
 import dev.baton.harness.client.BatonJson;
+<<<<<<< HEAD
+||||||| 866e7f8
+=======
+import dev.baton.harness.client.ClientFailover;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.harness.provider.ProviderControl;
 import dev.baton.harness.provider.ProviderProcess;
 import dev.baton.harness.provider.ProviderProcessConfig;
@@ -33,6 +38,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class LoadGeneratorTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(40);
@@ -73,10 +80,11 @@ class LoadGeneratorTest {
 
   @TempDir Path directory;
 
-  @Test
-  void drivesEveryTaskToCompletionAroundRefusingRegion() throws IOException {
+  @ParameterizedTest
+  @EnumSource
+  void drivesEveryTaskToCompletionAroundRefusingRegion(ClientFailover failover) throws IOException {
     long startNanos = System.nanoTime();
-    runLoad();
+    runLoad(failover);
     var isolation =
         new FaultEvent(
             "isolation of a",
@@ -142,7 +150,7 @@ class LoadGeneratorTest {
     assertThat(arrivalNanos.get(5000)).isCloseTo(5_000_000_000L, withinPercentage(5));
   }
 
-  private void runLoad() {
+  private void runLoad(ClientFailover failover) {
     var config =
         new ProviderProcessConfig(
             InMemoryPlanServer.HOST, 0, PROVIDERS, List.of(0), 1, directory, null);
@@ -153,7 +161,14 @@ class LoadGeneratorTest {
             new BatonHttpClient(
                 Stream.of(false, true, true).map(server::startRegion).map(List::of).toList(),
                 ClusterEndpoint.of("http://" + InMemoryPlanServer.HOST),
+<<<<<<< HEAD
                 (taskIndex, plan, calls) -> BatonJson.formatStart("plan", taskIndex, plan, calls));
+||||||| 866e7f8
+                "plan");
+=======
+                (taskIndex, plan, calls) -> BatonJson.formatStart("plan", taskIndex, plan, calls),
+                failover);
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
         var load =
             new LoadGenerator(
                 WORKLOAD, PROVIDERS, client, control, directory, new LoadShare(1, 3))) {

@@ -8,7 +8,6 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamWriteConstraints;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
-import com.fasterxml.jackson.core.util.JsonRecyclerPools;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.SerializationFeature;
@@ -21,6 +20,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.protocol.Limits;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,12 +76,26 @@ public final class JsonCodec {
                 StreamReadConstraints.builder().maxNestingDepth(maxDepth).build())
             .streamWriteConstraints(
                 StreamWriteConstraints.builder().maxNestingDepth(maxDepth).build())
+<<<<<<< HEAD
             // The default pool is thread-local, which would retain buffers for every virtual
             // thread. This one takes no lock, and grows only to the number of concurrent users.
             .recyclerPool(JsonRecyclerPools.sharedConcurrentDequePool())
             .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8);
     primitiveChecker = null;
     parsers = new JsonParserFactory(settings);
+||||||| 866e7f8
+            // The default pool is thread-local, which would retain buffers for every virtual
+            // thread. This one takes no lock, and grows only to the number of concurrent users.
+            .recyclerPool(JsonRecyclerPools.sharedConcurrentDequePool())
+            .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+            .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
+            .build();
+=======
+            .recyclerPool(new BufferPool())
+            .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+            .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
+            .build();
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     mapper =
         JsonMapper.builder(settings.build())
             .addModule(new JavaTimeModule())
@@ -142,6 +156,7 @@ public final class JsonCodec {
 
   /** Maps exactly one JSON value to {@code type}, ignoring properties that the type lacks. */
   public <T> T readValue(ByteString json, Class<T> type) {
+<<<<<<< HEAD
     return readValue(json, type, null);
   }
 
@@ -152,6 +167,23 @@ public final class JsonCodec {
     }
     try {
       return mapValue(json, type, setOrder);
+||||||| 866e7f8
+    try (JsonParser parser = new ExactNumberParser(createParser(json.toByteArray()))) {
+      return mapper.readValue(parser, type);
+    } catch (IOException e) {
+=======
+    return readValue(json, type, ExactNumberParser::new);
+  }
+
+  /** As {@link #readValue(ByteString, Class)}, but shares the strings in {@code strings}. */
+  public <T> T readValue(ByteString json, Class<T> type, StringCache strings) {
+    return readValue(json, type, strings::wrapParser);
+  }
+
+  private <T> T readValue(ByteString json, Class<T> type, UnaryOperator<JsonParser> wrapper) {
+    try (JsonParser parser = wrapper.apply(createParser(json.toByteArray()))) {
+      return mapper.readValue(parser, type);
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     } catch (IOException | RuntimeException e) {
       // Jackson does not wrap the exception of a root value's deserializer.
       throw new InvalidJsonException(e);

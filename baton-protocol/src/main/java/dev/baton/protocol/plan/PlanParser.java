@@ -70,9 +70,7 @@ public final class PlanParser {
         String policy = cursor.readString();
         continueOnDecline = policy.equals("continue");
         checkArgument(
-            continueOnDecline || policy.equals("fail"),
-            "expected \"fail\" or \"continue\", but found \"%s\"",
-            policy);
+            continueOnDecline || policy.equals("fail"), "expected \"fail\" or \"continue\"");
       }
       default -> throw JsonCursor.rejectField(fieldName, "steps or on_decline");
     }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.protocol.Hello;
 import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.Welcome;
-import dev.baton.protocol.WorkerFrame;
 import dev.baton.protocol.WorkerMessage;
 import dev.baton.sdk.runtime.RuntimeSession;
 import dev.baton.sdk.runtime.TaskRuntime;
@@ -29,6 +28,7 @@ final class SocketSession implements WebSocket.Listener, AutoCloseable {
   private static final Duration WELCOME_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration IDLE_CHECK_INTERVAL = Duration.ofMillis(300);
 
+<<<<<<< HEAD
   /** Under load, the messages of one interval share a frame and a system call. */
   private static final Duration MIN_FRAME_INTERVAL = Duration.ofMillis(1);
 
@@ -36,6 +36,12 @@ final class SocketSession implements WebSocket.Listener, AutoCloseable {
   private static final int MAX_FRAGMENT_BYTES = 64 << 10;
 
   private final AtomicBoolean hasUnreportedInput = new AtomicBoolean();
+||||||| 866e7f8
+  /** Under load, the messages of one interval share a frame and a system call. */
+  private static final Duration MIN_FRAME_INTERVAL = Duration.ofMillis(1);
+
+=======
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   private final Outbox outbox = new Outbox();
   private final SessionProbe probe = new SessionProbe(outbox::wakeWriter);
   private final RuntimeSession runtimeSession;
@@ -54,6 +60,7 @@ final class SocketSession implements WebSocket.Listener, AutoCloseable {
   /** Writes frames until the connection ends, and returns the cause. */
   String runWriter(WebSocket socket) throws ExecutionException, InterruptedException {
     while (isAlive()) {
+<<<<<<< HEAD
       WorkerFrame frame = outbox.takeFrame(IDLE_CHECK_INTERVAL);
       ByteBuffer ping = probe.takePing();
       if (ping != null) {
@@ -68,6 +75,18 @@ final class SocketSession implements WebSocket.Listener, AutoCloseable {
       } else if (isHeartbeatDue) {
         // Renews the lease while the server's pings are queued behind other input.
         awaitWrite(socket.sendPong(ByteBuffer.allocate(0)));
+||||||| 866e7f8
+      WorkerFrame frame = outbox.takeFrame(IDLE_CHECK_INTERVAL);
+      if (frame.getMessagesCount() > 0) {
+        awaitWrite(socket.sendBinary(ByteBuffer.wrap(frame.toByteArray()), true));
+        if (!Outbox.isFull(frame)) {
+          Thread.sleep(MIN_FRAME_INTERVAL);
+        }
+=======
+      byte[] frame = outbox.takeFrame(IDLE_CHECK_INTERVAL);
+      if (frame.length > 0) {
+        awaitWrite(socket.sendBinary(ByteBuffer.wrap(frame), true));
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       }
     }
     return requireNonNull(closeCause);

@@ -18,7 +18,6 @@ import dev.baton.sdk.StepFuture;
 import dev.baton.sdk.TaskCancelledException;
 import dev.baton.sdk.TaskContext;
 import dev.baton.sdk.TaskFailedException;
-import dev.baton.sdk.runtime.ResumableCode;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,7 +29,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of a plan. It retains only later stages and results that requests refer to. */
-final class PlanRun implements ResumableCode {
+final class PlanRun {
 
   private final TaskContext context;
   private final boolean continueOnDecline;
@@ -42,11 +41,9 @@ final class PlanRun implements ResumableCode {
   private final Map<String, StepFuture<?>> referencedSteps = new HashMap<>();
   private final List<String> declinedStepNames = new ArrayList<>();
 
-  /** Of the current stage. Between calls of {@link #runUntilWait}, the first is being awaited. */
-  private final Queue<StartedStep> awaitedSteps = new ArrayDeque<>(1);
-
   private long retainedBytes;
 
+<<<<<<< HEAD
   /** The first failure of the current stage, which is thrown once all its steps have completed. */
   private @Nullable RuntimeException stageFailure;
 
@@ -54,7 +51,16 @@ final class PlanRun implements ResumableCode {
   private record StartedStep(StepFuture<?> future, boolean isRetained) {}
 
   PlanRun(TaskContext context, Plan plan) {
+||||||| 866e7f8
+  /** A scheduled step; {@code isRetained} if a reference keeps its result. */
+  private record StartedStep(StepFuture<?> future, boolean isRetained) {}
+
+  PlanRun(TaskContext context, Plan plan) {
+=======
+  PlanRun(TaskContext context, Plan plan, long retainedInputBytes) {
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     this.context = context;
+    retainedBytes = retainedInputBytes;
     continueOnDecline = plan.continueOnDecline();
     referencedStepNames = plan.referencedStepNames();
     remainingStages = new ArrayDeque<>(plan.stages().size());
@@ -64,6 +70,7 @@ final class PlanRun implements ResumableCode {
     }
   }
 
+<<<<<<< HEAD
   @Override
   public @Nullable StepFuture<?> runUntilWait() {
     if (!awaitedSteps.isEmpty()) {
@@ -81,38 +88,55 @@ final class PlanRun implements ResumableCode {
       }
       if (remainingStages.isEmpty()) {
         return null;
+||||||| 866e7f8
+  @Override
+  public @Nullable StepFuture<?> runUntilWait() {
+    if (!awaitedSteps.isEmpty()) {
+      handleResult(awaitedSteps.remove());
+    }
+    while (awaitedSteps.isEmpty()) {
+      if (remainingStages.isEmpty()) {
+        return null;
+=======
+  PlanTask.Result runStages() {
+    while (!remainingStages.isEmpty()) {
+      Queue<StepFuture<?>> futures = startStage(remainingStages.remove());
+      while (!futures.isEmpty()) {
+        context.reportRetainedBytes(retainedBytes);
+        awaitResult(futures.remove());
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       }
+<<<<<<< HEAD
       try {
         startStage(remainingStages.remove());
       } catch (TaskFailedException e) {
         // A member's request cannot be built. The members before it are still awaited.
         stageFailure = e;
       }
+||||||| 866e7f8
+      startStage(remainingStages.remove());
+=======
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     }
-    context.reportRetainedBytes(retainedBytes);
-    return awaitedSteps.element().future();
-  }
-
-  @Override
-  public PlanTask.Result getResult() {
     return new PlanTask.Result(declinedStepNames);
   }
 
-  private void startStage(byte[] serializedStage) {
+  /** Returns the steps that are not detached. */
+  private Queue<StepFuture<?>> startStage(byte[] serializedStage) {
     PlanStage stage =
         Messages.parseWithoutCopy(
             PlanStage.parser(), UnsafeByteOperations.unsafeWrap(serializedStage));
-
+    Queue<StepFuture<?>> futures = new ArrayDeque<>(stage.getStepsCount());
     for (PlanStep step : stage.getStepsList()) {
       StepFuture<?> future = startStep(step);
       if (step.getDetached()) {
         future.detach();
       } else {
-        awaitedSteps.add(
-            new StartedStep(future, referencedStepNames.contains(future.getStepName())));
+        futures.add(future);
       }
     }
     retainedBytes -= serializedStage.length;
+    return futures;
   }
 
   private StepFuture<?> startStep(PlanStep step) {
@@ -155,19 +179,26 @@ final class PlanRun implements ResumableCode {
     return future;
   }
 
-  private void handleResult(StartedStep step) {
+  private void awaitResult(StepFuture<?> future) {
     try {
+<<<<<<< HEAD
       Object result = step.future().get();
       if (step.isRetained() && result instanceof ProviderReply reply) {
         retainedBytes += reply.body().size();
       } else if (step.isRetained() && result instanceof JsonPayload value) {
+||||||| 866e7f8
+      if (step.future().get() instanceof JsonPayload value && step.isRetained()) {
+=======
+      if (future.get() instanceof JsonPayload value
+          && referencedStepNames.contains(future.getStepName())) {
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
         retainedBytes += value.bytes().size();
       }
     } catch (EffectDeclinedException | EffectNotAppliedException e) {
       if (!continueOnDecline) {
         throw e;
       }
-      declinedStepNames.add(step.future().getStepName());
+      declinedStepNames.add(future.getStepName());
     }
   }
 

@@ -16,10 +16,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +60,11 @@ final class Execution {
     this.activity = activity;
     updates = new UpdateBuffer(id, session.getSender());
     thread = new ExecutionThread(this, activity.runningExecutions);
+    activity.metrics.cachedTaskCount.increment();
+  }
+
+  RuntimeMetrics getMetrics() {
+    return activity.metrics;
   }
 
   ExecutionId getId() {
@@ -112,18 +115,9 @@ final class Execution {
     return thread.getThread();
   }
 
-  /**
-   * Runs {@code load}, which calls {@link #mergeHistory}, and then {@code code} on a new virtual
-   * thread. The thread does not retain {@code load}, whose history is large.
-   */
-  void start(Supplier<@Nullable RecordedHistory> load, Consumer<@Nullable RecordedHistory> code) {
-    var pendingLoad = new AtomicReference<>(load);
-    Thread firstThread;
-    synchronized (this) {
-      thread.setContinuation(() -> code.accept(pendingLoad.getAndSet(() -> null).get()));
-      firstThread = thread.markRunning();
-    }
-    ExecutionThread.resumeThread(firstThread);
+  /** Runs {@code load}, which calls {@link #mergeHistory}, on a new virtual thread. */
+  void start(ExecutionStage load) {
+    thread.start(load);
   }
 
   /**
@@ -160,11 +154,15 @@ final class Execution {
         }
       }
     }
-    ExecutionThread.resumeThread(resumedThread);
+    // Outside the monitor, which the thread enters as soon as it runs.
+    LockSupport.unpark(resumedThread);
     return true;
   }
 
   synchronized void discard() {
+    if (!ended) {
+      activity.metrics.cachedTaskCount.decrement();
+    }
     addRetainedBytes(-retainedBytes);
     ended = true;
     activity.isolationQueue.releaseExecution(this);
@@ -210,7 +208,27 @@ final class Execution {
     return steps.addNewStep(definition);
   }
 
+<<<<<<< HEAD
   synchronized void reportCompensating(String reason) {
+||||||| 866e7f8
+  synchronized void changeState(StateChanged change) {
+=======
+  synchronized void putLabel(String key, String value) {
+    checkNotEnded();
+    updates.putLabel(steps.getStepCount(), key, value);
+  }
+
+  synchronized void flushSteps() {
+    checkNotEnded();
+    updates.flush();
+  }
+
+  synchronized boolean hasCompletedStep() {
+    return steps.getCompletedCount() > 0;
+  }
+
+  synchronized void changeState(StateChanged change) {
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     checkNotEnded();
     updates.addDetachedIndexes(steps.getStepCount(), steps.listDetachedIndexes());
     updates.flushWithStateChange(
@@ -230,18 +248,6 @@ final class Execution {
     if (blockUnless(condition)) {
       parkUntilResumed();
     }
-  }
-
-  /**
-   * Returns false if {@code condition} is true. Otherwise the calling thread must end, and {@code
-   * continuation} runs on a new thread when the condition has become true.
-   */
-  synchronized boolean releaseThreadUntil(BooleanSupplier condition, Runnable continuation) {
-    if (!blockUnless(condition)) {
-      return false;
-    }
-    thread.setContinuation(continuation);
-    return true;
   }
 
   /** Sends the buffered steps, and blocks until every known result is committed. */

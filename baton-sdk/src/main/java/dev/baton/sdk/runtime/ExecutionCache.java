@@ -26,8 +26,15 @@ final class ExecutionCache {
   /** Each eviction ranks all executions, so it also frees this fraction of the limit. */
   private static final double EVICTION_BATCH_FRACTION = 0.03;
 
+  /** The optimizing compiler's threshold for a method that runs once in each replay. */
+  static final int WARM_UP_REPLAY_COUNT = 5_000;
+
+  /** With fewer tasks, a takeover loads too few at once to need compiled code. */
+  static final int MIN_WARM_UP_CACHE_SIZE = 20_000;
+
   private static final Comparator<ExecutionId> ID_ORDER =
       Comparator.comparingLong(ExecutionId::getInstance)
+          .thenComparingLong(ExecutionId::getTerm)
           .thenComparingLong(ExecutionId::getEpoch)
           .thenComparingInt(ExecutionId::getGeneration);
 
@@ -52,6 +59,7 @@ final class ExecutionCache {
 
   private final Map<String, Execution> executionsByTaskId = new HashMap<>();
   private final SetMultimap<Ownership, Execution> executionsByOwnership = HashMultimap.create();
+  private boolean isWarmUpSampleTaken;
 
   ExecutionCache(RuntimeActivity activity, long limitBytes) {
     this.activity = activity;
@@ -93,15 +101,38 @@ final class ExecutionCache {
   /** Removes finished executions, and idle ones if the limit is exceeded. */
   void evictExecutions(long nowNanos) {
     removeFinishedExecutions(nowNanos);
-    if (activity.retainedBytes.get() <= limitBytes) {
+    long blockedBeforeNanos = nowNanos - MIN_IDLE_DURATION.toNanos();
+    evictForWarmUp(blockedBeforeNanos);
+    if (activity.estimateCacheBytes() <= limitBytes) {
       return;
     }
     long targetBytes = (long) (limitBytes * (1 - EVICTION_BATCH_FRACTION));
-    long blockedBeforeNanos = nowNanos - MIN_IDLE_DURATION.toNanos();
     Queue<EvictionCandidate> candidates = rankExecutions(blockedBeforeNanos, nowNanos);
-    while (activity.retainedBytes.get() > targetBytes && !candidates.isEmpty()) {
-      evictIfBlockedBefore(candidates.remove().execution(), blockedBeforeNanos);
+    while (activity.estimateCacheBytes() > targetBytes && !candidates.isEmpty()) {
+      if (tryEvictExecution(candidates.remove().execution(), blockedBeforeNanos)) {
+        activity.metrics.evictionCount.increment();
+      }
     }
+  }
+
+  /**
+   * A worker that has only started tasks would run its first takeover in the interpreter. These
+   * tasks are loaded one by one as they resume, which compiles that code here and on the server.
+   */
+  private void evictForWarmUp(long blockedBeforeNanos) {
+    takeWarmUpSample(blockedBeforeNanos)
+        .forEach(execution -> tryEvictExecution(execution, blockedBeforeNanos));
+  }
+
+  private synchronized List<Execution> takeWarmUpSample(long blockedBeforeNanos) {
+    if (isWarmUpSampleTaken || executionsByTaskId.size() < MIN_WARM_UP_CACHE_SIZE) {
+      return List.of();
+    }
+    isWarmUpSampleTaken = true;
+    return executionsByTaskId.values().stream()
+        .filter(execution -> execution.isBlockedBefore(blockedBeforeNanos))
+        .limit(Math.max(0, WARM_UP_REPLAY_COUNT - activity.metrics.replayCount.sum()))
+        .toList();
   }
 
   /** Ranks outside the monitor, which every notification needs. */
@@ -120,10 +151,12 @@ final class ExecutionCache {
             .toList());
   }
 
-  private synchronized void evictIfBlockedBefore(Execution execution, long timeNanos) {
-    if (execution.discardIfBlockedBefore(timeNanos)) {
+  private synchronized boolean tryEvictExecution(Execution execution, long blockedBeforeNanos) {
+    boolean isIdle = execution.discardIfBlockedBefore(blockedBeforeNanos);
+    if (isIdle) {
       discardExecution(execution);
     }
+    return isIdle;
   }
 
   private synchronized void removeFinishedExecutions(long nowNanos) {

@@ -8,8 +8,8 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Blocks and resumes an execution's code, which waits as a parked virtual thread or as a
- * continuation without one. Changes between blocked and running require the execution's monitor.
+ * Starts, blocks and resumes the virtual thread of an execution. Changes between blocked and
+ * running require the execution's monitor.
  */
 final class ExecutionThread {
   private static final ThreadFactory THREAD_FACTORY = Thread.ofVirtual().factory();
@@ -20,10 +20,12 @@ final class ExecutionThread {
   /** Watchdog ticks since the thread last resumed or reached a step, or -1 while it waits. */
   private final AtomicInteger runningTickCount = new AtomicInteger(-1);
 
-  /** Null before the start, and while {@link #continuation} waits. */
+  /** Null before the start. */
   private volatile @Nullable Thread thread;
 
-  private @Nullable Runnable continuation;
+  /** Passes the load to the new thread, which must not retain it: it holds a whole history. */
+  private @Nullable ExecutionStage firstStage;
+
   private volatile @Nullable BooleanSupplier resumeCondition;
 
   ExecutionThread(Execution execution, Set<Execution> runningExecutions) {
@@ -31,13 +33,12 @@ final class ExecutionThread {
     this.runningExecutions = runningExecutions;
   }
 
-  /** Best called outside the monitor, which the thread enters as soon as it runs. */
-  static void resumeThread(@Nullable Thread thread) {
-    if (thread != null && thread.getState() == Thread.State.NEW) {
-      thread.start();
-    } else {
-      LockSupport.unpark(thread);
-    }
+  void start(ExecutionStage load) {
+    firstStage = load;
+    Thread newThread = THREAD_FACTORY.newThread(this::runStages);
+    thread = newThread;
+    runningExecutions.add(execution);
+    newThread.start();
   }
 
   @Nullable Thread getThread() {
@@ -53,37 +54,23 @@ final class ExecutionThread {
     return condition != null && condition.getAsBoolean();
   }
 
-  /** The code next runs as {@code continuation}, on a new thread. */
-  void setContinuation(Runnable continuation) {
-    this.continuation = continuation;
-    thread = null;
-  }
-
   void markBlocked(BooleanSupplier condition) {
     resumeCondition = condition;
     stopCountingTicks();
     runningExecutions.remove(execution);
   }
 
-  /** Returns the thread, which the caller must pass to {@link #resumeThread}. */
+  /** Returns the thread, which the caller must unpark. */
   @Nullable Thread markRunning() {
     runningExecutions.add(execution);
     resumeCondition = null;
-    Runnable code = continuation;
-    if (code != null) {
-      continuation = null;
-      thread = THREAD_FACTORY.newThread(() -> runCode(code));
-    }
     return thread;
   }
 
-  /** Drops a continuation, or resumes a parked thread so that it unwinds. */
+  /** Resumes a parked thread so that it unwinds. */
   void cancelWait() {
-    if (continuation != null) {
-      continuation = null;
-      resumeCondition = null;
-    } else if (isBlocked()) {
-      resumeThread(markRunning());
+    if (isBlocked()) {
+      LockSupport.unpark(markRunning());
     }
   }
 
@@ -108,15 +95,16 @@ final class ExecutionThread {
     return runningTickCount.updateAndGet(count -> count < 0 ? count : count + 1);
   }
 
-  private void runCode(Runnable code) {
+  private void runStages() {
     runningTickCount.set(0);
+    ExecutionStage stage = firstStage;
+    firstStage = null;
     try {
-      code.run();
-    } finally {
-      // The successor of a released thread may already be running.
-      if (Thread.currentThread().equals(thread)) {
-        runningExecutions.remove(execution);
+      while (stage != null) {
+        stage = stage.run();
       }
+    } finally {
+      runningExecutions.remove(execution);
     }
   }
 }

@@ -6,7 +6,12 @@ import com.google.protobuf.ByteString;
 import dev.baton.protocol.Limits;
 import dev.baton.protocol.json.InvalidJsonException;
 import dev.baton.protocol.json.JsonCodec;
+<<<<<<< HEAD
 import dev.baton.protocol.json.SetOrder;
+||||||| 866e7f8
+=======
+import dev.baton.protocol.json.StringCache;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.sdk.JsonPayload;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +93,13 @@ public final class Payloads {
     return type == Void.class
         ? type.cast(null)
         : mapping.codec().readValue(json, type, mapping.setOrder());
+  }
+
+  /** As {@link #decodeValue}, for a value that a task usually retains until it ends. */
+  static <T> T decodeInput(ByteString json, Class<T> type, StringCache strings) {
+    return type == JsonPayload.class || type == Void.class
+        ? decodeValue(json, type)
+        : JsonCodec.PAYLOAD.readValue(json, type, strings);
   }
 
   /** Estimates the heap that the result of {@link #decodeValue} retains. */

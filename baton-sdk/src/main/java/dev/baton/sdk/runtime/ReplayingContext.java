@@ -3,20 +3,29 @@ package dev.baton.sdk.runtime;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
+import dev.baton.protocol.LabelRules;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepRules;
 import dev.baton.sdk.EffectRequest;
+import dev.baton.sdk.LocalStep;
 import dev.baton.sdk.StepFuture;
+import dev.baton.sdk.StepRequest;
 import dev.baton.sdk.TaskContext;
+import dev.baton.sdk.runtime.CompensationStack.Compensation;
+import dev.baton.sdk.runtime.LocalStepRunner.FailureMode;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link TaskContext} of one execution. */
@@ -26,20 +35,26 @@ final class ReplayingContext implements TaskContext {
 
   private final StepScheduler scheduler;
   private final RecordedHistory history;
+  private final LocalStepRunner localSteps;
   private final CompensationStack compensations;
   private final InstantSource clock;
   private final Map<List<String>, Integer> occurrenceCountsByName = new HashMap<>();
   private final Map<String, Integer> versionsByChangeId = new HashMap<>();
+  private Set<String> labelKeys;
+  private boolean isUninterruptible;
 
   ReplayingContext(
       StepScheduler scheduler,
       RecordedHistory history,
+      LocalStepRunner localSteps,
       CompensationStack compensations,
       InstantSource clock) {
     this.scheduler = scheduler;
     this.history = history;
     this.compensations = compensations;
     this.clock = clock;
+    this.localSteps = localSteps;
+    labelKeys = history.getStartLabelKeys();
   }
 
   @Override
@@ -49,26 +64,27 @@ final class ReplayingContext implements TaskContext {
 
   @Override
   public boolean isReplaying() {
-    return history.getNextStepName() != null;
+    return history.hasUnmatchedSteps() || scheduler.isLimitedToRecordedSteps();
   }
 
   @Override
   public <T> StepFuture<T> startEffect(String stepName, EffectRequest<T> request) {
+    scheduler.checkCaller();
+    request.getSupersededStepNames().forEach(compensations::checkRegistered);
     ScheduledStep<T> future =
         startStep(
             StepDefinitions.createCall(stepName, StepKind.STEP_KIND_EFFECT, request),
             request.getReplyType());
-    var compensation = request.getCompensation();
-    if (compensation != null) {
-      compensations.addCompensation(future.step(), () -> compensation.apply(future.get()));
-    }
+    registerCompensation(future, request.getCompensation(), request.getSupersededStepNames());
     return future;
   }
 
   @Override
   public <T> StepFuture<T> startQuery(String stepName, EffectRequest<T> request) {
     checkArgument(
-        request.getCompensation() == null, "Query \"%s\" must not have a compensation", stepName);
+        request.getCompensation() == null && request.getSupersededStepNames().isEmpty(),
+        "Query \"%s\" must not have a compensation or supersede one",
+        stepName);
     return startStep(
         StepDefinitions.createCall(stepName, StepKind.STEP_KIND_QUERY, request),
         request.getReplyType());
@@ -76,6 +92,7 @@ final class ReplayingContext implements TaskContext {
 
   @Override
   public <T> T runLocalStep(String stepName, Class<T> resultType, Callable<T> code) {
+<<<<<<< HEAD
     return scheduler.recordValue(
         stepName,
         resultType,
@@ -84,6 +101,78 @@ final class ReplayingContext implements TaskContext {
           scheduler.getExecution().confirmSession();
           return code.call();
         });
+||||||| 866e7f8
+    return scheduler.recordValue(
+        stepName,
+        resultType,
+        () -> {
+          scheduler.getExecution().awaitCommit();
+          return code.call();
+        });
+=======
+    return runLocalStep(
+        stepName, LocalStep.of(resultType, attempt -> code.call()), FailureMode.SUSPENDING);
+  }
+
+  @Override
+  public <T> T runLocalStep(String stepName, LocalStep<T> step) {
+    return runLocalStep(stepName, step, FailureMode.CATCHABLE);
+  }
+
+  private <T> T runLocalStep(String stepName, LocalStep<T> request, FailureMode mode) {
+    StepDefinition definition =
+        StepDefinitions.createStep(stepName, StepKind.STEP_KIND_LOCAL, null)
+            .setCompensable(request.getCompensation() != null)
+            .build();
+    scheduler.requireUnusedName(stepName);
+    var future =
+        new ScheduledStep<>(
+            scheduler, localSteps.runStep(definition, request, mode), request.getResultType());
+    registerCompensation(future, request.getCompensation(), List.of());
+    return future.get();
+  }
+
+  @Override
+  public void replaceCompensation(String stepName, StepRequest compensation) {
+    scheduler.checkCaller();
+    compensations.replaceCompensation(stepName, requireNonNull(compensation, "compensation"));
+  }
+
+  @Override
+  public void dropCompensation(String stepName) {
+    scheduler.checkCaller();
+    compensations.replaceCompensation(stepName, null);
+  }
+
+  @Override
+  public <T> T callUninterruptibly(Supplier<T> code) {
+    scheduler.checkCaller();
+    boolean wasUninterruptible = isUninterruptible;
+    isUninterruptible = true;
+    try {
+      return code.get();
+    } finally {
+      isUninterruptible = wasUninterruptible;
+    }
+  }
+
+  @Override
+  public void putLabel(String key, String value) {
+    scheduler.checkCaller();
+    String error = LabelRules.findError(key, value);
+    checkArgument(error == null, "%s", error);
+    Set<String> keys = Set.copyOf(Sets.union(labelKeys, Set.of(key)));
+    checkArgument(
+        keys.size() <= LabelRules.MAX_LABEL_COUNT,
+        "Label '%s' exceeds the limit of %s labels",
+        key,
+        LabelRules.MAX_LABEL_COUNT);
+    labelKeys = keys;
+    // A label that precedes a recorded step was saved with it, and may have been replaced since.
+    if (history.getNextStepName() == null) {
+      scheduler.getExecution().putLabel(key, value);
+    }
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   @Override
@@ -178,13 +267,31 @@ final class ReplayingContext implements TaskContext {
   }
 
   private <T> ScheduledStep<T> startStep(StepDefinition.Builder definition, Class<T> valueType) {
+    definition.setUninterruptible(isUninterruptible);
     return new ScheduledStep<>(scheduler, scheduler.scheduleStep(definition.build()), valueType);
   }
 
+<<<<<<< HEAD
   /**
    * A compensation function has names of its own, so that it never gets the values of another one,
    * whichever of them have failed or been corrected. A history that has the plain name keeps it.
    */
+||||||| 866e7f8
+=======
+  private <T> void registerCompensation(
+      ScheduledStep<T> future,
+      @Nullable Function<? super T, ? extends @Nullable StepRequest> compensation,
+      List<String> supersededNames) {
+    if (compensation != null || !supersededNames.isEmpty()) {
+      compensations.addCompensation(
+          new Compensation(
+              future.step(),
+              () -> compensation == null ? null : compensation.apply(future.get()),
+              supersededNames));
+    }
+  }
+
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   private String generateStepName(String prefix, String baseName) {
     scheduler.checkCaller();
     String name = numberStepName("", prefix, baseName);

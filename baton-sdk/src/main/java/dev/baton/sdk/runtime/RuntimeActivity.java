@@ -1,5 +1,6 @@
 package dev.baton.sdk.runtime;
 
+import java.lang.management.ManagementFactory;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,5 +16,19 @@ final class RuntimeActivity {
   final Queue<Execution> finishedExecutions = new ConcurrentLinkedQueue<>();
 
   final AtomicLong retainedBytes = new AtomicLong();
+  final RuntimeMetrics metrics = new RuntimeMetrics();
   final IsolationQueue isolationQueue = new IsolationQueue();
+
+  private final EstimateCorrection correction =
+      new EstimateCorrection(Runtime.getRuntime().maxMemory(), System.nanoTime());
+
+  /** Returns the corrected estimate of the heap that all executions retain. */
+  long estimateCacheBytes() {
+    return correction.correctEstimate(retainedBytes.get());
+  }
+
+  void sampleHeapUse(long nowNanos) {
+    long usedBytes = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+    correction.recordSample(nowNanos, retainedBytes.get(), usedBytes);
+  }
 }

@@ -2,12 +2,12 @@ package dev.baton.sdk.runtime;
 
 import dev.baton.protocol.EpochsRevoked;
 import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.Messages;
 import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.TaskHistory;
 import dev.baton.protocol.TaskNotification;
 import dev.baton.protocol.TaskSpecification;
 import dev.baton.protocol.WorkerMessage;
-import dev.baton.protocol.plan.CompactHistories;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -24,6 +24,7 @@ public final class RuntimeSession implements AutoCloseable {
   private final AtomicLong queuedStartBytes = new AtomicLong();
   private final TaskRuntime runtime;
   private final ExecutionCache cache;
+  private final RuntimeMetrics metrics;
   private final Consumer<WorkerMessage> sender;
   private final Runnable confirmationWait;
   private final HistoryLoader loader;
@@ -34,10 +35,19 @@ public final class RuntimeSession implements AutoCloseable {
   RuntimeSession(
       TaskRuntime runtime,
       ExecutionCache cache,
+<<<<<<< HEAD
       Consumer<WorkerMessage> sender,
       Runnable confirmationWait) {
+||||||| 866e7f8
+  RuntimeSession(TaskRuntime runtime, ExecutionCache cache, Consumer<WorkerMessage> sender) {
+=======
+      RuntimeMetrics metrics,
+      Consumer<WorkerMessage> sender) {
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     this.runtime = runtime;
     this.cache = cache;
+    this.metrics = metrics;
+    metrics.queueingDelayNanosBySession.put(this, 0L);
     this.sender = sender;
     this.confirmationWait = confirmationWait;
     loader = new HistoryLoader(sender);
@@ -59,13 +69,16 @@ public final class RuntimeSession implements AutoCloseable {
   @Override
   public synchronized void close() {
     closed = true;
+    metrics.queueingDelayNanosBySession.remove(this);
     cache.discardExecutions(ownership -> ownership.session().equals(this));
   }
 
   /** Returns how long tasks wait for a carrier thread or for room in the window of loads. */
   public Duration measureQueueingDelay(long nowNanos) {
-    return Duration.ofNanos(
-        Math.max(runQueue.measureDelayNanos(), loader.getQueueingDelayNanos(nowNanos)));
+    long delayNanos =
+        Math.max(runQueue.measureDelayNanos(), loader.getQueueingDelayNanos(nowNanos));
+    metrics.queueingDelayNanosBySession.replace(this, delayNanos);
+    return Duration.ofNanos(delayNanos);
   }
 
   /** Called before a drain, so that the leader does not count running code as a crash. */
@@ -110,7 +123,7 @@ public final class RuntimeSession implements AutoCloseable {
     }
     boolean isNew = execution.isNew();
     if (isNew && notification.hasStarted() && queuedStartBytes.get() < MAX_QUEUED_START_BYTES) {
-      startExecution(execution, notification.getStarted());
+      startExecution(execution, notification.getStarted(), notification.getStartedAtMillis());
     } else if (!execution.applyNotification(notification)) {
       reloadExecution(execution);
     } else if (isNew) {
@@ -120,30 +133,38 @@ public final class RuntimeSession implements AutoCloseable {
     }
   }
 
-  private void startExecution(Execution execution, TaskSpecification specification) {
+  private void startExecution(
+      Execution execution, TaskSpecification specification, long startedAtMillis) {
     int inputBytes = specification.getInput().size();
     queuedStartBytes.addAndGet(inputBytes);
     execution.start(
         () -> {
           queuedStartBytes.addAndGet(-inputBytes);
-          return execution.mergeHistory(
-              specification.getTypeVersion(),
-              List.of(HistoryEvent.newBuilder().setStarted(specification).build()));
-        },
-        history -> runExecution(execution, history, /* workerLossCount= */ 0));
+          HistoryEvent started =
+              HistoryEvent.newBuilder()
+                  .setTimeMillis(startedAtMillis)
+                  .setStarted(specification)
+                  .build();
+          return prepareCode(
+              execution,
+              execution.mergeHistory(specification.getTypeVersion(), List.of(started)),
+              /* workerLossCount= */ 0);
+        });
   }
 
-  /** Runs on the execution's thread. */
-  private void runExecution(
+  /** Runs on the execution's thread. Returns null if no task code runs. */
+  private @Nullable ExecutionStage prepareCode(
       Execution execution, @Nullable RecordedHistory history, int workerLossCount) {
     if (history == null) {
       reloadExecution(execution);
-    } else if (workerLossCount >= IsolationQueue.SUSPENDING_LOSS_COUNT) {
+      return null;
+    }
+    if (workerLossCount >= IsolationQueue.SUSPENDING_LOSS_COUNT) {
       Suspensions.suspendTask(
           execution, "The task's code has repeatedly crashed its worker process", null);
-    } else {
-      runtime.runTask(execution, history);
+      return null;
     }
+    return runtime.prepareCode(execution, history);
   }
 
   private void handleHistory(TaskHistory message) {
@@ -154,8 +175,7 @@ public final class RuntimeSession implements AutoCloseable {
     int workerLossCount = message.getWorkerLossCount();
     if (message.getEventsCount() > 0) {
       execution.start(
-          () -> parseHistory(execution, message),
-          history -> runExecution(execution, history, workerLossCount));
+          () -> prepareCode(execution, parseHistory(execution, message), workerLossCount));
       return;
     }
     loader.finishLoad(execution);
@@ -171,11 +191,12 @@ public final class RuntimeSession implements AutoCloseable {
   /** Runs on the execution's thread, because all messages of the session share one thread. */
   private @Nullable RecordedHistory parseHistory(Execution execution, TaskHistory message) {
     loader.finishLoad(execution);
+    metrics.replayCount.increment();
+    metrics.loadNanos.add(System.nanoTime() - execution.getIdleSinceNanos());
     try {
-      return execution.mergeHistory(
-          message.getTypeVersion(), CompactHistories.expandHistory(message));
+      return execution.mergeHistory(message.getTypeVersion(), Messages.parseEvents(message));
     } catch (RuntimeException e) {
-      Suspensions.suspendTask(execution, "Cannot read the task's history: " + e, e);
+      Suspensions.suspendTask(execution, "Cannot read the task's history:", e);
       return null;
     }
   }
@@ -210,7 +231,10 @@ public final class RuntimeSession implements AutoCloseable {
   private void handleRevocation(EpochsRevoked revoked) {
     Set<Long> epochs = Set.copyOf(revoked.getEpochsList());
     cache.discardExecutions(
-        ownership -> ownership.shard() == revoked.getShard() && epochs.contains(ownership.epoch()));
+        ownership ->
+            ownership.session().equals(this)
+                && ownership.shard() == revoked.getShard()
+                && epochs.contains(ownership.epoch()));
     loader.cancelEndedLoads();
   }
 }

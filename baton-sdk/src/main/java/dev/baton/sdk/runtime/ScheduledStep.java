@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.Outcome;
 import dev.baton.protocol.ProviderResponse;
+import dev.baton.protocol.ReplyHeaders;
 import dev.baton.protocol.StepResult;
 import dev.baton.protocol.json.InvalidJsonException;
 import dev.baton.sdk.EffectDeclinedException;
@@ -41,7 +42,16 @@ record ScheduledStep<T>(StepScheduler scheduler, Step step, Class<T> valueType)
       return Payloads.decodeValue(payload, valueType);
     } catch (InvalidJsonException e) {
       throw new IllegalStateException(
+<<<<<<< HEAD
           describeUnreadableValue(isOmitted ? OMISSION_CAUSE : e.getMessage()), e);
+||||||| 866e7f8
+          "Step \"%s\" succeeded, but its value is not a %s: %s"
+              .formatted(step.getName(), valueType.getName(), cause),
+          e);
+=======
+          "Step \"%s\" succeeded, but its value is not a %s: %s"
+              .formatted(step.getName(), valueType.getName(), cause));
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     }
   }
 
@@ -62,6 +72,10 @@ record ScheduledStep<T>(StepScheduler scheduler, Step step, Class<T> valueType)
   /** Returns the exception for a step that has completed without success. */
   static RuntimeException createFailure(Step step) {
     StepResult result = step.getResult();
+    if (step.isLocal()) {
+      return Payloads.decodeValue(result.getValue(), LocalFailure.class)
+          .createException(step.getName());
+    }
     if (result.getOutcome() == Outcome.OUTCOME_DECLINED) {
       return new EffectDeclinedException(step.getName(), convertReply(result));
     }
@@ -82,6 +96,10 @@ record ScheduledStep<T>(StepScheduler scheduler, Step step, Class<T> valueType)
     String contentType =
         response.getContentType().isEmpty() ? "application/json" : response.getContentType();
     return new ProviderReply(
-        response.getStatusCode(), contentType, response.getBody(), response.getBodyOmitted());
+        response.getStatusCode(),
+        contentType,
+        response.getBody(),
+        response.getBodyOmitted(),
+        ReplyHeaders.convertToMap(response));
   }
 }

@@ -9,10 +9,11 @@ import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepResult;
 import org.jspecify.annotations.Nullable;
 
-/** A scheduled step. Once it has completed, only futures and compensations retain it. */
+/** A scheduled step. Once its result is committed, only futures and compensations retain it. */
 final class Step {
   private final String name;
   private final long earliestEndNanos;
+  private final boolean isLocal;
   private volatile @Nullable StepResult result;
   private volatile int commitOrder = Integer.MAX_VALUE;
   private final boolean isForwardEffect;
@@ -21,6 +22,7 @@ final class Step {
 
   Step(StepDefinition definition) {
     name = definition.getName();
+    isLocal = definition.getKind() == StepKind.STEP_KIND_LOCAL;
     long sleepMillis =
         definition.getKind() == StepKind.STEP_KIND_SLEEP ? definition.getDurationMillis() : 0;
     earliestEndNanos = System.nanoTime() + MILLISECONDS.toNanos(sleepMillis);
@@ -35,6 +37,10 @@ final class Step {
   /** An estimate for eviction only: a replayed sleep counts from its replay. */
   long getEarliestEndNanos() {
     return earliestEndNanos;
+  }
+
+  boolean isLocal() {
+    return isLocal;
   }
 
   boolean isCompleted() {

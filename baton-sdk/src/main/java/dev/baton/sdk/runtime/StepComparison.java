@@ -13,8 +13,9 @@ final class StepComparison {
   private StepComparison() {}
 
   /**
-   * Names the part that differs, or returns null. Durations may differ: the recorded one stands.
-   * Values are not quoted, because the text is shown to users who may not read payloads.
+   * Names the part that differs, or returns null. Durations, interruptibility and the names of
+   * reply headers may differ: the recorded ones stand. Values are not quoted, because the text is
+   * shown to users who may not read payloads.
    */
   static @Nullable String findDifference(StepDefinition recorded, StepDefinition requested) {
     if (recorded.getKind() != requested.getKind()
@@ -26,7 +27,8 @@ final class StepComparison {
     }
     ProviderRequest recordedRequest = recorded.getRequest();
     ProviderRequest request = requested.getRequest();
-    String difference = findDifference(removeBody(recordedRequest), removeBody(request));
+    String difference =
+        findDifference(selectComparedFields(recordedRequest), selectComparedFields(request));
     return difference != null || isSameBody(recordedRequest.getBody(), request.getBody())
         ? difference
         : "request body";
@@ -45,8 +47,8 @@ final class StepComparison {
     return null;
   }
 
-  private static ProviderRequest removeBody(ProviderRequest request) {
-    return request.toBuilder().clearBody().clearBodyInInput().build();
+  private static ProviderRequest selectComparedFields(ProviderRequest request) {
+    return request.toBuilder().clearBody().clearBodyInInput().clearReplyHeaderNames().build();
   }
 
   private static boolean isSameBody(ByteString recorded, ByteString requested) {

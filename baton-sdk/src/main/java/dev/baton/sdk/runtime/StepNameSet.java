@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.Arrays;
 
 /**
@@ -14,12 +15,13 @@ import java.util.Arrays;
 final class StepNameSet {
   private static final int CAPACITY_INCREMENT = 16;
 
-  private long[] fingerprints = new long[CAPACITY_INCREMENT];
+  private long[] fingerprints = new long[0];
   private int size;
 
   /** Returns false if the set already contains {@code name}. */
+  @CanIgnoreReturnValue
   boolean addName(String name) {
-    long fingerprint = Hashing.farmHashFingerprint64().hashBytes(name.getBytes(UTF_8)).asLong();
+    long fingerprint = computeFingerprint(name);
     int index = -Arrays.binarySearch(fingerprints, 0, size, fingerprint) - 1;
     if (index < 0) {
       return false;
@@ -29,5 +31,13 @@ final class StepNameSet {
     fingerprints[index] = fingerprint;
     size++;
     return true;
+  }
+
+  boolean containsName(String name) {
+    return Arrays.binarySearch(fingerprints, 0, size, computeFingerprint(name)) >= 0;
+  }
+
+  private static long computeFingerprint(String name) {
+    return Hashing.farmHashFingerprint64().hashBytes(name.getBytes(UTF_8)).asLong();
   }
 }

@@ -1,14 +1,24 @@
 package dev.baton.sdk.runtime;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static com.google.common.base.Preconditions.checkState;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+<<<<<<< HEAD
 import com.google.protobuf.ByteString;
+||||||| 866e7f8
+=======
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepResult;
+<<<<<<< HEAD
 import dev.baton.sdk.EffectRequest;
+||||||| 866e7f8
+import dev.baton.sdk.EffectRequest;
+import java.time.Duration;
+=======
+import java.time.Duration;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -33,12 +43,22 @@ final class StepScheduler {
   private @Nullable String runningLocalStepName;
   private Runnable waitListener = () -> {};
   private boolean isLimitedToRecordedSteps;
+<<<<<<< HEAD
   private @Nullable String compensatedStepName;
+||||||| 866e7f8
+=======
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
   StepScheduler(Execution execution, RecordedHistory history, ReplayFailures failures) {
     this.execution = execution;
     this.history = history;
+<<<<<<< HEAD
     this.failures = failures;
+||||||| 866e7f8
+    this.deploymentTimeout = deploymentTimeout;
+=======
+    this.deploymentTimeout = deploymentTimeout;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     isLimitedToRecordedSteps = history.getCompensationReason() != null;
   }
 
@@ -51,6 +71,7 @@ final class StepScheduler {
     waitListener = listener;
   }
 
+  @CanIgnoreReturnValue
   Step scheduleStep(StepDefinition definition) {
     Step recordedStep = matchRecordedStep(definition);
     return recordedStep != null ? recordedStep : execution.addStep(definition);
@@ -59,6 +80,7 @@ final class StepScheduler {
   /** Returns false if the task already has a step of this name. */
   @CanIgnoreReturnValue
   boolean reserveStepName(String stepName) {
+<<<<<<< HEAD
     return !history.hasStep(stepName) && usedStepNames.addName(stepName);
   }
 
@@ -83,8 +105,23 @@ final class StepScheduler {
         && !history
             .getCompensations()
             .isVersionBeforeLatestAttempt(versionStepName, compensatedStepName);
+||||||| 866e7f8
+  /** A recorded compensation is not compared, so that a fix of a declined request can deploy. */
+  Step scheduleCompensation(String stepName, Supplier<EffectRequest<?>> requestSupplier) {
+    RecordedHistory.RecordedStep recorded = history.takeStep(stepName);
+    if (recorded != null) {
+      return recorded.step();
+    }
+    return scheduleStep(
+        StepDefinitions.createCall(stepName, StepKind.STEP_KIND_EFFECT, requestSupplier.get())
+            .setCompensation(true)
+            .build());
+=======
+    return usedStepNames.addName(stepName);
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
+<<<<<<< HEAD
   /** Returns the recorded value of a local step, or records the one that is supplied. */
   <T> T recordValue(String stepName, Class<T> type, Callable<?> supplier) {
     StepDefinition.Builder definition =
@@ -105,8 +142,74 @@ final class StepScheduler {
       }
     }
     execution.addRetainedBytes(step.getResult().getValue().size());
+||||||| 866e7f8
+  /** Returns the recorded value of a local step, or records the one that is supplied. */
+  <T> T recordValue(String stepName, Class<T> type, Callable<?> supplier) {
+    StepDefinition.Builder definition =
+        StepDefinitions.createStep(stepName, StepKind.STEP_KIND_LOCAL, null);
+    Step step = matchRecordedStep(definition.build());
+    if (step == null) {
+      runningLocalStepName = stepName;
+      try {
+        step =
+            execution.addStep(
+                definition.setLocalValue(Payloads.encodeValue(supplier.call())).build());
+      } catch (Throwable e) {
+        // The failure is not journaled, so code that caught it would diverge on replay.
+        Suspensions.suspendTask(execution, "Local step \"" + stepName + "\" threw " + e, e);
+        throw new ExecutionEndedError();
+      } finally {
+        runningLocalStepName = null;
+      }
+    }
+    execution.addRetainedBytes(step.getResult().getValue().size());
+=======
+  /** Returns true while the code of a compensating task is replayed. */
+  boolean isLimitedToRecordedSteps() {
+    return isLimitedToRecordedSteps;
+  }
+
+  /** Called when the task's code has ended. Building a compensation may schedule new steps. */
+  void startCompensations() {
+    isLimitedToRecordedSteps = false;
+    waitListener = () -> {};
+  }
+
+  /** Returns the recorded value of a step that the SDK generates, or records the supplied one. */
+  <T> T recordValue(String stepName, Class<T> type, Supplier<?> supplier) {
+    StepDefinition definition =
+        StepDefinitions.createStep(stepName, StepKind.STEP_KIND_LOCAL, null).build();
+    Step step = matchRecordedStep(definition);
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     // Decoded on the first run too, so that the code sees the same value as on replay.
-    return Payloads.decodeValue(step.getResult().getValue(), type);
+    return new ScheduledStep<>(this, step != null ? step : addLocalStep(definition, supplier), type)
+        .get();
+  }
+
+  /** Adds a new local step that has succeeded. */
+  Step addLocalStep(StepDefinition definition, Supplier<?> value) {
+    try {
+      return execution.addStep(
+          definition.toBuilder().setLocalValue(Payloads.encodeValue(value.get())).build());
+    } catch (Throwable e) {
+      throw suspendAfterLocalFailure(definition.getName(), e);
+    }
+  }
+
+  /** Calls {@code code}, which suspends the task if it uses the context. */
+  @Nullable Object callLocalCode(String stepName, Callable<?> code) throws Exception {
+    runningLocalStepName = stepName;
+    try {
+      return code.call();
+    } finally {
+      runningLocalStepName = null;
+    }
+  }
+
+  /** For a failure that is not journaled: code that caught it would diverge on replay. */
+  ExecutionEndedError suspendAfterLocalFailure(String stepName, Throwable failure) {
+    Suspensions.suspendTask(execution, "Local step \"" + stepName + "\" threw", failure);
+    return new ExecutionEndedError();
   }
 
   void awaitAll(List<Step> steps) {
@@ -120,17 +223,22 @@ final class StepScheduler {
         });
   }
 
+  @CanIgnoreReturnValue
   StepResult awaitResult(Step step) {
     awaitCondition(step::isCompleted);
     return step.getResult();
   }
 
   void awaitCondition(BooleanSupplier condition) {
-    if (isWaitRequired(condition)) {
+    checkCaller();
+    if (!condition.getAsBoolean()) {
+      requireReplayComplete("waited for an earlier step");
+      waitListener.run();
       execution.awaitSteps(condition);
     }
   }
 
+<<<<<<< HEAD
   /** See {@link Execution#releaseThreadUntil}. */
   boolean releaseThreadUntilCompleted(Step step, Runnable continuation) {
     BooleanSupplier condition = step::isCompleted;
@@ -138,6 +246,17 @@ final class StepScheduler {
   }
 
   /** Called when the code has ended by {@code action}. Newer code may have appended steps. */
+||||||| 866e7f8
+  /** See {@link Execution#releaseThreadUntil}. */
+  boolean releaseThreadUntilCompleted(Step step, Runnable continuation) {
+    BooleanSupplier condition = step::isCompleted;
+    return isWaitRequired(condition) && execution.releaseThreadUntil(condition, continuation);
+  }
+
+  /** Suspends the task if a recorded step remains; {@code action} is what the code did instead. */
+=======
+  /** Suspends the task if a recorded step remains; {@code action} is what the code did instead. */
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   void requireReplayComplete(String action) {
     if (history.getNextStepName() != null) {
       throw awaitNewerWorker(describeSkippedStep(action));
@@ -170,22 +289,24 @@ final class StepScheduler {
 
   void checkCaller() {
     execution.checkCaller();
-    checkState(
-        runningLocalStepName == null,
-        "Local step \"%s\" must not use the TaskContext",
-        runningLocalStepName);
-  }
-
-  private boolean isWaitRequired(BooleanSupplier condition) {
-    checkCaller();
-    if (condition.getAsBoolean()) {
-      return false;
+    if (runningLocalStepName != null) {
+      throw suspendAfterLocalFailure(
+          runningLocalStepName,
+          new IllegalStateException(
+              "Local step \"%s\" must not use the TaskContext".formatted(runningLocalStepName)));
     }
+<<<<<<< HEAD
     if (history.getNextStepName() != null) {
       throw suspendAfterMismatch(describeSkippedStep("waited for an earlier step"));
     }
     waitListener.run();
     return true;
+||||||| 866e7f8
+    requireReplayComplete("waited for an earlier step");
+    waitListener.run();
+    return true;
+=======
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   private String describeSkippedStep(String action) {
@@ -195,8 +316,21 @@ final class StepScheduler {
 
   /** Returns null if the step is new. */
   private @Nullable Step matchRecordedStep(StepDefinition definition) {
+    requireUnusedName(definition.getName());
+    return takeRecordedStep(definition);
+  }
+
+  /** Reserves a name that the task's code has chosen. */
+  void requireUnusedName(String stepName) {
     checkCaller();
+    checkArgument(
+        reserveStepName(stepName), "Step name \"%s\" is used twice in this task", stepName);
+  }
+
+  /** Returns null if the step, whose name is reserved, is new. */
+  @Nullable Step takeRecordedStep(StepDefinition definition) {
     String name = definition.getName();
+<<<<<<< HEAD
     if (isLimitedToRecordedSteps && !history.hasStep(name) && history.getNextStepName() == null) {
       // The name stays unused, because a later compensation function may request it.
       throw new UnrecordedStepError();
@@ -204,6 +338,16 @@ final class StepScheduler {
     checkArgument(usedStepNames.addName(name), "Step name \"%s\" is used twice in this task", name);
     RecordedHistory.RecordedStep recorded = history.takeStep(name);
     if (recorded == null && history.getNextStepName() == null) {
+||||||| 866e7f8
+    checkArgument(usedStepNames.addName(name), "Step name \"%s\" is used twice in this task", name);
+    if (history.getNextStepName() == null) {
+=======
+    RecordedHistory.RecordedStep recorded = history.takeStep(name);
+    if (recorded == null && history.getNextStepName() == null) {
+      if (isLimitedToRecordedSteps) {
+        throw new CompensationStartedError();
+      }
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       return null;
     }
     if (recorded == null) {

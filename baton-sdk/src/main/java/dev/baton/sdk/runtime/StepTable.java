@@ -1,27 +1,63 @@
 package dev.baton.sdk.runtime;
 
+<<<<<<< HEAD
 import com.google.common.collect.Maps;
 import dev.baton.protocol.Outcome;
+||||||| 866e7f8
+import dev.baton.protocol.Outcome;
+=======
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.protocol.StepCompleted;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepResult;
+import dev.baton.protocol.StepRules;
 import dev.baton.protocol.TaskNotification;
+<<<<<<< HEAD
 import java.util.HashMap;
+||||||| 866e7f8
+import java.util.BitSet;
+import java.util.HashMap;
+=======
+import java.util.Arrays;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import java.util.List;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Which of an execution's steps are open or uncommitted. Guarded by the execution's monitor. */
 final class StepTable {
+<<<<<<< HEAD
   private final Map<Integer, Step> openStepsByIndex = HashMap.newHashMap(1);
   private final Map<Integer, Step> uncommittedStepsByIndex = HashMap.newHashMap(1);
+||||||| 866e7f8
+  private final Map<Integer, Step> openStepsByIndex = HashMap.newHashMap(1);
+  private final BitSet uncommittedIndexes = new BitSet();
+=======
+  private static final int CAPACITY_INCREMENT = 16;
+
+  /** By step index. A slot is null once its result is committed. */
+  private @Nullable Step[] pendingSteps = new Step[CAPACITY_INCREMENT];
+
+  /** No lower index has a pending step. */
+  private int firstPendingIndex;
+
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   private int stepCount;
   private int completedCount;
+<<<<<<< HEAD
   private int committedCount;
+||||||| 866e7f8
+=======
+  private int uncommittedCount;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
   Step addRecordedStep(StepDefinition definition) {
+    if (stepCount == pendingSteps.length) {
+      pendingSteps = Arrays.copyOf(pendingSteps, stepCount + CAPACITY_INCREMENT + stepCount / 4);
+    }
     var step = new Step(definition);
-    openStepsByIndex.put(stepCount++, step);
+    pendingSteps[stepCount++] = step;
     return step;
   }
 
@@ -29,12 +65,7 @@ final class StepTable {
     int index = stepCount;
     Step step = addRecordedStep(definition);
     if (definition.getKind() == StepKind.STEP_KIND_LOCAL) {
-      completeUncommitted(
-          index,
-          StepResult.newBuilder()
-              .setOutcome(Outcome.OUTCOME_SUCCEEDED)
-              .setValue(definition.getLocalValue())
-              .build());
+      completeUncommitted(index, StepRules.buildLocalResult(definition));
     }
     return step;
   }
@@ -73,19 +104,30 @@ final class StepTable {
 
   /** Returns the time until the first open step can end, which is 0 unless all are sleeps. */
   long estimateRemainingSleepNanos(long nowNanos) {
-    long remainingNanos = openStepsByIndex.isEmpty() ? 0 : Long.MAX_VALUE;
-    for (Step step : openStepsByIndex.values()) {
-      remainingNanos = Math.min(remainingNanos, step.getEarliestEndNanos() - nowNanos);
+    long remainingNanos = Long.MAX_VALUE;
+    for (int index = firstPendingIndex; index < stepCount && remainingNanos > 0; index++) {
+      Step step = pendingSteps[index];
+      if (step != null && !step.isCompleted()) {
+        remainingNanos = Math.min(remainingNanos, step.getEarliestEndNanos() - nowNanos);
+      }
     }
-    return Math.max(0, remainingNanos);
+    return remainingNanos == Long.MAX_VALUE ? 0 : Math.max(0, remainingNanos);
   }
 
   boolean isCommitted() {
+<<<<<<< HEAD
     return uncommittedStepsByIndex.isEmpty();
+||||||| 866e7f8
+    return uncommittedIndexes.isEmpty();
+=======
+    return uncommittedCount == 0;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   List<Step> listStepsWithRequiredOutcome() {
-    return openStepsByIndex.values().stream().filter(Step::isOutcomeRequired).toList();
+    return Arrays.stream(pendingSteps)
+        .filter(step -> step != null && !step.isCompleted() && step.isOutcomeRequired())
+        .toList();
   }
 
   List<Integer> listDetachedIndexes() {
@@ -93,19 +135,55 @@ final class StepTable {
   }
 
   private void completeUncommitted(int index, StepResult result) {
+<<<<<<< HEAD
     Step step = openStepsByIndex.remove(index);
     if (step != null) {
       uncommittedStepsByIndex.put(index, step);
       completedCount++;
       step.complete(result);
+||||||| 866e7f8
+    if (openStepsByIndex.containsKey(index)) {
+      uncommittedIndexes.set(index);
+      completeStep(index, result);
+=======
+    Step step = findPendingStep(index);
+    if (step != null && !step.isCompleted()) {
+      step.complete(result, completedCount++);
+      uncommittedCount++;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     }
   }
 
+  /** Returns false if this table lacks the step or its result. */
+  @CanIgnoreReturnValue
   private boolean confirmStep(int index) {
+<<<<<<< HEAD
     Step step = uncommittedStepsByIndex.remove(index);
     if (step != null) {
       step.setCommitOrder(committedCount++);
     }
     return index < stepCount && !openStepsByIndex.containsKey(index);
+||||||| 866e7f8
+    uncommittedIndexes.clear(index);
+    return index < stepCount && !openStepsByIndex.containsKey(index);
+=======
+    Step step = findPendingStep(index);
+    if (step == null) {
+      return index < stepCount;
+    }
+    if (!step.isCompleted()) {
+      return false;
+    }
+    pendingSteps[index] = null;
+    uncommittedCount--;
+    while (firstPendingIndex < stepCount && pendingSteps[firstPendingIndex] == null) {
+      firstPendingIndex++;
+    }
+    return true;
+  }
+
+  private @Nullable Step findPendingStep(int index) {
+    return index >= firstPendingIndex && index < stepCount ? pendingSteps[index] : null;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 }

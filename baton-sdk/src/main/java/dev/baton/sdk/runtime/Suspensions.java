@@ -1,5 +1,6 @@
 package dev.baton.sdk.runtime;
 
+import dev.baton.protocol.Messages;
 import dev.baton.protocol.TaskState;
 import dev.baton.protocol.json.JsonCodec;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,10 @@ final class Suspensions {
       String reason =
           cause == null ? summary : summary + " " + RedactedException.describeException(cause);
       execution.finish(StateChanges.createChange(TaskState.TASK_STATE_SUSPENDED, reason));
+      if (Messages.isSample(execution.getId())) {
+        return;
+      }
+      execution.getMetrics().suspensionCount.increment();
       logger.warn(
           "Suspended task {}: {}",
           quoteText(execution.getId().getTaskId()),

@@ -3,7 +3,6 @@ package dev.baton.sdk.runtime;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.protobuf.ByteString;
 import dev.baton.protocol.StepRules;
 import dev.baton.protocol.TaskType;
 import dev.baton.sdk.TaskDefinition;
@@ -15,11 +14,11 @@ import java.util.Map;
 public final class TaskRegistry {
   public static final TaskRegistry EMPTY = new TaskRegistry(Map.of());
 
-  private record Registration(TaskDefinition<ByteString, ?> definition, boolean isPlan) {}
+  record Registration<I>(Class<I> inputType, TaskDefinition<I, ?> definition) {}
 
-  private final Map<TaskType, Registration> definitions;
+  private final Map<TaskType, Registration<?>> definitions;
 
-  private TaskRegistry(Map<TaskType, Registration> definitions) {
+  private TaskRegistry(Map<TaskType, Registration<?>> definitions) {
     this.definitions = definitions;
   }
 
@@ -29,15 +28,8 @@ public final class TaskRegistry {
     StepRules.checkName(name);
     checkArgument(version >= 1, "version=%s of task type \"%s\" must be at least 1", version, name);
     TaskType type = TaskType.newBuilder().setName(name).setVersion(version).build();
-    Map<TaskType, Registration> extended = new LinkedHashMap<>(definitions);
-    extended.put(
-        type,
-        new Registration(
-            (context, input) -> {
-              context.reportRetainedBytes(Payloads.estimateDecodedBytes(input, inputType));
-              return definition.run(context, Payloads.decodeValue(input, inputType));
-            },
-            definition instanceof PlanDefinition));
+    Map<TaskType, Registration<?>> extended = new LinkedHashMap<>(definitions);
+    extended.put(type, new Registration<>(inputType, definition));
     return new TaskRegistry(extended);
   }
 
@@ -45,20 +37,13 @@ public final class TaskRegistry {
     return List.copyOf(definitions.keySet());
   }
 
-  List<TaskType> listPlanTypes() {
-    return definitions.entrySet().stream()
-        .filter(entry -> entry.getValue().isPlan())
-        .map(Map.Entry::getKey)
-        .toList();
-  }
-
-  TaskDefinition<ByteString, ?> getDefinition(TaskType type) {
-    Registration registration = definitions.get(type);
+  Registration<?> getRegistration(TaskType type) {
+    Registration<?> registration = definitions.get(type);
     checkState(
         registration != null,
         "Version %s of task type \"%s\" is not registered",
         type.getVersion(),
         type.getName());
-    return registration.definition();
+    return registration;
   }
 }

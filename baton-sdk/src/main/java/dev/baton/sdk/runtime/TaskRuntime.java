@@ -3,9 +3,12 @@ package dev.baton.sdk.runtime;
 import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.Hello;
 import dev.baton.protocol.WorkerMessage;
+import dev.baton.protocol.json.StringCache;
+import dev.baton.sdk.WorkerMetric;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /** The executions of one worker, across all its sessions. */
 public final class TaskRuntime {
@@ -14,6 +17,7 @@ public final class TaskRuntime {
   private final InstantSource clock;
   private final long startedAtMillis;
   private final RuntimeActivity activity = new RuntimeActivity();
+  private final StringCache inputStrings = new StringCache();
   private final ExecutionCache cache;
   private final CodeWatchdog watchdog;
 
@@ -28,16 +32,18 @@ public final class TaskRuntime {
 
   public Hello createHello(String workerName, String region) {
     return Hello.newBuilder()
-        .setFormatVersion(FormatVersions.WORKER_PROTOCOL)
+        .setFormatVersion(FormatVersions.WORKER_PROTOCOL.newest())
+        .setRelease(FormatVersions.RELEASE)
         .setWorkerName(workerName)
         .setRegion(region)
+        .setReplaysSamples(true)
         .addAllTaskTypes(registry.getTaskTypes())
-        .addAllCompactPlanTypes(registry.listPlanTypes())
         .build();
   }
 
   /** {@code sender} is called from many threads, and must neither block nor call back. */
   public RuntimeSession openSession(Consumer<WorkerMessage> sender) {
+<<<<<<< HEAD
     return openSession(sender, () -> {});
   }
 
@@ -47,6 +53,15 @@ public final class TaskRuntime {
    */
   public RuntimeSession openSession(Consumer<WorkerMessage> sender, Runnable confirmationWait) {
     return new RuntimeSession(this, cache, sender, confirmationWait);
+||||||| 866e7f8
+    return new RuntimeSession(this, cache, sender);
+=======
+    return new RuntimeSession(this, cache, activity.metrics, sender);
+  }
+
+  public List<WorkerMetric> createMetrics(IntSupplier sessionCount) {
+    return activity.metrics.createMetrics(activity, sessionCount);
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   /** Returns true if no task code will run before the next message arrives. */
@@ -59,7 +74,9 @@ public final class TaskRuntime {
     try {
       while (true) {
         Thread.sleep(CodeWatchdog.TICK_INTERVAL);
-        runMaintenance(System.nanoTime());
+        long nowNanos = System.nanoTime();
+        activity.sampleHeapUse(nowNanos);
+        runMaintenance(nowNanos);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -70,6 +87,7 @@ public final class TaskRuntime {
     cache.evictExecutions(nowNanos);
     watchdog.checkExecutions();
     activity.isolationQueue.tick();
+    inputStrings.clear();
   }
 
   List<Execution> listRunningExecutions() {
@@ -80,9 +98,17 @@ public final class TaskRuntime {
     activity.isolationQueue.enqueueExecution(execution, workerLossCount);
   }
 
+<<<<<<< HEAD
   void runTask(Execution execution, RecordedHistory history) {
     var failures =
         new ReplayFailures(execution, history, settings.deploymentTimeout(), startedAtMillis);
     new TaskRunner(execution, history, failures).runTask(registry, clock);
+||||||| 866e7f8
+  void runTask(Execution execution, RecordedHistory history) {
+    new TaskRunner(execution, history, settings.deploymentTimeout()).runTask(registry, clock);
+=======
+  ExecutionStage prepareCode(Execution execution, RecordedHistory history) {
+    return new TaskRunner(execution, history, settings).prepareCode(registry, clock, inputStrings);
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 }

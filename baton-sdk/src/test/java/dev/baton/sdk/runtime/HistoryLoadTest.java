@@ -9,6 +9,7 @@ import dev.baton.protocol.TaskState;
 import dev.baton.protocol.TaskUpdate;
 import dev.baton.protocol.WorkerMessage;
 import java.lang.ref.WeakReference;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -89,6 +90,34 @@ class HistoryLoadTest extends RuntimeFixture {
         .isEqualTo(TaskUpdate.newBuilder().setExecution(ID).setFirstStepIndex(1).build());
     revokeEpoch(ID.getEpoch());
     assertThat(takeMessages()).isEmpty();
+  }
+
+  @Test
+  void runsNoLocalStepOfASample() {
+    var runCount = new AtomicInteger();
+    openSession(
+        (context, input) ->
+            context.runLocalStep("count", Integer.class, runCount::incrementAndGet));
+    ExecutionId sampleId = ID.toBuilder().clearEpoch().build();
+
+    wakeTask(sampleId);
+    sendHistory(createHistory(sampleId));
+
+    assertThat(takeMessages()).extracting(WorkerMessage::getLoad).containsExactly(sampleId);
+    assertThat(runCount).hasValue(0);
+  }
+
+  @Test
+  void keepsAnOwnedExecutionWhenItsTaskIsSampled() {
+    startTask(ID);
+    takeMessages();
+    ExecutionId sampleId = ID.toBuilder().clearEpoch().build();
+
+    wakeTask(sampleId);
+    sendNotification(sampleId, notification -> notification.setDiscard(true));
+    completeStep(ID, 0);
+
+    assertThat(takeOnlyUpdate().getSteps(0).getName()).isEqualTo("second");
   }
 
   @Test

@@ -83,12 +83,16 @@ abstract class RuntimeFixture {
 
   /** The cache has room for one execution, and the code timeout is ten maintenance runs. */
   void openSession(TaskDefinition<String, ?> code) {
+    openSession(code, /* cacheLimitBytes= */ 6_000);
+  }
+
+  void openSession(TaskDefinition<String, ?> code, long cacheLimitBytes) {
     runtime =
         new TaskRuntime(
             TaskRegistry.EMPTY.withTaskType("test", 1, String.class, code),
             InstantSource.system(),
             new RuntimeSettings(
-                6_000, CodeWatchdog.TICK_INTERVAL.multipliedBy(10), Duration.ofHours(1)));
+                cacheLimitBytes, CodeWatchdog.TICK_INTERVAL.multipliedBy(10), Duration.ofHours(1)));
     session = runtime.openSession(sentMessages::add);
   }
 

@@ -19,10 +19,15 @@ public record NodeConfig(String name, String region, HostAndPort address) {
     NameChecks.checkName("name", name);
     NameChecks.checkName("region", region);
     checkArgument(address != null, "address is required");
+    checkAddress("address", address);
+  }
+
+  public static void checkAddress(String key, HostAndPort address) {
     int port = address.getPortOrDefault(0);
     checkArgument(
         !address.getHost().isEmpty() && port >= 1 && port <= MAX_PORT,
-        "address=%s must be HOST:PORT with a port from 1 to %s",
+        "%s=%s must be HOST:PORT with a port from 1 to %s",
+        key,
         address,
         MAX_PORT);
   }

@@ -1,25 +1,37 @@
 package dev.baton.server.http;
 
 import dev.baton.server.config.ClusterConfig;
+import dev.baton.server.http.endpoint.BulkTaskEndpoints;
 import dev.baton.server.http.endpoint.ClusterEndpoints;
 import dev.baton.server.http.endpoint.DataLossEndpoints;
+<<<<<<< HEAD
 import dev.baton.server.http.endpoint.EffectEndpoints;
+||||||| 866e7f8
+import dev.baton.server.http.endpoint.EffectEndpoints;
+=======
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.server.http.endpoint.MembershipEndpoints;
-import dev.baton.server.http.endpoint.ProviderEndpoints;
 import dev.baton.server.http.endpoint.ShardClient;
 import dev.baton.server.http.endpoint.TaskCommandEndpoints;
-import dev.baton.server.http.endpoint.TaskQueryEndpoints;
 import dev.baton.server.http.exchange.AccessControl;
 import dev.baton.server.http.exchange.ConnectionGuard;
 import dev.baton.server.http.exchange.ErrorCounters;
+import dev.baton.server.http.exchange.FlushBatcher;
 import dev.baton.server.http.exchange.HttpLimits;
 import dev.baton.server.http.exchange.RequestPipeline;
+<<<<<<< HEAD
 import dev.baton.server.http.exchange.UpgradeFilter;
+||||||| 866e7f8
+=======
+import dev.baton.server.security.RedactingRouter;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.server.security.ServerSecurity;
 import io.netty.channel.Channel;
 import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpVersion;
 import io.vertx.core.net.ServerSSLOptions;
 import io.vertx.ext.web.Router;
 import java.util.Map;
@@ -66,14 +78,38 @@ public final class HttpApi {
             new ErrorCounters(backend.meterRegistry()));
 
     var shards = new ShardClient(backend.router(), config.shardCount());
+<<<<<<< HEAD
     routes = new RouteTable(pipeline);
     routes.addTaskRoutes(
         new TaskCommandEndpoints(shards, backend.gateway()), new TaskQueryEndpoints(shards));
     var providers = new ProviderEndpoints(shards, () -> providerNames);
     routes.addEffectRoutes(new EffectEndpoints(shards, providers));
     routes.addProviderRoutes(providers);
+||||||| 866e7f8
+    routes = new RouteTable(pipeline);
+    routes.addTaskRoutes(
+        new TaskCommandEndpoints(shards, backend.gateway()), new TaskQueryEndpoints(shards));
+    routes.addEffectRoutes(new EffectEndpoints(shards));
+    routes.addProviderRoutes(new ProviderEndpoints(shards, () -> providerNames));
+=======
+    var redactedShards =
+        new ShardClient(new RedactingRouter(backend.router()), config.shardCount());
+    var reads = new ReadEndpoints(shards, () -> providerNames);
+    routes =
+        new RouteTable(pipeline, reads, new ReadEndpoints(redactedShards, () -> providerNames));
+    routes.addTaskRoutes(new TaskCommandEndpoints(shards, backend.gateway()));
+    routes.addBulkRoutes(new BulkTaskEndpoints(shards));
+    routes.addEffectRoutes(reads.effects());
+    routes.addProviderRoutes(reads.providers());
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     routes.addMembershipRoutes(new MembershipEndpoints(backend.membership()));
+<<<<<<< HEAD
     routes.addDataLossRoutes(new DataLossEndpoints(shards, backend.lossAcceptor()));
+||||||| 866e7f8
+=======
+    routes.addDataLossRoutes(
+        new DataLossEndpoints(shards, backend.monitor(), backend.lossAcceptor()));
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     routes.addServerRoutes(new ClusterEndpoints(config.clusterName(), backend.monitor()), backend);
     StaticFiles.loadFiles().forEach(routes::addStaticFile);
   }
@@ -112,7 +148,7 @@ public final class HttpApi {
     HttpServer server =
         vertx
             .createHttpServer(options)
-            .connectionHandler(connections::registerConnection)
+            .connectionHandler(this::acceptConnection)
             .exceptionHandler(failure -> logger.debug("HTTP connection failed", failure))
             .invalidRequestHandler(pipeline::rejectMalformedRequest)
             .requestHandler(request -> pipeline.admitRequest(request, router));
@@ -120,6 +156,13 @@ public final class HttpApi {
       tlsServers.put(server, options.getSslOptions());
     }
     return server;
+  }
+
+  private void acceptConnection(HttpConnection connection) {
+    connections.registerConnection(connection);
+    if (connection.protocolVersion() == HttpVersion.HTTP_2) {
+      FlushBatcher.installHandler(connection);
+    }
   }
 
   public void setProviderNames(Set<String> providerNames) {

@@ -1,8 +1,16 @@
 package dev.baton.server.http;
 
 import static com.google.common.collect.Sets.immutableEnumSet;
+import static dev.baton.protocol.TaskAction.TASK_ACTION_CANCEL;
+import static dev.baton.protocol.TaskAction.TASK_ACTION_RETRY;
+import static dev.baton.protocol.TaskAction.TASK_ACTION_TERMINATE;
 import static dev.baton.server.config.Role.CLIENT;
 import static dev.baton.server.config.Role.METRICS;
+<<<<<<< HEAD
+||||||| 866e7f8
+=======
+import static dev.baton.server.config.Role.OBSERVER;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import static dev.baton.server.config.Role.OPERATOR;
 import static dev.baton.server.config.Role.VIEWER;
 import static dev.baton.server.config.Role.WEBHOOK;
@@ -13,13 +21,14 @@ import static io.vertx.core.http.HttpMethod.PUT;
 
 import com.google.common.base.Joiner;
 import dev.baton.server.config.Role;
+import dev.baton.server.http.endpoint.BulkTaskEndpoints;
 import dev.baton.server.http.endpoint.ClusterEndpoints;
 import dev.baton.server.http.endpoint.DataLossEndpoints;
 import dev.baton.server.http.endpoint.EffectEndpoints;
 import dev.baton.server.http.endpoint.MembershipEndpoints;
 import dev.baton.server.http.endpoint.ProviderEndpoints;
 import dev.baton.server.http.endpoint.TaskCommandEndpoints;
-import dev.baton.server.http.endpoint.TaskQueryEndpoints;
+import dev.baton.server.http.endpoint.TokenEndpoint;
 import dev.baton.server.http.exchange.ApiException;
 import dev.baton.server.http.exchange.ApiResponse;
 import dev.baton.server.http.exchange.ErrorCode;
@@ -34,54 +43,85 @@ import io.vertx.ext.web.RoutingContext;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 
 /** Every route of the HTTP port, with the roles that may use it. */
 final class RouteTable {
   private static final Set<Role> TASK_WRITERS = immutableEnumSet(CLIENT, OPERATOR);
+<<<<<<< HEAD
   private static final Set<Role> TASK_READERS = immutableEnumSet(CLIENT, VIEWER, OPERATOR);
   private static final Set<Role> CLUSTER_READERS = immutableEnumSet(VIEWER, OPERATOR);
   private static final Set<Role> METRICS_READERS = immutableEnumSet(METRICS, VIEWER, OPERATOR);
+||||||| 866e7f8
+  private static final Set<Role> TASK_READERS = immutableEnumSet(CLIENT, VIEWER, OPERATOR);
+  private static final Set<Role> CLUSTER_READERS = immutableEnumSet(VIEWER, OPERATOR);
+=======
+  private static final Set<Role> TASK_READERS =
+      immutableEnumSet(CLIENT, OBSERVER, VIEWER, OPERATOR);
+  private static final Set<Role> PAYLOAD_READERS = immutableEnumSet(CLIENT, VIEWER, OPERATOR);
+  private static final Set<Role> CLUSTER_READERS = immutableEnumSet(OBSERVER, VIEWER, OPERATOR);
+  private static final Set<Role> METRICS_READERS =
+      immutableEnumSet(METRICS, OBSERVER, VIEWER, OPERATOR);
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   private static final Set<Role> OUTCOME_WRITERS = immutableEnumSet(WEBHOOK, OPERATOR);
   private static final Set<Role> OPERATORS = immutableEnumSet(OPERATOR);
   private static final Set<Role> WORKERS = immutableEnumSet(WORKER);
 
   private final RequestPipeline pipeline;
+  private final ReadEndpoints fullReads;
+  private final ReadEndpoints redactedReads;
 
   /** Paths are tried in insertion order, so the busiest are added first. */
   private final Map<String, Map<HttpMethod, Handler<RoutingContext>>> handlersByPath =
       new LinkedHashMap<>();
 
-  RouteTable(RequestPipeline pipeline) {
+  RouteTable(RequestPipeline pipeline, ReadEndpoints fullReads, ReadEndpoints redactedReads) {
+    this.fullReads = fullReads;
+    this.redactedReads = redactedReads;
     this.pipeline = pipeline;
   }
 
-  void addTaskRoutes(TaskCommandEndpoints commands, TaskQueryEndpoints queries) {
+  void addTaskRoutes(TaskCommandEndpoints commands) {
     addHandler(
         PUT,
         "/v1/tasks/:id",
-        pipeline.refuseDuringBacklog(pipeline.createHandler(TASK_WRITERS, commands::startTask)));
-    addEndpoint(GET, "/v1/tasks/:id", TASK_READERS, queries::getStatus);
+        pipeline.limitStarts(pipeline.createHandler(TASK_WRITERS, commands::startTask)));
+    addRead("/v1/tasks/:id", TASK_READERS, reads -> reads.tasks()::getStatus);
     addEndpoint(PUT, "/v1/tasks/:id/signals/:name", TASK_WRITERS, commands::signalTask);
     addEndpoint(PUT, "/v1/tasks/:id/signals/:name/:signal_id", TASK_WRITERS, commands::signalTask);
     addEndpoint(POST, "/v1/tasks/:id/cancel", TASK_WRITERS, commands::cancelTask);
     addEndpoint(POST, "/v1/tasks/:id/retry", OPERATORS, commands::retryTask);
     addEndpoint(POST, "/v1/tasks/:id/terminate", OPERATORS, commands::terminateTask);
-    addEndpoint(GET, "/v1/tasks/:id/events", TASK_READERS, queries::streamEvents);
-    addEndpoint(GET, "/v1/tasks/:id/history", TASK_READERS, queries::exportHistory);
-    addEndpoint(GET, "/v1/tasks", TASK_READERS, queries::listTasks);
+    addEndpoint(POST, "/v1/tasks/:id/reset", OPERATORS, commands::resetTask);
+    addEndpoint(POST, "/v1/tasks/:id/delete-payloads", OPERATORS, commands::deletePayloads);
+    addRead("/v1/tasks/:id/events", TASK_READERS, reads -> reads.tasks()::streamEvents);
+    addRead("/v1/tasks/:id/history", PAYLOAD_READERS, reads -> reads.tasks()::exportHistory);
+    addRead("/v1/tasks", TASK_READERS, reads -> reads.tasks()::listTasks);
+  }
+
+  void addBulkRoutes(BulkTaskEndpoints bulk) {
+    addEndpoint(
+        POST, "/v1/bulk/retry", OPERATORS, request -> bulk.runAction(TASK_ACTION_RETRY, request));
+    addEndpoint(
+        POST, "/v1/bulk/cancel", OPERATORS, request -> bulk.runAction(TASK_ACTION_CANCEL, request));
+    addEndpoint(
+        POST,
+        "/v1/bulk/terminate",
+        OPERATORS,
+        request -> bulk.runAction(TASK_ACTION_TERMINATE, request));
   }
 
   void addEffectRoutes(EffectEndpoints effects) {
-    addEndpoint(GET, "/v1/effects", CLUSTER_READERS, effects::listEffects);
+    addRead("/v1/effects", CLUSTER_READERS, reads -> reads.effects()::listEffects);
     addEndpoint(POST, "/v1/effects/outcomes", OPERATORS, effects::resolveEffects);
-    addEndpoint(GET, "/v1/effects/:effect_key", CLUSTER_READERS, effects::getEffect);
+    addRead("/v1/effects/:effect_key", CLUSTER_READERS, reads -> reads.effects()::getEffect);
     addEndpoint(PUT, "/v1/effects/:effect_key/outcome", OUTCOME_WRITERS, effects::resolveEffect);
     addEndpoint(
         POST, "/v1/effects/:effect_key/acknowledge", OPERATORS, effects::acknowledgeConflict);
   }
 
   void addProviderRoutes(ProviderEndpoints providers) {
-    addEndpoint(GET, "/v1/providers", CLUSTER_READERS, _ -> providers.listProviders());
+    addRead("/v1/providers", CLUSTER_READERS, reads -> _ -> reads.providers().listProviders());
     addEndpoint(POST, "/v1/providers/:name/pause", OPERATORS, providers::pauseProvider);
     addEndpoint(POST, "/v1/providers/:name/resume", OPERATORS, providers::resumeProvider);
   }
@@ -90,6 +130,13 @@ final class RouteTable {
     addEndpoint(PUT, "/v1/cluster/nodes/:name", OPERATORS, nodes::addNode);
     addEndpoint(POST, "/v1/cluster/nodes/:name/drain", OPERATORS, nodes::drainNode);
     addEndpoint(POST, "/v1/cluster/nodes/:name/remove", OPERATORS, nodes::removeNode);
+    addEndpoint(POST, "/v1/cluster/regions/:name/evacuate", OPERATORS, nodes::evacuateLeaders);
+    addEndpoint(POST, "/v1/cluster/regions/:name/restore", OPERATORS, nodes::restoreLeaders);
+  }
+
+  void addDataLossRoutes(DataLossEndpoints decisions) {
+    addEndpoint(POST, "/v1/cluster/accept-data-loss", OPERATORS, decisions::acceptDataLoss);
+    addEndpoint(POST, "/v1/cluster/confirm-disks", OPERATORS, decisions::confirmDisks);
   }
 
   void addDataLossRoutes(DataLossEndpoints losses) {
@@ -99,6 +146,7 @@ final class RouteTable {
 
   void addServerRoutes(ClusterEndpoints cluster, ApiBackend backend) {
     addEndpoint(GET, "/v1/cluster", CLUSTER_READERS, _ -> cluster.getCluster());
+    addEndpoint(GET, "/v1/token", Set.of(Role.values()), TokenEndpoint::getToken);
     addHandler(GET, "/v1/worker", pipeline.protectSession(WORKERS, backend.workerHandler()));
     addHandler(GET, "/metrics", pipeline.protectHandler(METRICS_READERS, backend.metricsHandler()));
     addHandler(GET, "/healthz", pipeline.createPublicHandler(cluster::getHealth));
@@ -129,6 +177,18 @@ final class RouteTable {
                 .handler(context -> dispatchMethod(context, handlers)));
     router.route().handler(RouteTable::rejectPath).failureHandler(pipeline::handleFailure);
     return router;
+  }
+
+  /** A principal that may not read payloads gets the endpoint that never receives any. */
+  private void addRead(String path, Set<Role> roles, Function<ReadEndpoints, Endpoint> selector) {
+    Endpoint full = selector.apply(fullReads);
+    Endpoint redacted = selector.apply(redactedReads);
+    addEndpoint(
+        GET,
+        path,
+        roles,
+        request ->
+            (request.getPrincipal().mayReadPayloads() ? full : redacted).serveRequest(request));
   }
 
   private void addEndpoint(HttpMethod method, String path, Set<Role> roles, Endpoint endpoint) {

@@ -25,6 +25,7 @@ final class StaticFiles {
           "action-dialog.js",
           "api.js",
           "chart.js",
+          "cluster-notices.js",
           "console.css",
           "dom.js",
           "effect-list.js",
@@ -35,6 +36,8 @@ final class StaticFiles {
           "page.js",
           "paged-table.js",
           "resolution.js",
+          "session.js",
+          "task-actions.js",
           "task-list.js",
           "task.js",
           "timeline.js");

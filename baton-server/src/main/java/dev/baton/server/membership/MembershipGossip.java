@@ -8,9 +8,15 @@ import dev.baton.protocol.Member;
 import dev.baton.protocol.Membership;
 import dev.baton.protocol.NodeStatus;
 import dev.baton.server.routing.ServiceIds;
+<<<<<<< HEAD
 import dev.baton.transport.Lane;
 import dev.baton.transport.PeerTransport;
 import java.security.SecureRandom;
+||||||| 866e7f8
+=======
+import dev.baton.transport.PeerTransport;
+import dev.baton.transport.TrafficClass;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -95,7 +101,10 @@ public final class MembershipGossip {
         local.offerMembership(answer);
       } else if (disagreeingNames.add(name)) {
         logger.warn(
-            "Cannot create the cluster: the key nodes differs in the configuration of node={}",
+            "Cannot create the cluster: {} of node={}",
+            answer.getFormatVersion() == proposal.getFormatVersion()
+                ? "the key nodes differs in the configuration"
+                : "the newest format version differs in the release",
             name);
       }
     }
@@ -113,7 +122,8 @@ public final class MembershipGossip {
 
   private Optional<Membership> fetchMembership(String nodeName) {
     return transport
-        .sendRequest(nodeName, Lane.CONTROL, 0, ServiceIds.MEMBERSHIP, ByteString.EMPTY, TIMEOUT)
+        .sendRequest(
+            nodeName, TrafficClass.CONTROL, 0, ServiceIds.MEMBERSHIP, ByteString.EMPTY, TIMEOUT)
         .thenApply(reply -> Optional.of(parseMessage(Membership.parser(), reply)))
         .exceptionally(_ -> Optional.empty())
         .join();

@@ -1,9 +1,12 @@
 package dev.baton.server.metrics;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.RateLimiter;
 import dev.baton.core.port.ShardMetrics;
 import dev.baton.gateway.ProviderStatus;
 import dev.baton.protocol.CallCounters;
+import dev.baton.protocol.TaskState;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -22,13 +25,20 @@ public final class LeaderMetrics implements ShardMetrics {
           .mapToObj(Duration::ofMillis)
           .toList();
 
+  private static final double MAX_FAILURE_LOGS_PER_SECOND = 0.1;
+  private static final Logger logger = LoggerFactory.getLogger(LeaderMetrics.class);
+
+  private final RateLimiter failureLogLimiter = RateLimiter.create(MAX_FAILURE_LOGS_PER_SECOND);
   private final Stopwatch uptime = Stopwatch.createStarted();
   private final Timer commitLatency;
   private final Timer sendDelay;
   private final Counter fencedUpdates;
   private final Counter fencedCalls;
+  private final Counter readFailures;
+  private final TaskTypeMetrics taskTypes;
 
   public LeaderMetrics(MeterRegistry registry) {
+    taskTypes = new TaskTypeMetrics(registry);
     commitLatency =
         registerTimer(
             registry, "baton.commit.latency", "Time from a log entry's proposal to its apply.");
@@ -41,6 +51,10 @@ public final class LeaderMetrics implements ShardMetrics {
             .withRegistry(registry);
     fencedUpdates = refusals.withTag("kind", "update");
     fencedCalls = refusals.withTag("kind", "call");
+    readFailures =
+        Counter.builder("baton.store.read.failures")
+            .description("Reads of a shard's store that failed and are repeated.")
+            .register(registry);
   }
 
   private static Timer registerTimer(MeterRegistry registry, String name, String description) {
@@ -71,12 +85,37 @@ public final class LeaderMetrics implements ShardMetrics {
   }
 
   @Override
+<<<<<<< HEAD
   public void recordHistoryReadFailure(int shard, RuntimeException cause) {
     logger.warn("Cannot read a history of shard={} for a worker; retrying", shard, cause);
   }
 
   public Timer getCommitLatency() {
     return commitLatency;
+||||||| 866e7f8
+=======
+  public void recordReadFailure(String subject, RuntimeException cause) {
+    readFailures.increment();
+    if (failureLogLimiter.tryAcquire()) {
+      // The subject can contain a task ID, which a client has chosen.
+      logger.warn("Cannot read {}", CharMatcher.javaIsoControl().replaceFrom(subject, '?'), cause);
+    }
+  }
+
+  @Override
+  public void recordOfferedType(String type) {
+    taskTypes.registerType(type);
+  }
+
+  @Override
+  public void recordTaskStart(String type) {
+    taskTypes.recordStart(type);
+  }
+
+  @Override
+  public void recordTaskOutcome(String type, TaskState state, long ageMillis) {
+    taskTypes.recordOutcome(type, state, ageMillis);
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   /** Returns the totals that this server shares with the others. */

@@ -28,6 +28,12 @@ public final class MetricsEndpoint implements Handler<RoutingContext>, AutoClose
   private final JvmGcMetrics gcMetrics = new JvmGcMetrics();
 
   public MetricsEndpoint(Path dataDirectory) {
+    this();
+    new DiskSpaceMetrics(dataDirectory.toFile()).bindTo(registry);
+  }
+
+  /** For a process without a data directory. */
+  public MetricsEndpoint() {
     registry.config().meterFilter(MeterFilter.deny(id -> EXCLUDED_METERS.contains(id.getName())));
     Stream.of(
             gcMetrics,
@@ -35,8 +41,7 @@ public final class MetricsEndpoint implements Handler<RoutingContext>, AutoClose
             new JvmThreadMetrics(),
             new ProcessorMetrics(),
             new FileDescriptorMetrics(),
-            new UptimeMetrics(),
-            new DiskSpaceMetrics(dataDirectory.toFile()))
+            new UptimeMetrics())
         .forEach(binder -> binder.bindTo(registry));
   }
 

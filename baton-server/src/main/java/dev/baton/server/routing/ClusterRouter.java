@@ -11,10 +11,15 @@ import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
 import dev.baton.transport.PeerTransport;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Routes requests to replicas on any server, and retries them until they time out. */
 public final class ClusterRouter implements ShardRouter {
@@ -30,8 +35,11 @@ public final class ClusterRouter implements ShardRouter {
   private static final long MAX_PENDING_BYTES = 128 << 20;
   private static final String OVERLOAD_MESSAGE = "This server has too many pending requests.";
 
+  private static final Logger logger = LoggerFactory.getLogger(ClusterRouter.class);
+
   private final Queue<RoutedRequest<?>> pendingRequests = new ConcurrentLinkedQueue<>();
   private final AtomicLong pendingBytes = new AtomicLong();
+  private final SlowReplicas slowReplicas = new SlowReplicas();
   private final ReplicaClient client;
   private final ShardLocator locator;
   private final MonotonicClock clock;
@@ -65,7 +73,7 @@ public final class ClusterRouter implements ShardRouter {
     if (pendingBytes.get() >= MAX_PENDING_BYTES_FOR_STARTS_AND_READS) {
       callback.accept(QueryPlanner.buildFailure(RESULT_CODE_OVERLOADED, OVERLOAD_MESSAGE));
     } else {
-      var request = new RoutedQuery(shard, query, locator, client, clock.getNanos());
+      var request = new RoutedQuery(shard, query, locator, client, slowReplicas, clock.getNanos());
       startRequest(request, query.getSerializedSize(), callback);
     }
   }
@@ -80,15 +88,44 @@ public final class ClusterRouter implements ShardRouter {
                 result -> {
                   pendingBytes.addAndGet(-sizeBytes);
                   callback.accept(result);
+                })
+            .exceptionally(
+                failure -> {
+                  logger.error("A callback of shard={} failed", request.shard, failure);
+                  return null;
                 });
+<<<<<<< HEAD
     pendingRequests.add(request);
     request.advance(clock.getNanos());
+||||||| 866e7f8
+    request.advance(clock.getNanos());
+=======
+    request.advance(locator.findLeader(request.shard), clock.getNanos());
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   /** Retries and times out pending requests. */
   public void tick() {
     long nowNanos = clock.getNanos();
+<<<<<<< HEAD
     pendingRequests.removeIf(RoutedRequest::isDone);
     pendingRequests.forEach(request -> request.advance(nowNanos));
+||||||| 866e7f8
+    pendingRequests.removeIf(request -> request.getResult().isDone());
+    pendingRequests.forEach(request -> request.advance(nowNanos));
+=======
+    Map<Integer, Optional<String>> leadersByShard = new HashMap<>();
+    pendingRequests.removeIf(
+        request -> {
+          Optional<String> leaderName =
+              leadersByShard.computeIfAbsent(request.shard, this::findLeader);
+          request.advance(leaderName.orElse(null), nowNanos);
+          return request.getResult().isDone();
+        });
+  }
+
+  private Optional<String> findLeader(int shard) {
+    return Optional.ofNullable(locator.findLeader(shard));
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 }

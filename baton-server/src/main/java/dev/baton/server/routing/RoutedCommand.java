@@ -8,6 +8,7 @@ import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.ResultCode;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +29,9 @@ final class RoutedCommand extends RoutedRequest<CommandResult> {
   }
 
   @Override
-  @Nullable String selectTarget(int failureCount, Duration elapsed) {
-    return locator.findLeader(shard);
+  @Nullable String selectTarget(
+      @Nullable String leaderName, List<String> unansweredNodeNames, long nowNanos) {
+    return leaderName;
   }
 
   @Override
@@ -37,8 +39,14 @@ final class RoutedCommand extends RoutedRequest<CommandResult> {
     return client.sendCommand(nodeName, shard, command, QUORUM_TIMEOUT);
   }
 
+  /** OVERLOADED tells the client that nothing was saved. */
   @Override
-  Duration getTimeout() {
+  boolean acceptOverloadRefusal(String nodeName, boolean mayHaveApplied) {
+    return !mayHaveApplied;
+  }
+
+  @Override
+  Duration getTimeout(@Nullable String leaderName) {
     return QUORUM_TIMEOUT;
   }
 

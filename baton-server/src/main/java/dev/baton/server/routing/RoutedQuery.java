@@ -7,42 +7,103 @@ import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.ResultCode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Reads from the nearest replica, and from the leader if that replica fails or lags. */
+/**
+ * Reads from the nearest replica, then from the leader, then from the other replicas: a leader that
+ * has just caught up may still lack the history of a finished task. Slow replicas come last.
+ */
 final class RoutedQuery extends RoutedRequest<QueryResult> {
-  private static final Duration NEAREST_REPLICA_TIMEOUT = Duration.ofMillis(600);
+  private static final long HEDGE_DELAY_NANOS = Duration.ofMillis(600).toNanos();
+
+  /** A further attempt goes only to the leader, which may have changed. */
+  private static final int MAX_UNANSWERED_ATTEMPT_COUNT = 2;
 
   /** Applies while the shard has a leader: a large history can take seconds to read and send. */
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
 
   private final ReplicaClient client;
+  private final SlowReplicas slowReplicas;
   private final Query query;
-  private List<String> replicaNames = List.of();
 
-  RoutedQuery(int shard, Query query, ShardLocator locator, ReplicaClient client, long nowNanos) {
+  /** Since the last time that every replica had been tried. */
+  private final List<String> triedNodeNames = new ArrayList<>(1);
+
+  private int overloadRefusalCount;
+  private long lastAttemptNanos;
+  private boolean isLastAttemptAtLeader;
+
+  RoutedQuery(
+      int shard,
+      Query query,
+      ShardLocator locator,
+      ReplicaClient client,
+      SlowReplicas slowReplicas,
+      long nowNanos) {
     super(shard, locator, nowNanos);
     this.client = client;
+    this.slowReplicas = slowReplicas;
     this.query = query;
   }
 
   @Override
-  @Nullable String selectTarget(int failureCount, Duration elapsed) {
-    // Retries alternate between the leader and each replica in turn, because a leader that has just
-    // caught up may still lack the history of a finished task.
-    boolean prefersLeader =
-        failureCount == 0 ? elapsed.compareTo(NEAREST_REPLICA_TIMEOUT) >= 0 : failureCount % 2 == 1;
-    String leaderName = prefersLeader ? locator.findLeader(shard) : null;
-    if (leaderName != null) {
-      return leaderName;
+  @Nullable String selectTarget(
+      @Nullable String leaderName, List<String> unansweredNodeNames, long nowNanos) {
+    if (awaitsLastAttempt(unansweredNodeNames, leaderName, nowNanos)) {
+      return null;
     }
-    // This runs at every tick, and the first attempt nearly always succeeds.
-    if (failureCount > 0 || prefersLeader || replicaNames.isEmpty()) {
-      replicaNames = locator.listReachableReplicas(shard);
+    List<String> candidateNames =
+        unansweredNodeNames.size() < MAX_UNANSWERED_ATTEMPT_COUNT
+            ? new ArrayList<>(locator.listReachableReplicas(shard))
+            : new ArrayList<>();
+    if (leaderName != null && candidateNames.indexOf(leaderName) != 0) {
+      candidateNames.remove(leaderName);
+      candidateNames.add(Math.min(1, candidateNames.size()), leaderName);
     }
-    return replicaNames.isEmpty() ? null : replicaNames.get(failureCount / 2 % replicaNames.size());
+    candidateNames.removeAll(unansweredNodeNames);
+    if (candidateNames.isEmpty()) {
+      return null;
+    }
+    if (triedNodeNames.containsAll(candidateNames)) {
+      triedNodeNames.clear();
+    }
+    candidateNames.removeAll(triedNodeNames);
+    String targetName = selectFastCandidate(candidateNames, nowNanos);
+    triedNodeNames.add(targetName);
+    lastAttemptNanos = nowNanos;
+    isLastAttemptAtLeader = targetName.equals(leaderName);
+    return targetName;
+  }
+
+  private boolean awaitsLastAttempt(
+      List<String> unansweredNodeNames, @Nullable String leaderName, long nowNanos) {
+    if (triedNodeNames.isEmpty()) {
+      return false;
+    }
+    String nodeName = triedNodeNames.getLast();
+    boolean isDeposed = isLastAttemptAtLeader && leaderName != null && !leaderName.equals(nodeName);
+    return unansweredNodeNames.contains(nodeName)
+        && nowNanos - lastAttemptNanos < HEDGE_DELAY_NANOS
+        && !isDeposed
+        && !slowReplicas.containsReplica(shard, nodeName);
+  }
+
+  private String selectFastCandidate(List<String> candidateNames, long nowNanos) {
+    for (String nodeName : candidateNames) {
+      if (slowReplicas.tryAdmitRead(shard, nodeName, nowNanos)) {
+        return nodeName;
+      }
+    }
+    return candidateNames.getFirst();
+  }
+
+  @Override
+  void recordAnswer(String nodeName, List<String> slowerNodeNames) {
+    slowReplicas.removeReplica(shard, nodeName);
+    slowerNodeNames.forEach(name -> slowReplicas.addReplica(shard, name, lastAttemptNanos));
   }
 
   @Override
@@ -50,9 +111,16 @@ final class RoutedQuery extends RoutedRequest<QueryResult> {
     return client.sendQuery(nodeName, shard, query, READ_TIMEOUT);
   }
 
+  /** One replica's refusal means that it is slow, and a second that the cluster is overloaded. */
   @Override
-  Duration getTimeout() {
-    return locator.findLeader(shard) == null ? QUORUM_TIMEOUT : READ_TIMEOUT;
+  boolean acceptOverloadRefusal(String nodeName, boolean mayHaveApplied) {
+    slowReplicas.addReplica(shard, nodeName, lastAttemptNanos);
+    return ++overloadRefusalCount > 1;
+  }
+
+  @Override
+  Duration getTimeout(@Nullable String leaderName) {
+    return leaderName == null ? QUORUM_TIMEOUT : READ_TIMEOUT;
   }
 
   @Override

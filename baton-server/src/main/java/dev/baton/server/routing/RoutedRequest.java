@@ -32,7 +32,6 @@ abstract class RoutedRequest<R> {
   final ShardLocator locator;
   private final long submittedAtNanos;
   private final List<String> unansweredNodeNames = new ArrayList<>(1);
-  private int failureCount;
   private boolean hasUnknownAttempt;
 
   /** Null once completed: an unanswered attempt retains this request, outside any memory budget. */
@@ -44,11 +43,19 @@ abstract class RoutedRequest<R> {
     this.submittedAtNanos = submittedAtNanos;
   }
 
-  abstract @Nullable String selectTarget(int failureCount, Duration elapsed);
+  /** Returns the server for the next attempt, which is sent unless one is unanswered there. */
+  abstract @Nullable String selectTarget(
+      @Nullable String leaderName, List<String> unansweredNodeNames, long nowNanos);
+
+  /** Reports that {@code nodeName} has answered before the servers of these earlier attempts. */
+  void recordAnswer(String nodeName, List<String> slowerNodeNames) {}
 
   abstract CompletableFuture<R> sendAttempt(String nodeName);
 
-  abstract Duration getTimeout();
+  /** Returns whether an OVERLOADED reply of {@code nodeName} is the result. */
+  abstract boolean acceptOverloadRefusal(String nodeName, boolean mayHaveApplied);
+
+  abstract Duration getTimeout(@Nullable String leaderName);
 
   abstract ResultCode getCode(R attemptResult);
 
@@ -64,16 +71,32 @@ abstract class RoutedRequest<R> {
   }
 
   /** Ends the request if it has timed out, and otherwise sends an attempt if one is due. */
+<<<<<<< HEAD
   final synchronized void advance(long nowNanos) {
     if (isDone()) {
+||||||| 866e7f8
+  final synchronized void advance(long nowNanos) {
+    if (result.isDone()) {
+=======
+  final synchronized void advance(@Nullable String leaderName, long nowNanos) {
+    if (result.isDone()) {
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       return;
     }
     Duration elapsed = Duration.ofNanos(nowNanos - submittedAtNanos);
+<<<<<<< HEAD
     if (hasTimedOut(elapsed)) {
       completeRequest(buildTimeoutResult(mayHaveApplied()));
+||||||| 866e7f8
+    if (hasTimedOut(elapsed)) {
+      result.complete(buildTimeoutResult(mayHaveApplied()));
+=======
+    if (hasTimedOut(leaderName, elapsed)) {
+      result.complete(buildTimeoutResult(mayHaveApplied()));
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       return;
     }
-    String nodeName = selectTarget(failureCount, elapsed);
+    String nodeName = selectTarget(leaderName, unansweredNodeNames, nowNanos);
     if (nodeName != null && !unansweredNodeNames.contains(nodeName)) {
       unansweredNodeNames.add(nodeName);
       var _ =
@@ -82,27 +105,40 @@ abstract class RoutedRequest<R> {
     }
   }
 
-  private boolean hasTimedOut(Duration elapsed) {
+  private boolean hasTimedOut(@Nullable String leaderName, Duration elapsed) {
     return elapsed.compareTo(MINORITY_TIMEOUT) >= 0
-        && (elapsed.compareTo(getTimeout()) >= 0
+        && (elapsed.compareTo(getTimeout(leaderName)) >= 0
             || (unansweredNodeNames.isEmpty() && !locator.isMajorityReachable(shard)));
   }
 
   private synchronized void completeAttempt(String nodeName, R reply, @Nullable Throwable error) {
-    unansweredNodeNames.remove(nodeName);
+    int attemptIndex = unansweredNodeNames.indexOf(nodeName);
+    unansweredNodeNames.remove(attemptIndex);
     ResultCode code = error == null ? getCode(reply) : classifyError(error);
     hasUnknownAttempt |= code == RESULT_CODE_COMMIT_UNKNOWN;
     boolean isFinal =
         switch (code) {
           case RESULT_CODE_NOT_LEADER, RESULT_CODE_NO_QUORUM, RESULT_CODE_COMMIT_UNKNOWN -> false;
-          // OVERLOADED tells the client that nothing was saved.
-          case RESULT_CODE_OVERLOADED -> !mayHaveApplied();
+          case RESULT_CODE_OVERLOADED -> acceptOverloadRefusal(nodeName, mayHaveApplied());
           default -> true;
         };
+<<<<<<< HEAD
     if (isFinal) {
       completeRequest(reply);
     } else {
       failureCount++;
+||||||| 866e7f8
+    if (isFinal) {
+      result.complete(reply);
+    } else {
+      failureCount++;
+=======
+    if (isFinal && !result.isDone()) {
+      if (code != RESULT_CODE_OVERLOADED) {
+        recordAnswer(nodeName, unansweredNodeNames.subList(0, attemptIndex));
+      }
+      result.complete(reply);
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     }
   }
 

@@ -4,12 +4,20 @@ import static com.google.common.base.Preconditions.checkState;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_NO_QUORUM;
 
 import dev.baton.core.Shard;
+import dev.baton.core.port.DelayMeter;
 import dev.baton.core.port.Election;
 import dev.baton.core.port.ReplicatedLog;
 import dev.baton.core.port.StateStore;
 import dev.baton.core.port.WorkerSession;
 import dev.baton.core.query.QueryPlanner;
+<<<<<<< HEAD
 import dev.baton.core.rejoin.LogPosition;
+||||||| 866e7f8
+import dev.baton.core.rejoin.LogPosition;
+import dev.baton.journal.Replica;
+import dev.baton.journal.ReplicaListener;
+=======
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.LogEntry;
@@ -17,12 +25,23 @@ import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.ReplicaMove;
 import dev.baton.protocol.WorkerMessage;
+<<<<<<< HEAD
+||||||| 866e7f8
+=======
+import dev.baton.raft.LogPosition;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.replica.Replica;
 import dev.baton.replica.ReplicaListener;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+<<<<<<< HEAD
 import java.util.concurrent.atomic.AtomicLong;
+||||||| 866e7f8
+=======
+import java.util.concurrent.Executor;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -48,12 +67,24 @@ public final class ShardHost {
   private final Runnable tickListener;
   private final LeadershipListener leadershipListener;
   private final Replica replica;
+<<<<<<< HEAD
   private final AtomicLong eventCount = new AtomicLong();
+||||||| 866e7f8
+=======
+  private volatile DelayMeter commits = new DelayMeter();
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   private volatile long leaderTerm;
   private volatile boolean handingOver;
+<<<<<<< HEAD
   private volatile boolean drained;
   private volatile long liveHistoryBytes;
   private volatile int formatVersion;
+||||||| 866e7f8
+=======
+  private volatile boolean dataLossSuspected;
+  private volatile long liveHistoryBytes;
+  private volatile boolean warmingUpWorkers;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
   /** Confined to the shard's thread. It must not overlap a handover. */
   private CompletableFuture<LogPosition> voterChange =
@@ -61,17 +92,19 @@ public final class ShardHost {
 
   ShardHost(
       int index,
-      Shard shard,
+      Function<Executor, Shard> createShard,
       ShardThread thread,
       String nodeName,
       LeadershipListener leadershipListener,
       Function<ReplicaListener, Replica> startReplica) {
     this.index = index;
-    this.shard = shard;
     this.thread = thread;
     this.nodeName = nodeName;
     this.leadershipListener = leadershipListener;
+    // The shard's own tasks are the results of its calls, which must not wait behind a backlog.
+    shard = createShard.apply(this::executeUrgently);
     replica = startReplica.apply(new Listener());
+<<<<<<< HEAD
     tickListener =
         () -> {
           runGuarded(shard::tick);
@@ -79,6 +112,11 @@ public final class ShardHost {
           liveHistoryBytes = shard.getLiveHistoryBytes();
           formatVersion = shard.getFormatVersion();
         };
+||||||| 866e7f8
+    tickListener = () -> runGuarded(shard::tick);
+=======
+    tickListener = () -> runGuarded(this::tickShard);
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     thread.addTickListener(tickListener);
   }
 
@@ -100,9 +138,42 @@ public final class ShardHost {
     return leaderTerm != 0 && !handingOver;
   }
 
+  /** Returns how long this replica's entries take from their proposal to their apply at present. */
+  public long getCommitDelayMillis(long nowNanos) {
+    return commits.getDelayMillis(nowNanos);
+  }
+
+  /** See {@link Shard#isDataLossSuspected}. */
+  public boolean isDataLossSuspected() {
+    return dataLossSuspected;
+  }
+
+  long getLiveHistoryBytes() {
+    return liveHistoryBytes;
+  }
+
+  /** See {@link Shard#isWarmingUpWorkers}. */
+  boolean isWarmingUpWorkers() {
+    return warmingUpWorkers;
+  }
+
+  private void tickShard() {
+    shard.tick();
+    warmingUpWorkers = shard.isWarmingUpWorkers();
+    liveHistoryBytes = shard.getLiveHistoryBytes();
+    if (dataLossSuspected != shard.isDataLossSuspected()) {
+      dataLossSuspected = shard.isDataLossSuspected();
+      if (dataLossSuspected) {
+        logger.error(
+            "shard={} holds the calls that are unsafe to repeat, because its disks may be restored copies. Run `baton cluster confirm-disks` or `baton cluster accept-data-loss`.",
+            index);
+      }
+    }
+  }
+
   /** Does nothing if the shard cannot be handed over yet. */
   public void startHandover(String successorName) {
-    execute(
+    executeUrgently(
         () -> {
           if (voterChange.isDone()
               && shard.prepareHandover(() -> replica.transferLeadership(successorName))) {
@@ -133,6 +204,7 @@ public final class ShardHost {
     return inspectShard(Shard::isDrained);
   }
 
+<<<<<<< HEAD
   /** As {@link #checkDrained}, without waiting for the shard's thread. */
   public boolean wasDrainedAtLastTick() {
     return drained;
@@ -151,6 +223,13 @@ public final class ShardHost {
     return thread;
   }
 
+||||||| 866e7f8
+  ShardThread getThread() {
+    return thread;
+  }
+
+=======
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   void stopTicks() {
     thread.removeTickListener(tickListener);
   }
@@ -160,8 +239,8 @@ public final class ShardHost {
     execute(() -> shard.handleWorkerMessage(session, message));
   }
 
-  void setWorkers(List<? extends WorkerSession> sessions) {
-    execute(() -> shard.setWorkers(sessions));
+  void setWorkers(List<? extends WorkerSession> sessions, Set<WorkerSession> slowSessions) {
+    execute(() -> shard.setWorkers(sessions, slowSessions));
   }
 
   void submitCommand(Command command, Consumer<CommandResult> callback) {
@@ -172,7 +251,7 @@ public final class ShardHost {
     if (!replica.hasState()) {
       callback.accept(buildUnavailableResult("has not caught up"));
     } else if (query.getAllowStale()) {
-      thread.execute(() -> shard.submitQuery(query, callback));
+      execute(() -> shard.submitQuery(query, callback));
     } else if (replica.hasBacklog()) {
       callback.accept(buildUnavailableResult("is far behind its leader"));
     } else {
@@ -180,7 +259,7 @@ public final class ShardHost {
       var _ =
           replica
               .awaitReadIndex()
-              .thenRunAsync(() -> shard.submitQuery(query, callback), thread)
+              .thenRunAsync(() -> runGuarded(() -> shard.submitQuery(query, callback)), thread)
               .exceptionally(
                   _ -> {
                     callback.accept(buildUnavailableResult("cannot confirm that it is current"));
@@ -211,6 +290,10 @@ public final class ShardHost {
     thread.execute(() -> runGuarded(action));
   }
 
+  private void executeUrgently(Runnable action) {
+    thread.executeUrgently(() -> runGuarded(action));
+  }
+
   // Only apply changes replicated state, so a failure elsewhere can have damaged only the leader's
   // transient state. Ending the term discards that state.
   private void runGuarded(Runnable action) {
@@ -239,6 +322,9 @@ public final class ShardHost {
 
     @Override
     public void onEntryCommitted(long entryIndex, long term, LogEntry entry) {
+      if (term == leaderTerm) {
+        commits.recordReply(entry.getSequence(), System.nanoTime());
+      }
       shard.applyEntry(entryIndex, term, entry);
       eventCount.incrementAndGet();
     }
@@ -251,7 +337,12 @@ public final class ShardHost {
     @Override
     public void onLeadershipStarted(Election election) {
       // The constructor may not have assigned `replica` yet, but it has before the first tick.
-      ReplicatedLog log = (entryTerm, entry) -> replica.propose(entryTerm, entry);
+      ReplicatedLog log =
+          (entryTerm, entry) -> {
+            commits.recordRequest(entry.getSequence(), System.nanoTime());
+            replica.propose(entryTerm, entry);
+          };
+      commits = new DelayMeter();
       shard.startLeading(log, election);
       eventCount.incrementAndGet();
       handingOver = false;

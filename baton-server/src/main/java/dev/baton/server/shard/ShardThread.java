@@ -35,6 +35,7 @@ final class ShardThread implements Executor, AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(ShardThread.class);
 
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> urgentTasks = new ConcurrentLinkedQueue<>();
   private final List<Runnable> tickListeners = new CopyOnWriteArrayList<>();
   private final AtomicBoolean needsWakeUp = new AtomicBoolean();
   private final AtomicLong squaredLagMillis = new AtomicLong();
@@ -72,6 +73,16 @@ final class ShardThread implements Executor, AutoCloseable {
   @Override
   public void execute(Runnable task) {
     tasks.add(task);
+    wakeUp();
+  }
+
+  /** Runs {@code task} before those of {@link #execute}, but after earlier urgent ones. */
+  void executeUrgently(Runnable task) {
+    urgentTasks.add(task);
+    wakeUp();
+  }
+
+  private void wakeUp() {
     if (needsWakeUp.get() && needsWakeUp.getAndSet(false)) {
       LockSupport.unpark(thread);
     }
@@ -89,7 +100,7 @@ final class ShardThread implements Executor, AutoCloseable {
       // A single task, such as a tick, is no sign of load.
       boolean isBusy = runQueuedTasks() > 1;
       needsWakeUp.set(!isBusy);
-      if (tasks.isEmpty()) {
+      if (tasks.isEmpty() && urgentTasks.isEmpty()) {
         long untilTickNanos = nextTickNanos - System.nanoTime();
         LockSupport.parkNanos(
             isBusy ? Math.min(untilTickNanos, POLL_INTERVAL_NANOS) : untilTickNanos);
@@ -104,7 +115,7 @@ final class ShardThread implements Executor, AutoCloseable {
         isTickQueued = true;
         tasks.add(this::runTick);
       }
-      Runnable task = tasks.poll();
+      Runnable task = urgentTasks.isEmpty() ? tasks.poll() : urgentTasks.poll();
       if (task == null || closed) {
         return taskCount;
       }

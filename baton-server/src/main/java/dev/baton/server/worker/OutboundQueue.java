@@ -3,12 +3,14 @@ package dev.baton.server.worker;
 import dev.baton.protocol.Limits;
 import dev.baton.protocol.ServerFrame;
 import dev.baton.protocol.ServerMessage;
+import dev.baton.server.memory.MemoryBudget;
 import io.vertx.core.buffer.Buffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The messages that await sending to one worker. Any thread adds, and one thread removes.
@@ -25,7 +27,30 @@ final class OutboundQueue {
   private final Queue<byte[]> messages = new ConcurrentLinkedQueue<>();
   private final Queue<byte[]> histories = new ConcurrentLinkedQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
+  private final MemoryBudget historyBudget;
+
+  /** Covers the queued histories, and those of the frame that was removed last. */
+  private final MemoryBudget.Reservation historyMemory;
+
   private volatile boolean overflowed;
+  private boolean isDiscarded;
+  private long frameHistoryBytes;
+
+  OutboundQueue(MemoryBudget historyBudget) {
+    this.historyBudget = historyBudget;
+    historyMemory = historyBudget.createReservation();
+  }
+
+  /** See {@link dev.baton.core.port.WorkerSession#tryReserveLoad}. */
+  @Nullable Runnable tryReserveLoad(long historyBytes) {
+    // The events and their encoding exist at the same time. A load cannot be refused, so one that
+    // exceeds the limit runs alone.
+    long loadBytes = 2 * historyBytes;
+    MemoryBudget.Reservation reservation = historyBudget.createReservation();
+    return reservation.tryResize(Math.min(loadBytes, historyBudget.getLimitBytes(loadBytes)))
+        ? reservation::release
+        : null;
+  }
 
   /** After an overflow every message is dropped, so that the worker never sees a gap. */
   void addMessage(ServerMessage message) {
@@ -34,9 +59,16 @@ final class OutboundQueue {
     if (overflowed || queuedBytes.addAndGet(frame.length) > MAX_QUEUED_BYTES) {
       overflowed = true;
     } else if (message.getHistory().getEventsCount() > 0) {
-      histories.add(frame);
+      addHistory(frame);
     } else {
       messages.add(frame);
+    }
+  }
+
+  private synchronized void addHistory(byte[] frame) {
+    if (!isDiscarded) {
+      historyMemory.forceResize(historyMemory.getSizeBytes() + frame.length);
+      histories.add(frame);
     }
   }
 
@@ -49,17 +81,29 @@ final class OutboundQueue {
   }
 
   /** Frees the messages of an ended session, whose socket may take minutes to close. */
-  void discardMessages() {
+  synchronized void discardMessages() {
+    isDiscarded = true;
     messages.clear();
     histories.clear();
+    frameHistoryBytes = 0;
+    historyMemory.release();
+  }
+
+  /** Records that the socket has taken the frame that was removed last. */
+  synchronized void releaseFrame() {
+    historyMemory.forceResize(historyMemory.getSizeBytes() - frameHistoryBytes);
+    frameHistoryBytes = 0;
   }
 
   /** Concatenated frames are one frame with all their messages. */
   Buffer removeFrame() {
+    releaseFrame();
     List<byte[]> parts = new ArrayList<>();
     int byteCount = 0;
     while (byteCount < TARGET_FRAME_BYTES && !isEmpty()) {
-      parts.add((messages.isEmpty() ? histories : messages).remove());
+      boolean isHistory = messages.isEmpty();
+      parts.add((isHistory ? histories : messages).remove());
+      frameHistoryBytes += isHistory ? parts.getLast().length : 0;
       byteCount += parts.getLast().length;
     }
     Buffer frame = Buffer.buffer(byteCount);

@@ -6,12 +6,14 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.base.Ascii;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.baton.core.port.DelayMeter;
 import dev.baton.core.port.WorkerSession;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.Hello;
 import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.WorkerFrame;
 import dev.baton.protocol.WorkerMessage;
+import dev.baton.server.memory.MemoryBudget;
 import dev.baton.server.shard.LocalShards;
 import dev.baton.server.shard.ShardHost;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
@@ -37,6 +39,12 @@ final class WorkerConnection implements WorkerSession {
    */
   private static final int MAX_WRITES_PER_FLUSH = 16;
 
+  /**
+   * Under load, the messages of one interval share a frame, and so a system call and the wake-ups
+   * of this event loop and of the worker's threads.
+   */
+  private static final Duration FLUSH_INTERVAL = Duration.ofMillis(2);
+
   /** After this much input, reading pauses until the shard threads have consumed it. */
   private static final int INPUT_WINDOW_BYTES = 16 << 20;
 
@@ -45,23 +53,30 @@ final class WorkerConnection implements WorkerSession {
   private final Context context;
   private final WorkerEndpoint endpoint;
   private final LocalShards shards;
-  private final OutboundQueue outboundQueue = new OutboundQueue();
+  private final OutboundQueue outboundQueue;
   private final AtomicBoolean flushScheduled = new AtomicBoolean();
   private final SessionLease lease = new SessionLease(System.nanoTime());
+  private final DelayMeter pings = new DelayMeter();
   private volatile @Nullable Hello hello;
   private volatile boolean closed;
   private volatile long queueingDelayMillis;
   private boolean draining;
   private long timerId;
+  private long flushedAtNanos = System.nanoTime() - FLUSH_INTERVAL.toNanos();
   private int windowBytes;
 
   WorkerConnection(
-      ServerWebSocket socket, Context context, WorkerEndpoint endpoint, LocalShards shards) {
+      ServerWebSocket socket,
+      Context context,
+      WorkerEndpoint endpoint,
+      LocalShards shards,
+      MemoryBudget historyBudget) {
     this.socket = socket;
-    frameWriter = new FrameWriter(socket, this::scheduleFlush);
+    frameWriter = new FrameWriter(socket, () -> runOnEventLoop(this::writeFrames));
     this.context = context;
     this.endpoint = endpoint;
     this.shards = shards;
+    outboundQueue = new OutboundQueue(historyBudget);
   }
 
   void start() {
@@ -84,6 +99,16 @@ final class WorkerConnection implements WorkerSession {
   }
 
   @Override
+  public long getPingDelayMillis(long nowNanos) {
+    return pings.getDelayMillis(nowNanos);
+  }
+
+  @Override
+  public @Nullable Runnable tryReserveLoad(long historyBytes) {
+    return outboundQueue.tryReserveLoad(historyBytes);
+  }
+
+  @Override
   public void sendMessage(ServerMessage message) {
     if (!closed) {
       outboundQueue.addMessage(message);
@@ -93,12 +118,23 @@ final class WorkerConnection implements WorkerSession {
 
   private void scheduleFlush() {
     if (flushScheduled.compareAndSet(false, true)) {
-      context.runOnContext(_ -> flushMessages());
+      context.runOnContext(
+          _ -> flushMessages(System.nanoTime() - flushedAtNanos < FLUSH_INTERVAL.toNanos()));
     }
   }
 
-  private void flushMessages() {
-    flushScheduled.set(false);
+  /** A busy session is flushed by a timer, until an interval passes without a message. */
+  private void flushMessages(boolean isBusy) {
+    flushedAtNanos = System.nanoTime();
+    if (isBusy && !closed && !outboundQueue.isEmpty()) {
+      context.owner().setTimer(FLUSH_INTERVAL.toMillis(), _ -> flushMessages(/* isBusy= */ true));
+    } else {
+      flushScheduled.set(false);
+    }
+    writeFrames();
+  }
+
+  private void writeFrames() {
     if (outboundQueue.hasOverflowed()) {
       abortSession("over " + OutboundQueue.MAX_QUEUED_BYTES + " bytes are queued for the worker");
     }
@@ -111,13 +147,14 @@ final class WorkerConnection implements WorkerSession {
         lease.restart(System.nanoTime());
         frameWriter.writeNextFragment();
       } else if (outboundQueue.isEmpty()) {
+        outboundQueue.releaseFrame();
         return;
       } else {
         lease.recordActivity();
         startFrame(outboundQueue.removeFrame());
       }
     }
-    scheduleFlush();
+    runOnEventLoop(this::writeFrames);
   }
 
   private void startFrame(Buffer frame) {
@@ -157,6 +194,7 @@ final class WorkerConnection implements WorkerSession {
       case HELLO -> handleHello(message.getHello());
       case PONG -> {
         lease.recordPong(message.getPong(), System.nanoTime());
+        pings.recordReply(message.getPong(), System.nanoTime());
         queueingDelayMillis = message.getQueueingDelayMillis();
       }
       case UPDATE -> submitToShard(message.getUpdate().getExecution(), message);
@@ -215,6 +253,7 @@ final class WorkerConnection implements WorkerSession {
     }
     // Bypasses the outbound queue, so that a backlog does not cost the worker its lease.
     if (!frameWriter.hasRemainingFragments()) {
+      pings.recordRequest(ping.getPing(), nowNanos);
       startFrame(Buffer.buffer(OutboundQueue.encodeFrame(ping.build())));
     }
     if (draining) {

@@ -4,6 +4,7 @@ import dev.baton.core.port.WorkerSession;
 import dev.baton.protocol.Hello;
 import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.Welcome;
+import dev.baton.server.memory.MemoryBudget;
 import dev.baton.server.shard.LocalShards;
 import io.vertx.core.Handler;
 import io.vertx.ext.web.RoutingContext;
@@ -18,6 +19,10 @@ public final class WorkerEndpoint implements Handler<RoutingContext> {
 
   private final Welcome.Builder welcome;
   private final LocalShards shards;
+
+  /** Bounds the histories that are being read or queued for all workers. */
+  private final MemoryBudget historyBudget = new MemoryBudget(MemoryBudget.DEFAULT_CAPACITY_BYTES);
+
   private final Set<WorkerSession> sessions = new LinkedHashSet<>();
 
   public WorkerEndpoint(String nodeName, LocalShards shards) {
@@ -35,6 +40,7 @@ public final class WorkerEndpoint implements Handler<RoutingContext> {
   }
 
   private void sendWelcome(WorkerSession session) {
+    welcome.setFormatVersion(HelloValidator.negotiateVersion(session.getHello()));
     session.sendMessage(ServerMessage.newBuilder().setWelcome(welcome).build());
   }
 
@@ -45,7 +51,8 @@ public final class WorkerEndpoint implements Handler<RoutingContext> {
     routingContext
         .request()
         .toWebSocket()
-        .onSuccess(socket -> new WorkerConnection(socket, context, this, shards).start());
+        .onSuccess(
+            socket -> new WorkerConnection(socket, context, this, shards, historyBudget).start());
   }
 
   /** Returns the workers whose sessions have a valid lease and are not draining. */

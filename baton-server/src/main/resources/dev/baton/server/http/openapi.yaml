@@ -14,11 +14,14 @@ paths:
       operationId: listTasks
       tags: [tasks]
       summary: Lists the tasks that match every filter.
-      x-roles: [client, viewer, operator]
+      x-roles: [client, observer, viewer, operator]
       parameters:
         - {name: state, in: query, schema: {$ref: "#/components/schemas/TaskState"}}
         - {name: type, in: query, schema: {type: string}}
+        - {name: type_version, in: query, description: Requires type., schema: {type: integer}}
         - $ref: "#/components/parameters/Label"
+        - {name: started_from, in: query, schema: {type: string, format: date-time}}
+        - {name: started_before, in: query, schema: {type: string, format: date-time}}
         - $ref: "#/components/parameters/PageSize"
         - $ref: "#/components/parameters/PageToken"
       responses:
@@ -50,7 +53,7 @@ paths:
       operationId: getTask
       tags: [tasks]
       summary: Returns the status of a task.
-      x-roles: [client, viewer, operator]
+      x-roles: [client, observer, viewer, operator]
       parameters:
         - $ref: "#/components/parameters/TaskId"
         - $ref: "#/components/parameters/IncludePayloads"
@@ -64,7 +67,7 @@ paths:
       operationId: streamEvents
       tags: [tasks]
       summary: Streams a task's history as server-sent events whose data is an Event.
-      x-roles: [client, viewer, operator]
+      x-roles: [client, observer, viewer, operator]
       parameters:
         - $ref: "#/components/parameters/TaskId"
         - $ref: "#/components/parameters/IncludePayloads"
@@ -181,12 +184,86 @@ paths:
           description: The request is saved.
           content: {application/json: {schema: {$ref: "#/components/schemas/TaskReference"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/tasks/{id}/reset:
+    post:
+      operationId: resetTask
+      tags: [tasks]
+      summary: Resumes a suspended task at an earlier step, unless that would repeat an effect.
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/TaskId"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ResetRequest"}}}
+      responses:
+        "202":
+          description: The request is saved.
+          content: {application/json: {schema: {$ref: "#/components/schemas/TaskReference"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tasks/{id}/delete-payloads:
+    post:
+      operationId: deletePayloads
+      tags: [tasks]
+      summary: Deletes a finished task's history. Its ID stays remembered.
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/TaskId"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/OperatorRequest"}}}
+      responses:
+        "200":
+          description: The task has no history.
+          content: {application/json: {schema: {$ref: "#/components/schemas/TaskReference"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/bulk/retry:
+    post:
+      operationId: retryTasks
+      tags: [tasks]
+      summary: Retries one page of the tasks that match a filter.
+      x-roles: [operator]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/BulkTaskRequest"}}}
+      responses:
+        "200":
+          description: tasks for a dry run, and otherwise results.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BulkTaskPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/bulk/cancel:
+    post:
+      operationId: cancelTasks
+      tags: [tasks]
+      summary: Cancels one page of the tasks that match a filter.
+      x-roles: [operator]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/BulkTaskRequest"}}}
+      responses:
+        "200":
+          description: tasks for a dry run, and otherwise results.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BulkTaskPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/bulk/terminate:
+    post:
+      operationId: terminateTasks
+      tags: [tasks]
+      summary: Terminates one page of the tasks that match a filter.
+      x-roles: [operator]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/BulkTaskRequest"}}}
+      responses:
+        "200":
+          description: tasks for a dry run, and otherwise results.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BulkTaskPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/effects:
     get:
       operationId: listEffects
       tags: [effects]
       summary: Lists unresolved or conflicted effects.
-      x-roles: [viewer, operator]
+      x-roles: [observer, viewer, operator]
       parameters:
         - {name: state, in: query, schema: {type: string, enum: [unresolved, conflicted]}}
         - {name: provider, in: query, schema: {type: string}}
@@ -216,7 +293,7 @@ paths:
       operationId: getEffect
       tags: [effects]
       summary: Returns an effect's state, request and attempts.
-      x-roles: [viewer, operator]
+      x-roles: [observer, viewer, operator]
       parameters:
         - $ref: "#/components/parameters/EffectKey"
       responses:
@@ -237,7 +314,9 @@ paths:
         content: {application/json: {schema: {$ref: "#/components/schemas/OutcomeRequest"}}}
       responses:
         "200":
-          description: The effect has this outcome.
+          description: >-
+            The effect has this outcome. saved is false if the provider's own reply had completed
+            it, and differs from the supplied one.
           content: {application/json: {schema: {$ref: "#/components/schemas/OutcomeResult"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/effects/{effect_key}/acknowledge:
@@ -261,8 +340,8 @@ paths:
     get:
       operationId: listProviders
       tags: [providers]
-      summary: Lists the providers with their backlog.
-      x-roles: [viewer, operator]
+      summary: Lists the providers with their backlog, and counts the live tasks.
+      x-roles: [observer, viewer, operator]
       responses:
         "200":
           description: The providers.
@@ -302,12 +381,23 @@ paths:
           description: Every shard has saved the change.
           content: {application/json: {schema: {$ref: "#/components/schemas/PauseResult"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/token:
+    get:
+      operationId: getToken
+      tags: [cluster]
+      summary: Describes the request's own token. It needs no quorum.
+      x-roles: [client, worker, webhook, metrics, observer, viewer, operator]
+      responses:
+        "200":
+          description: In an insecure cluster, every request has every role.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/cluster:
     get:
       operationId: getCluster
       tags: [cluster]
       summary: Returns this server's view of the cluster. It needs no quorum.
-      x-roles: [viewer, operator]
+      x-roles: [observer, viewer, operator]
       responses:
         "200":
           description: Nodes, shards and workers.
@@ -362,6 +452,42 @@ paths:
           description: The change is saved. Replicas move in the background.
           content: {application/json: {schema: {$ref: "#/components/schemas/MembershipChange"}}}
         default: {$ref: "#/components/responses/Problem"}
+<<<<<<< HEAD
+||||||| 866e7f8
+=======
+  /v1/cluster/regions/{name}/evacuate:
+    post:
+      operationId: evacuateLeaders
+      tags: [cluster]
+      summary: Moves all leaders out of a region, which keeps its replicas.
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/Name"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/OperatorRequest"}}}
+      responses:
+        "202":
+          description: The change is saved. Leaders move in the background.
+          content: {application/json: {schema: {$ref: "#/components/schemas/MembershipChange"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster/regions/{name}/restore:
+    post:
+      operationId: restoreLeaders
+      tags: [cluster]
+      summary: Lets an evacuated region lead again.
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/Name"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/OperatorRequest"}}}
+      responses:
+        "202":
+          description: The change is saved. Leaders move in the background.
+          content: {application/json: {schema: {$ref: "#/components/schemas/MembershipChange"}}}
+        default: {$ref: "#/components/responses/Problem"}
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   /v1/cluster/accept-data-loss:
     post:
       operationId: acceptDataLoss
@@ -417,7 +543,13 @@ paths:
       operationId: getMetrics
       tags: [cluster]
       summary: Returns this server's metrics.
+<<<<<<< HEAD
       x-roles: [metrics, viewer, operator]
+||||||| 866e7f8
+      x-roles: [viewer, operator]
+=======
+      x-roles: [metrics, observer, viewer, operator]
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       responses:
         "200":
           description: The Prometheus text format.
@@ -505,13 +637,61 @@ components:
       properties:
         reason: {type: string}
         type_version: {type: integer}
+    ResetRequest:
+      type: object
+      required: [step, reason]
+      properties:
+        step: {type: string, description: The name of the first step to discard.}
+        reason: {type: string}
+        discard_signals: {type: boolean, default: false}
+        type_version: {type: integer}
+    TaskFilter:
+      type: object
+      description: Needs at least one of state, type and labels. No value may be null or empty.
+      properties:
+        state: {$ref: "#/components/schemas/TaskState"}
+        type: {type: string}
+        type_version: {type: integer, description: Requires type.}
+        labels: {type: object, additionalProperties: {type: string}}
+        started_from: {type: string, format: date-time}
+        started_before: {type: string, format: date-time}
+    BulkTaskRequest:
+      type: object
+      required: [filter, dry_run]
+      properties:
+        filter: {$ref: "#/components/schemas/TaskFilter"}
+        dry_run: {type: boolean}
+        reason: {type: string, description: Required unless dry_run is true.}
+        to_type_version: {type: integer, description: Only for a retry.}
+        task_ids: {type: array, items: {type: string}, minItems: 1, maxItems: 500}
+        page_size: {type: integer, minimum: 1, description: "At most 500, or 5000 in a dry run."}
+        page_token: {type: string, nullable: true}
+    BulkTaskResult:
+      type: object
+      required: [id, result]
+      properties:
+        id: {type: string}
+        result: {type: string, enum: [changed, skipped, unconfirmed]}
+        code: {type: string}
+        detail: {type: string}
+    BulkTaskPage:
+      type: object
+      required: [incomplete, unreachable_shards]
+      properties:
+        tasks: {type: array, items: {$ref: "#/components/schemas/TaskSummary"}}
+        results: {type: array, items: {$ref: "#/components/schemas/BulkTaskResult"}}
+        next_page_token: {type: string, nullable: true}
+        incomplete: {type: boolean}
+        unreachable_shards: {type: array, items: {type: integer}}
     OutcomeRequest:
       type: object
       required: [outcome]
       properties:
         outcome: {$ref: "#/components/schemas/Outcome"}
         status_code: {type: integer, minimum: 100, maximum: 599}
-        body: {description: Any JSON value., nullable: true}
+        content_type: {type: string}
+        body: {description: "Any JSON value, or a string for a reply that is not JSON.", nullable: true}
+        body_encoding: {$ref: "#/components/schemas/BodyEncoding"}
         reason: {type: string}
     BulkOutcomeRequest:
       type: object
@@ -520,7 +700,9 @@ components:
         effect_keys: {type: array, items: {type: string}, minItems: 1, maxItems: 500}
         outcome: {$ref: "#/components/schemas/Outcome"}
         status_code: {type: integer, minimum: 100, maximum: 599}
-        body: {description: Any JSON value., nullable: true}
+        content_type: {type: string}
+        body: {description: "Any JSON value, or a string for a reply that is not JSON.", nullable: true}
+        body_encoding: {$ref: "#/components/schemas/BodyEncoding"}
         reason: {type: string}
     TaskReference:
       type: object
@@ -585,19 +767,31 @@ components:
         reason: {type: string}
         attempt_count: {type: integer}
         conflicted: {type: boolean}
+        discarded: {type: boolean}
         resolved_by: {$ref: "#/components/schemas/Attribution"}
+        accepted_reply: {$ref: "#/components/schemas/AcceptedReply"}
         result: {$ref: "#/components/schemas/StepResult"}
-    StepResult:
+    AcceptedReply:
       type: object
-      required: [outcome]
       properties:
-        outcome: {$ref: "#/components/schemas/Outcome"}
-        interruption: {type: string, enum: [step_timeout, task_stopping]}
         status_code: {type: integer}
         content_type: {type: string}
         body: {description: Any JSON value., nullable: true}
         body_encoding: {$ref: "#/components/schemas/BodyEncoding"}
         body_omitted: {type: boolean}
+        headers: {type: object, additionalProperties: {type: string}, description: The reply headers that the request named.}
+    StepResult:
+      type: object
+      required: [outcome]
+      properties:
+        outcome: {$ref: "#/components/schemas/Outcome"}
+        interruption: {type: string, enum: [step_timeout, task_stopping, task_reset]}
+        status_code: {type: integer}
+        content_type: {type: string}
+        body: {description: Any JSON value., nullable: true}
+        body_encoding: {$ref: "#/components/schemas/BodyEncoding"}
+        body_omitted: {type: boolean}
+        headers: {type: object, additionalProperties: {type: string}, description: The reply headers that the request named.}
         value: {description: Any JSON value., nullable: true}
     Event:
       type: object
@@ -710,9 +904,18 @@ components:
         live_task_count: {type: integer, format: int64}
         suspended_task_count: {type: integer, format: int64}
         compensation_failed_task_count: {type: integer, format: int64}
+<<<<<<< HEAD
         unconfirmed_shard_count: {type: integer, format: int64}
+||||||| 866e7f8
+=======
+        tasks_without_worker:
+          type: array
+          description: The tasks that are ready to run while no worker offers their type and version.
+          items: {$ref: "#/components/schemas/TaskTypeCount"}
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
         incomplete: {type: boolean}
         unreachable_shards: {type: array, items: {type: integer}}
+<<<<<<< HEAD
     DecidedShards:
       type: object
       required: [shards, incomplete, unreachable_shards]
@@ -720,6 +923,22 @@ components:
         shards: {type: array, items: {type: integer}}
         incomplete: {type: boolean, description: Some shards did not answer. Repeat the request.}
         unreachable_shards: {type: array, items: {type: integer}}
+||||||| 866e7f8
+=======
+    TaskTypeCount:
+      type: object
+      required: [type, task_count]
+      properties:
+        type: {type: string}
+        type_version: {type: integer, description: Absent if no worker has offered the type since these tasks started.}
+        task_count: {type: integer, format: int64}
+    Token:
+      type: object
+      required: [name, roles]
+      properties:
+        name: {type: string}
+        roles: {type: array, items: {type: string}}
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     PauseResult:
       type: object
       required: [name, paused]
@@ -736,6 +955,7 @@ components:
         shards: {type: array, items: {$ref: "#/components/schemas/Shard"}}
         workers: {type: array, items: {$ref: "#/components/schemas/Worker"}}
         membership_version: {type: integer, format: int64}
+        format_version: {type: integer, description: The format version that the servers write.}
         rebalancing: {type: boolean}
         moves: {type: array, items: {$ref: "#/components/schemas/ReplicaMove"}}
     ReplicaMove:
@@ -765,20 +985,43 @@ components:
         name: {type: string}
         region: {type: string}
         address: {type: string}
+        version: {type: string, nullable: true, description: The server's release. Null if it is not reachable.}
+        format_version: {type: integer, description: The newest format version that it supports. 0 if it is not reachable.}
         state: {type: string, enum: [active, draining, removing]}
         reachable: {type: boolean}
         ready: {type: boolean}
         draining: {type: boolean}
+        slow_cause: {type: string, nullable: true, description: Why the server is slower than those of the other regions.}
+        leaders_evacuated: {type: boolean, description: An operator has moved the leaders out of its region.}
         replica_count: {type: integer}
         leader_count: {type: integer}
         unreachable_providers: {type: array, items: {type: string}}
+<<<<<<< HEAD
         configured_region: {type: string, description: Present if the server's own configuration names another region.}
         incomplete_replica_count: {type: integer, description: The replicas that lack the state or a finished history. Absent if the server has not reported it.}
         certificate_expiries:
           type: object
           description: When the certificates `node`, `authority` and `provider:NAME` expire.
           additionalProperties: {type: string, format: date-time}
+||||||| 866e7f8
+=======
+        lost_shards: {type: array, items: {type: integer}}
+        unconfirmed_shards: {type: array, items: {type: integer}}
+        certificates: {type: array, items: {$ref: "#/components/schemas/Certificate"}}
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
         calls: {$ref: "#/components/schemas/CallCounters"}
+    DecidedShards:
+      type: object
+      required: [shards]
+      properties:
+        shards: {type: array, items: {type: integer}}
+    Certificate:
+      type: object
+      required: [name, expires_at, expiring]
+      properties:
+        name: {type: string, description: "node, authority or provider:NAME"}
+        expires_at: {type: string, format: date-time}
+        expiring: {type: boolean, description: Fewer than 30 days remain.}
     CallCounters:
       type: object
       properties:
@@ -801,6 +1044,8 @@ components:
       properties:
         name: {type: string}
         region: {type: string}
+        version: {type: string, nullable: true, description: The release of its SDK. Null if that does not state it.}
+        format_version: {type: integer, description: The newest version of the worker protocol that it speaks.}
         task_types: {type: array, items: {$ref: "#/components/schemas/TaskType"}}
         nodes: {type: array, items: {type: string}}
     TaskType:
@@ -813,7 +1058,8 @@ components:
       type: object
       required: [status]
       properties:
-        status: {type: string}
+        status: {type: string, enum: [ok, slow]}
+        slow_cause: {type: string}
     Problem:
       type: object
       required: [status, code, detail]

@@ -12,6 +12,7 @@ import dev.baton.server.config.SecurityConfig;
 import dev.baton.server.config.SecurityConfig.Mode;
 import dev.baton.server.http.exchange.HttpLimits;
 import dev.baton.server.membership.InitialMembership;
+import dev.baton.server.routing.ShardRouter;
 import dev.baton.server.security.ClusterInitializer;
 import dev.baton.server.security.ServerSecurity;
 import dev.baton.server.security.TestCredentials;
@@ -27,7 +28,12 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+<<<<<<< HEAD
 import java.util.concurrent.TimeUnit;
+||||||| 866e7f8
+=======
+import java.util.function.UnaryOperator;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
 /** The HTTP API on an ephemeral port, in front of a {@link FakeCluster}. */
 final class ApiFixture implements AutoCloseable {
@@ -42,6 +48,11 @@ final class ApiFixture implements AutoCloseable {
   private final Vertx vertx;
 
   ApiFixture(Path directory, Mode mode, HttpLimits limits) throws Exception {
+    this(directory, mode, limits, UnaryOperator.identity());
+  }
+
+  ApiFixture(Path directory, Mode mode, HttpLimits limits, UnaryOperator<ShardRouter> wrapRouter)
+      throws Exception {
     this.directory = directory;
     TestCredentials.initializeCluster(directory);
     Path file = directory.resolve("cluster.yaml");
@@ -53,13 +64,18 @@ final class ApiFixture implements AutoCloseable {
     security = new ServerSecurity(config, "a1");
     var backend =
         new ApiBackend(
-            cluster,
+            wrapRouter.apply(cluster),
             cluster,
             change ->
                 CompletableFuture.completedFuture(
                         InitialMembership.createProposal(config.nodes(), 1))
                     .thenApply(change),
+<<<<<<< HEAD
             () -> CompletableFuture.completedFuture(cluster.lostShards),
+||||||| 866e7f8
+=======
+            _ -> CompletableFuture.completedFuture(null),
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
             cluster,
             context -> context.request().toWebSocket(),
             context -> context.end("metrics"),

@@ -28,37 +28,65 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(60)
 class AuthorizationTest {
   private static final List<String> ROLES =
+<<<<<<< HEAD
       List.of("client", "worker", "webhook", "metrics", "viewer", "operator");
+||||||| 866e7f8
+      List.of("client", "worker", "webhook", "viewer", "operator");
+=======
+      List.of("client", "worker", "webhook", "metrics", "observer", "viewer", "operator");
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   private static final String OUTCOME_PATH = "/v1/effects/" + Samples.CAPTURE_KEY + "/outcome";
 
   /** The method, path and allowed roles of every operation that needs a token. */
   private static final String PERMISSIONS =
       """
-      GET /v1/tasks client viewer operator
+      GET /v1/tasks client observer viewer operator
       PUT /v1/tasks/{id} client operator
-      GET /v1/tasks/{id} client viewer operator
-      GET /v1/tasks/{id}/events client viewer operator
+      GET /v1/tasks/{id} client observer viewer operator
+      GET /v1/tasks/{id}/events client observer viewer operator
       GET /v1/tasks/{id}/history client viewer operator
       PUT /v1/tasks/{id}/signals/{name} client operator
       PUT /v1/tasks/{id}/signals/{name}/{signal_id} client operator
       POST /v1/tasks/{id}/cancel client operator
       POST /v1/tasks/{id}/retry operator
       POST /v1/tasks/{id}/terminate operator
-      GET /v1/effects viewer operator
+      POST /v1/tasks/{id}/reset operator
+      POST /v1/tasks/{id}/delete-payloads operator
+      POST /v1/bulk/retry operator
+      POST /v1/bulk/cancel operator
+      POST /v1/bulk/terminate operator
+      GET /v1/effects observer viewer operator
       POST /v1/effects/outcomes operator
-      GET /v1/effects/{effect_key} viewer operator
+      GET /v1/effects/{effect_key} observer viewer operator
       PUT /v1/effects/{effect_key}/outcome webhook operator
       POST /v1/effects/{effect_key}/acknowledge operator
-      GET /v1/providers viewer operator
+      GET /v1/providers observer viewer operator
       POST /v1/providers/{name}/pause operator
       POST /v1/providers/{name}/resume operator
+<<<<<<< HEAD
       POST /v1/cluster/accept-data-loss operator
       POST /v1/cluster/confirm-disks operator
       GET /v1/cluster viewer operator
+||||||| 866e7f8
+      GET /v1/cluster viewer operator
+=======
+      GET /v1/token client worker webhook metrics observer viewer operator
+      GET /v1/cluster observer viewer operator
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       PUT /v1/cluster/nodes/{name} operator
       POST /v1/cluster/nodes/{name}/drain operator
       POST /v1/cluster/nodes/{name}/remove operator
+<<<<<<< HEAD
       GET /metrics metrics viewer operator
+||||||| 866e7f8
+      GET /metrics viewer operator
+=======
+      POST /v1/cluster/regions/{name}/evacuate operator
+      POST /v1/cluster/regions/{name}/restore operator
+      POST /v1/cluster/accept-data-loss operator
+      POST /v1/cluster/confirm-disks operator
+      GET /metrics metrics observer viewer operator
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       GET /v1/worker worker
       """;
 

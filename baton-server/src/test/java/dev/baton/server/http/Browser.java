@@ -11,6 +11,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.openqa.selenium.By;
 import org.openqa.selenium.OutputType;
@@ -44,6 +45,8 @@ final class Browser implements AutoCloseable {
   }
 
   void openPage(URI url) {
+    // Otherwise a URL that differs only in its fragment would not load the page again.
+    driver.get("about:blank");
     driver.get(url.toString());
   }
 
@@ -72,6 +75,24 @@ final class Browser implements AutoCloseable {
         () ->
             assertThat((String) driver.executeScript("return document.body.innerText"))
                 .contains(expectedTexts));
+  }
+
+  /** Waits until the visible elements that match {@code cssSelector} have exactly these texts. */
+  void waitForElements(String cssSelector, String... expectedTexts) {
+    waitUntil(
+        () ->
+            assertThat(
+                    (List<?>)
+                        driver.executeScript(
+                            "return [...document.querySelectorAll(arguments[0])]"
+                                + ".filter(element => element.checkVisibility())"
+                                + ".map(element => element.innerText)",
+                            cssSelector))
+                .isEqualTo(List.of(expectedTexts)));
+  }
+
+  String getStyle(String cssSelector, String propertyName) {
+    return driver.findElement(By.cssSelector(cssSelector)).getCssValue(propertyName);
   }
 
   int countElements(String cssSelector) {

@@ -1,19 +1,32 @@
 package dev.baton.server.http;
 
+import static dev.baton.protocol.TaskState.TASK_STATE_FAILED;
+import static dev.baton.protocol.TaskState.TASK_STATE_RUNNING;
+import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.Outcome;
+import dev.baton.protocol.Query;
 import dev.baton.protocol.ResolveEffect;
 import dev.baton.protocol.ResultCode;
+<<<<<<< HEAD
 import dev.baton.protocol.TaskSnapshot;
+||||||| 866e7f8
+=======
+import dev.baton.protocol.SignalTask;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.server.config.SecurityConfig.Mode;
 import dev.baton.server.http.exchange.HttpLimits;
+import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -48,6 +61,7 @@ class ConsoleTest {
     browser.openPage(api.resolvePath("/"));
 
     browser.waitForText("Region c is unreachable", "<i>worker</i>", "70,000", "2,000");
+    browser.waitForText("The node certificate of b1 expires");
     browser.saveScreenshot("overview");
 
     api.cluster.unreachableShards =
@@ -59,7 +73,6 @@ class ConsoleTest {
   void showsMarkupAsTextAndNumbersAsWritten() throws Exception {
     browser.openPage(api.resolvePath("/#tasks"));
     browser.waitForText(TASK_ID, "customer=<b>17</b>");
-    browser.saveScreenshot("tasks");
 
     browser.clickLabel(TASK_ID);
     browser.waitForText("Task " + TASK_ID, "3 → 7", "gateway_unreachable, attempt 1");
@@ -113,21 +126,228 @@ class ConsoleTest {
   }
 
   @Test
-  void asksForATokenAndShowsARefusedAction(@TempDir Path secureDirectory) throws Exception {
+  void marksValuesAsStaleAndLinksToOtherRegions() throws Exception {
+    api.cluster.statusSource = ConsoleSamples::createHealthyStatus;
+    browser.openPage(api.resolvePath("/#overview"));
+    browser.waitForText("70,000");
+
+    api.cluster.unreachableShards =
+        Set.copyOf(IntStream.range(0, FakeCluster.SHARD_COUNT).boxed().toList());
+    browser.waitForText("NO_QUORUM", "values are stale");
+    browser.waitForElements(".stale h2", "Providers");
+    api.cluster.unreachableShards = Set.of();
+    browser.waitForElements(".stale, .page-notices .notice");
+
+    api.close();
+    browser.waitForElements(".stale .card .badge", "healthy", "healthy", "healthy");
+    browser.waitForText("This server does not answer", "values are stale: last updated at");
+    browser.waitForElements(".page-notices a", "region b", "region c");
+    browser.waitForElements(".page-notices a[href='//127.0.0.1:7200/#overview']", "region b");
+    assertThat(browser.getStyle(".stale", "filter")).isEqualTo("grayscale(1)");
+    browser.saveScreenshot("overview-stale");
+  }
+
+  @Test
+  void marksATaskAsStaleBeforeTheRequestTimesOut() throws Exception {
+    openTask(api);
+    browser.waitForText("Timeline");
+
+    api.cluster.dropsQueries = true;
+
+    browser.waitForText("values are stale", "Open this page in region b or region c");
+    assertThat(browser.countElements(".notice.failure")).isZero();
+    browser.waitForElements(".stale dl .badge", "running");
+    browser.saveScreenshot("task-stale");
+  }
+
+  @Test
+  void showsWhatNeedsAnOperator() throws Exception {
+    api.cluster.statusSource = ConsoleSamples::createDegradedStatus;
+    api.cluster.summaryOverrides = ConsoleSamples.createSummaryWithHaltedTasks();
+    browser.openPage(api.resolvePath("/"));
+
+    browser.waitForElements(".card .badge", "slow", "evacuated", "degraded");
+    browser.waitForText(
+        "Server a1 is slow: " + ConsoleSamples.SLOW_CAUSE,
+        "The leaders of region b are evacuated",
+        "lost their logs of shards 2, 11 (reported by c1)",
+        "shards 5 may be restored copies");
+    browser.waitForElements(
+        ".notice a",
+        "Suspended tasks: 1,400",
+        "Failed compensations: 140",
+        "Conflicted effects of card: 70",
+        "Tasks waiting for a worker of type booking v2: 210",
+        "Tasks waiting for a worker of type refund: 280");
+    browser.saveScreenshot("overview-degraded");
+
+    browser.clickLabel("Tasks waiting for a worker of type booking v2: 210");
+    browser.waitForText("Tasks shown");
+    browser.saveScreenshot("tasks");
+    assertThat(api.cluster.queries)
+        .filteredOn(Query::hasListTasks)
+        .isNotEmpty()
+        .allSatisfy(
+            query ->
+                assertThat(query.getListTasks().toString())
+                    .contains("type: \"booking\"", "type_version: 2"));
+  }
+
+  @Test
+  void resolvesOnlyExactMatchesWithAnXmlReply() throws Exception {
+    api.cluster.effects =
+        Stream.of("trip-7", "trip-70")
+            .flatMap(taskId -> Samples.createEffects(taskId, 2).stream())
+            .toList();
+    browser.openPage(api.resolvePath("/#unresolved"));
+    browser.waitForText("Select all 4");
+
+    browser.typeText("[name=task_id]", "trip-7");
+    browser.clickLabel("Select all 2");
+    browser.clickLabel("Resolve 2 selected");
+    browser.waitForElements("dialog td:first-child", "trip-7", "trip-7");
+    browser.waitForElements("dialog dd", "trip-7", "capture, authorize", "card");
+    browser.typeText("[name=outcome]", "s");
+    browser.typeText("[name=content_type]", "text/xml");
+    browser.typeText("[name=body]", "<pnr>K7F3</pnr>");
+    confirmAction();
+
+    assertThat(
+            api.cluster.queries.stream()
+                .flatMap(query -> query.getFindEffects().getEffectKeysList().stream()))
+        .containsExactlyInAnyOrderElementsOf(
+            Lists.transform(Samples.createEffects("trip-7", 2), EffectSummary::getEffectKey));
+    var reply = api.cluster.commands.getLast().getResolveEffect().getResult().getResponse();
+    assertThat(reply.getContentType()).isEqualTo("text/xml");
+    assertThat(reply.getBody().toStringUtf8()).isEqualTo("<pnr>K7F3</pnr>");
+  }
+
+  @Test
+  void namesTheTaskOfAConflictBeforeItIsAcknowledged() {
+    api.cluster.effects = Samples.createEffects("trip-7", 1);
+    String effectKey = api.cluster.effects.getFirst().getEffectKey();
+    browser.openPage(api.resolvePath("/#conflicted"));
+
+    browser.clickLabel("Acknowledge");
+    browser.waitForElements("dialog td", "trip-7", "capture", "card", effectKey);
+    confirmAction();
+
+    assertThat(api.cluster.queries)
+        .anyMatch(query -> query.getFindEffects().getEffectKeysList().contains(effectKey));
+    assertThat(api.cluster.commands.remove().getResolveEffect().getAcknowledgeConflict()).isTrue();
+  }
+
+  @Test
+  void signalsAWaitingTask() throws Exception {
+    api.cluster.task = ConsoleSamples.createWaitingTask(TASK_ID, TASK_STATE_RUNNING);
+    api.cluster.commandCode = ResultCode.RESULT_CODE_DUPLICATE;
+    openTask(api);
+
+    browser.clickLabel("Signal task");
+    browser.typeText("[name=signal_id]", "..");
+    browser.typeText("[name=value]", "{\"amount\": 19.90");
+    browser.clickLabel("Confirm");
+    browser.waitForText("A browser removes \"..\" from a path");
+    browser.typeText("[name=signal_id]", Keys.BACK_SPACE.toString().repeat(2) + Keys.ENTER);
+    browser.waitForText("INVALID_REQUEST");
+    browser.typeText("[name=value]", "}");
+    browser.clickLabel("Confirm");
+    browser.waitForText("This signal was already saved");
+    browser.saveScreenshot("signal");
+    api.cluster.commandCode = ResultCode.RESULT_CODE_OK;
+    browser.typeText("[name=signal_id]", "second/1" + Keys.ENTER);
+    browser.waitForElements("dialog");
+
+    SignalTask signal = api.cluster.commands.getLast().getSignalTask();
+    assertThat(signal.getTaskId()).isEqualTo(TASK_ID);
+    assertThat(signal.getName()).isEqualTo("manager/approval");
+    assertThat(signal.getSignalId()).isEqualTo("second/1");
+    assertThat(signal.getValue().toStringUtf8()).isEqualTo("{\"amount\": 19.90}");
+  }
+
+  @Test
+  void previewsEachIrreversibleTaskAction() throws Exception {
+    api.cluster.task = ConsoleSamples.createWaitingTask(TASK_ID, TASK_STATE_SUSPENDED);
+    openTask(api);
+
+    browser.clickLabel("Cancel task");
+    browser.waitForText("only after a retry", "Effects that have succeeded or are open: 2");
+    browser.clickLabel("Close");
+
+    browser.clickLabel("Terminate task");
+    browser.waitForElements("dialog td:first-child", "reserve", "capture");
+    browser.saveScreenshot("terminate");
+    browser.clickLabel("Close");
+
+    browser.clickLabel("Reset task");
+    browser.typeText("[name=step]", "approve");
+    browser.waitForElements("dialog td:first-child", "approve");
+    browser.saveScreenshot("reset");
+    confirmAction();
+    assertThat(api.cluster.commands.remove().getRetryTask().getReset().getFirstStepIndex())
+        .isEqualTo(2);
+
+    api.cluster.task = ConsoleSamples.createWaitingTask(TASK_ID, TASK_STATE_FAILED);
+    browser.clickLabel("Delete payloads");
+    browser.waitForElements("dialog dd", "failed", "plan", "customer=<b>17</b>", "3");
+    browser.saveScreenshot("delete-payloads");
+    confirmAction();
+    browser.waitForText("Tasks shown");
+    assertThat(api.cluster.commands.remove().getDeletePayloads().getTaskId()).isEqualTo(TASK_ID);
+  }
+
+  @Test
+  void offersEachRoleOnlyWhatItMayDo(@TempDir Path secureDirectory) throws Exception {
     try (var secureApi = new ApiFixture(secureDirectory, Mode.SECURE, HttpLimits.DEFAULT)) {
-      browser.openPage(secureApi.resolvePath("/"));
-      browser.typeText("[name=token]", "invalid" + Keys.ENTER);
+      secureApi.cluster.task = ConsoleSamples.createWaitingTask(TASK_ID, TASK_STATE_SUSPENDED);
+      secureApi.cluster.effects = Samples.createEffects(TASK_ID, 1);
+      secureApi.cluster.summaryOverrides = ConsoleSamples.createSummaryWithHaltedTasks();
+      openTask(secureApi);
+      signIn("invalid");
       browser.waitForText("does not accept that token");
-      browser.typeText("[name=token]", secureApi.readToken("viewer") + Keys.ENTER);
 
-      browser.clickLabel("Pause");
-      browser.typeText("dialog [name=reason]", "outage" + Keys.ENTER);
+      signIn(secureApi.readToken("operator"));
+      browser.waitForElements(
+          "main button",
+          "Signal task",
+          "Cancel task",
+          "Retry task",
+          "Reset task",
+          "Terminate task",
+          "Resolve");
+      browser.clickLabel("Sign out");
 
-      browser.waitForText("FORBIDDEN");
-      assertThat(secureApi.cluster.commands).isEmpty();
+      signIn(secureApi.readToken("client"));
+      browser.waitForElements("main button", "Signal task", "Cancel task");
+      browser.waitForElements("nav a, main a", "Tasks");
+      browser.saveScreenshot("task-client");
+      browser.clickLabel("Sign out");
+
+      signIn(secureApi.readToken("metrics"));
+      browser.waitForText("A token with role metrics cannot read this page");
+      browser.waitForElements("nav a");
+
+      for (String role : List.of("observer", "viewer")) {
+        browser.clickLabel("Sign out");
+        signIn(secureApi.readToken(role));
+        assertReadOnlyPage("Timeline");
+        assertThat(browser.countElements("summary") > 0).isEqualTo(role.equals("viewer"));
+        browser.clickLabel(Samples.CAPTURE_KEY);
+        assertReadOnlyPage("Request");
+        browser.clickLabel("Overview");
+        assertReadOnlyPage("Tasks waiting for a worker of type booking v2");
+        browser.clickLabel("Conflicted effects");
+        assertReadOnlyPage("Saved outcome", "Reload");
+        browser.clickLabel("Unresolved effects");
+        browser.waitForElements("h1", "Unresolved effects");
+        assertReadOnlyPage("gateway_unreachable", "Reload");
+        browser.saveScreenshot("effects-" + role);
+        browser.clickLabel(TASK_ID);
+      }
     }
   }
 
+<<<<<<< HEAD
   @Test
   void marksValuesAsStaleAndDisablesActionsWhileTheyCannotBeRefreshed() {
     openTask();
@@ -281,5 +501,24 @@ class ConsoleTest {
     browser.typeText("[name=outcome]", "s");
     browser.typeText("dialog [name=reason]", "settlement report");
     browser.clickLabel("Confirm");
+||||||| 866e7f8
+=======
+  private static void assertReadOnlyPage(String expectedText, String... expectedButtons) {
+    browser.waitForText(expectedText);
+    browser.waitForElements("main button, main [type=checkbox]", expectedButtons);
+  }
+
+  private static void signIn(String token) {
+    browser.typeText("[name=token]", token + Keys.ENTER);
+  }
+
+  private static void openTask(ApiFixture server) {
+    browser.openPage(server.resolvePath("/#task?id=" + URLEncoder.encode(TASK_ID, UTF_8)));
+  }
+
+  private static void confirmAction() {
+    browser.typeText("dialog [name=reason]", "incident 7" + Keys.ENTER);
+    browser.waitForElements("dialog");
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 }

@@ -19,9 +19,16 @@ import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.ResultCode;
 import dev.baton.protocol.SignalTask;
 import dev.baton.protocol.StartTask;
+<<<<<<< HEAD
 import dev.baton.transport.Lane;
 import dev.baton.transport.PeerTransport;
 import dev.baton.transport.PeerUnreachableException;
+||||||| 866e7f8
+=======
+import dev.baton.transport.PeerTransport;
+import dev.baton.transport.PeerUnreachableException;
+import dev.baton.transport.TrafficClass;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
@@ -195,6 +202,77 @@ class ClusterRouterTest {
   }
 
   @Test
+  void avoidsSlowReplicaUntilItAnswersProbeFirst() {
+    submitQuery();
+    runForMillis(600);
+    attempts.getLast().reply().accept(RESULT_CODE_OK);
+    attempts.clear();
+
+    submitQuery();
+    attempts.getLast().reply().accept(RESULT_CODE_OK);
+    assertThat(attempts).map(Attempt::nodeName).containsExactly("b1");
+
+    runForMillis(1_000);
+    attempts.clear();
+    submitQuery();
+    runForMillis(25);
+    attempts.getFirst().reply().accept(RESULT_CODE_OK);
+    submitQuery();
+    assertThat(attempts).map(Attempt::nodeName).containsExactly("a1", "b1", "a1");
+  }
+
+  @Test
+  void forwardsWaitingQueriesOnceTheirReplicaIsKnownToBeSlow() {
+    submitQuery();
+    runForMillis(600);
+    Attempt hedge = attempts.getLast();
+    attempts.clear();
+    submitQuery();
+
+    hedge.reply().accept(RESULT_CODE_OK);
+    runForMillis(25);
+
+    assertThat(attempts).map(Attempt::nodeName).containsExactly("a1", "b1");
+  }
+
+  @Test
+  void doesNotWaitForSlowFollowerOfAnotherRegion() {
+    leaderName = "c1";
+    submitQuery();
+    for (int count = 0; count < 2; count++) {
+      attempts.getLast().reply().accept(RESULT_CODE_NO_QUORUM);
+      runForMillis(25);
+    }
+
+    runForMillis(600);
+
+    assertThat(attempts).map(Attempt::nodeName).containsExactly("a1", "c1", "b1", "a1");
+  }
+
+  @Test
+  void keepsTwoQueryAttemptsOpenAndFollowsNewLeader() {
+    submitQuery();
+    runForMillis(3_000);
+    assertThat(attempts).map(Attempt::nodeName).containsExactly("a1", "b1");
+
+    leaderName = "c1";
+    runForMillis(25);
+    assertThat(attempts).map(Attempt::nodeName).containsExactly("a1", "b1", "c1");
+  }
+
+  @Test
+  void refusesQueryOnlyAfterTwoReplicasAreOverloaded() {
+    submitQuery();
+    for (int count = 0; count < 2; count++) {
+      attempts.getLast().reply().accept(RESULT_CODE_OVERLOADED);
+      runForMillis(25);
+    }
+
+    assertThat(attempts).map(Attempt::nodeName).containsExactly("a1", "b1");
+    assertThat(results).containsExactly(RESULT_CODE_OVERLOADED);
+  }
+
+  @Test
   void failsQueryWithoutLeaderWithinTwoSeconds() {
     leaderName = null;
     submitQuery();
@@ -237,7 +315,7 @@ class ClusterRouterTest {
     @Override
     public CompletableFuture<ByteString> sendRequest(
         String nodeName,
-        Lane lane,
+        TrafficClass trafficClass,
         int orderingKey,
         int serviceId,
         ByteString request,

@@ -21,7 +21,7 @@ import net.jqwik.api.Provide;
 class HelloFuzzTest {
   private static final Hello HELLO =
       Hello.newBuilder()
-          .setFormatVersion(FormatVersions.WORKER_PROTOCOL)
+          .setFormatVersion(FormatVersions.WORKER_PROTOCOL.newest())
           .setWorkerName("worker")
           .setRegion("a")
           .addTaskTypes(TaskType.newBuilder().setName("plan").setVersion(1))
@@ -63,6 +63,8 @@ class HelloFuzzTest {
               assertThat(name.getBytes(UTF_8)).hasSizeLessThanOrEqualTo(Limits.MAX_NAME_BYTES);
             });
     assertThat(hello.getTaskTypesList()).allMatch(type -> type.getVersion() > 0);
-    assertThat(hello.getFormatVersion()).isEqualTo(FormatVersions.WORKER_PROTOCOL);
+    assertThat(HelloValidator.negotiateVersion(hello))
+        .isBetween(FormatVersions.WORKER_PROTOCOL.oldest(), FormatVersions.WORKER_PROTOCOL.newest())
+        .isLessThanOrEqualTo(hello.getFormatVersion());
   }
 }

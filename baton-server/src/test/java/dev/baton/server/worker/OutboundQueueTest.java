@@ -8,6 +8,7 @@ import dev.baton.protocol.ServerFrame;
 import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.TaskHistory;
 import dev.baton.protocol.Welcome;
+import dev.baton.server.memory.MemoryBudget;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -18,7 +19,40 @@ class OutboundQueueTest {
           .setWelcome(Welcome.newBuilder().setNodeName("n".repeat(1 << 20)))
           .build();
 
-  private final OutboundQueue queue = new OutboundQueue();
+  private final MemoryBudget budget = new MemoryBudget(4 << 20);
+  private final OutboundQueue queue = new OutboundQueue(budget);
+
+  @Test
+  void refusesLargeLoadsOfAllSessionsUntilAQueuedHistoryIsWritten() {
+    var otherQueue = new OutboundQueue(budget);
+    queue.addMessage(buildHistory(2 << 20));
+    assertThat(otherQueue.tryReserveLoad(1 << 20)).isNull();
+    otherQueue.tryReserveLoad(16 << 10).run();
+
+    var _ = queue.removeFrame();
+    assertThat(otherQueue.tryReserveLoad(1 << 20)).isNull();
+
+    queue.releaseFrame();
+    assertThat(budget.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void admitsOneLoadThatExceedsTheLimit() {
+    assertThat(queue.tryReserveLoad(64 << 20)).isNotNull();
+    assertThat(queue.tryReserveLoad(64 << 20)).isNull();
+  }
+
+  @Test
+  void holdsNoHistoryAfterTheSessionHasEnded() {
+    queue.addMessage(buildHistory(1 << 20));
+    var _ = queue.removeFrame();
+
+    queue.discardMessages();
+    queue.addMessage(buildHistory(1 << 20));
+    queue.releaseFrame();
+
+    assertThat(budget.getUsedBytes()).isZero();
+  }
 
   @Test
   void batchesMessagesInOrderUpToTargetSize() throws InvalidProtocolBufferException {
@@ -32,10 +66,7 @@ class OutboundQueueTest {
 
   @Test
   void sendsOtherMessagesBeforeHistories() throws InvalidProtocolBufferException {
-    ServerMessage history =
-        ServerMessage.newBuilder()
-            .setHistory(TaskHistory.newBuilder().addEvents(ByteString.EMPTY))
-            .build();
+    ServerMessage history = buildHistory(0);
     List.of(history, PING).forEach(queue::addMessage);
 
     assertThat(ServerFrame.parseFrom(queue.removeFrame().getBytes()).getMessagesList())
@@ -55,5 +86,11 @@ class OutboundQueueTest {
     queue.addMessage(PING);
 
     assertThat(queue.isEmpty()).isTrue();
+  }
+
+  private static ServerMessage buildHistory(int eventBytes) {
+    return ServerMessage.newBuilder()
+        .setHistory(TaskHistory.newBuilder().addEvents(ByteString.copyFrom(new byte[eventBytes])))
+        .build();
   }
 }

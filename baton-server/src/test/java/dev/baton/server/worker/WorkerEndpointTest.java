@@ -35,13 +35,18 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+<<<<<<< HEAD
 import org.junit.jupiter.params.provider.ValueSource;
+||||||| 866e7f8
+=======
+import org.junit.jupiter.params.provider.CsvSource;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
 class WorkerEndpointTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final Hello HELLO =
       Hello.newBuilder()
-          .setFormatVersion(FormatVersions.WORKER_PROTOCOL)
+          .setFormatVersion(FormatVersions.WORKER_PROTOCOL.newest())
           .setWorkerName("worker-1")
           .setRegion("a")
           .build();
@@ -125,6 +130,20 @@ class WorkerEndpointTest {
     sendMessage(socket, WorkerMessage.newBuilder().setDrain(true));
 
     assertSessionEnds("drained");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,3,3", "0,4,4", "3,99,4"})
+  void selectsNewestVersionThatBothEndsSpeak(
+      int oldestVersion, int newestVersion, int expectedVersion) {
+    Hello.Builder hello =
+        HELLO.toBuilder().setOldestFormatVersion(oldestVersion).setFormatVersion(newestVersion);
+
+    sendMessage(connectWorker(), WorkerMessage.newBuilder().setHello(hello));
+
+    await().atMost(TIMEOUT).until(() -> !receivedMessages.isEmpty());
+    assertThat(receivedMessages.element().getWelcome().getFormatVersion())
+        .isEqualTo(expectedVersion);
   }
 
   @Test

@@ -1,11 +1,14 @@
 package com.example.booking;
 
 import dev.baton.sdk.EffectRequest;
+import dev.baton.sdk.ProviderReply;
 import java.time.Duration;
 import java.util.Map;
 
 /** The provider calls of one booking, each with the call that reverses it. */
 record ProviderRequests(String bookingId, Trip trip) {
+  static final String REQUEST_ID_HEADER = "Request-Id";
+
   EffectRequest<Receipt> holdSeat() {
     return createRequest("airline", "/holds", Map.of("flight", trip.flight()))
         .withCompensation(hold -> createDeletion("airline", "/holds/{id}", hold));
@@ -16,6 +19,13 @@ record ProviderRequests(String bookingId, Trip trip) {
         .withCompensation(room -> createDeletion("hotel", "/reservations/{id}", room));
   }
 
+  EffectRequest<Receipt> authorizePayment() {
+    return createRequest(
+            "card", "/authorizations", Map.of("amount", trip.price(), "card", trip.cardToken()))
+        .withCompensation(
+            authorization -> createDeletion("card", "/authorizations/{id}", authorization));
+  }
+
   EffectRequest<Receipt> capturePayment() {
     return createRequest(
             "card", "/captures", Map.of("amount", trip.price(), "card", trip.cardToken()))
@@ -24,8 +34,13 @@ record ProviderRequests(String bookingId, Trip trip) {
             capture -> createRequest("card", "/refunds", Map.of("capture", capture.reference())));
   }
 
-  EffectRequest<Receipt> issueTicket(Receipt hold) {
-    return createRequest("airline", "/tickets", Map.of("hold", hold.reference()));
+  EffectRequest<ProviderReply> issueTicket(Receipt hold) {
+    return EffectRequest.post(
+            "airline", "/tickets", Map.of("hold", hold.reference()), ProviderReply.class)
+        .withHeader("Booking-Id", bookingId)
+        .withReplyHeader(REQUEST_ID_HEADER)
+        .withCompensation(
+            ticket -> createDeletion("airline", "/tickets/{id}", ticket.readBody(Receipt.class)));
   }
 
   EffectRequest<Receipt> sendEmail(String template) {

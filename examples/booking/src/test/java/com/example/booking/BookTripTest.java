@@ -11,8 +11,10 @@ import dev.baton.testkit.StubProvider;
 import dev.baton.testkit.StubReply;
 import dev.baton.testkit.TaskTestEnvironment;
 import dev.baton.testkit.TestTask;
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -26,6 +28,9 @@ class BookTripTest {
 
   private final TaskTestEnvironment environment = new TaskTestEnvironment();
   private final StubProvider card = environment.addProvider("card", ProviderGuarantee.STATUS_QUERY);
+  private final Map<String, String> ledgerEntriesByKey = new LinkedHashMap<>();
+  private final BookTrip bookTrip = new BookTrip(this::putLedgerEntry);
+  private int remainingLedgerFailures;
 
   @BeforeEach
   void stubProviders() {
@@ -33,7 +38,10 @@ class BookTripTest {
         .addProvider("airline")
         .stubReply("POST /holds", createReply("h1"))
         .stubReply("DELETE /holds/h1", createReply("h1"))
-        .stubReply("POST /tickets", createReply("t1"));
+        .stubReply(
+            "POST /tickets",
+            createReply("t1").withHeader("Request-Id", "q7").withLatency(Duration.ofSeconds(30)))
+        .stubReply("DELETE /tickets/t1", createReply("t1"));
     environment
         .addProvider("hotel")
         .stubReply("POST /reservations", createReply("r1"))
@@ -41,10 +49,13 @@ class BookTripTest {
     environment
         .addProvider("email", ProviderGuarantee.NONE)
         .stubReply("POST /messages/reminder", createReply("m1"))
-        .stubReply("POST /messages/itinerary", createReply("m2"));
-    card.stubReply("POST /captures", createReply("c1"))
+        .stubReply("POST /messages/itinerary", createReply("m2"))
+        .stubReply("POST /messages/cancellation", createReply("m3"));
+    card.stubReply("POST /authorizations", createReply("a1"))
+        .stubReply("DELETE /authorizations/a1", createReply("a1"))
+        .stubReply("POST /captures", createReply("c1"))
         .stubReply("POST /refunds", createReply("f1"));
-    environment.deployTaskType(BookTrip.TYPE, 1, Trip.class, new BookTrip());
+    environment.deployTaskType(BookTrip.TYPE, 1, Trip.class, bookTrip);
   }
 
   @AfterEach
@@ -67,6 +78,7 @@ class BookTripTest {
             "POST /holds",
             "POST /reservations",
             "POST /messages/reminder",
+            "POST /authorizations",
             "POST /captures",
             "POST /tickets",
             "POST /messages/itinerary"),
@@ -78,7 +90,8 @@ class BookTripTest {
   void releasesTheRoomAndTheSeatIfTheCustomerDoesNotConfirm() {
     assertEquals(TaskState.TASK_STATE_FAILED, startWaitingBooking().awaitStop());
     assertEquals(
-        List.of("DELETE /reservations/r1", "DELETE /holds/h1"), listEffectsAfterTheReminder());
+        List.of("DELETE /authorizations/a1", "DELETE /reservations/r1", "DELETE /holds/h1"),
+        listEffectsAfterTheAuthorization());
   }
 
   @Test
@@ -90,7 +103,8 @@ class BookTripTest {
 
     assertEquals(TaskState.TASK_STATE_FAILED, booking.awaitStop());
     assertEquals(
-        List.of("DELETE /reservations/r1", "DELETE /holds/h1"), listEffectsAfterTheReminder());
+        List.of("DELETE /authorizations/a1", "DELETE /reservations/r1", "DELETE /holds/h1"),
+        listEffectsAfterTheAuthorization());
   }
 
   @Test
@@ -104,21 +118,80 @@ class BookTripTest {
 
     assertEquals(TaskState.TASK_STATE_CANCELLED, booking.awaitStop());
     assertEquals(
-        List.of("POST /captures", "POST /refunds", "DELETE /reservations/r1", "DELETE /holds/h1"),
-        listEffectsAfterTheReminder());
+        List.of(
+            "POST /captures",
+            "POST /messages/cancellation",
+            "POST /refunds",
+            "DELETE /reservations/r1",
+            "DELETE /holds/h1"),
+        listEffectsAfterTheAuthorization());
+  }
+
+  @Test
+  void voidsATicketThatWasBeingIssuedAtTheCancellation() {
+    TestTask booking = startWaitingBooking();
+    booking.sendSignal(BookTrip.CONFIRMATION_SIGNAL, true);
+    environment.advanceTime(Duration.ofSeconds(10));
+
+    booking.cancel();
+
+    assertEquals(TaskState.TASK_STATE_CANCELLED, booking.awaitStop());
+    assertEquals(
+        List.of(
+            "POST /captures",
+            "POST /tickets",
+            "POST /messages/cancellation",
+            "DELETE /tickets/t1",
+            "POST /refunds",
+            "DELETE /reservations/r1",
+            "DELETE /holds/h1"),
+        listEffectsAfterTheAuthorization());
+  }
+
+  @Test
+  void labelsTheBookingWithTheProvidersReferences() {
+    TestTask booking = startWaitingBooking();
+
+    booking.sendSignal(BookTrip.CONFIRMATION_SIGNAL, true);
+    booking.awaitStop();
+
+    assertEquals(Map.of("reservation", "r1", "ticket-request", "q7"), booking.getLabels());
+  }
+
+  @Test
+  void recordsOneSaleAndOneReversalDespiteLostAcknowledgements() {
+    environment.forceTakeoverAtEveryStep();
+    remainingLedgerFailures = 2;
+    TestTask booking = startWaitingBooking();
+    remainingLedgerFailures = 2;
+
+    booking.cancel();
+
+    assertEquals(TaskState.TASK_STATE_CANCELLED, booking.awaitStop());
+    assertEquals(
+        List.of("sale 419.90", "reversal 419.90"), List.copyOf(ledgerEntriesByKey.values()));
   }
 
   @Test
   void continuesABookingOfThePreviousRelease() {
     environment.deployTaskType(BookTrip.TYPE, 1, Trip.class, new PreviousRelease());
     TestTask booking = startWaitingBooking();
-    HistoryReplayer.replayHistory(booking.exportHistory(), Trip.class, new BookTrip());
+    HistoryReplayer.replayHistory(booking.exportHistory(), Trip.class, bookTrip);
 
-    environment.deployTaskType(BookTrip.TYPE, 1, Trip.class, new BookTrip());
+    environment.deployTaskType(BookTrip.TYPE, 1, Trip.class, bookTrip);
     booking.sendSignal(BookTrip.CONFIRMATION_SIGNAL, true);
 
     assertEquals(CONFIRMATION, booking.awaitResult(Confirmation.class));
     assertFalse(booking.getStepNames().contains("email-reminder"));
+  }
+
+  /** Fails after the write, as when a connection is lost during a commit. */
+  private void putLedgerEntry(String bookingId, String entryKey, String text) throws IOException {
+    ledgerEntriesByKey.put(entryKey, text);
+    if (remainingLedgerFailures > 0) {
+      remainingLedgerFailures--;
+      throw new IOException("Connection reset");
+    }
   }
 
   private TestTask startWaitingBooking() {
@@ -131,9 +204,9 @@ class BookTripTest {
     return environment.getAppliedEffects().stream().map(StubCall::getRequestLine).toList();
   }
 
-  private List<String> listEffectsAfterTheReminder() {
+  private List<String> listEffectsAfterTheAuthorization() {
     List<String> effects = listAppliedEffects();
-    return effects.subList(effects.indexOf("POST /messages/reminder") + 1, effects.size());
+    return effects.subList(effects.indexOf("POST /authorizations") + 1, effects.size());
   }
 
   private static StubReply createReply(String reference) {

@@ -5,10 +5,13 @@ import dev.baton.sdk.TaskContext;
 import dev.baton.sdk.TaskDefinition;
 import dev.baton.sdk.TaskFailedException;
 
-/** {@link BookTrip} before the reminder was added, for tests of the deployment. */
+/**
+ * {@link BookTrip} before the reminder and the authorization were added, for tests of the
+ * deployment.
+ */
 public final class PreviousRelease implements TaskDefinition<Trip, Confirmation> {
   public static void main(String[] arguments) throws InterruptedException {
-    BookingWorker.runWorker(arguments, new PreviousRelease());
+    BookingWorker.runWorker(arguments, ledger -> new PreviousRelease());
   }
 
   @Override
@@ -22,7 +25,8 @@ public final class PreviousRelease implements TaskDefinition<Trip, Confirmation>
       throw new TaskFailedException("The customer rejected the offer");
     }
     Receipt payment = context.runEffect("capture", requests.capturePayment());
-    Receipt ticket = context.runEffect("issue-ticket", requests.issueTicket(seat.get()));
+    Receipt ticket =
+        context.runEffect("issue-ticket", requests.issueTicket(seat.get())).readBody(Receipt.class);
     context.startEffect("email-itinerary", requests.sendEmail("itinerary")).detach();
     return new Confirmation(ticket.reference(), room.get().reference(), payment.reference());
   }

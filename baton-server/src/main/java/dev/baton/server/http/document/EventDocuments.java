@@ -43,12 +43,17 @@ public final class EventDocuments {
       }
       case STATE_CHANGED -> writeStateChange(json, event.getStateChanged(), includePayloads);
       case EFFECT_CONFLICTED -> writeConflict(json, event.getEffectConflicted(), includePayloads);
+      case STEPS_DISCARDED -> {
+        json.writeNumberField("first_step_index", event.getStepsDiscarded().getFirstStepIndex());
+        json.writeNumberField("end_step_index", event.getStepsDiscarded().getEndStepIndex());
+        json.writeAttribution("requested_by", event.getStepsDiscarded().getAttribution());
+      }
       case KIND_NOT_SET -> {}
     }
   }
 
   /** Returns a negative value for an event that concerns no step. */
-  static int getStepIndex(HistoryEvent event) {
+  public static int getStepIndex(HistoryEvent event) {
     return switch (event.getKindCase()) {
       case STEP_SCHEDULED -> event.getStepScheduled().getStepIndex();
       case STEP_COMPLETED -> event.getStepCompleted().getStepIndex();
@@ -93,10 +98,19 @@ public final class EventDocuments {
     json.writeStringField("state", EnumNames.STEP_STATES.getName(progress.getState()));
     json.writeNumberField("attempt", progress.getAttempt());
     json.writeOptionalText("reason", progress.getReason());
+<<<<<<< HEAD
     StepFields.writeResponse(
         json,
         progress.getResponse().toBuilder().setStatusCode(progress.getStatusCode()).build(),
         includePayloads);
+||||||| 866e7f8
+    json.writeOptionalNumber("status_code", progress.getStatusCode());
+=======
+    json.writeOptionalNumber("status_code", progress.getStatusCode());
+    if (progress.hasAcceptedResponse()) {
+      StepFields.writeAcceptedReply(json, progress.getAcceptedResponse(), includePayloads);
+    }
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   private static void writeStateChange(

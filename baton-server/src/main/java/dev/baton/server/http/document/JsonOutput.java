@@ -1,27 +1,32 @@
 package dev.baton.server.http.document;
 
+import static java.time.ZoneOffset.UTC;
+import static java.util.concurrent.TimeUnit.MINUTES;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.core.util.JsonGeneratorDelegate;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.protocol.Attribution;
 import io.vertx.core.buffer.Buffer;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.time.Instant;
+import java.time.LocalDateTime;
 import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** A JSON generator that copies payloads into the document without decoding them. */
 public final class JsonOutput extends JsonGeneratorDelegate {
-  private static final int DEFAULT_CAPACITY_BYTES = 256;
+  private static final int DEFAULT_CAPACITY_BYTES = 512;
 
   private static final JsonFactory FACTORY =
       JsonFactory.builder().enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8).build();
 
-  private final OutputStream output;
+  private final Buffer output;
 
   /** Writes a part of a document. */
   @FunctionalInterface
@@ -35,8 +40,8 @@ public final class JsonOutput extends JsonGeneratorDelegate {
     void writeFields(JsonOutput json, T value) throws IOException;
   }
 
-  private JsonOutput(OutputStream output) throws IOException {
-    super(FACTORY.createGenerator(output));
+  private JsonOutput(Buffer output) throws IOException {
+    super(FACTORY.createGenerator(new BufferOutputStream(output)));
     this.output = output;
   }
 
@@ -47,7 +52,7 @@ public final class JsonOutput extends JsonGeneratorDelegate {
   public static Buffer renderObject(int capacityBytes, Content fields) {
     Buffer buffer = Buffer.buffer(capacityBytes);
     writeDocument(
-        new BufferOutputStream(buffer),
+        buffer,
         json -> {
           json.writeStartObject();
           fields.writeContent(json);
@@ -57,12 +62,12 @@ public final class JsonOutput extends JsonGeneratorDelegate {
   }
 
   static ByteString renderValue(Content value) {
-    ByteString.Output output = ByteString.newOutput();
+    Buffer output = Buffer.buffer(DEFAULT_CAPACITY_BYTES);
     writeDocument(output, value);
-    return output.toByteString();
+    return UnsafeByteOperations.unsafeWrap(output.getBytes());
   }
 
-  private static void writeDocument(OutputStream output, Content value) {
+  private static void writeDocument(Buffer output, Content value) {
     try (var json = new JsonOutput(output)) {
       value.writeContent(json);
     } catch (IOException e) {
@@ -114,7 +119,7 @@ public final class JsonOutput extends JsonGeneratorDelegate {
     }
   }
 
-  void writeOptionalNumber(String name, long number) throws IOException {
+  public void writeOptionalNumber(String name, long number) throws IOException {
     if (number != 0) {
       writeNumberField(name, number);
     }
@@ -122,8 +127,16 @@ public final class JsonOutput extends JsonGeneratorDelegate {
 
   void writeOptionalTime(String name, long epochMillis) throws IOException {
     if (epochMillis != 0) {
-      writeStringField(name, Instant.ofEpochMilli(epochMillis).toString());
+      writeStringField(name, formatTime(epochMillis));
     }
+  }
+
+  /** Returns the text of {@link Instant#toString}, without the cost of its DateTimeFormatter. */
+  static String formatTime(long epochMillis) {
+    Instant instant = Instant.ofEpochMilli(epochMillis);
+    var time = LocalDateTime.ofEpochSecond(instant.getEpochSecond(), instant.getNano(), UTC);
+    boolean omitsSeconds = epochMillis % MINUTES.toMillis(1) == 0;
+    return time + (omitsSeconds ? ":00Z" : "Z");
   }
 
   /** Embeds {@code json}, which this API has validated. */
@@ -136,7 +149,7 @@ public final class JsonOutput extends JsonGeneratorDelegate {
   void writeValidatedJson(ByteString json) throws IOException {
     writeRawValue("");
     flush();
-    json.writeTo(output);
+    output.setBytes(output.length(), json.asReadOnlyByteBuffer());
   }
 
   /**

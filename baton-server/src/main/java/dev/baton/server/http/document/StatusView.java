@@ -23,6 +23,7 @@ public final class StatusView {
   private final boolean isCancelRequested;
   private final boolean hasTimedOut;
   private final StepList steps;
+  private final int sizeBytes;
 
   private StatusView(boolean includePayloads) {
     instance = ANY_INSTANCE;
@@ -33,6 +34,7 @@ public final class StatusView {
     isCancelRequested = false;
     hasTimedOut = false;
     steps = StepList.createEmpty(includePayloads);
+    sizeBytes = 0;
   }
 
   private StatusView(StatusView previous, TaskSnapshot task) {
@@ -40,6 +42,7 @@ public final class StatusView {
     instance = task.getSummary().getInstance();
     nextSequence = previous.nextSequence + events.size();
     input = previous.nextSequence == 0 ? events.getFirst().getStarted().getInput() : previous.input;
+<<<<<<< HEAD
     lastChange =
         events.stream()
             .filter(HistoryEvent::hasStateChanged)
@@ -50,7 +53,26 @@ public final class StatusView {
     hasTimedOut =
         previous.hasTimedOut
             || events.stream().anyMatch(event -> event.getCancelRequested().getTimedOut());
+||||||| 866e7f8
+    lastChange =
+        events.stream()
+            .filter(HistoryEvent::hasStateChanged)
+            .map(HistoryEvent::getStateChanged)
+            .reduce(previous.lastChange, (_, later) -> later);
+    isCancelRequested =
+        previous.isCancelRequested || events.stream().anyMatch(HistoryEvent::hasCancelRequested);
+=======
+    StateChanged change = previous.lastChange;
+    boolean hasCancelRequest = previous.isCancelRequested;
+    for (HistoryEvent event : events) {
+      change = event.hasStateChanged() ? event.getStateChanged() : change;
+      hasCancelRequest |= event.hasCancelRequested();
+    }
+    lastChange = change;
+    isCancelRequested = hasCancelRequest;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     steps = previous.steps.applyEvents(events);
+    sizeBytes = input.size() + lastChange.getSerializedSize() + steps.estimateBytes();
   }
 
   public static StatusView getEmpty(boolean includePayloads) {
@@ -61,23 +83,22 @@ public final class StatusView {
     return nextSequence;
   }
 
-  /** Returns false if the ID now names another task, or a rendered step has changed. */
+  /** Returns false if the ID now names another task. */
   public boolean canApply(TaskSnapshot task) {
-    return (instance == ANY_INSTANCE || instance == task.getSummary().getInstance())
-        && task.getEventsList().stream().noneMatch(steps::changesRenderedStep);
+    return instance == ANY_INSTANCE || instance == task.getSummary().getInstance();
   }
 
-  /** {@code task} must hold the events from {@link #getNextSequence} on. */
+  /** {@code task} must hold consecutive events from {@link #getNextSequence} on. */
   public StatusView applyEvents(TaskSnapshot task) {
     return task.getEventsCount() == 0 ? this : new StatusView(this, task);
   }
 
   /** Estimates the memory that this view retains, which is at least its part of the document. */
   public int estimateBytes() {
-    return input.size() + lastChange.getSerializedSize() + steps.estimateBytes();
+    return sizeBytes;
   }
 
-  /** {@code task} must be the snapshot that was applied last. */
+  /** {@code task} must describe the task after the events that have been applied. */
   public void writeStatus(JsonOutput json, TaskSnapshot task) throws IOException {
     TaskDocuments.writeSummary(json, task.getSummary());
     json.writeOptionalText("reason", TaskDocuments.describeReason(task.getSummary(), lastChange));

@@ -3,6 +3,7 @@ package dev.baton.server.http.document;
 import dev.baton.protocol.Interruption;
 import dev.baton.protocol.ProviderRequest;
 import dev.baton.protocol.ProviderResponse;
+import dev.baton.protocol.ReplyHeaders;
 import dev.baton.protocol.StepCompleted;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepResult;
@@ -49,6 +50,13 @@ final class StepFields {
     json.writeEndObject();
   }
 
+  static void writeAcceptedReply(
+      JsonOutput json, ProviderResponse response, boolean includePayloads) throws IOException {
+    json.writeObjectFieldStart("accepted_reply");
+    writeResponse(json, response, includePayloads);
+    json.writeEndObject();
+  }
+
   static void writeResponse(JsonOutput json, ProviderResponse response, boolean includePayloads)
       throws IOException {
     json.writeOptionalNumber("status_code", response.getStatusCode());
@@ -57,6 +65,9 @@ final class StepFields {
       json.writeBooleanField("body_omitted", true);
     }
     if (includePayloads) {
+      if (response.getHeadersCount() > 0) {
+        json.writeTextMap("headers", ReplyHeaders.convertToMap(response));
+      }
       json.writePayload("body", response.getBody());
     }
   }

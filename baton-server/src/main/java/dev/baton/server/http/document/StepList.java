@@ -8,77 +8,105 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The steps of a status document. Those before the first open step are held as JSON, which a read
- * only copies.
- *
- * @param renderedArray a JSON array of the first {@code renderedCount} steps
+ * The steps of a status document. Completed ones are held as JSON, which a read only copies, and
+ * which has payloads only if the document does.
  */
-record StepList(
-    boolean includePayloads,
-    int renderedCount,
-    ByteString renderedArray,
-    List<StepView> laterSteps) {
-  /** Estimates both a step's objects and its JSON, without payloads. */
-  private static final int STEP_OVERHEAD_BYTES = 400;
+record StepList(boolean includePayloads, List<Entry> entries) {
+  /** Estimates an open step's objects and its JSON, without payloads. */
+  private static final int OPEN_STEP_OVERHEAD_BYTES = 400;
+
+  private static final int RENDERED_STEP_OVERHEAD_BYTES = 80;
+  private static final ByteString CONFLICTED_SUFFIX =
+      ByteString.copyFromUtf8(",\"conflicted\":true}");
+
+  private static final ByteString DISCARDED_PREFIX =
+      ByteString.copyFromUtf8("{\"discarded\":true,");
+
+  private sealed interface Entry {}
+
+  private record Open(StepView step) implements Entry {}
+
+  /** Only a conflict changes a completed step, so {@code object} is rendered without it. */
+  private record Completed(ByteString object, boolean isConflicted) implements Entry {}
 
   static StepList createEmpty(boolean includePayloads) {
-    return new StepList(includePayloads, 0, ByteString.copyFromUtf8("[]"), List.of());
+    return new StepList(includePayloads, List.of());
   }
 
-  /** Only a conflict changes a completed step. */
-  boolean changesRenderedStep(HistoryEvent event) {
-    return event.hasEffectConflicted()
-        && event.getEffectConflicted().getStepIndex() < renderedCount;
-  }
-
-  /** None of {@code events} may change a rendered step. */
   StepList applyEvents(List<HistoryEvent> events) {
-    List<StepView> steps = new ArrayList<>(laterSteps);
+    List<Entry> steps = new ArrayList<>(entries);
     for (HistoryEvent event : events) {
       int stepIndex = EventDocuments.getStepIndex(event);
       if (event.hasStepScheduled()) {
-        steps.add(StepView.createScheduled(event));
+        steps.add(new Open(StepView.createScheduled(event)));
+      } else if (event.hasStepsDiscarded()) {
+        steps
+            .subList(event.getStepsDiscarded().getFirstStepIndex(), steps.size())
+            .replaceAll(StepList::markDiscarded);
       } else if (stepIndex >= 0) {
-        int offset = stepIndex - renderedCount;
-        steps.set(offset, steps.get(offset).applyEvent(event));
+        steps.set(stepIndex, applyEvent(steps.get(stepIndex), event));
       }
     }
-    List<StepView> completedSteps =
-        steps.stream().takeWhile(step -> step.completion() != null).toList();
-    return new StepList(
-        includePayloads,
-        renderedCount + completedSteps.size(),
-        completedSteps.isEmpty()
-            ? renderedArray
-            : JsonOutput.renderValue(json -> writeArray(json, completedSteps)),
-        List.copyOf(steps.subList(completedSteps.size(), steps.size())));
+    return new StepList(includePayloads, steps);
   }
 
   int estimateBytes() {
-    return renderedArray.size()
-        + laterSteps.stream().mapToInt(step -> STEP_OVERHEAD_BYTES + step.getEventBytes()).sum();
+    int sizeBytes = 0;
+    for (Entry entry : entries) {
+      sizeBytes +=
+          switch (entry) {
+            case Open(StepView step) -> OPEN_STEP_OVERHEAD_BYTES + step.getEventBytes();
+            case Completed(ByteString object, _) -> RENDERED_STEP_OVERHEAD_BYTES + object.size();
+          };
+    }
+    return sizeBytes;
   }
 
   void writeField(JsonOutput json, List<EffectSummary> unresolvedEffects) throws IOException {
-    List<StepView> steps = new ArrayList<>(laterSteps);
+    List<Entry> steps = new ArrayList<>(entries);
     for (EffectSummary effect : unresolvedEffects) {
-      int offset = effect.getStep().getStepIndex() - renderedCount;
-      steps.set(offset, steps.get(offset).applyListing(effect));
+      int stepIndex = effect.getStep().getStepIndex();
+      if (steps.get(stepIndex) instanceof Open(StepView step)) {
+        steps.set(stepIndex, new Open(step.applyListing(effect)));
+      }
     }
-    json.writeFieldName("steps");
-    writeArray(json, steps);
-  }
-
-  private void writeArray(JsonOutput json, List<StepView> additionalSteps) throws IOException {
-    json.writeStartArray();
-    if (renderedCount > 0) {
-      json.writeValidatedJson(renderedArray.substring(1, renderedArray.size() - 1));
-    }
-    for (StepView step : additionalSteps) {
-      json.writeStartObject();
-      step.writeFields(json, includePayloads);
-      json.writeEndObject();
+    json.writeArrayFieldStart("steps");
+    for (Entry entry : steps) {
+      switch (entry) {
+        case Open(StepView step) -> writeStep(json, step);
+        case Completed(ByteString object, boolean isConflicted) ->
+            json.writeValidatedJson(
+                isConflicted
+                    ? object.substring(0, object.size() - 1).concat(CONFLICTED_SUFFIX)
+                    : object);
+      }
     }
     json.writeEndArray();
+  }
+
+  private Entry applyEvent(Entry entry, HistoryEvent event) {
+    return switch (entry) {
+      case Open(StepView step) when event.hasStepCompleted() ->
+          new Completed(
+              JsonOutput.renderValue(json -> writeStep(json, step.applyEvent(event))), false);
+      case Open(StepView step) -> new Open(step.applyEvent(event));
+      case Completed(ByteString object, _) when event.hasEffectConflicted() ->
+          new Completed(object, !event.getEffectConflicted().getAcknowledged());
+      case Completed completed -> completed;
+    };
+  }
+
+  /** A reset completes every step that it discards, and its range can include an earlier one's. */
+  private static Entry markDiscarded(Entry entry) {
+    return entry instanceof Completed(ByteString object, boolean isConflicted)
+            && !object.startsWith(DISCARDED_PREFIX)
+        ? new Completed(DISCARDED_PREFIX.concat(object.substring(1)), isConflicted)
+        : entry;
+  }
+
+  private void writeStep(JsonOutput json, StepView step) throws IOException {
+    json.writeStartObject();
+    step.writeFields(json, includePayloads);
+    json.writeEndObject();
   }
 }

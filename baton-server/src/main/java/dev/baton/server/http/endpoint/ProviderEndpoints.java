@@ -3,8 +3,6 @@ package dev.baton.server.http.endpoint;
 import com.google.protobuf.TextFormat;
 import dev.baton.protocol.Attribution;
 import dev.baton.protocol.Command;
-import dev.baton.protocol.Query;
-import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.SetProviderPaused;
 import dev.baton.protocol.ShardSummary;
 import dev.baton.server.http.document.JsonOutput;
@@ -14,11 +12,8 @@ import dev.baton.server.http.exchange.ApiResponse;
 import dev.baton.server.http.exchange.ErrorCode;
 import io.vertx.core.Future;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -37,11 +32,7 @@ public final class ProviderEndpoints {
   }
 
   public Future<ApiResponse> listProviders() {
-    Map<Integer, Query.Builder> queries = new HashMap<>();
-    for (int shard = 0; shard < shards.getShardCount(); shard++) {
-      queries.put(shard, Query.newBuilder().setGetSummary(true));
-    }
-    return ShardResults.queryShards(shards, queries)
+    return ShardSummaries.queryShards(shards)
         .map(results -> ApiResponse.createJson(200, json -> writeProviders(json, results)));
   }
 
@@ -53,11 +44,22 @@ public final class ProviderEndpoints {
     return submitToAllShards(request, parseChange(request).setPaused(false).build());
   }
 
+<<<<<<< HEAD
   void checkProviderName(String name) {
+||||||| 866e7f8
+  private SetProviderPaused.Builder parseChange(ApiRequest request) {
+    String name = request.getPathParameter("name");
+=======
+  static ApiException rejectProvider(String name, Set<String> knownNames) {
+    return new ApiException(
+        ErrorCode.PROVIDER_NOT_FOUND, "provider=%s is not one of %s".formatted(name, knownNames));
+  }
+
+  private SetProviderPaused.Builder parseChange(ApiRequest request) {
+    String name = request.getPathParameter("name");
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     if (!configuredNames.get().contains(name)) {
-      throw new ApiException(
-          ErrorCode.PROVIDER_NOT_FOUND,
-          "provider=%s is not one of %s".formatted(name, configuredNames.get()));
+      throw rejectProvider(name, configuredNames.get());
     }
   }
 
@@ -104,6 +106,7 @@ public final class ProviderEndpoints {
             .formatted(replies.stream().filter(Future::succeeded).count(), replies.size()));
   }
 
+<<<<<<< HEAD
   private void writeProviders(JsonOutput json, ShardResults results) throws IOException {
     List<ShardSummary> summaries =
         results.resultsByShard().values().stream().map(QueryResult::getSummary).toList();
@@ -112,7 +115,24 @@ public final class ProviderEndpoints {
     summaries.forEach(shard -> names.addAll(shard.getUnresolvedCountsByProviderMap().keySet()));
     summaries.forEach(shard -> names.addAll(shard.getConflictedCountsByProviderMap().keySet()));
     json.writeObjects("providers", names, (output, name) -> writeProvider(output, name, summaries));
+||||||| 866e7f8
+  private void writeProviders(JsonOutput json, ShardResults results) throws IOException {
+    List<ShardSummary> summaries =
+        results.resultsByShard().values().stream().map(QueryResult::getSummary).toList();
+    // A provider that was removed from the configuration may still have unresolved effects.
+    Set<String> names = new TreeSet<>(configuredNames.get());
+    summaries.forEach(shard -> names.addAll(shard.getUnresolvedCountsByProviderMap().keySet()));
+    json.writeObjects("providers", names, (output, name) -> writeProvider(output, name, summaries));
+=======
+  private void writeProviders(JsonOutput json, ShardSummaries results) throws IOException {
+    json.writeObjects(
+        "providers",
+        results.listProviders(configuredNames.get()),
+        (output, name) -> writeProvider(output, name, results));
+    json.writeNumberField("live_task_count", results.sumCounts(ShardSummary::getLiveTaskCount));
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     json.writeNumberField(
+<<<<<<< HEAD
         "live_task_count", summaries.stream().mapToLong(ShardSummary::getLiveTaskCount).sum());
     json.writeNumberField(
         "suspended_task_count",
@@ -123,11 +143,28 @@ public final class ProviderEndpoints {
     json.writeNumberField(
         "unconfirmed_shard_count",
         summaries.stream().filter(ShardSummary::getDataLossSuspected).count());
+||||||| 866e7f8
+        "live_task_count", summaries.stream().mapToLong(ShardSummary::getLiveTaskCount).sum());
+=======
+        "suspended_task_count", results.sumCounts(ShardSummary::getSuspendedTaskCount));
+    json.writeNumberField(
+        "compensation_failed_task_count",
+        results.sumCounts(ShardSummary::getCompensationFailedTaskCount));
+    json.writeObjects(
+        "tasks_without_worker",
+        results.countTasksWithoutWorker().entrySet(),
+        (output, count) -> {
+          output.writeStringField("type", count.getKey().getName());
+          output.writeOptionalNumber("type_version", count.getKey().getVersion());
+          output.writeNumberField("task_count", count.getValue());
+        });
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     ShardResults.writeCompleteness(json, results.unreachableShards());
   }
 
-  private static void writeProvider(JsonOutput json, String name, List<ShardSummary> summaries)
+  private static void writeProvider(JsonOutput json, String name, ShardSummaries results)
       throws IOException {
+    List<ShardSummary> summaries = results.summaries();
     List<Attribution> pauses =
         summaries.stream()
             .filter(shard -> shard.containsPausedProviders(name))
@@ -143,6 +180,7 @@ public final class ProviderEndpoints {
     }
     json.writeNumberField(
         "unresolved_count",
+<<<<<<< HEAD
         summaries.stream()
             .mapToLong(shard -> shard.getUnresolvedCountsByProviderOrDefault(name, 0))
             .sum());
@@ -151,5 +189,15 @@ public final class ProviderEndpoints {
         summaries.stream()
             .mapToLong(shard -> shard.getConflictedCountsByProviderOrDefault(name, 0))
             .sum());
+||||||| 866e7f8
+        summaries.stream()
+            .mapToLong(shard -> shard.getUnresolvedCountsByProviderOrDefault(name, 0))
+            .sum());
+=======
+        results.sumCounts(shard -> shard.getUnresolvedCountsByProviderOrDefault(name, 0)));
+    json.writeNumberField(
+        "conflicted_count",
+        results.sumCounts(shard -> shard.getConflictedCountsByProviderOrDefault(name, 0)));
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 }

@@ -31,6 +31,8 @@ import dev.baton.server.routing.ShardRouter;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /**
  * Calls shards from a Vert.x context, on which its futures complete. A refusal fails the future
@@ -68,6 +70,7 @@ public final class ShardClient {
   }
 
   Future<QueryResult> submitQuery(int shard, Query.Builder query) {
+<<<<<<< HEAD
     var reply = new CompletableFuture<QueryResult>();
     router.submitQuery(shard, query.build(), reply::complete);
     return Offloading.receiveMessage(reply)
@@ -78,16 +81,53 @@ public final class ShardClient {
               }
               return result;
             });
+||||||| 866e7f8
+    var reply = new CompletableFuture<QueryResult>();
+    router.submitQuery(shard, query.build(), reply::complete);
+    return Future.fromCompletionStage(reply, Vertx.currentContext())
+        .map(
+            result -> {
+              if (result.getCode() != ResultCode.RESULT_CODE_OK) {
+                throw convertRefusal(result.getCode(), result.getMessage());
+              }
+              return result;
+            });
+=======
+    return submitQuery(shard, query, _ -> {});
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
-  /** Reads a task with all its events, linearizably. */
-  Future<TaskSnapshot> readTask(String taskId) {
-    return readTask(GetTask.newBuilder().setTaskId(taskId), /* allowStale= */ false);
-  }
-
-  Future<TaskSnapshot> readTask(GetTask.Builder read, boolean allowStale) {
+  /**
+   * Passes the page's size to {@code admitPage} on the thread that delivers it. If that throws, the
+   * page is dropped, so only admitted pages wait for an event loop.
+   */
+  Future<TaskSnapshot> readPage(GetTask read, boolean allowStale, IntConsumer admitPage) {
     var query = Query.newBuilder().setAllowStale(allowStale).setGetTask(read);
-    return submitQuery(getShard(read.getTaskId()), query).map(QueryResult::getTask);
+    return submitQuery(
+            getShard(read.getTaskId()),
+            query,
+            result -> admitPage.accept(result.getTask().getSerializedSize()))
+        .map(QueryResult::getTask);
+  }
+
+  private Future<QueryResult> submitQuery(
+      int shard, Query.Builder query, Consumer<QueryResult> admitResult) {
+    var reply = new CompletableFuture<QueryResult>();
+    router.submitQuery(
+        shard,
+        query.build(),
+        result -> {
+          try {
+            if (result.getCode() != RESULT_CODE_OK) {
+              throw convertRefusal(result.getCode(), result.getMessage());
+            }
+            admitResult.accept(result);
+            reply.complete(result);
+          } catch (ApiException refusal) {
+            reply.completeExceptionally(refusal);
+          }
+        });
+    return Future.fromCompletionStage(reply, Vertx.currentContext());
   }
 
   /**

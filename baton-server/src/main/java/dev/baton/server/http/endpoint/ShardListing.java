@@ -8,16 +8,18 @@ import dev.baton.server.http.document.JsonOutput;
 import dev.baton.server.http.exchange.ApiRequest;
 import dev.baton.server.http.exchange.ApiResponse;
 import io.vertx.core.Future;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Fills one page of a listing from all shards, in rounds of concurrent queries. */
 final class ShardListing<T> {
   private static final String DEFAULT_PAGE_SIZE = "500";
-  private static final int MAX_PAGE_SIZE = 5_000;
+  static final int MAX_PAGE_SIZE = 5_000;
 
   /** Bounds the time for a page when a filter matches few items. The page is then short. */
   private static final int MAX_ROUND_COUNT = 8;
@@ -44,23 +46,39 @@ final class ShardListing<T> {
     Query.Builder createQuery(ByteString cursor, int limit);
   }
 
-  private ShardListing(
-      ShardClient shards, ApiRequest request, ItemType<T> type, QueryFactory queries) {
+  /** The items of one page. {@code nextPageToken} is null at the end. */
+  record Page<T>(List<T> items, @Nullable String nextPageToken, List<Integer> unreachableShards) {
+    void writePosition(JsonOutput json) throws IOException {
+      json.writeStringField("next_page_token", nextPageToken);
+      ShardResults.writeCompleteness(json, unreachableShards);
+    }
+
+    ApiResponse renderItems(ItemType<T> type) {
+      return ApiResponse.createJson(
+          200,
+          json -> {
+            json.writeObjects(type.fieldName(), items, type.format());
+            writePosition(json);
+          });
+    }
+  }
+
+  ShardListing(
+      ShardClient shards, ItemType<T> type, QueryFactory queries, int pageSize, String pageToken) {
     this.shards = shards;
     this.type = type;
     this.queries = queries;
-    this.pageSize =
-        ApiRequest.parseInteger(
-            "page_size", request.getQueryValue("page_size", DEFAULT_PAGE_SIZE), 1, MAX_PAGE_SIZE);
+    this.pageSize = pageSize;
     this.position =
         new ListingPosition(
             shards.getShardCount(),
             queries.createQuery(ByteString.EMPTY, 0).build().toByteString(),
-            request.getQueryValue("page_token", ""));
+            pageToken);
   }
 
   static <T> Future<ApiResponse> listPage(
       ShardClient shards, ApiRequest request, ItemType<T> type, QueryFactory queries) {
+<<<<<<< HEAD
     return listPage(shards, request, type, queries, () -> {});
   }
 
@@ -84,6 +102,26 @@ final class ShardListing<T> {
                 emptyListingCheck.run();
               }
               return listing.renderPage();
+||||||| 866e7f8
+    var listing = new ShardListing<>(shards, request, type, queries);
+    return listing.runRounds(MAX_ROUND_COUNT).map(_ -> listing.renderPage());
+=======
+    int pageSize =
+        ApiRequest.parseInteger(
+            "page_size", request.getQueryValue("page_size", DEFAULT_PAGE_SIZE), 1, MAX_PAGE_SIZE);
+    return new ShardListing<>(
+            shards, type, queries, pageSize, request.getQueryValue("page_token", ""))
+        .readPage()
+        .map(page -> page.renderItems(type));
+  }
+
+  Future<Page<T>> readPage() {
+    return runRounds(MAX_ROUND_COUNT)
+        .map(
+            _ -> {
+              items.sort(type.orderInPage());
+              return new Page<>(items, position.encodeToken(), unreachableShards);
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
             });
   }
 
@@ -124,16 +162,5 @@ final class ShardListing<T> {
     } else {
       position.advanceShard(shard, nextCursor);
     }
-  }
-
-  private ApiResponse renderPage() {
-    items.sort(type.orderInPage());
-    return ApiResponse.createJson(
-        200,
-        json -> {
-          json.writeObjects(type.fieldName(), items, type.format());
-          json.writeStringField("next_page_token", position.encodeToken());
-          ShardResults.writeCompleteness(json, unreachableShards);
-        });
   }
 }

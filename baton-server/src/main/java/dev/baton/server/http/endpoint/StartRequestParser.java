@@ -7,9 +7,11 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.baton.core.port.EffectGateway;
 import dev.baton.protocol.Durations;
+import dev.baton.protocol.LabelRules;
 import dev.baton.protocol.StartTask;
 import dev.baton.protocol.StepRules;
 import dev.baton.protocol.TaskSpecification;
+import dev.baton.protocol.TraceParents;
 import dev.baton.protocol.plan.Plan;
 import dev.baton.protocol.plan.PlanParser;
 import dev.baton.server.http.exchange.ApiException;
@@ -21,16 +23,18 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+<<<<<<< HEAD
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+||||||| 866e7f8
+import java.util.regex.Pattern;
+=======
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
 /** Validates a start request, so that a task that can never run is not saved. */
 final class StartRequestParser {
   private static final List<String> FIELD_NAMES =
       List.of("type", "input", "labels", "timeout", "type_version");
-  private static final int MAX_LABEL_COUNT = 32;
-  private static final Pattern TRACE_PARENT =
-      Pattern.compile("00-(?!0{32})[0-9a-f]{32}-(?!0{16})[0-9a-f]{16}-[0-9a-f]{2}");
 
   /**
    * {@code providerRefusal} is set if this server's providers cannot send a request of the plan.
@@ -57,8 +61,8 @@ final class StartRequestParser {
       specification.setTimeoutMillis(parseTimeout(body.getText("timeout")).toMillis());
     }
     // W3C Trace Context requires a malformed header to be ignored.
-    String traceParent = request.getHeader("traceparent");
-    if (TRACE_PARENT.matcher(traceParent).matches()) {
+    String traceParent = request.getHeader(TraceParents.HEADER_NAME);
+    if (TraceParents.isValid(traceParent)) {
       specification.setTraceParent(traceParent);
     }
     List<Plan.PlannedRequest> requests = new ArrayList<>();
@@ -96,12 +100,14 @@ final class StartRequestParser {
   }
 
   private static Map<String, String> parseLabels(JsonBody body) {
-    Map<String, String> labels = body.getOptionalNameMap("labels", MAX_LABEL_COUNT);
-    for (String key : labels.keySet()) {
-      if (key.isEmpty() || key.contains("=")) {
-        throw rejectRequest("Label key '%s' must not be empty or contain '='".formatted(key));
-      }
-    }
+    Map<String, String> labels = body.getOptionalNameMap("labels", LabelRules.MAX_LABEL_COUNT);
+    labels.forEach(
+        (key, value) -> {
+          String error = LabelRules.findError(key, value);
+          if (error != null) {
+            throw rejectRequest(error);
+          }
+        });
     return labels;
   }
 

@@ -7,6 +7,7 @@ import dev.baton.protocol.TaskSnapshot;
 import dev.baton.server.http.document.JsonOutput;
 import dev.baton.server.http.document.StatusView;
 import dev.baton.server.http.exchange.Offloading;
+import dev.baton.server.http.exchange.RequestMemory;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import java.util.function.Consumer;
@@ -35,42 +36,78 @@ final class StatusReader {
     this.shards = shards;
   }
 
-  Future<Buffer> readStatus(String taskId, boolean includePayloads) {
+  Future<Buffer> readStatus(String taskId, boolean includePayloads, RequestMemory memory) {
     var key = new CacheKey(taskId, includePayloads);
     StatusView emptyView = StatusView.getEmpty(includePayloads);
     // A view is kept from the second read on, so that tasks that are read once evict few others.
     StatusView cachedView = views.asMap().putIfAbsent(key, emptyView);
     return cachedView == null
-        ? readAfter(emptyView, key, _ -> {})
-        : readAfter(cachedView, key, view -> views.put(key, view));
+        ? new Read(key, emptyView, memory, _ -> {}).readDocument()
+        : new Read(key, cachedView, memory, view -> views.put(key, view)).readDocument();
   }
 
   // Invariant: baseView predates the query, so the shard's state includes all of its events.
-  private Future<Buffer> readAfter(
-      StatusView baseView, CacheKey key, Consumer<StatusView> newViewHandler) {
-    return shards
-        .readTask(
-            GetTask.newBuilder()
-                .setTaskId(key.taskId())
-                .setFirstSequence(baseView.getNextSequence())
-                .setOmitInputBodies(true),
-            /* allowStale= */ false)
-        .compose(
-            task ->
-                baseView.canApply(task)
-                    ? Offloading.processBytes(
-                        baseView.estimateBytes() + task.getSerializedSize(),
-                        () -> renderStatus(baseView, task, newViewHandler))
-                    : readAfter(StatusView.getEmpty(key.includePayloads()), key, newViewHandler));
-  }
+  private final class Read {
+    private final CacheKey key;
+    private final StatusView baseView;
+    private final RequestMemory memory;
+    private final Consumer<StatusView> newViewHandler;
+    private StatusView view;
 
-  private static Buffer renderStatus(
-      StatusView baseView, TaskSnapshot task, Consumer<StatusView> newViewHandler) {
-    StatusView view = baseView.applyEvents(task);
-    if (task.getEventsCount() > 0) {
-      newViewHandler.accept(view);
+    Read(
+        CacheKey key,
+        StatusView baseView,
+        RequestMemory memory,
+        Consumer<StatusView> newViewHandler) {
+      this.key = key;
+      this.baseView = baseView;
+      this.memory = memory;
+      this.newViewHandler = newViewHandler;
+      view = baseView;
     }
-    return JsonOutput.renderObject(
-        OVERHEAD_BYTES + view.estimateBytes(), json -> view.writeStatus(json, task));
+
+    Future<Buffer> readDocument() {
+      var read =
+          GetTask.newBuilder()
+              .setTaskId(key.taskId())
+              .setFirstSequence(baseView.getNextSequence())
+              .setOmitInputBodies(true)
+              .setOmitPayloads(!key.includePayloads());
+      return new HistoryPager(shards, memory, read, /* allowStale= */ false)
+          .collectPages(this::applyPage, () -> view.estimateBytes())
+          .compose(
+              task ->
+                  baseView.canApply(task)
+                      ? renderDocument(task)
+                      : new Read(
+                              key,
+                              StatusView.getEmpty(key.includePayloads()),
+                              memory,
+                              newViewHandler)
+                          .readDocument());
+    }
+
+    private Future<Void> applyPage(TaskSnapshot page) {
+      if (!baseView.canApply(page)) {
+        return Future.succeededFuture();
+      }
+      return Offloading.renderHistory(page.getSerializedSize(), () -> view.applyEvents(page))
+          .map(
+              newView -> {
+                view = newView;
+                return null;
+              });
+    }
+
+    private Future<Buffer> renderDocument(TaskSnapshot task) {
+      if (view.getNextSequence() > baseView.getNextSequence()) {
+        newViewHandler.accept(view);
+      }
+      int documentBytes = OVERHEAD_BYTES + view.estimateBytes() + 2 * task.getSerializedSize();
+      memory.reserveBytes((long) view.estimateBytes() + documentBytes);
+      return Offloading.renderHistory(
+          documentBytes,
+          () -> JsonOutput.renderObject(documentBytes, json -> view.writeStatus(json, task)));
+    }
   }
 }

@@ -1,10 +1,19 @@
 package dev.baton.server.http.endpoint;
 
+import com.google.protobuf.TextFormat;
 import dev.baton.core.port.EffectGateway;
+import dev.baton.core.query.ResetPlanner;
 import dev.baton.protocol.CancelRequested;
 import dev.baton.protocol.CancelTask;
 import dev.baton.protocol.Command;
+<<<<<<< HEAD
 import dev.baton.protocol.GetTask;
+||||||| 866e7f8
+=======
+import dev.baton.protocol.DeletePayloads;
+import dev.baton.protocol.GetTask;
+import dev.baton.protocol.ResetPlan;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.protocol.RetryTask;
 import dev.baton.protocol.SignalTask;
 import dev.baton.protocol.TerminateTask;
@@ -16,13 +25,20 @@ import dev.baton.server.http.exchange.JsonBody;
 import dev.baton.server.http.exchange.JsonPayload;
 import io.vertx.core.Future;
 import java.util.List;
+<<<<<<< HEAD
 import java.util.Map;
+||||||| 866e7f8
+=======
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
 /** The requests that change a task. Each is answered after its command is committed. */
 public final class TaskCommandEndpoints {
+  private static final Logger logger = LoggerFactory.getLogger(TaskCommandEndpoints.class);
+
   private final ShardClient shards;
   private final StartRequestParser startParser;
-  private final StartThrottle startThrottle = new StartThrottle(System::nanoTime);
 
   public TaskCommandEndpoints(ShardClient shards, EffectGateway gateway) {
     this.shards = shards;
@@ -31,6 +47,7 @@ public final class TaskCommandEndpoints {
 
   public Future<ApiResponse> startTask(ApiRequest request) {
     String taskId = request.getPathParameter("id");
+<<<<<<< HEAD
     startThrottle.checkAdmission();
     StartRequestParser.ParsedStart start = startParser.parseRequest(taskId, request);
     Map<String, String> labels = start.command().getSpecification().getLabelsMap();
@@ -62,6 +79,15 @@ public final class TaskCommandEndpoints {
         .submitCommand(
             start.command().getTaskId(), Command.newBuilder().setStartTask(start.command()))
         .andThen(result -> startThrottle.recordResult(result.cause()));
+||||||| 866e7f8
+    startThrottle.checkAdmission();
+    return submitCreation(
+            taskId, Command.newBuilder().setStartTask(startParser.parseRequest(taskId, request)))
+        .andThen(result -> startThrottle.recordResult(result.cause()));
+=======
+    return submitCreation(
+        taskId, Command.newBuilder().setStartTask(startParser.parseRequest(taskId, request)));
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   /** The start is saved, so a failed read of the task's labels only makes labels_saved null. */
@@ -110,12 +136,23 @@ public final class TaskCommandEndpoints {
   public Future<ApiResponse> retryTask(ApiRequest request) {
     String taskId = request.getPathParameter("id");
     JsonBody body = request.parseFields(List.of("reason", "type_version"));
+<<<<<<< HEAD
     var retry =
         RetryTask.newBuilder()
             .setTaskId(taskId)
             .setAttribution(request.createAttribution(body.getText("reason")))
             .setTypeVersion(body.getOptionalInteger("type_version", 1, Integer.MAX_VALUE));
     return submitAction(taskId, request.addRequestId(Command.newBuilder().setRetryTask(retry)));
+||||||| 866e7f8
+    var retry =
+        RetryTask.newBuilder()
+            .setTaskId(taskId)
+            .setAttribution(request.createAttribution(body.getText("reason")))
+            .setTypeVersion(body.getOptionalInteger("type_version", 1, Integer.MAX_VALUE));
+    return submitAction(taskId, Command.newBuilder().setRetryTask(retry));
+=======
+    return submitAction(taskId, Command.newBuilder().setRetryTask(parseRetry(request, body)));
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   public Future<ApiResponse> terminateTask(ApiRequest request) {
@@ -128,6 +165,75 @@ public final class TaskCommandEndpoints {
     return submitAction(taskId, Command.newBuilder().setTerminateTask(terminate));
   }
 
+<<<<<<< HEAD
+||||||| 866e7f8
+  private Future<ApiResponse> submitCreation(String taskId, Command.Builder command) {
+    return shards
+        .submitCommand(taskId, command)
+        .map(isDuplicate -> createAcknowledgement(isDuplicate ? 200 : 201, taskId));
+  }
+
+=======
+  public Future<ApiResponse> resetTask(ApiRequest request) {
+    String taskId = request.getPathParameter("id");
+    JsonBody body =
+        request.parseFields(List.of("step", "reason", "type_version", "discard_signals"));
+    RetryTask.Builder retry = parseRetry(request, body);
+    var planner =
+        new ResetPlanner(
+            body.getText("step"),
+            body.getOptionalBoolean("discard_signals"),
+            retry.getAttribution());
+    var read = GetTask.newBuilder().setTaskId(taskId).setOmitInputBodies(true);
+    return new HistoryPager(shards, request.getMemory(), read, /* allowStale= */ false)
+        .streamPages(
+            page -> {
+              page.getEventsList().forEach(planner::addEvent);
+              return Future.succeededFuture();
+            })
+        .compose(
+            task ->
+                switch (planner.planReset(task.getSummary())) {
+                  case ResetPlanner.Planned(ResetPlan plan) ->
+                      submitAction(taskId, Command.newBuilder().setRetryTask(retry.setReset(plan)));
+                  case ResetPlanner.Repeated _ ->
+                      Future.succeededFuture(createAcknowledgement(202, taskId));
+                  case ResetPlanner.Refused(String reason) ->
+                      throw new ApiException(
+                          ErrorCode.INVALID_TASK_STATE,
+                          "Cannot reset the task with id=%s: %s.".formatted(taskId, reason));
+                });
+  }
+
+  public Future<ApiResponse> deletePayloads(ApiRequest request) {
+    String taskId = request.getPathParameter("id");
+    String reason = request.parseFields(List.of("reason")).getText("reason");
+    DeletePayloads deletion =
+        DeletePayloads.newBuilder()
+            .setTaskId(taskId)
+            .setAttribution(request.createAttribution(reason))
+            .build();
+    // No history remains to record this action. The text format escapes the ID and the reason.
+    logger.info("Payload deletion requested: {}", TextFormat.shortDebugString(deletion));
+    return shards
+        .submitCommand(taskId, Command.newBuilder().setDeletePayloads(deletion))
+        .map(_ -> createAcknowledgement(200, taskId));
+  }
+
+  private static RetryTask.Builder parseRetry(ApiRequest request, JsonBody body) {
+    return RetryTask.newBuilder()
+        .setTaskId(request.getPathParameter("id"))
+        .setAttribution(request.createAttribution(body.getText("reason")))
+        .setTypeVersion(body.getOptionalInteger("type_version", 1, Integer.MAX_VALUE));
+  }
+
+  private Future<ApiResponse> submitCreation(String taskId, Command.Builder command) {
+    return shards
+        .submitCommand(taskId, command)
+        .map(isDuplicate -> createAcknowledgement(isDuplicate ? 200 : 201, taskId));
+  }
+
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   private Future<ApiResponse> submitAction(String taskId, Command.Builder command) {
     return shards.submitCommand(taskId, command).map(_ -> createAcknowledgement(202, taskId));
   }

@@ -1,11 +1,13 @@
 package dev.baton.server.http.endpoint;
 
-import static dev.baton.server.http.exchange.ApiException.rejectRequest;
+import static io.netty.handler.codec.http.HttpHeaderValues.APPLICATION_JSON;
 
+import dev.baton.protocol.GetTask;
 import dev.baton.protocol.ListTasks;
 import dev.baton.protocol.Query;
+import dev.baton.protocol.TaskFilter;
+import dev.baton.protocol.TaskSnapshot;
 import dev.baton.protocol.TaskSummary;
-import dev.baton.server.http.document.EnumNames;
 import dev.baton.server.http.document.TaskDocuments;
 import dev.baton.server.http.exchange.ApiRequest;
 import dev.baton.server.http.exchange.ApiResponse;
@@ -13,12 +15,12 @@ import dev.baton.server.http.exchange.Offloading;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import java.util.Comparator;
-import java.util.List;
+import java.util.stream.Stream;
 
 /** The requests that read tasks. */
 public final class TaskQueryEndpoints {
 
-  private static final ShardListing.ItemType<TaskSummary> TASKS =
+  static final ShardListing.ItemType<TaskSummary> TASKS =
       new ShardListing.ItemType<>(
           "tasks",
           result -> result.getTasks().getTasksList(),
@@ -37,49 +39,56 @@ public final class TaskQueryEndpoints {
 
   public Future<ApiResponse> getStatus(ApiRequest request) {
     return statusReader
-        .readStatus(request.getPathParameter("id"), request.isEnabled("include_payloads"))
-        .map(document -> new ApiResponse.Complete(200, "application/json", document));
+        .readStatus(request.getPathParameter("id"), request.includesPayloads(), request.getMemory())
+        .map(document -> new ApiResponse.Complete(200, APPLICATION_JSON, document));
   }
 
+  /** Concatenated Protobuf messages are one message, here a {@link TaskSnapshot}. */
   public Future<ApiResponse> exportHistory(ApiRequest request) {
-    return shards
-        .readTask(request.getPathParameter("id"))
-        .compose(
-            task ->
-                Offloading.processBytes(
-                    task.getSerializedSize(), () -> Buffer.buffer(task.toByteArray())))
-        .map(history -> new ApiResponse.Complete(200, "application/x-protobuf", history));
+    var read = GetTask.newBuilder().setTaskId(request.getPathParameter("id"));
+    var pager = new HistoryPager(shards, request.getMemory(), read, /* allowStale= */ false);
+    return Future.succeededFuture(
+        new ApiResponse.Streamed(
+            "application/x-protobuf",
+            /* isOpenEnded= */ false,
+            sink ->
+                pager
+                    .streamPages(
+                        page ->
+                            writeMessage(
+                                sink,
+                                TaskSnapshot.newBuilder()
+                                    .addAllEvents(page.getEventsList())
+                                    .build()))
+                    .compose(
+                        task ->
+                            request
+                                .getMemory()
+                                .retryAfterRefusal(() -> writeMessage(sink, task)))));
+  }
+
+  private static Future<Void> writeMessage(ApiResponse.ChunkSink sink, TaskSnapshot part) {
+    return Offloading.renderHistory(
+            part.getSerializedSize(), () -> Buffer.buffer(part.toByteArray()))
+        .compose(sink::writeChunk);
   }
 
   public Future<ApiResponse> streamEvents(ApiRequest request) {
-    return new EventStream(shards, request).openStream();
+    return Future.succeededFuture(new EventStream(shards, request).openStream());
   }
 
   public Future<ApiResponse> listTasks(ApiRequest request) {
-    request.checkQueryNames(List.of("state", "type", "label", "page_size", "page_token"));
-    ListTasks filter = parseFilter(request);
+    request.checkQueryNames(
+        Stream.concat(TaskFilterParser.QUERY_NAMES.stream(), Stream.of("page_size", "page_token"))
+            .toList());
     return ShardListing.listPage(
-        shards,
-        request,
-        TASKS,
-        (cursor, limit) ->
-            Query.newBuilder().setListTasks(filter.toBuilder().setAfter(cursor).setLimit(limit)));
+        shards, request, TASKS, createQueries(TaskFilterParser.parseQuery(request)));
   }
 
-  private static ListTasks parseFilter(ApiRequest request) {
-    var filter = ListTasks.newBuilder().setType(request.getQueryValue("type", ""));
-    String stateName = request.getQueryValue("state", "");
-    if (!stateName.isEmpty()) {
-      filter.setState(ApiRequest.parseConstant("state", stateName, EnumNames.TASK_STATES));
-    }
-    for (String label : request.getQueryValues("label")) {
-      int separatorIndex = label.indexOf(label.contains("=") ? '=' : ':');
-      if (separatorIndex <= 0 || filter.containsLabels(label.substring(0, separatorIndex))) {
-        throw rejectRequest(
-            "label=%s must be KEY=VALUE or KEY:VALUE, with each key given once".formatted(label));
-      }
-      filter.putLabels(label.substring(0, separatorIndex), label.substring(separatorIndex + 1));
-    }
-    return filter.build();
+  static ShardListing.QueryFactory createQueries(TaskFilter filter) {
+    return (cursor, limit) ->
+        Query.newBuilder()
+            .setListTasks(
+                ListTasks.newBuilder().setFilter(filter).setAfter(cursor).setLimit(limit));
   }
 }

@@ -10,6 +10,7 @@ import dev.baton.protocol.Command;
 import dev.baton.server.http.document.EnumNames;
 import dev.baton.server.security.Principal;
 import io.vertx.ext.web.RoutingContext;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 
@@ -18,11 +19,17 @@ public final class ApiRequest {
   private final RoutingContext context;
   private final Principal principal;
   private final byte[] body;
+  private final RequestMemory memory;
 
-  ApiRequest(RoutingContext context, Principal principal, byte[] body) {
+  ApiRequest(RoutingContext context, Principal principal, byte[] body, RequestMemory memory) {
     this.context = context;
     this.principal = principal;
     this.body = body;
+    this.memory = memory;
+  }
+
+  public RequestMemory getMemory() {
+    return memory;
   }
 
   public Principal getPrincipal() {
@@ -68,7 +75,15 @@ public final class ApiRequest {
   }
 
   public List<String> getQueryValues(String name) {
+<<<<<<< HEAD
     return context.queryParam(name);
+||||||| 866e7f8
+    return context.queryParam(name).stream().filter(value -> !value.isEmpty()).toList();
+=======
+    List<String> values = new ArrayList<>(context.queryParam(name));
+    values.removeIf(String::isEmpty);
+    return values;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   /** An empty value counts as absent. */
@@ -94,6 +109,10 @@ public final class ApiRequest {
   /** Returns a boolean query parameter that is true by default. */
   public boolean isEnabled(String name) {
     return Boolean.parseBoolean(getQueryChoice(name, List.of("true", "false")));
+  }
+
+  public boolean includesPayloads() {
+    return isEnabled("include_payloads") && principal.mayReadPayloads();
   }
 
   /** Parses a body that is any JSON value. */

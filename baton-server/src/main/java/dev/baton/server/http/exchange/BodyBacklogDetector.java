@@ -1,6 +1,6 @@
 package dev.baton.server.http.exchange;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.vertx.core.Future;
 
@@ -10,7 +10,6 @@ import io.vertx.core.Future;
  */
 final class BodyBacklogDetector {
   private static final int MIN_BACKLOG_BODY_COUNT = 64;
-  private static final long MAX_BACKLOG_NANOS = MILLISECONDS.toNanos(500);
 
   private int incompleteBodyCount;
   private long backlogStartNanos;
@@ -23,8 +22,10 @@ final class BodyBacklogDetector {
     body.onComplete(_ -> incompleteBodyCount--);
   }
 
-  boolean hasBacklog() {
+  /** Returns for how long there has been a backlog, or 0. */
+  long getBacklogMillis() {
     return incompleteBodyCount >= MIN_BACKLOG_BODY_COUNT
-        && System.nanoTime() - backlogStartNanos > MAX_BACKLOG_NANOS;
+        ? NANOSECONDS.toMillis(System.nanoTime() - backlogStartNanos)
+        : 0;
   }
 }

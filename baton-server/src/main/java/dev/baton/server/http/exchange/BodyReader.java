@@ -17,12 +17,12 @@ final class BodyReader {
   private static final int MAX_ENVELOPE_BYTES = 128 << 10;
   private static final int MAX_BODY_BYTES = Limits.MAX_PAYLOAD_BYTES + MAX_ENVELOPE_BYTES;
 
-  private final MemoryBudget budget;
+  private final RequestMemory memory;
   private final Buffer body = Buffer.buffer();
   private final Promise<byte[]> result = Promise.promise();
 
-  BodyReader(MemoryBudget budget) {
-    this.budget = budget;
+  BodyReader(RequestMemory memory) {
+    this.memory = memory;
   }
 
   Future<byte[]> readBody(RoutingContext context, Duration timeout) {
@@ -44,11 +44,6 @@ final class BodyReader {
     return result.future().andThen(_ -> context.vertx().cancelTimer(timerId));
   }
 
-  /** Must be called once, after the result of {@link #readBody} is complete. */
-  void releaseMemory() {
-    budget.releaseBytes(body.length());
-  }
-
   private void appendChunk(Buffer chunk) {
     if (result.future().isComplete()) {
       return;
@@ -59,7 +54,7 @@ final class BodyReader {
       return;
     }
     try {
-      budget.reserveBytes(chunk.length(), newLength);
+      memory.resize(newLength);
       body.appendBuffer(chunk);
     } catch (ApiException e) {
       result.fail(e);

@@ -59,6 +59,12 @@ public final class JsonBody {
     return hasField(name) ? convertText(name, getTree(name)) : "";
   }
 
+  /** Like {@link #getOptionalText}, for a page token, which can exceed the limit of other texts. */
+  public String getOptionalToken(String name) {
+    JsonNode value = getTree(name);
+    return value.isTextual() ? value.textValue() : getOptionalText(name);
+  }
+
   public String getText(String name) {
     String text = getOptionalText(name);
     if (text.isBlank()) {
@@ -76,6 +82,35 @@ public final class JsonBody {
     return hasField(name)
         ? ApiRequest.parseInteger(name, getPayload(name).source().toStringUtf8(), minimum, maximum)
         : 0;
+  }
+
+  /** Returns false for an absent field. */
+  public boolean getOptionalBoolean(String name) {
+    JsonNode value = getTree(name);
+    if (!value.isBoolean() && !value.isNull()) {
+      throw rejectRequest(name + " must be true or false");
+    }
+    return value.booleanValue();
+  }
+
+  /** Returns an object with no other fields than {@code fieldNames}, and no null or empty value. */
+  public JsonBody getNonEmptyFields(String name, List<String> fieldNames) {
+    JsonNode object = getTree(name);
+    if (!object.isObject()) {
+      throw rejectRequest(name + " must be an object with the fields " + fieldNames);
+    }
+    for (Map.Entry<String, JsonNode> field : object.properties()) {
+      JsonNode value = field.getValue();
+      if (value.isNull() || (value.isEmpty() && value.asText().isEmpty())) {
+        throw rejectRequest("%s.%s must not be null or empty".formatted(name, field.getKey()));
+      }
+    }
+    return parseFields(getPayload(name).source().toByteArray(), fieldNames);
+  }
+
+  /** Unlike {@link #hasField}, returns true for a null value too. */
+  public boolean containsName(String name) {
+    return fields.containsKey(name);
   }
 
   public List<String> getTextList(String name, int maxCount) {

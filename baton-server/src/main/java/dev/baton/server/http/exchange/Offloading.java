@@ -4,17 +4,29 @@ import com.google.protobuf.MessageLite;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
+<<<<<<< HEAD
 import io.vertx.core.internal.ContextInternal;
 import java.util.concurrent.CompletionStage;
+||||||| 866e7f8
+=======
+import java.util.concurrent.CompletableFuture;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 
-/** Keeps large documents off the event loops, which also carry the workers' heartbeats. */
+/**
+ * Keeps large documents off the event loops, which also carry the workers' heartbeats. Callers hold
+ * those bytes in their {@link RequestMemory}, which bounds the queues.
+ */
 public final class Offloading {
   private static final int MAX_INLINE_BYTES = 256 << 10;
-  private static final MemoryBudget QUEUE_BUDGET =
-      new MemoryBudget(HttpLimits.DEFAULT.maxBufferedBytes());
+
+  /** Few threads, so that readers of large histories leave the other cores to the shards. */
+  private static final Executor RENDER_EXECUTOR =
+      Executors.newFixedThreadPool(
+          Math.max(1, Runtime.getRuntime().availableProcessors() / 4),
+          Thread.ofPlatform().name("history-render-", 0).daemon().factory());
 
   /** A parsed or rendered document can be 100 times its source, which is all the budget counts. */
   private static final long HEAP_BYTES_PER_THREAD = 1 << 30;
@@ -29,16 +41,17 @@ public final class Offloading {
 
   private Offloading() {}
 
-  /** Runs {@code work}, whose cost is proportional to {@code byteCount}. */
-  public static <T> Future<T> processBytes(int byteCount, Supplier<T> work) {
-    return Future.succeededFuture()
-        .compose(
-            _ ->
-                byteCount <= MAX_INLINE_BYTES
-                    ? Future.succeededFuture(work.get())
-                    : enqueueWork(byteCount, work));
+  /**
+   * Runs {@code work}, whose cost is proportional to {@code byteCount}, without a Vert.x context.
+   */
+  public static <T> Future<T> renderHistory(int byteCount, Supplier<T> work) {
+    return byteCount <= MAX_INLINE_BYTES
+        ? runInline(work)
+        : Future.fromCompletionStage(
+            CompletableFuture.supplyAsync(work, RENDER_EXECUTOR), Vertx.currentContext());
   }
 
+<<<<<<< HEAD
   /** Passes a message to the current context. While it waits there, it counts toward the budget. */
   public static <T extends MessageLite> Future<T> receiveMessage(CompletionStage<T> source) {
     return Future.fromCompletionStage(
@@ -71,5 +84,22 @@ public final class Offloading {
             context.dispatch(
                 () -> Future.succeededFuture().map(_ -> work.get()).onComplete(result)));
     return result.future().andThen(_ -> QUEUE_BUDGET.releaseBytes(byteCount));
+||||||| 866e7f8
+  private static <T> Future<T> enqueueWork(int byteCount, Supplier<T> work) {
+    QUEUE_BUDGET.reserveBytes(byteCount, byteCount);
+    return Vertx.currentContext()
+        .executeBlocking(work::get, false)
+        .andThen(_ -> QUEUE_BUDGET.releaseBytes(byteCount));
+=======
+  /** Runs {@code work} in the request's context. It does not queue behind large histories. */
+  public static <T> Future<T> processBody(int byteCount, Supplier<T> work) {
+    return byteCount <= MAX_INLINE_BYTES
+        ? runInline(work)
+        : Vertx.currentContext().executeBlocking(work::get, false);
+  }
+
+  private static <T> Future<T> runInline(Supplier<T> work) {
+    return Future.succeededFuture().map(_ -> work.get());
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 }

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
+import dev.baton.core.leader.Load;
 import dev.baton.server.config.Role;
+import dev.baton.server.memory.MemoryBudget;
 import dev.baton.server.security.Principal;
 import io.vertx.core.Future;
 import io.vertx.core.Handler;
@@ -30,9 +32,9 @@ public final class RequestPipeline {
   private final AccessControl access;
   private final ConnectionGuard connections;
   private final HttpLimits limits;
-  private final MemoryBudget budget;
   private final Semaphore streamPermits;
   private final ResponseWriter writer;
+  private final StartThrottle startThrottle = new StartThrottle(System::nanoTime);
 
   /** Has its own budget, so that clients without a token cannot use up that of the others. */
   private final ResponseWriter publicWriter;
@@ -51,9 +53,13 @@ public final class RequestPipeline {
     this.access = access;
     this.connections = connections;
     this.limits = limits;
-    this.budget = new MemoryBudget(limits.maxBufferedBytes());
     this.streamPermits = new Semaphore(limits.maxEventStreamCount());
-    this.writer = new ResponseWriter(budget, connections, limits.transferTimeout(), errorCounters);
+    this.writer =
+        new ResponseWriter(
+            new MemoryBudget(limits.maxBufferedBytes()),
+            connections,
+            limits.transferTimeout(),
+            errorCounters);
     this.publicWriter =
         new ResponseWriter(
             new MemoryBudget(PUBLIC_BUDGET_BYTES),
@@ -83,31 +89,35 @@ public final class RequestPipeline {
   public Handler<RoutingContext> createHandler(Set<Role> roles, Endpoint endpoint) {
     return context -> {
       Principal principal = access.authorizeRequest(context.request(), roles);
-      callEndpoint(context, principal, endpoint)
-          .compose(response -> sendResponse(context.request(), principal, response))
+      RequestMemory memory = writer.createMemory();
+      callEndpoint(context, principal, memory, endpoint)
+          .compose(response -> sendResponse(context.request(), principal, memory, response))
+          .andThen(_ -> memory.release())
           .onFailure(failure -> sendFailure(context.request(), failure));
     };
   }
 
   /**
-   * Refuses a request by its head while its connection has a backlog. HTTP/2 clients interleave
-   * their bodies, so with ever more open requests, none would be complete before its client's
-   * timeout.
+   * Refuses starts by their head. HTTP/2 clients interleave their bodies, so with ever more open
+   * requests, none would be complete before its client's timeout.
    */
-  public Handler<RoutingContext> refuseDuringBacklog(Handler<RoutingContext> handler) {
+  public Handler<RoutingContext> limitStarts(Handler<RoutingContext> handler) {
     return context -> {
-      if (connections.hasBodyBacklog(context.request().connection())) {
-        // A reset without an error code stops the upload, and must follow the whole reply.
-
-        writer
-            .sendProblem(
-                context.request(),
-                new ApiException(
-                    ErrorCode.OVERLOADED,
-                    "Requests arrive on this connection faster than their bodies are read"))
-            .onSuccess(_ -> context.response().reset());
-      } else {
+      long backlogMillis = connections.getBodyBacklogMillis(context.request().connection());
+      Load load = startThrottle.findRefusalCause(backlogMillis);
+      if (load == null) {
+        context.addHeadersEndHandler(
+            _ -> startThrottle.recordReply(context.response().getStatusCode()));
         handler.handle(context);
+        return;
+      }
+      var refusal =
+          new ApiException(
+              ErrorCode.OVERLOADED, "This server limits new tasks: " + load.describeCause());
+      Future<Void> reply = writer.sendProblem(context.request(), refusal);
+      if (backlogMillis > 0) {
+        // A reset without an error code stops the upload, and must follow the whole reply.
+        reply.onSuccess(_ -> context.response().reset());
       }
     };
   }
@@ -157,38 +167,39 @@ public final class RequestPipeline {
   }
 
   private Future<ApiResponse> callEndpoint(
-      RoutingContext context, Principal principal, Endpoint endpoint) {
+      RoutingContext context, Principal principal, RequestMemory memory, Endpoint endpoint) {
     if (context.request().method().equals(HttpMethod.GET)) {
-      return endpoint.serveRequest(new ApiRequest(context, principal, EMPTY_BODY));
+      return endpoint.serveRequest(new ApiRequest(context, principal, EMPTY_BODY, memory));
     }
-    var reader = new BodyReader(budget);
-    Future<byte[]> receivedBody = reader.readBody(context, limits.transferTimeout());
+    Future<byte[]> receivedBody =
+        new BodyReader(memory).readBody(context, limits.transferTimeout());
     connections.trackBody(context.request().connection(), receivedBody);
     return receivedBody
         .compose(
             body ->
-                Offloading.processBytes(
+                Offloading.processBody(
                     body.length,
-                    () -> endpoint.serveRequest(new ApiRequest(context, principal, body))))
-        .compose(response -> response)
-        .andThen(_ -> reader.releaseMemory());
+                    () -> endpoint.serveRequest(new ApiRequest(context, principal, body, memory))))
+        .compose(response -> response);
   }
 
   private Future<Void> sendResponse(
-      HttpServerRequest request, Principal principal, ApiResponse response) {
+      HttpServerRequest request, Principal principal, RequestMemory memory, ApiResponse response) {
     return switch (response) {
-      case ApiResponse.Complete complete -> {
-        writer.sendResponse(request, complete);
-        yield Future.succeededFuture();
-      }
+      // A write fails only if the client is gone.
+      case ApiResponse.Complete complete ->
+          writer.sendResponse(request, memory, complete).otherwiseEmpty();
       case ApiResponse.Streamed stream ->
-          sendStream(request, stream, access.createRevocationCheck(request, principal));
+          sendStream(request, memory, stream, access.createRevocationCheck(request, principal));
     };
   }
 
   private Future<Void> sendStream(
-      HttpServerRequest request, ApiResponse.Streamed stream, BooleanSupplier isAuthorized) {
-    if (!streamPermits.tryAcquire()) {
+      HttpServerRequest request,
+      RequestMemory memory,
+      ApiResponse.Streamed stream,
+      BooleanSupplier isAuthorized) {
+    if (stream.isOpenEnded() && !streamPermits.tryAcquire()) {
       throw new ApiException(
           ErrorCode.OVERLOADED,
           "The server has its limit of %d event streams".formatted(limits.maxEventStreamCount()));
@@ -196,22 +207,36 @@ public final class RequestPipeline {
     ApiResponse.ChunkSink sink =
         chunk ->
             isAuthorized.getAsBoolean()
-                ? writer.sendChunk(request, stream.contentType(), chunk)
+                ? writer.sendChunk(request, memory, stream.contentType(), chunk)
                 : Future.failedFuture(
                     new ApiException(ErrorCode.UNAUTHENTICATED, "The token was revoked"));
     return Future.succeededFuture(sink)
         .compose(stream.producer())
-        .andThen(_ -> streamPermits.release())
-        .onSuccess(_ -> request.response().end());
+        .andThen(_ -> streamPermits.release(stream.isOpenEnded() ? 1 : 0))
+        .onSuccess(_ -> writer.endStream(request, stream.contentType()))
+        .recover(
+            failure -> {
+              if (stream.isOpenEnded() || !request.response().headWritten()) {
+                return Future.failedFuture(failure);
+              }
+              logUnexpectedFailure(request, failure);
+              writer.abortStream(request);
+              return Future.succeededFuture();
+            });
   }
 
   private void sendFailure(HttpServerRequest request, Throwable failure) {
-    if (failure instanceof ApiException problem) {
-      writer.sendProblem(request, problem);
-    } else if (!request.response().closed()) {
+    logUnexpectedFailure(request, failure);
+    writer.sendProblem(
+        request,
+        failure instanceof ApiException problem
+            ? problem
+            : new ApiException(ErrorCode.INTERNAL_ERROR, "The server's log has the cause"));
+  }
+
+  private static void logUnexpectedFailure(HttpServerRequest request, Throwable failure) {
+    if (!(failure instanceof ApiException) && !request.response().closed()) {
       logger.error("Request failed: method={} path={}", request.method(), request.path(), failure);
-      writer.sendProblem(
-          request, new ApiException(ErrorCode.INTERNAL_ERROR, "The server's log has the cause"));
     }
   }
 
@@ -226,7 +251,8 @@ public final class RequestPipeline {
   private static boolean isPercentEncodedUtf8(String uri) {
     try {
       return CharMatcher.ascii().matchesAllOf(uri)
-          && Utf8.isWellFormed(URLDecoder.decode(uri, ISO_8859_1).getBytes(ISO_8859_1));
+          && (uri.indexOf('%') < 0
+              || Utf8.isWellFormed(URLDecoder.decode(uri, ISO_8859_1).getBytes(ISO_8859_1)));
     } catch (IllegalArgumentException e) {
       return false;
     }

@@ -2,7 +2,11 @@ package dev.baton.server.http.exchange;
 
 import com.google.common.base.Ascii;
 import dev.baton.server.http.document.JsonOutput;
+import dev.baton.server.memory.MemoryBudget;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.util.AsciiString;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
@@ -17,11 +21,13 @@ import java.util.function.Function;
 
 /** Writes replies, and bounds the memory and time that a client that reads slowly can occupy. */
 final class ResponseWriter {
-  /** Errors and acknowledgements are smaller, so they are never refused for lack of memory. */
-  private static final int UNMETERED_BYTES = 8 << 10;
-
   private static final int MAX_DETAIL_LENGTH = 1000;
   private static final long DISCARD_TIMEOUT_MILLIS = 5_000;
+
+  // Netty validates, hashes and encodes an AsciiString faster than a String.
+  private static final AsciiString CONTENT_TYPE_OPTIONS =
+      AsciiString.cached("x-content-type-options");
+  private static final AsciiString NO_SNIFF = AsciiString.cached("nosniff");
 
   private final MemoryBudget budget;
   private final ConnectionGuard connections;
@@ -39,16 +45,46 @@ final class ResponseWriter {
     this.errorCounters = errorCounters;
   }
 
-  Future<Void> sendResponse(HttpServerRequest request, ApiResponse.Complete reply) {
-    HttpServerResponse response = prepareHead(request, reply.statusCode(), reply.contentType());
-    return writeMetered(request, reply.body(), response::end);
+  RequestMemory createMemory() {
+    return new RequestMemory(budget, timeout);
   }
 
-  Future<Void> sendChunk(HttpServerRequest request, String contentType, Buffer chunk) {
+  Future<Void> sendResponse(HttpServerRequest request, ApiResponse.Complete reply) {
+    return sendResponse(request, createMemory(), reply);
+  }
+
+  Future<Void> sendResponse(
+      HttpServerRequest request, RequestMemory memory, ApiResponse.Complete reply) {
+    HttpServerResponse response = prepareHead(request, reply.statusCode(), reply.contentType());
+    return writeMetered(request, memory, reply.body(), response::end);
+  }
+
+  Future<Void> sendChunk(
+      HttpServerRequest request, RequestMemory memory, String contentType, Buffer chunk) {
+    return writeMetered(
+        request,
+        memory,
+        chunk,
+        data -> {
+          if (!request.response().headWritten()) {
+            prepareHead(request, 200, contentType).setChunked(true);
+          }
+          return request.response().write(data);
+        });
+  }
+
+  void endStream(HttpServerRequest request, String contentType) {
     if (!request.response().headWritten()) {
-      prepareHead(request, 200, contentType).setChunked(true);
+      prepareHead(request, 204, contentType);
     }
-    return writeMetered(request, chunk, request.response()::write);
+    request.response().end();
+  }
+
+  /** Ends a reply that has begun in a way that the client sees as a failure. */
+  void abortStream(HttpServerRequest request) {
+    if (!request.response().closed()) {
+      abortRequest(request, Http2Error.INTERNAL_ERROR);
+    }
   }
 
   /** Sends an RFC 9457 problem document, or ends the reply if it has already begun. */
@@ -92,22 +128,28 @@ final class ResponseWriter {
       request.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
     }
     Vertx vertx = Vertx.currentContext().owner();
-    long timerId = vertx.setTimer(DISCARD_TIMEOUT_MILLIS, _ -> abortRequest(request));
+    long timerId =
+        vertx.setTimer(DISCARD_TIMEOUT_MILLIS, _ -> abortRequest(request, Http2Error.NO_ERROR));
     request.handler(null).endHandler(_ -> vertx.cancelTimer(timerId)).resume();
   }
 
   private Future<Void> writeMetered(
-      HttpServerRequest request, Buffer data, Function<Buffer, Future<Void>> write) {
+      HttpServerRequest request,
+      RequestMemory memory,
+      Buffer data,
+      Function<Buffer, Future<Void>> write) {
     if (request.response().closed()) {
       return reportDisconnect();
     }
     int byteCount = data.length();
-    boolean isMetered = byteCount > UNMETERED_BYTES;
+    boolean isMetered = byteCount > RequestMemory.MAX_UNREFUSED_BYTES;
     if (isMetered && request.method().equals(HttpMethod.GET)) {
-      budget.reserveBytes(byteCount, byteCount);
+      memory.resize(byteCount);
     } else if (isMetered) {
       // The change is committed, and OVERLOADED would tell the client that nothing was saved.
-      budget.forceReserveBytes(byteCount);
+      memory.forceResize(byteCount);
+    } else {
+      memory.release();
     }
     connections.recordWriteStarted(request.connection());
     Future<Void> written = Future.succeededFuture(data).compose(write);
@@ -119,7 +161,7 @@ final class ResponseWriter {
       written.onComplete(
           _ -> {
             vertx.cancelTimer(timerId);
-            budget.releaseBytes(byteCount);
+            memory.release();
           });
     }
     return written
@@ -134,21 +176,21 @@ final class ResponseWriter {
     return Future.failedFuture(ApiException.rejectRequest("The client has disconnected"));
   }
 
-  private void abortRequest(HttpServerRequest request) {
+  private void abortRequest(HttpServerRequest request, Http2Error error) {
     if (request.version() == HttpVersion.HTTP_2) {
-      request.response().reset();
+      request.response().reset(error.code());
     } else {
       connections.closeConnection(request.connection());
     }
   }
 
   private static HttpServerResponse prepareHead(
-      HttpServerRequest request, int statusCode, String contentType) {
+      HttpServerRequest request, int statusCode, CharSequence contentType) {
     return request
         .response()
         .setStatusCode(statusCode)
         .putHeader(HttpHeaders.CONTENT_TYPE, contentType)
-        .putHeader(HttpHeaders.CACHE_CONTROL, "no-store")
-        .putHeader("x-content-type-options", "nosniff");
+        .putHeader(HttpHeaders.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+        .putHeader(CONTENT_TYPE_OPTIONS, NO_SNIFF);
   }
 }

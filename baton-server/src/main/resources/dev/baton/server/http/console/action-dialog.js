@@ -7,12 +7,27 @@ import {
   updateChildren,
 } from "./dom.js";
 
+/** Like `openDialog`, and also asks for the reason of the action. */
+export function openActionDialog({ fields, ...options }) {
+  const reasonInput = createElement("input", { name: "reason", required: true });
+  const reasonField = createField("Reason, journaled with your token's name", reasonInput);
+  openDialog({ ...options, fields: [fields, reasonField] });
+}
+
 /**
+<<<<<<< HEAD
  * Asks for the reason of an operator action and for `fields`, and calls
  * `submit(values, reportProgress)`. The view is reloaded after any attempt. The dialog closes
  * with its view, but never while the result of a submission is open.
+||||||| 866e7f8
+ * Asks for the reason of an operator action and for `fields`, and calls
+ * `submit(values, reportProgress)`. The view is reloaded after any attempt.
+=======
+ * Shows `fields`, and calls `submit(values, reportProgress)` on confirmation. The view is reloaded
+ * after any attempt.
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
  */
-export function openActionDialog({ title, description, fields = [], submit }) {
+export function openDialog({ title, description, fields, submit }) {
   const statusArea = createElement("div");
   const showStatus = (tone, text) => updateChildren(statusArea, createNotice(tone, text));
   const confirmButton = createElement("button", { className: "primary" }, "Confirm");
@@ -32,14 +47,12 @@ export function openActionDialog({ title, description, fields = [], submit }) {
     }
     confirmButton.disabled = closeButton.disabled = false;
   };
-  const reasonInput = createElement("input", { name: "reason", required: true });
   const form = createElement(
     "form",
     { onsubmit },
     createElement("h2", {}, title),
     createElement("p", {}, description),
     fields,
-    createField("Reason, journaled with your token's name", reasonInput),
     statusArea,
     createToolbar(confirmButton, closeButton),
   );
@@ -61,4 +74,5 @@ export function openActionDialog({ title, description, fields = [], submit }) {
   };
   document.body.append(dialog);
   dialog.showModal();
+  form.querySelector("input, select, textarea").focus();
 }

@@ -9,24 +9,37 @@ export const clearToken = () => sessionStorage.removeItem(TOKEN_KEY);
 
 /** A template tag that percent-encodes each inserted value. */
 export function encodePath(strings, ...values) {
+  const dotSegment = values.find((value) => value === "." || value === "..");
+  if (dotSegment) {
+    throw new Error(`A browser removes "${dotSegment}" from a path. Use the baton command.`);
+  }
   return String.raw(strings, ...values.map(encodeURIComponent));
 }
 
 export async function getJson(path, query = {}) {
+<<<<<<< HEAD
   const parameters = new URLSearchParams(Object.entries(query).filter(([, value]) => value !== ""));
   return parseJson(await sendRequest("GET", `${path}?${parameters}`));
+||||||| 866e7f8
+  return parseJson(await sendRequest("GET", `${path}?${new URLSearchParams(query)}`));
+=======
+  return parseJson((await sendRequest("GET", `${path}?${new URLSearchParams(query)}`)).text);
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 }
 
 export async function postJson(path, body) {
-  return parseJson(await sendRequest("POST", path, JSON.stringify(body)));
+  return parseJson((await sendRequest("POST", path, JSON.stringify(body))).text);
 }
+
+/** Sends `text` unchanged, and returns the response's `status` and `text`. */
+export const putJsonText = (path, text) => sendRequest("PUT", path, text);
 
 /** Returns the events that are saved so far, from `firstSequence` on. */
 export async function getEvents(taskId, firstSequence, query) {
   const position = { follow: false, after_sequence: firstSequence > 0 ? firstSequence - 1 : "" };
   const path = encodePath`v1/tasks/${taskId}/events?` + new URLSearchParams({ ...position, ...query });
   const prefix = "data: ";
-  return (await sendRequest("GET", path))
+  return (await sendRequest("GET", path)).text
     .split("\n")
     .filter((line) => line.startsWith(prefix))
     .map((line) => parseJson(line.slice(prefix.length)));
@@ -41,9 +54,11 @@ export function parseJson(text) {
   );
 }
 
+/** The error has `isUnavailable` set if another region may be able to serve the request. */
 async function sendRequest(method, path, body) {
   const headers = getToken() ? { Authorization: `Bearer ${getToken()}` } : {};
   const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS);
+<<<<<<< HEAD
   const reportLostReply = (cause) => {
     const advice =
       method === "GET"
@@ -52,13 +67,30 @@ async function sendRequest(method, path, body) {
     throw new Error(`This server does not answer. ${advice}`, { cause });
   };
   const response = await fetch(path, { method, headers, body, signal }).catch(reportLostReply);
+||||||| 866e7f8
+  const response = await fetch(path, { method, headers, body, signal }).catch((cause) => {
+    throw new Error("This server does not answer. Open the console of another region.", { cause });
+  });
+=======
+  const throwUnavailable = (cause) => {
+    throw Object.assign(new Error("This server does not answer.", { cause }), { isUnavailable: true });
+  };
+  const response = await fetch(path, { method, headers, body, signal }).catch(throwUnavailable);
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   if (response.ok) {
+<<<<<<< HEAD
     return response.text().catch(reportLostReply);
+||||||| 866e7f8
+    return response.text();
+=======
+    return { status: response.status, text: await response.text().catch(throwUnavailable) };
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
   if (response.status === 401) {
     dispatchEvent(new Event("unauthenticated"));
   }
   const isProblem = response.headers.get("Content-Type") === "application/problem+json";
   const problem = isProblem ? await response.json() : { code: "HTTP", detail: response.status };
-  throw new Error(`${problem.code}: ${problem.detail}`);
+  const isUnavailable = response.status >= 500;
+  throw Object.assign(new Error(`${problem.code}: ${problem.detail}`), { isUnavailable });
 }

@@ -11,6 +11,8 @@ const STATES_BY_TONE = {
     "not_applied",
     "degraded",
     "draining",
+    "slow",
+    "evacuated",
     "not_ready",
     "paused",
     "partially_paused",
@@ -41,9 +43,9 @@ export function createField(label, control) {
   return createElement("label", {}, createElement("span", { className: "muted" }, label), control);
 }
 
-/** `labelsByValue` lists the options in order. */
+/** `labelsByValue` is a Map that lists the options in order. */
 export function createSelect(properties, labelsByValue, selectedValue) {
-  const options = Object.entries(labelsByValue).map(([value, label]) =>
+  const options = [...labelsByValue].map(([value, label]) =>
     createElement("option", { value, selected: value === selectedValue }, label),
   );
   return createElement("select", properties, options);
@@ -58,8 +60,6 @@ export function createLink(label, viewName, parameters) {
 }
 
 export const createTaskLink = (id) => createLink(id, "task", { id });
-export const createEffectLink = (key) =>
-  createLink(createElement("code", {}, key), "effect", { key });
 
 export function createBadge(state) {
   const tone = Object.keys(STATES_BY_TONE).find((name) => STATES_BY_TONE[name].includes(state));
@@ -78,8 +78,8 @@ export function createIncompleteNotice(unreachableShards) {
 }
 
 export function createTime(timestamp) {
-  const text = new Date(timestamp).toISOString().replace("T", " ");
-  return createElement("time", { dateTime: timestamp }, text);
+  const dateTime = new Date(timestamp).toISOString();
+  return createElement("time", { dateTime }, dateTime.replace("T", " "));
 }
 
 /** `columns` maps each heading to the function that returns a row's cell content. */
@@ -113,6 +113,12 @@ export function createProperties(valuesByLabel) {
 }
 
 export const formatCount = (count) => count.toLocaleString("en-US");
+
+export function formatLabels(labels) {
+  return Object.entries(labels)
+    .map((entry) => entry.join("="))
+    .join(", ");
+}
 
 export function formatAttribution(attribution) {
   return attribution && [attribution.actor, attribution.reason].filter(Boolean).join(": ");

@@ -5,7 +5,6 @@ import { getJson } from "./api.js";
 import {
   createBadge,
   createButton,
-  createEffectLink,
   createElement,
   createField,
   createIncompleteNotice,
@@ -16,8 +15,14 @@ import {
   formatCount,
   updateChildren,
 } from "./dom.js";
+import { createEffectLink } from "./effect.js";
 import { PagedTable } from "./paged-table.js";
-import { createAcknowledgeButton, createResolveButton } from "./resolution.js";
+import {
+  createAcknowledgeButton,
+  createResolveButton,
+  mayAcknowledgeConflicts,
+  mayResolveEffects,
+} from "./resolution.js";
 
 const EFFECTS_PER_REQUEST = 5_000;
 const MAX_LOADED_COUNT = 100_000;
@@ -59,7 +64,18 @@ export function showEffectList(page, state, parameters) {
 class EffectList {
   #state;
   #effects = [];
+<<<<<<< HEAD
   #parameters;
+||||||| 866e7f8
+  #unreachableShards = [];
+  #hasMore = true;
+  #filters = {};
+=======
+  #unreachableShards = [];
+  #listedAtMillis = Date.now();
+  #hasMore = true;
+  #filters = {};
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   #selectedKeys = new Set();
   #table;
   #actionArea = createElement("div");
@@ -78,7 +94,13 @@ class EffectList {
       const value = this.#getFilter(name);
       return createField(
         label,
+<<<<<<< HEAD
         createElement("input", { name, value, type: "search", placeholder: "contains", oninput }),
+||||||| 866e7f8
+        createElement("input", { name, type: "search", placeholder: "contains", oninput }),
+=======
+        createElement("input", { name, type: "search", placeholder: "exact value", oninput }),
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       );
     });
     const reloadButton = createButton("Reload", () => location.reload());
@@ -98,8 +120,17 @@ class EffectList {
       : `Loading, ${formatCount(this.#effects.length)} so far…`;
     updateChildren(
       this.#noticeArea,
+<<<<<<< HEAD
       createIncompleteNotice(unreachableShards),
       hasMore && createNotice("neutral", loadedText),
+||||||| 866e7f8
+      createIncompleteNotice(this.#unreachableShards),
+      this.#hasMore && createNotice("neutral", loadedText),
+=======
+      createIncompleteNotice(this.#unreachableShards),
+      this.#hasMore && createNotice("neutral", loadedText),
+      createElement("p", { className: "muted" }, "Listed at ", createTime(this.#listedAtMillis)),
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     );
     if (isChanged) {
       this.#renderRows();
@@ -122,7 +153,7 @@ class EffectList {
   #findMatches() {
     const filters = Object.keys(FILTER_LABELS).map((name) => [name, this.#getFilter(name)]);
     return this.#effects.filter((effect) =>
-      filters.every(([name, text]) => effect[name].includes(text)),
+      filters.every(([name, text]) => text === "" || effect[name] === text),
     );
   }
 
@@ -138,7 +169,7 @@ class EffectList {
   }
 
   #renderActions() {
-    if (this.#state !== "unresolved") {
+    if (this.#state !== "unresolved" || !mayResolveEffects()) {
       return;
     }
     // A query has no key, and cannot be resolved.
@@ -147,13 +178,27 @@ class EffectList {
       this.#selectedKeys = new Set(effects.map((effect) => effect.effect_key));
       this.#renderRows();
     };
+<<<<<<< HEAD
     const selected = this.#findSelected();
     const disabled = selected.length === 0;
+||||||| 866e7f8
+    const keys = [...this.#selectedKeys];
+    const disabled = keys.length === 0;
+=======
+    const selection = matches.filter((effect) => this.#selectedKeys.has(effect.effect_key));
+    const disabled = selection.length === 0;
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     this.#actionArea.replaceChildren(
       createToolbar(
         createButton(`Select all ${formatCount(matches.length)}`, () => selectEffects(matches)),
         createButton("Select none", () => selectEffects([]), { disabled }),
+<<<<<<< HEAD
         createResolveButton(`Resolve ${formatCount(selected.length)} selected`, selected, {
+||||||| 866e7f8
+        createResolveButton(`Resolve ${formatCount(keys.length)} selected`, keys, {
+=======
+        createResolveButton(`Resolve ${formatCount(selection.length)} selected`, selection, {
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
           className: "primary",
           disabled,
         }),
@@ -179,13 +224,28 @@ class EffectList {
       return {
         ...sharedColumns,
         "Saved outcome": (effect) => createBadge(effect.saved_outcome),
+<<<<<<< HEAD
         Actions: (effect) => createAcknowledgeButton(effect.effect_key, effect.reason),
+||||||| 866e7f8
+        Actions: (effect) => createAcknowledgeButton(effect.effect_key),
+=======
+        ...(mayAcknowledgeConflicts() && { Actions: createAcknowledgeButton }),
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       };
+    }
+    if (!mayResolveEffects()) {
+      return sharedColumns;
     }
     return {
       "": (effect) => effect.effect_key && this.#createCheckbox(effect.effect_key),
       ...sharedColumns,
+<<<<<<< HEAD
       Actions: (effect) => effect.effect_key && createResolveButton("Resolve", [effect]),
+||||||| 866e7f8
+      Actions: (effect) => createResolveButton("Resolve", [effect.effect_key]),
+=======
+      Actions: (effect) => createResolveButton("Resolve", [effect]),
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     };
   }
 

@@ -6,28 +6,70 @@ import { showEffect } from "./effect.js";
 import { showEffectList } from "./effect-list.js";
 import { showOverview } from "./overview.js";
 import { Page } from "./page.js";
+import { isPermitted, loadSession } from "./session.js";
 import { showTask } from "./task.js";
 import { showTaskList } from "./task-list.js";
 
+/** Each view, with the API operation that it needs. The first permitted view is the default. */
 const VIEWS = new Map([
-  ["#overview", showOverview],
-  ["#tasks", showTaskList],
-  ["#task", showTask],
-  ["#unresolved", (page, parameters) => showEffectList(page, "unresolved", parameters)],
-  ["#conflicted", (page, parameters) => showEffectList(page, "conflicted", parameters)],
-  ["#effect", showEffect],
+  ["#overview", { operationId: "getCluster", show: showOverview }],
+  ["#tasks", { operationId: "listTasks", show: showTaskList }],
+  ["#task", { operationId: "getTask", show: showTask }],
+  ["#unresolved", createEffectListView("unresolved")],
+  ["#conflicted", createEffectListView("conflicted")],
+  ["#effect", { operationId: "getEffect", show: showEffect }],
 ]);
 const container = document.querySelector("main");
+const navigationBar = document.querySelector("nav");
+const identityLabel = document.querySelector("#identity");
 const signOutButton = document.querySelector("#sign-out");
 
-function showView() {
-  const [fragment, query] = location.hash.split("?");
-  const viewName = VIEWS.has(fragment) ? fragment : "#overview";
-  for (const link of document.querySelectorAll("nav a")) {
-    link.ariaCurrent = link.hash === viewName;
-  }
+/** The document of /v1/token, or null until it is loaded for the current token. */
+let identity = null;
+
+function createEffectListView(state) {
+  const show = (page, parameters) => showEffectList(page, state, parameters);
+  return { operationId: "listEffects", show };
+}
+
+function setIdentity(newIdentity) {
+  identity = newIdentity;
+  navigationBar.hidden = !identity;
   signOutButton.hidden = !getToken();
-  VIEWS.get(viewName)(new Page(container), Object.fromEntries(new URLSearchParams(query)));
+  identityLabel.textContent =
+    identity && getToken() ? `${identity.name} (${identity.roles.join(", ")})` : "";
+}
+
+function showView() {
+  const page = new Page(container);
+  if (identity) {
+    showPermittedView(page);
+    return;
+  }
+  page.pollTask([], async () => {
+    const loadedIdentity = await loadSession();
+    if (page.isOpen) {
+      setIdentity(loadedIdentity);
+      showView();
+    }
+  });
+}
+
+function showPermittedView(page) {
+  const isViewPermitted = (name) => isPermitted(VIEWS.get(name)?.operationId);
+  const [fragment, query] = location.hash.split("?");
+  const viewName = VIEWS.has(fragment) ? fragment : [...VIEWS.keys()].find(isViewPermitted);
+  for (const link of navigationBar.children) {
+    link.ariaCurrent = link.hash === viewName;
+    link.hidden = !isViewPermitted(link.hash);
+  }
+  if (isViewPermitted(viewName)) {
+    VIEWS.get(viewName).show(page, Object.fromEntries(new URLSearchParams(query)));
+  } else {
+    page.append(
+      createNotice("failure", `A token with role ${identity.roles.join(", ")} cannot read this page.`),
+    );
+  }
 }
 
 function showSignIn() {
@@ -53,7 +95,7 @@ function showSignIn() {
       { name: "signIn", className: "card", onsubmit },
       createElement("h1", {}, "Sign in"),
       getToken() && createNotice("failure", "The cluster does not accept that token."),
-      "Enter a viewer or operator token. It is kept until this tab is closed.",
+      "Enter an operator, viewer, observer or client token. It is kept until this tab is closed.",
       createToolbar(
         createField("Token", input),
         createElement("button", { className: "primary" }, "Sign in"),
@@ -61,12 +103,13 @@ function showSignIn() {
     ),
   );
   clearToken();
-  signOutButton.hidden = true;
+  setIdentity(null);
   input.focus();
 }
 
 signOutButton.onclick = () => {
   clearToken();
+  setIdentity(null);
   showView();
 };
 

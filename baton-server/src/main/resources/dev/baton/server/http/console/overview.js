@@ -3,23 +3,26 @@
 import { openActionDialog } from "./action-dialog.js";
 import { encodePath, getJson, postJson } from "./api.js";
 import { Chart } from "./chart.js";
+import { renderClusterNotices, renderTaskNotices } from "./cluster-notices.js";
 import {
   createBadge,
   createButton,
   createElement,
   createIncompleteNotice,
   createLink,
-  createNotice,
   createTable,
   formatAttribution,
   formatCount,
   updateChildren,
 } from "./dom.js";
+import { createConsoleLink, getCluster, isPermitted } from "./session.js";
 
 const sumBy = (items, getValue) => items.reduce((sum, item) => sum + getValue(item), 0);
 
 export function showOverview(page) {
-  const [summary, providers, members] = Array.from({ length: 3 }, () => createElement("div"));
+  const [summary, taskNotices, regions, providers, members] = Array.from({ length: 5 }, () =>
+    createElement("div"),
+  );
   const charts = {
     calls: new Chart("Provider calls per second", "#3b74e6"),
     delay: new Chart("Mean call delay (ms)", "#8b5cd6"),
@@ -29,6 +32,8 @@ export function showOverview(page) {
   const chartElements = Object.values(charts).map((chart) => chart.element);
   page.append(
     summary,
+    taskNotices,
+    regions,
     createElement("div", { className: "cards" }, chartElements),
     providers,
     members,
@@ -36,6 +41,7 @@ export function showOverview(page) {
 
   // The two requests are polled separately, because only the second needs a quorum.
   let previousNodes = [];
+<<<<<<< HEAD
   const updateCluster = async () => {
     const cluster = await getJson("v1/cluster");
     updateChildren(summary, renderSummary(cluster));
@@ -46,9 +52,40 @@ export function showOverview(page) {
     charts.delay.addSample(meanDelayMillis);
   };
   const updateProviders = async () => {
+||||||| 866e7f8
+  page.pollTask(async () => {
+    const cluster = await getJson("v1/cluster");
+    updateChildren(summary, renderSummary(cluster));
+    updateChildren(members, renderWorkers(cluster), renderServers(cluster));
+    const { callsPerSecond, meanDelayMillis } = computeRates(previousNodes, cluster.nodes);
+    previousNodes = cluster.nodes;
+    charts.calls.addSample(callsPerSecond);
+    charts.delay.addSample(meanDelayMillis);
+  });
+  page.pollTask(async () => {
+=======
+  page.pollTask([summary, regions, members, charts.calls.element, charts.delay.element], async () => {
+    let nodes = [];
+    try {
+      const cluster = await getCluster();
+      nodes = cluster.nodes;
+      const title = createElement("h1", {}, `Cluster ${cluster.cluster_name}`);
+      updateChildren(summary, title, renderClusterNotices(cluster));
+      updateChildren(regions, renderRegions(cluster));
+      updateChildren(members, renderWorkers(cluster), renderServers(cluster));
+    } finally {
+      const { callsPerSecond, meanDelayMillis } = computeRates(previousNodes, nodes);
+      previousNodes = nodes;
+      charts.calls.addSample(callsPerSecond);
+      charts.delay.addSample(meanDelayMillis);
+    }
+  });
+  page.pollTask([taskNotices, providers, charts.unresolved.element, charts.tasks.element], async () => {
+>>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     let listing;
     try {
       listing = await getJson("v1/providers");
+      updateChildren(taskNotices, renderTaskNotices(listing));
       updateChildren(providers, renderProviders(listing));
     } finally {
       const isComplete = listing && !listing.incomplete;
@@ -79,22 +116,10 @@ function computeRates(previousNodes, nodes) {
   };
 }
 
-function renderSummary(cluster) {
+function renderRegions(cluster) {
   const regions = [...Map.groupBy(cluster.nodes, (node) => node.region)];
-  const leaderlessCount = cluster.shards.filter((shard) => !shard.leader).length;
-  const problems = [
-    ...regions
-      .filter(([, nodes]) => getRegionState(nodes) === "unreachable")
-      .map(([name]) => `Region ${name} is unreachable from server ${cluster.observer}.`),
-    leaderlessCount > 0 && `${leaderlessCount} of ${cluster.shards.length} shards have no leader.`,
-    cluster.workers.length === 0 && "No worker is connected, so no task can make progress.",
-  ];
   const cards = regions.map(([name, nodes]) => renderRegion(name, nodes, cluster));
-  return [
-    createElement("h1", {}, `Cluster ${cluster.cluster_name}`),
-    problems.filter(Boolean).map((problem) => createNotice("failure", problem)),
-    createElement("div", { className: "cards" }, cards),
-  ];
+  return createElement("div", { className: "cards" }, cards);
 }
 
 function renderRegion(name, nodes, cluster) {
@@ -113,8 +138,16 @@ function getRegionState(nodes) {
   if (nodes.every((node) => !node.reachable)) {
     return "unreachable";
   }
-  const isHealthy = (node) => node.ready && node.unreachable_providers.length === 0;
-  return nodes.every(isHealthy) ? "healthy" : "degraded";
+  const isServing = (node) =>
+    node.ready &&
+    [node.unreachable_providers, node.lost_shards, node.unconfirmed_shards].flat().length === 0;
+  if (!nodes.every(isServing)) {
+    return "degraded";
+  }
+  if (nodes.some((node) => node.slow_cause)) {
+    return "slow";
+  }
+  return nodes.some((node) => node.leaders_evacuated) ? "evacuated" : "healthy";
 }
 
 function getNodeState(node) {
@@ -133,14 +166,18 @@ function renderProviders(listing) {
     State: (provider) => createBadge(provider.state),
     "Unresolved effects": (provider) =>
       createLink(formatCount(provider.unresolved_count), "unresolved", { provider: provider.name }),
+    "Conflicted effects": (provider) =>
+      createLink(formatCount(provider.conflicted_count), "conflicted", { provider: provider.name }),
     "Paused by": (provider) => formatAttribution(provider.paused_by),
-    Actions: ({ name, state }) => [
+  };
+  if (isPermitted("pauseProvider")) {
+    columns.Actions = ({ name, state }) => [
       state !== "paused" &&
         createProviderButton(name, "Pause", "New calls wait. Open calls finish."),
       " ",
       state !== "active" && createProviderButton(name, "Resume", "The waiting calls are sent."),
-    ],
-  };
+    ];
+  }
   return [
     createElement("h2", {}, "Providers"),
     createIncompleteNotice(listing.unreachable_shards),
@@ -172,8 +209,12 @@ function renderServers(cluster) {
   const columns = {
     Server: (node) => [node.name, node.name === cluster.observer && " (this server)"],
     Region: (node) => node.region,
-    State: (node) => createBadge(getNodeState(node)),
-    Console: (node) => createElement("a", { href: `//${node.address}/` }, node.address),
+    State: (node) => [
+      createBadge(getNodeState(node)),
+      node.leaders_evacuated && [" ", createBadge("evacuated")],
+      node.slow_cause && [" ", createBadge("slow"), ` ${node.slow_cause}`],
+    ],
+    Console: (node) => createConsoleLink(node.address, node),
     "Leads shards": (node) =>
       shardsByLeader
         .get(node.name)

@@ -7,6 +7,16 @@ import {
   updateChildren,
 } from "./dom.js";
 
+const PREVIEW_ROWS_PER_PAGE = 5;
+
+/** Lists, in a dialog, the `rows` that an action concerns. */
+export function createPreviewTable(heading, rows, columns) {
+  const table = new PagedTable({ columns, rowsPerPage: PREVIEW_ROWS_PER_PAGE });
+  table.setRows(rows);
+  const title = createElement("h3", {}, `${heading}: ${formatCount(rows.length)}`);
+  return createElement("section", {}, title, table.element);
+}
+
 /** A table of which only one page is in the document, because laying out rows is slow. */
 export class PagedTable {
   element = createElement("div");

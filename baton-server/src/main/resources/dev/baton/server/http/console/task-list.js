@@ -1,4 +1,4 @@
-// Task search by ID, state, type and label.
+// Task search by ID, state, type, version and label.
 
 import { getJson } from "./api.js";
 import {
@@ -13,6 +13,7 @@ import {
   createTime,
   createToolbar,
   formatCount,
+  formatLabels,
   updateChildren,
 } from "./dom.js";
 
@@ -35,14 +36,9 @@ const COLUMNS = {
   Started: (task) => createTime(task.started_at),
 };
 
-export function formatLabels(labels) {
-  return Object.entries(labels)
-    .map((entry) => entry.join("="))
-    .join(", ");
-}
-
-export function showTaskList(page, { state = "", type = "", label = "" }) {
-  const query = { state, type, label, page_size: TASKS_PER_PAGE, page_token: "" };
+export function showTaskList(page, { state = "", type = "", type_version = "", label = "" }) {
+  const query = { state, type, type_version, label, page_size: TASKS_PER_PAGE, page_token: "" };
+  const listedAtMillis = Date.now();
   const tasks = [];
   const unreachableShards = [];
   const results = createElement("div", {}, "Loading…");
@@ -66,7 +62,12 @@ export function showTaskList(page, { state = "", type = "", label = "" }) {
       results,
       createIncompleteNotice(unreachableShards),
       createTable(tasks, COLUMNS, "No task matches."),
-      createElement("p", { className: "muted" }, `Tasks shown: ${formatCount(tasks.length)}`),
+      createElement(
+        "p",
+        { className: "muted" },
+        `Tasks shown: ${formatCount(tasks.length)} · Listed at `,
+        createTime(listedAtMillis),
+      ),
     );
   }
 
@@ -74,8 +75,8 @@ export function showTaskList(page, { state = "", type = "", label = "" }) {
   page.runTask(loadTasks);
 }
 
-function createSearchForm({ state, type, label }) {
-  const stateLabels = { "": "any", ...Object.fromEntries(STATES.map((name) => [name, name])) };
+function createSearchForm({ state, type, type_version, label }) {
+  const stateLabels = new Map([["", "any"], ...STATES.map((name) => [name, name])]);
   const onsubmit = (event) => {
     event.preventDefault();
     const { id, ...filters } = Object.fromEntries(new FormData(event.target));
@@ -95,6 +96,10 @@ function createSearchForm({ state, type, label }) {
       createField("Exact ID", createElement("input", { name: "id" })),
       createField("State", createSelect({ name: "state" }, stateLabels, state)),
       createField("Type", createElement("input", { name: "type", value: type })),
+      createField(
+        "Type version",
+        createElement("input", { name: "type_version", inputMode: "numeric", value: type_version }),
+      ),
       createField(
         "Label",
         createElement("input", { name: "label", value: label, placeholder: "key=value" }),

@@ -2,6 +2,7 @@
 
 import { createBadge, createElement, createTime, formatAttribution } from "./dom.js";
 import { PagedTable } from "./paged-table.js";
+import { mayReadPayloads } from "./session.js";
 
 const EVENTS_PER_PAGE = 200;
 const PAYLOAD_FIELDS = ["input", "body", "value"];
@@ -9,6 +10,7 @@ const PAYLOAD_LABELS = {
   started: () => "input",
   step_scheduled: (event) => event.provider && "request",
   step_completed: () => "result",
+  effect_progressed: (event) => event.accepted_reply && "reply",
   state_changed: (event) => event.state === "completed" && "result",
   effect_conflicted: (event) => !event.acknowledged && "reply",
 };
@@ -27,6 +29,8 @@ const DESCRIPTIONS = {
   signal_received: (event) => [event.signal, event.signal_id && ` (${event.signal_id})`],
   cancel_requested: (event) => event.timed_out && "The task's timeout expired.",
   state_changed: renderStepState,
+  steps_discarded: (event) =>
+    `A reset discarded the last ${event.end_step_index - event.first_step_index} steps.`,
   effect_conflicted: (event) =>
     event.acknowledged ? "Acknowledged." : "A late report contradicts the saved outcome.",
 };
@@ -38,11 +42,12 @@ export function formatRequest(step) {
     .join(" ");
 }
 
-export function renderStepState({ state, reason, conflicted }) {
+export function renderStepState({ state, reason, conflicted, discarded }) {
   return [
     createBadge(state),
     reason && ` ${reason}`,
     conflicted && [" ", createBadge("conflicted")],
+    discarded && [" ", createBadge("discarded")],
   ];
 }
 
@@ -51,7 +56,7 @@ export function renderResult(result) {
 }
 
 export class Timeline {
-  element = createElement("div");
+  element = createElement("div", { className: "timeline" });
   #expandsPayloads;
   #loadPayloads;
   #events = [];
@@ -93,7 +98,7 @@ export class Timeline {
     const attribution = formatAttribution(
       event.resolved_by ?? event.requested_by ?? event.reported_by,
     );
-    const payloadLabel = PAYLOAD_LABELS[event.event]?.(event);
+    const payloadLabel = mayReadPayloads() && PAYLOAD_LABELS[event.event]?.(event);
     return [
       DESCRIPTIONS[event.event]?.(event),
       attribution && createElement("div", {}, `By ${attribution}`),
@@ -119,7 +124,7 @@ export class Timeline {
 }
 
 function formatPayload(event) {
-  const payloads = event.result ?? event;
+  const payloads = event.result ?? event.accepted_reply ?? event;
   const fieldName = PAYLOAD_FIELDS.find((name) => name in payloads);
   return fieldName ? JSON.stringify(payloads[fieldName], null, 2) : "Empty.";
 }

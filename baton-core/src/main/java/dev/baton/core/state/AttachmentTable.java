@@ -1,0 +1,141 @@
+package dev.baton.core.state;
+
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.ByteString;
+import dev.baton.core.port.Keyspace;
+import dev.baton.protocol.SignalTask;
+import dev.baton.protocol.TaskProgress;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The signal and effect records of tasks, which expire with their histories. A task's progress
+ * lists its first few records and signals, so most signals and expiries need no read of the store.
+ */
+public final class AttachmentTable {
+  private static final int KEY_SUFFIX_BYTES = 1 + Integer.BYTES;
+  private static final int SIGNAL_ID_HASH_BYTES = 12;
+  private static final int SIGNAL_HASH_BYTES = SIGNAL_ID_HASH_BYTES + Long.BYTES;
+
+  /** Bounds each of the two lists, which are on the heap and in every save of the task. */
+  private static final int MAX_LIST_BYTES = 160;
+
+  /** The relation of a signal to the saved one with the same name and ID. */
+  public enum SignalMatch {
+    ABSENT,
+    SAME_VALUE,
+    OTHER_VALUE
+  }
+
+  private final StateTransaction transaction;
+  private final TaskTable tasks;
+
+  AttachmentTable(StateTransaction transaction, TaskTable tasks) {
+    this.transaction = transaction;
+    this.tasks = tasks;
+  }
+
+  /** {@code key} must be that of a queued signal, a saved outcome or a provisional decline. */
+  public void putValue(Task task, byte[] key, byte[] value) {
+    transaction.putValue(Keyspace.INDEX, key, value);
+    ByteString suffixes = task.progress.getAttachmentKeySuffixes();
+    ByteString suffix = getSuffix(key);
+    if (suffixes.size() >= MAX_LIST_BYTES) {
+      tasks.editProgress(task).clearAttachmentKeySuffixes();
+    } else if (task.progress.hasAttachmentKeySuffixes()
+        && findElement(suffixes, KEY_SUFFIX_BYTES, suffix) < 0) {
+      tasks.editProgress(task).setAttachmentKeySuffixes(suffixes.concat(suffix));
+    }
+  }
+
+  public void deleteValue(Task task, byte[] key) {
+    transaction.deleteValue(Keyspace.INDEX, key);
+    ByteString suffixes = task.progress.getAttachmentKeySuffixes();
+    int offset = findElement(suffixes, KEY_SUFFIX_BYTES, getSuffix(key));
+    if (offset >= 0) {
+      tasks
+          .editProgress(task)
+          .setAttachmentKeySuffixes(
+              suffixes.substring(0, offset).concat(suffixes.substring(offset + KEY_SUFFIX_BYTES)));
+    }
+  }
+
+  /** Deletes the records of a task that expires. */
+  public void deleteAll(Task task) {
+    byte[] prefix = StateKeys.encodeAttachmentPrefix(task.getInstance());
+    List<byte[]> keys = new ArrayList<>();
+    ByteString suffixes = task.progress.getAttachmentKeySuffixes();
+    for (int offset = 0; offset < suffixes.size(); offset += KEY_SUFFIX_BYTES) {
+      keys.add(
+          Bytes.concat(
+              prefix, suffixes.substring(offset, offset + KEY_SUFFIX_BYTES).toByteArray()));
+    }
+    if (!task.progress.hasAttachmentKeySuffixes()) {
+      transaction.scanIndex(
+          prefix, StateKeys.computePrefixEnd(prefix), (key, value) -> keys.add(key));
+    }
+    keys.forEach(key -> transaction.deleteValue(Keyspace.INDEX, key));
+  }
+
+  public SignalMatch matchSignal(Task task, SignalTask signal) {
+    byte[] key = encodeSignalKey(task, signal);
+    ByteString hashes = task.progress.getSignalHashes();
+    int offset = hashes.isEmpty() ? -1 : findElement(hashes, SIGNAL_HASH_BYTES, hashSignalId(key));
+    if (offset >= 0) {
+      return hashes.substring(offset + SIGNAL_ID_HASH_BYTES).startsWith(hashDigest(signal))
+          ? SignalMatch.SAME_VALUE
+          : SignalMatch.OTHER_VALUE;
+    }
+    byte[] digest =
+        task.progress.hasAttachmentKeySuffixes() ? null : transaction.getIndexValue(key);
+    if (digest == null) {
+      return SignalMatch.ABSENT;
+    }
+    return Arrays.equals(digest, signal.getDigest().toByteArray())
+        ? SignalMatch.SAME_VALUE
+        : SignalMatch.OTHER_VALUE;
+  }
+
+  /** Remembers a signal for which {@link #matchSignal} has returned {@link SignalMatch#ABSENT}. */
+  public void addSignal(Task task, SignalTask signal) {
+    byte[] key = encodeSignalKey(task, signal);
+    TaskProgress.Builder progress = tasks.editProgress(task);
+    ByteString hashes = progress.getSignalHashes();
+    if (progress.hasAttachmentKeySuffixes() && hashes.size() < MAX_LIST_BYTES) {
+      progress.setSignalHashes(hashes.concat(hashSignalId(key).concat(hashDigest(signal))));
+    } else {
+      progress.clearAttachmentKeySuffixes();
+      transaction.putValue(Keyspace.INDEX, key, signal.getDigest().toByteArray());
+    }
+  }
+
+  private static byte[] encodeSignalKey(Task task, SignalTask signal) {
+    return StateKeys.encodeSignalDigestKey(
+        task.getInstance(), signal.getName(), signal.getSignalId());
+  }
+
+  private static ByteString hashSignalId(byte[] key) {
+    return ByteString.copyFrom(Hashing.sha256().hashBytes(key).asBytes(), 0, SIGNAL_ID_HASH_BYTES);
+  }
+
+  private static ByteString hashDigest(SignalTask signal) {
+    return ByteString.copyFrom(
+        Hashing.farmHashFingerprint64().hashBytes(signal.getDigest().toByteArray()).asBytes());
+  }
+
+  private static ByteString getSuffix(byte[] key) {
+    return ByteString.copyFrom(key, StateKeys.TASK_PART_OFFSET, KEY_SUFFIX_BYTES);
+  }
+
+  /** Returns the offset of the element of {@code list} that starts with {@code prefix}, or -1. */
+  private static int findElement(ByteString list, int elementBytes, ByteString prefix) {
+    for (int offset = 0; offset < list.size(); offset += elementBytes) {
+      if (list.substring(offset).startsWith(prefix)) {
+        return offset;
+      }
+    }
+    return -1;
+  }
+}

@@ -1,0 +1,43 @@
+package dev.baton.core.state;
+
+import static dev.baton.protocol.TaskAction.TASK_ACTION_UNSPECIFIED;
+import static dev.baton.protocol.TaskState.TASK_STATE_UNSPECIFIED;
+
+import dev.baton.protocol.TaskAction;
+import dev.baton.protocol.TaskFilter;
+import dev.baton.protocol.TaskHeader;
+import dev.baton.protocol.TaskProgressOrBuilder;
+
+/** Evaluates a filter, both for a listing and as the condition of a command. */
+public final class TaskFilters {
+  private TaskFilters() {}
+
+  public static boolean matchesTask(TaskFilter filter, Task task) {
+    TaskHeader header = task.getHeader();
+    TaskProgressOrBuilder progress = task.getProgress();
+    long startedAtMillis = header.getStartedAtMillis();
+    return !task.isExpired()
+        && (filter.getState() == TASK_STATE_UNSPECIFIED || filter.getState() == progress.getState())
+        && (filter.getType().isEmpty() || filter.getType().equals(header.getType()))
+        && (filter.getTypeVersion() == 0 || filter.getTypeVersion() == progress.getTypeVersion())
+        && (!filter.hasStartedFromMillis() || startedAtMillis >= filter.getStartedFromMillis())
+        && (!filter.hasStartedBeforeMillis() || startedAtMillis < filter.getStartedBeforeMillis())
+        && isChangedByAction(filter.getAction(), task)
+        && task.getHeader().getLabelsMap().entrySet().containsAll(filter.getLabelsMap().entrySet());
+  }
+
+  public static boolean canMatchFinishedTask(TaskFilter filter) {
+    return filter.getAction() == TASK_ACTION_UNSPECIFIED
+        && (filter.getState() == TASK_STATE_UNSPECIFIED || Task.isFinalState(filter.getState()));
+  }
+
+  private static boolean isChangedByAction(TaskAction action, Task task) {
+    return switch (action) {
+      case TASK_ACTION_UNSPECIFIED -> true;
+      case TASK_ACTION_RETRY -> !task.isFinished() && !task.isActive();
+      case TASK_ACTION_CANCEL -> !task.isFinished() && !task.getProgress().getCancelRequested();
+      case TASK_ACTION_TERMINATE -> !task.isFinished();
+      case UNRECOGNIZED -> false;
+    };
+  }
+}

@@ -1,0 +1,85 @@
+package dev.baton.core;
+
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_UNKNOWN;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_NO_QUORUM;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import dev.baton.protocol.WorkerMessage;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** A failure inside a shard loses no work and is reported. */
+class FailureReportTest extends ShardFixture {
+  @Test
+  void deliversAResultWhoseHandlerHasThrown() {
+    RecordingGateway.Call call = startEffect(RecordingGateway.PLAIN);
+    worker.isBroken = true;
+
+    call.sendAndCompleteWith(ATTEMPT_STATUS_SUCCEEDED);
+    assertThatIllegalStateException().isThrownBy(this::proposeCommands);
+    runFor(Duration.ofMillis(100));
+
+    assertThat(forwardedCommands)
+        .flatExtracting(command -> command.getGatewayReport().getAttemptsList())
+        .singleElement()
+        .matches(report -> report.getResult().getStatus() == ATTEMPT_STATUS_SUCCEEDED);
+  }
+
+  @Test
+  void reportsAnUnreadableRequestAndSendsItLater() {
+    RecordingGateway.Call call = startEffect(RecordingGateway.DEDUPLICATING);
+    shard.saveState();
+    observedStore.isHistoryReadable = false;
+
+    call.sendAndCompleteWith(ATTEMPT_STATUS_UNKNOWN);
+    runFor(Duration.ofSeconds(2));
+
+    assertThat(failedReads).first().asString().contains(TASK_ID, "Checksum mismatch");
+    assertThat(gateway.calls).hasSize(1);
+    assertThat(gateway.openReservationCount).isZero();
+    assertThat(shard.areResultsSaved()).isTrue();
+
+    observedStore.isHistoryReadable = true;
+    runFor(Duration.ofSeconds(30));
+    assertThat(gateway.calls).hasSize(2);
+  }
+
+  @Test
+  void reportsAnUnreadableHistoryOfAWorker() {
+    startTask(TASK_ID);
+    takeOver();
+    observedStore.isHistoryReadable = false;
+
+    shard.handleWorkerMessage(
+        worker, WorkerMessage.newBuilder().setLoad(worker.getExecution(TASK_ID)).build());
+
+    assertThat(failedReads).singleElement().asString().contains(TASK_ID, "Checksum mismatch");
+  }
+
+  @Test
+  void repeatsALoadWhoseReplyCouldNotBeQueued() {
+    startTask(TASK_ID);
+    takeOver();
+    worker.isBroken = true;
+
+    shard.handleWorkerMessage(
+        worker, WorkerMessage.newBuilder().setLoad(worker.getExecution(TASK_ID)).build());
+    worker.isBroken = false;
+    runFor(Duration.ofMillis(100));
+
+    assertThat(failedReads).hasSize(1);
+    assertThat(worker.histories).hasSize(1);
+  }
+
+  @Test
+  void reportsAFailedQuery() {
+    startTask(TASK_ID);
+    takeOver();
+    observedStore.isHistoryReadable = false;
+
+    assertThat(queryTask(TASK_ID).getCode()).isEqualTo(RESULT_CODE_NO_QUORUM);
+    assertThat(failedReads).singleElement().asString().contains("GET_TASK", "Checksum mismatch");
+  }
+}

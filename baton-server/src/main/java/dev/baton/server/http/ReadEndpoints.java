@@ -1,0 +1,19 @@
+package dev.baton.server.http;
+
+import dev.baton.server.http.endpoint.EffectEndpoints;
+import dev.baton.server.http.endpoint.ProviderEndpoints;
+import dev.baton.server.http.endpoint.ShardClient;
+import dev.baton.server.http.endpoint.TaskQueryEndpoints;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** The endpoints that read from the shards. Each instance has its own cache of statuses. */
+record ReadEndpoints(
+    TaskQueryEndpoints tasks, EffectEndpoints effects, ProviderEndpoints providers) {
+  ReadEndpoints(ShardClient shards, Supplier<Set<String>> providerNames) {
+    this(
+        new TaskQueryEndpoints(shards),
+        new EffectEndpoints(shards, providerNames),
+        new ProviderEndpoints(shards, providerNames));
+  }
+}

@@ -1,0 +1,105 @@
+package dev.baton.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.github.luben.zstd.ZstdInputStream;
+import com.google.common.io.MoreFiles;
+import dev.baton.replica.ReplicaHostOptions;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+
+/** Searches the data directories of idle servers for the payloads of an expired task. */
+class IdleErasureTest extends DataFixtureTestBase {
+  private static final String ZSTD_MAGIC = "(\265/\375";
+  private static final Pattern SECRET_PATTERN = Pattern.compile("secret-[a-z]+-[a-z]+");
+
+  @Test
+  void erasesExpiredPayloadsAndRetainsThoseOfLiveTask() throws Exception {
+    startServers(
+        ReplicaHostOptions.DEFAULT_SNAPSHOT_INTERVAL_BYTES, /* retention= */ Duration.ofSeconds(1));
+    startTaskWithQueuedSignal("live");
+    startTaskWithQueuedSignal("expired");
+    sendRequest("PUT", "/v1/tasks/expired/signals/approved", "\"secret-expired-approval\"");
+    runErasurePasses();
+    replyPermits.release(2);
+    try (var _ = startPlanWorker()) {
+      await()
+          .atMost(InProcessCluster.TIMEOUT)
+          .until(() -> cluster.fetchPath("a1", "/v1/tasks/expired").statusCode() == 404);
+    }
+    assertThat(findSecrets("a1"))
+        .contains("secret-expired-body", "secret-expired-queued", "secret-expired-approval");
+
+    // The tests of baton-replica count the passes. Here a replica may save the expiry after the
+    // first.
+    await()
+        .atMost(InProcessCluster.TIMEOUT)
+        .pollInterval(Duration.ofSeconds(1))
+        .ignoreException(NoSuchFileException.class)
+        .untilAsserted(
+            () -> {
+              runErasurePasses();
+              for (String nodeName : NODE_NAMES) {
+                assertThat(findSecrets(nodeName))
+                    .containsOnly("secret-live-body", "secret-live-queued");
+              }
+            });
+    assertThat(fetchStatus("live")).asString(UTF_8).contains("secret-live-body");
+  }
+
+  private void startTaskWithQueuedSignal(String taskId) throws Exception {
+    String body =
+        """
+        {"type": "plan", "input": {"steps": [
+          {"name": "capture", "effect": {"provider": "card", "path": "/", "body": "secret-%s-body"}},
+          {"name": "approval", "signal": "approved"}]}}
+        """
+            .formatted(taskId);
+    sendRequest("PUT", "/v1/tasks/" + taskId, body);
+    sendRequest(
+        "PUT",
+        "/v1/tasks/%s/signals/unused".formatted(taskId),
+        "\"secret-%s-queued\"".formatted(taskId));
+  }
+
+  private void runErasurePasses() {
+    NODE_NAMES.forEach(nodeName -> cluster.getServer(nodeName).getReplicaHost().runErasurePass());
+  }
+
+  private Set<String> findSecrets(String nodeName) throws IOException {
+    var secrets = new TreeSet<String>();
+    for (Path file : MoreFiles.fileTraverser().breadthFirst(cluster.getDataDirectory(nodeName))) {
+      if (Files.isRegularFile(file)) {
+        SECRET_PATTERN
+            .matcher(readUncompressedText(file))
+            .results()
+            .forEach(match -> secrets.add(match.group()));
+      }
+    }
+    return secrets;
+  }
+
+  /** A rewritten history file ends with Zstandard frames, which could hide a secret. */
+  private static String readUncompressedText(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    String text = new String(bytes, StandardCharsets.ISO_8859_1);
+    int offset = text.indexOf(ZSTD_MAGIC);
+    if (offset < 0 || !file.getFileName().toString().startsWith("history")) {
+      return text;
+    }
+    try (var frames = new ZstdInputStream(new ByteArrayInputStream(bytes, offset, bytes.length))) {
+      return new String(frames.readAllBytes(), StandardCharsets.ISO_8859_1);
+    }
+  }
+}

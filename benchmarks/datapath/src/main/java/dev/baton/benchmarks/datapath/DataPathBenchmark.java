@@ -1,0 +1,61 @@
+package dev.baton.benchmarks.datapath;
+
+import dev.baton.storage.file.FileOperations;
+import dev.baton.storage.store.RocksStateStore;
+import dev.baton.storage.store.StoreResources;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/** The entry point. See docs/performance.md. */
+public final class DataPathBenchmark {
+  private DataPathBenchmark() {}
+
+  public static void main(String[] arguments) throws IOException, InterruptedException {
+    if (arguments.length == 4 && arguments[0].equals("generate")) {
+      AgedIndex.generateStores(
+          Path.of(arguments[1]),
+          Integer.parseInt(arguments[2]),
+          Duration.ofMinutes(Long.parseLong(arguments[3])));
+      return;
+    }
+    if (arguments.length != 2
+        || !List.of("record", "replay", "retain", "age").contains(arguments[0])) {
+      System.err.println(
+          "Usage: benchmarks/datapath/run record|replay|retain FILE, age ID_COUNT, or generate DIRECTORY SHARD_COUNT AGE_MINUTES");
+      System.exit(2);
+    }
+    // The directory is beside FILE, or in the working directory.
+    Path file = Path.of(arguments[1]).toAbsolutePath();
+    Path dataDirectory = Files.createTempDirectory(file.getParent(), "datapath");
+    try (var resources = new StoreResources()) {
+      switch (arguments[0]) {
+        case "record" -> recordLog(file, dataDirectory, resources);
+        case "replay" -> replayLog(file, dataDirectory, resources);
+        case "retain" -> RetainedData.printReport(file, dataDirectory, resources);
+        default -> AgedIndex.printReport(dataDirectory, Long.parseLong(arguments[1]));
+      }
+    } finally {
+      FileOperations.deleteDirectory(dataDirectory);
+    }
+  }
+
+  private static void recordLog(Path file, Path dataDirectory, StoreResources resources)
+      throws IOException {
+    try (var store = new RocksStateStore(dataDirectory, resources, _ -> {});
+        var recording = new Recording.Writer(file)) {
+      new LogRecorder(store, recording).recordLog();
+    }
+  }
+
+  private static void replayLog(Path file, Path dataDirectory, StoreResources resources)
+      throws IOException {
+    try (var store = new RocksStateStore(dataDirectory.resolve("state"), resources, _ -> {});
+        var replayer = new LogReplayer(dataDirectory, store)) {
+      Recording.readRecords(file, replayer::replayRecord);
+      replayer.printReport();
+    }
+  }
+}

@@ -1,0 +1,200 @@
+package dev.baton.benchmarks.datapath;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.io.Closer;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.baton.core.Shard;
+import dev.baton.core.port.Keyspace;
+import dev.baton.core.state.HistoryCatalog;
+import dev.baton.core.state.StateKeys;
+import dev.baton.protocol.LogEntry;
+import dev.baton.protocol.Messages;
+import dev.baton.raft.Configuration;
+import dev.baton.raft.Entry;
+import dev.baton.raft.LogPosition;
+import dev.baton.raft.Snapshot;
+import dev.baton.raft.Write;
+import dev.baton.replica.ReplicaHostOptions;
+import dev.baton.storage.log.EntryPayload;
+import dev.baton.storage.log.FileSegmentStore;
+import dev.baton.storage.log.SharedLog;
+import dev.baton.storage.log.SyncPointFile;
+import dev.baton.storage.store.RocksStateStore;
+import java.io.Closeable;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Does a follower's work for a {@link Recording}, and the leader's encoding of its entries, without
+ * consensus and the network.
+ */
+final class LogReplayer implements Closeable {
+  private static final long TERM = 1;
+  private static final long SEGMENT_BYTES = 32 << 20;
+  private static final long SNAPSHOT_INTERVAL_BYTES =
+      ReplicaHostOptions.DEFAULT_SNAPSHOT_INTERVAL_BYTES / Shards.SHARD_COUNT;
+
+  private final CostMeter meter = new CostMeter();
+  private final StatusPoller poller = new StatusPoller(meter);
+  private final List<Entry> unsyncedEntries = new ArrayList<>();
+  private final Closer resources = Closer.create();
+  private final Path dataDirectory;
+  private final RocksStateStore store;
+  private final SharedLog sharedLog;
+  private @Nullable Shard shard;
+  private long lastIndex;
+  private long snapshotPosition;
+  private long callCount;
+  private long payloadBytes;
+
+  LogReplayer(Path dataDirectory, RocksStateStore store) throws IOException {
+    this.dataDirectory = dataDirectory;
+    this.store = store;
+    var segments = resources.register(new FileSegmentStore(dataDirectory.resolve("log")));
+    sharedLog =
+        resources.register(
+            new SharedLog(
+                segments,
+                resources.register(new SyncPointFile(dataDirectory.resolve("marker"))),
+                /* shardCount= */ 1,
+                SEGMENT_BYTES,
+                /* diskConfirmedCurrent= */ false));
+    var loop = new EventLoop();
+    var random = new Random(1);
+    shard =
+        Shards.createShard(
+            loop,
+            new SimulatedGateway(loop, random, new Payloads(random)),
+            read -> meter.runAction(CostMeter.Part.STATUS_EVENTS, read));
+    shard.loadState(new MeteredStore(store, meter));
+  }
+
+  void replayRecord(Recording.Kind kind, byte[] value) throws IOException {
+    switch (kind) {
+      case ENTRY -> replayEntry(UnsafeByteOperations.unsafeWrap(value));
+      case STATUS_READ -> poller.readStatus(requireNonNull(shard), new String(value, UTF_8));
+      case MEASUREMENT_START -> {
+        saveSnapshot();
+        meter.startMeasurement();
+      }
+      case TOTALS -> {
+        appendEntries();
+        saveSnapshot();
+        meter.finishMeasurement();
+        callCount = ByteBuffer.wrap(value).getLong();
+        payloadBytes = ByteBuffer.wrap(value).getLong(Long.BYTES);
+      }
+    }
+  }
+
+  /** Releases the shard, to measure its memory. */
+  void printReport() throws IOException {
+    meter.printCosts(callCount);
+    printCheckpointCost();
+    long liveTaskCount = requireNonNull(shard).buildSummary().getLiveTaskCount();
+    long usedBytes = measureHeapBytes();
+    shard = null;
+    System.out.printf(
+        Locale.ROOT,
+        "calls=%d live_tasks=%d heap_bytes_per_live_task=%d written_bytes_per_payload_byte=%.2f directory_mib=%d status_checksum=%08x%n",
+        callCount,
+        liveTaskCount,
+        (usedBytes - measureHeapBytes()) / liveTaskCount,
+        (double) meter.getWrittenBytes() / payloadBytes,
+        measureDirectoryBytes() >> 20,
+        poller.getChecksum());
+  }
+
+  @Override
+  public void close() throws IOException {
+    resources.close();
+  }
+
+  private void replayEntry(ByteString bytes) throws IOException {
+    LogEntry proposedEntry = Messages.parseWithoutCopy(LogEntry.parser(), bytes);
+    var payload =
+        new EntryPayload(
+            meter.computeValue(
+                CostMeter.Part.LEADER_ENCODING,
+                () -> EntryPayload.serializeEntry(proposedEntry).getBytes()));
+    unsyncedEntries.add(new Entry(TERM, ++lastIndex, payload));
+    // On a server, one entry of each shard shares a sync.
+    if (unsyncedEntries.size() == Shards.SHARD_COUNT) {
+      appendEntries();
+    }
+    LogEntry entry = meter.computeValue(CostMeter.Part.PARSE, payload::takeEntry);
+    meter.runAction(
+        CostMeter.Part.APPLY, () -> requireNonNull(shard).applyEntry(lastIndex, TERM, entry));
+    if (sharedLog.getUncompressedPosition() - snapshotPosition >= SNAPSHOT_INTERVAL_BYTES) {
+      saveSnapshot();
+    }
+  }
+
+  private void appendEntries() {
+    if (!unsyncedEntries.isEmpty()) {
+      meter.runAction(
+          CostMeter.Part.LOG,
+          () -> syncWrite(new Write.AppendEntries(0, List.copyOf(unsyncedEntries))));
+      unsyncedEntries.clear();
+      meter.runAction(CostMeter.Part.FLUSH, store::runMaintenance);
+    }
+  }
+
+  private void syncWrite(Write write) {
+    sharedLog.submitWrites(List.of(write)).join();
+  }
+
+  private void saveSnapshot() throws IOException {
+    appendEntries();
+    meter.runAction(CostMeter.Part.APPLY, requireNonNull(shard)::saveState);
+    meter.runAction(CostMeter.Part.FLUSH, store::flush);
+    var snapshot = new Snapshot(new LogPosition(TERM, lastIndex), Configuration.UNKNOWN, lastIndex);
+    syncWrite(new Write.SaveSnapshot(0, snapshot, /* discardsEntries= */ false));
+    sharedLog.getShardLog(0).truncatePrefix(lastIndex + 1);
+    sharedLog.deleteSegmentsBefore(sharedLog.getRetainedPosition());
+    snapshotPosition = sharedLog.getUncompressedPosition();
+  }
+
+  /** Reads the histories of the live tasks, as a checkpoint or a new owner does. */
+  private void printCheckpointCost() {
+    var sizeBytes = new AtomicLong();
+    long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    for (long instance : HistoryCatalog.listLiveInstances(store)) {
+      store.scan(
+          Keyspace.HISTORY,
+          StateKeys.encodeEventKey(instance, 0),
+          StateKeys.encodeEventKey(instance + 1, 0),
+          (_, event) -> sizeBytes.addAndGet(event.length) > 0);
+    }
+    long cpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
+    System.out.printf(
+        Locale.ROOT,
+        "live_history_mib=%d live_history_read_cpu_ms=%d%n",
+        sizeBytes.get() >> 20,
+        cpuNanos / 1_000_000);
+  }
+
+  private long measureDirectoryBytes() throws IOException {
+    try (Stream<Path> files = Files.walk(dataDirectory)) {
+      return files.mapToLong(file -> file.toFile().length()).sum();
+    }
+  }
+
+  private static long measureHeapBytes() {
+    System.gc();
+    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+  }
+}
