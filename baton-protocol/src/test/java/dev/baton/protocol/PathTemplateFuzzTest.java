@@ -59,15 +59,7 @@ class PathTemplateFuzzTest {
     if (placeholders.size() == values.size()) {
       assertThat(PathTemplate.expandPath(template, values))
           .containsSubsequence("%7BFIRST%7D", "%242");
-<<<<<<< HEAD
       return;
-||||||| 866e7f8
-    } catch (IllegalArgumentException e) {
-      assertThat(e.getMessage()).contains(template).containsAnyOf("is missing", "has fewer than");
-=======
-    } catch (IllegalArgumentException e) {
-      assertThat(e.getMessage()).containsAnyOf("is missing", "has fewer than");
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     }
     // A path is a payload, so the message quotes nothing of it but a placeholder.
     String expectedMessage =

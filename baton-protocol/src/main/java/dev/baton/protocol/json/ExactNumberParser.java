@@ -13,15 +13,8 @@ import org.jspecify.annotations.Nullable;
  * Produces numbers whose {@code toString}, which Jackson's generator writes, is their source text.
  * A plain {@link BigDecimal} would turn {@code 1e3} into {@code 1E+3} and drop the sign of a zero.
  */
-<<<<<<< HEAD
 final class ExactNumberParser extends JsonParserDelegate {
   static final String EXPONENT_ERROR = "The exponent of a number is out of range";
-||||||| 866e7f8
-final class ExactNumberParser extends JsonParserDelegate {
-=======
-class ExactNumberParser extends JsonParserDelegate {
-  static final String EXPONENT_ERROR = "The exponent is out of range";
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
   private static final String NEGATIVE_ZERO_LITERAL = "-0";
   private static final BigInteger NEGATIVE_ZERO =
@@ -48,16 +41,11 @@ class ExactNumberParser extends JsonParserDelegate {
     try {
       return new LiteralDecimal(getText(), getText());
     } catch (NumberFormatException e) {
-<<<<<<< HEAD
       if (acceptsAnyExponent) {
         double nearest =
             Math.clamp(Double.parseDouble(getText()), -Double.MAX_VALUE, Double.MAX_VALUE);
         return new LiteralDecimal(Double.toString(nearest), getText());
       }
-||||||| 866e7f8
-      throw new JsonParseException(this, "The exponent of " + getText() + " is out of range", e);
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       throw new JsonParseException(this, EXPONENT_ERROR, e);
     }
   }

@@ -20,7 +20,6 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.protocol.Limits;
 import java.io.IOException;
 import java.time.Instant;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,26 +75,10 @@ public final class JsonCodec {
                 StreamReadConstraints.builder().maxNestingDepth(maxDepth).build())
             .streamWriteConstraints(
                 StreamWriteConstraints.builder().maxNestingDepth(maxDepth).build())
-<<<<<<< HEAD
-            // The default pool is thread-local, which would retain buffers for every virtual
-            // thread. This one takes no lock, and grows only to the number of concurrent users.
-            .recyclerPool(JsonRecyclerPools.sharedConcurrentDequePool())
+            .recyclerPool(new BufferPool())
             .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8);
     primitiveChecker = null;
     parsers = new JsonParserFactory(settings);
-||||||| 866e7f8
-            // The default pool is thread-local, which would retain buffers for every virtual
-            // thread. This one takes no lock, and grows only to the number of concurrent users.
-            .recyclerPool(JsonRecyclerPools.sharedConcurrentDequePool())
-            .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
-            .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
-            .build();
-=======
-            .recyclerPool(new BufferPool())
-            .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
-            .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
-            .build();
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     mapper =
         JsonMapper.builder(settings.build())
             .addModule(new JavaTimeModule())
@@ -156,44 +139,35 @@ public final class JsonCodec {
 
   /** Maps exactly one JSON value to {@code type}, ignoring properties that the type lacks. */
   public <T> T readValue(ByteString json, Class<T> type) {
-<<<<<<< HEAD
     return readValue(json, type, null);
   }
 
   /** As {@link #readValue(ByteString, Class)}. The codecs for task code apply {@code setOrder}. */
   public <T> T readValue(ByteString json, Class<T> type, @Nullable SetOrder setOrder) {
+    return readValue(json, type, setOrder, null);
+  }
+
+  /** As {@link #readValue(ByteString, Class, SetOrder)}, but shares the strings in {@code strings}. */
+  public <T> T readValue(
+      ByteString json, Class<T> type, @Nullable SetOrder setOrder, @Nullable StringCache strings) {
     if (primitiveChecker != null) {
       primitiveChecker.checkPrimitives(json, type);
     }
     try {
-      return mapValue(json, type, setOrder);
-||||||| 866e7f8
-    try (JsonParser parser = new ExactNumberParser(createParser(json.toByteArray()))) {
-      return mapper.readValue(parser, type);
-    } catch (IOException e) {
-=======
-    return readValue(json, type, ExactNumberParser::new);
-  }
-
-  /** As {@link #readValue(ByteString, Class)}, but shares the strings in {@code strings}. */
-  public <T> T readValue(ByteString json, Class<T> type, StringCache strings) {
-    return readValue(json, type, strings::wrapParser);
-  }
-
-  private <T> T readValue(ByteString json, Class<T> type, UnaryOperator<JsonParser> wrapper) {
-    try (JsonParser parser = wrapper.apply(createParser(json.toByteArray()))) {
-      return mapper.readValue(parser, type);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+      return mapValue(json, type, setOrder, strings);
     } catch (IOException | RuntimeException e) {
       // Jackson does not wrap the exception of a root value's deserializer.
       throw new InvalidJsonException(e);
     }
   }
 
-  <T> T mapValue(ByteString json, Class<T> type, @Nullable SetOrder setOrder) throws IOException {
-    try (JsonParser parser =
+  <T> T mapValue(
+      ByteString json, Class<T> type, @Nullable SetOrder setOrder, @Nullable StringCache strings)
+      throws IOException {
+    JsonParser exactParser =
         new ExactNumberParser(
-            createParser(json.toByteArray()), /* acceptsAnyExponent= */ equals(ENVELOPE))) {
+            createParser(json.toByteArray()), /* acceptsAnyExponent= */ equals(ENVELOPE));
+    try (JsonParser parser = strings == null ? exactParser : strings.wrapParser(exactParser)) {
       return setOrder == null
           ? mapper.readValue(parser, type)
           : mapper.reader().withAttribute(SetOrder.class, setOrder).readValue(parser, type);

@@ -53,7 +53,7 @@ final class PrimitiveChecker {
 
   private @Nullable Exception findPrimitiveMismatch(ByteString json, Class<?> type) {
     try {
-      checkingCodec.mapValue(json, type, null);
+      checkingCodec.mapValue(json, type, null, null);
       return null;
     } catch (IOException | RuntimeException e) {
       return Throwables.getCausalChain(e).stream().anyMatch(PrimitiveChecker::isPrimitiveMismatch)

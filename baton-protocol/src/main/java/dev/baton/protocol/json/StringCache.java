@@ -1,6 +1,7 @@
 package dev.baton.protocol.json;
 
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import java.io.IOException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,7 @@ public final class StringCache {
   }
 
   JsonParser wrapParser(JsonParser parser) {
-    return new ExactNumberParser(parser) {
+    return new JsonParserDelegate(parser) {
       @Override
       public @Nullable String getText() throws IOException {
         return internString(super.getText());

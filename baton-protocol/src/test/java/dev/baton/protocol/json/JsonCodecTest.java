@@ -6,12 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
-<<<<<<< HEAD
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-||||||| 866e7f8
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
@@ -27,16 +23,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class JsonCodecTest {
   record Price(BigDecimal amount, long id, LocalDate date) {}
 
-<<<<<<< HEAD
   @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "kind")
   @JsonSubTypes(@JsonSubTypes.Type(value = Transfer.class, name = "transfer"))
   interface Payment {}
 
   record Transfer(List<BigDecimal> amounts, JsonNode details, double rate) implements Payment {}
 
-||||||| 866e7f8
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   record Card(
       Integer number,
       LocalDate expiry,
@@ -137,7 +129,6 @@ class JsonCodecTest {
         .hasMessageContaining(expectedMessage);
     assertThat(Throwables.getStackTraceAsString(failure)).doesNotContain("4111");
   }
-<<<<<<< HEAD
 
   @Test
   void preservesNumbersThatPrecedeATypeProperty() {
@@ -147,7 +138,4 @@ class JsonCodecTest {
     assertThat(rewriteJson("{" + fields + ",\"kind\":\"transfer\"}", Payment.class))
         .isEqualTo("{\"kind\":\"transfer\"," + fields + "}");
   }
-||||||| 866e7f8
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 }
