@@ -6,39 +6,20 @@ import dev.baton.core.port.ReconciliationStrategy;
 import dev.baton.core.port.StatusQueryResult;
 import dev.baton.core.state.DataLosses;
 import dev.baton.core.state.OpenStep;
-<<<<<<< HEAD
 import dev.baton.core.state.ShardState;
-||||||| 866e7f8
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.protocol.Interruption;
 import org.jspecify.annotations.Nullable;
 
 /** Decides from a provider's policy whether a waiting call is sent, resent or queried. */
-<<<<<<< HEAD
 record ActionSelector(ShardState state, ShardClock clock, InheritedCalls inheritedCalls) {
-||||||| 866e7f8
-record ActionSelector(ShardClock clock, InheritedCalls inheritedCalls) {
-=======
-record ActionSelector(TermClock clock, InheritedCalls inheritedCalls) {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   /** Returns null if neither an attempt nor a status query is permitted. */
   @Nullable Action selectAction(OpenStep step, ProviderPolicy policy) {
     if (!step.mayHaveApplied()) {
       return Action.SEND;
     }
     if (!allowsAttempt(step, policy)) {
-<<<<<<< HEAD
       // Another endpoint may have the record too, and its "not found" settles nothing.
       return policy.hasStatusQuery() ? Action.QUERY : null;
-||||||| 866e7f8
-      boolean isSameEndpoint =
-          policy.endpointFingerprint() == step.getRecord().getPolicy().getEndpointFingerprint();
-      return policy.hasStatusQuery() && isSameEndpoint ? Action.QUERY : null;
-=======
-      boolean isSameEndpoint = step.hasEndpoint(CallDispatcher.buildSendPolicy(policy));
-      return policy.hasStatusQuery() && isSameEndpoint ? Action.QUERY : null;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     }
     if (!policy.hasStatusQuery()) {
       return Action.RESEND;
@@ -54,7 +35,6 @@ record ActionSelector(TermClock clock, InheritedCalls inheritedCalls) {
     };
   }
 
-  /** {@code step} has no open permit, or its expiry is already proposed. */
   boolean allowsAttempt(OpenStep step, ProviderPolicy policy) {
     // Only a data loss keeps such a step open, and a resend could be its first send.
     boolean isInterruptedBeforeFirstAttempt =
@@ -62,7 +42,6 @@ record ActionSelector(TermClock clock, InheritedCalls inheritedCalls) {
             && step.getRecord().getInterruption() != Interruption.INTERRUPTION_NONE;
     return !step.getTask().getProgress().getTerminated()
         && !isInterruptedBeforeFirstAttempt
-<<<<<<< HEAD
         && !mayHaveAnotherKey(step)
         && step.allowsAttempt(CallDispatcher.buildSendPolicy(policy), clock.getLatestMillis(step));
   }
@@ -73,12 +52,6 @@ record ActionSelector(TermClock clock, InheritedCalls inheritedCalls) {
    */
   private boolean mayHaveAnotherKey(OpenStep step) {
     return !DataLosses.listLosses(state, step.getTask(), step.getRecord().getKind()).isEmpty();
-||||||| 866e7f8
-    return step.allowsAttempt(CallDispatcher.buildSendPolicy(policy), clock.getLatestMillis());
-=======
-        && step.allowsAttemptAfterPermit(
-            CallDispatcher.buildSendPolicy(policy), clock.getLatestMillis(step));
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   static boolean needsResend(StatusQueryResult result, ProviderPolicy policy) {

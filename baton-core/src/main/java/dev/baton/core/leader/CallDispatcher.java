@@ -1,6 +1,5 @@
 package dev.baton.core.leader;
 
-import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_DECLINED_STORED;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_SENT;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_COMMIT_UNKNOWN;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -11,13 +10,8 @@ import dev.baton.core.apply.CommandResults;
 import dev.baton.core.port.EffectGateway;
 import dev.baton.core.port.ProviderCall;
 import dev.baton.core.port.ProviderPolicy;
-<<<<<<< HEAD
 import dev.baton.core.port.SendPermit;
 import dev.baton.core.state.HistoryReader;
-||||||| 866e7f8
-import dev.baton.core.state.HistoryReader;
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.Task;
 import dev.baton.protocol.AttemptResult;
@@ -26,9 +20,7 @@ import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.GatewayReport;
 import dev.baton.protocol.OpenStepRecord;
 import dev.baton.protocol.ProviderRequest;
-import dev.baton.protocol.ProviderResponse;
 import dev.baton.protocol.ReportAttempt;
-import dev.baton.protocol.ReportStatusQuery;
 import dev.baton.protocol.SendPolicy;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.StepResult;
@@ -79,22 +71,15 @@ final class CallDispatcher {
   private final LeaderContext context;
   private final OwnerNotifier owners;
   private final ResultOutbox outbox;
-<<<<<<< HEAD
   private @Nullable HistoryReader lastReader;
 
   /** The permits that were committed while their provider's pause was not applied yet. */
   private long permitsDuringPauseCount;
-||||||| 866e7f8
-=======
-  private final RequestLoader requests;
-  private final UnsavedReplies unsavedReplies = new UnsavedReplies();
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
   CallDispatcher(LeaderContext context, OwnerNotifier owners, ResultOutbox outbox) {
     this.context = context;
     this.owners = owners;
     this.outbox = outbox;
-    requests = new RequestLoader(context.state());
   }
 
   static SendPolicy buildSendPolicy(ProviderPolicy policy) {
@@ -114,35 +99,13 @@ final class CallDispatcher {
       ProposedPermit permit, @Nullable ProviderRequest request, CommandResult result) {
     OpenStep step = context.state().getTasks().findOpenStep(permit.stepId());
     if (CommandResults.isOk(result) && step != null && step.hasOpenPermit()) {
-<<<<<<< HEAD
       sendCall(step, permit, request == null ? readRequest(step, permit) : request);
-||||||| 866e7f8
-      sendCall(step, permit, request == null ? readRequest(step) : request);
-=======
-      if (request == null) {
-        sendSavedRequest(step, permit);
-      } else {
-        sendCall(step, permit, request);
-      }
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       return;
     }
     permit.reservation().release();
     if (result.getCode() == RESULT_CODE_COMMIT_UNKNOWN && isUngranted(permit)) {
       // A later leader may still commit the permit, which nobody will then consume.
-<<<<<<< HEAD
       reportNotSent(permit);
-||||||| 866e7f8
-      outbox.addReport(
-          buildReport(
-              permit,
-              AttemptResult.newBuilder()
-                  .setStatus(ATTEMPT_STATUS_NOT_SENT)
-                  .setReason("leader_changed")
-                  .build()));
-=======
-      outbox.addReport(buildReport(permit, buildUnsentResult("leader_changed")));
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     }
   }
 
@@ -164,7 +127,6 @@ final class CallDispatcher {
             });
   }
 
-<<<<<<< HEAD
   /** A repeated or refused cancellation revokes nothing, so that it delays no compensation. */
   void proposeCancellation(Command command, Consumer<CommandResult> callback) {
     String taskId = command.getCancelTask().getTaskId();
@@ -287,39 +249,6 @@ final class CallDispatcher {
                 .setStatus(ATTEMPT_STATUS_NOT_SENT)
                 .setReason("permit_revoked"))
         .build();
-||||||| 866e7f8
-=======
-  /**
-   * Proposes a former leader's results. Like this leader's, they share a commit with the next
-   * steps.
-   */
-  void proposeGatewayReport(GatewayReport report, Consumer<CommandResult> callback) {
-    GatewayReport.Builder shown = report.toBuilder().clearAttempts();
-    report.getAttemptsList().forEach(attempt -> shown.addAttempts(showResultToOwner(attempt)));
-    context.proposals().addCommand(Command.newBuilder().setGatewayReport(shown).build(), callback);
-  }
-
-  /** Proposes the result that a status query has found. */
-  void proposeStoredResult(
-      OpenStep step, int attempt, StepResult stored, Consumer<CommandResult> callback) {
-    StepId stepId = step.buildId();
-    ProviderResponse reply = unsavedReplies.addReply(stepId, stored.getResponse());
-    ReportStatusQuery.Builder report =
-        ReportStatusQuery.newBuilder()
-            .setStep(stepId)
-            .setAttempt(attempt)
-            .setEffect(step.buildIdentity())
-            .setResult(
-                stored.hasResponse() ? stored.toBuilder().setResponse(reply).build() : stored);
-    context
-        .proposals()
-        .addCommand(
-            Command.newBuilder().setReportStatusQuery(report).build(),
-            result -> {
-              unsavedReplies.removeReply(stepId, reply);
-              callback.accept(result);
-            });
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   void revokePermit(OpenStep step) {
@@ -344,21 +273,6 @@ final class CallDispatcher {
         : step.getRecord().getAttemptCount() < permit.attempt();
   }
 
-  private void sendSavedRequest(OpenStep step, ProposedPermit permit) {
-    ProviderRequest request;
-    try {
-      request = requests.readRequest(step);
-    } catch (RuntimeException e) {
-      String subject = "a request of task_id=" + step.getTask().getId();
-      context.environment().metrics().recordReadFailure(subject, e);
-      permit.reservation().release();
-      queueResult(step, permit, buildUnsentResult("request_unreadable"));
-      outbox.openCall(context.term());
-      return;
-    }
-    sendCall(step, permit, request);
-  }
-
   private void sendCall(OpenStep step, ProposedPermit proposed, ProviderRequest request) {
     long deadlineNanos =
         context.getNanos() + MILLISECONDS.toNanos(computeLifetimeMillis(step, proposed.policy()));
@@ -380,10 +294,7 @@ final class CallDispatcher {
             step.getRecord().getEffectKey(),
             proposed.assignment().getEpoch(),
             step.getTask().getHeader().getTraceParent());
-    proposed.reservation().sendCall(call, permit, result -> queueResult(step, proposed, result));
-    // If the gateway has thrown, no result follows, so the call must not be confirmed as open.
     outbox.openCall(context.term());
-<<<<<<< HEAD
     proposed
         .reservation()
         .sendCall(
@@ -394,23 +305,6 @@ final class CallDispatcher {
                     .environment()
                     .shardExecutor()
                     .execute(() -> handleReport(buildReport(proposed, result))));
-||||||| 866e7f8
-    proposed
-        .reservation()
-        .sendCall(
-            call,
-            permit,
-            result ->
-                context
-                    .environment()
-                    .shardExecutor()
-                    .execute(() -> proposeReport(buildReport(proposed, result))));
-=======
-  }
-
-  private void queueResult(OpenStep step, ProposedPermit permit, AttemptResult result) {
-    context.environment().shardExecutor().execute(() -> handleResult(step, permit, result));
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   /**
@@ -443,56 +337,24 @@ final class CallDispatcher {
     }
   }
 
-  // Invariant: the result reaches the proposal queue or the outbox, whatever is thrown.
-  private void handleResult(OpenStep step, ProposedPermit permit, AttemptResult result) {
-    ReportAttempt report = buildReport(permit, limitReply(permit.stepId(), result));
-    if (result.getStatus() == ATTEMPT_STATUS_DECLINED_STORED) {
-      report = report.toBuilder().setEffect(step.buildIdentity()).build();
+  private void proposeReport(ReportAttempt report) {
+    if (context.lease().isReleased()) {
+      outbox.closeCall(report, /* isSaved= */ false);
+      return;
     }
-    boolean isProposed = false;
-    try {
-      if (!context.lease().isReleased()) {
-        proposeReport(report);
-        isProposed = true;
-      }
-    } finally {
-      if (!isProposed) {
-        outbox.closeCall(report, /* isSaved= */ false);
-      }
-    }
-  }
-
-  private AttemptResult limitReply(StepId step, AttemptResult result) {
-    return result.hasResponse()
-        ? result.toBuilder()
-            .setResponse(unsavedReplies.addReply(step, result.getResponse()))
-            .build()
-        : result;
-  }
-
-  /** The caller must propose the returned report at once. */
-  private ReportAttempt showResultToOwner(ReportAttempt report) {
     OpenStep step = context.state().getTasks().findOpenStep(report.getStep());
     StepResult expectedResult = step == null ? null : step.findFinalResult(report);
     boolean isSpeculative =
         step != null
             && expectedResult != null
             && owners.showSpeculativeResult(step, expectedResult);
-    return report.toBuilder().setSpeculative(isSpeculative).build();
-  }
-
-  private void proposeReport(ReportAttempt report) {
     context
         .proposals()
         .addCommand(
-            Command.newBuilder().setReportAttempt(showResultToOwner(report)).build(),
-            result -> {
-              boolean isSaved = !ProposalQueue.isAborted(result);
-              if (isSaved) {
-                unsavedReplies.removeReply(report.getStep(), report.getResult().getResponse());
-              }
-              outbox.closeCall(report, isSaved);
-            });
+            Command.newBuilder()
+                .setReportAttempt(report.toBuilder().setSpeculative(isSpeculative))
+                .build(),
+            result -> outbox.closeCall(report, /* isSaved= */ !ProposalQueue.isAborted(result)));
   }
 
   private ReportAttempt buildReport(ProposedPermit permit, AttemptResult result) {
@@ -505,7 +367,6 @@ final class CallDispatcher {
         .build();
   }
 
-<<<<<<< HEAD
   private void reportNotSent(ProposedPermit permit) {
     outbox.addReport(
         buildReport(
@@ -526,12 +387,5 @@ final class CallDispatcher {
       reportNotSent(permit);
       throw e;
     }
-||||||| 866e7f8
-  private ProviderRequest readRequest(OpenStep step) {
-    return new HistoryReader(context.state().getStore(), step.getTask()).readRequest(step);
-=======
-  private static AttemptResult buildUnsentResult(String reason) {
-    return AttemptResult.newBuilder().setStatus(ATTEMPT_STATUS_NOT_SENT).setReason(reason).build();
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 }

@@ -6,7 +6,6 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.baton.core.apply.CommandResults;
 import dev.baton.core.leader.TransferPlanner.Transfer;
-import dev.baton.core.port.WorkerSession;
 import dev.baton.core.state.OwnershipGroup;
 import dev.baton.core.state.OwnershipTable;
 import dev.baton.core.state.Task;
@@ -23,7 +22,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Proposes the commands that change the owners and epochs of groups. A takeover is one {@code
@@ -33,16 +31,12 @@ final class GroupAssigner {
   /** One group that has a live owner is moved in each interval, to pace the reloading of tasks. */
   private static final long REBALANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
 
-  /** An older worker would ignore the next leader after an epoch that is never committed. */
-  private static final int TERM_ORDER_PROTOCOL_VERSION = 4;
-
   private final LeaderContext context;
   private final OwnerNotifier owners;
   private final CallDispatcher dispatcher;
   private WorkerDirectory workers;
   private long nextRebalanceNanos;
   private boolean isReviewNeeded = true;
-  private boolean hasProposedTransfer;
 
   /** The number of proposed transfers and version bindings. No transfer is planned meanwhile. */
   private int pendingCommandCount;
@@ -129,7 +123,6 @@ final class GroupAssigner {
         });
   }
 
-<<<<<<< HEAD
   /** Returns whether {@code target} certainly keeps its epoch when {@code task} joins it. */
   private boolean keepsEpoch(OwnershipGroup target, Task task) {
     if (retriedTaskIds.contains(task.getId())) {
@@ -145,18 +138,6 @@ final class GroupAssigner {
 
   /** Must not be called before the previous leader's send lease has expired. */
   void proposeTransfers() {
-||||||| 866e7f8
-  /** Must not be called before the previous leader's send lease has expired. */
-  void proposeTransfers() {
-=======
-  /**
-   * Must not be called before the previous leader's send lease has expired.
-   *
-   * @param areEpochsPredictable false while a command that skips epochs or removes groups is
-   *     proposed
-   */
-  void proposeTransfers(boolean areEpochsPredictable) {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     long nowNanos = context.getNanos();
     boolean mayRebalance = nowNanos - nextRebalanceNanos >= 0;
     if (pendingCommandCount > 0 || !(isReviewNeeded || mayRebalance)) {
@@ -183,17 +164,11 @@ final class GroupAssigner {
               }
             });
     if (!transfers.isEmpty()) {
-      proposeTransferCommand(transfers, areEpochsPredictable && !hasProposedTransfer);
-      hasProposedTransfer = true;
+      proposeTransferCommand(transfers);
     }
   }
 
-  /**
-   * No update of a former owner precedes a term's first transfer in the pipeline. With {@code
-   * isSpeculative} the new owners therefore start at once, and their updates follow it in the log.
-   */
-  private void proposeTransferCommand(List<Transfer> transfers, boolean isSpeculative) {
-    List<Transfer> deferredTransfers = new ArrayList<>();
+  private void proposeTransferCommand(List<Transfer> transfers) {
     TransferGroups.Builder command = TransferGroups.newBuilder();
     for (Transfer transfer : transfers) {
       owners.revokeGroup(transfer.group());
@@ -203,27 +178,11 @@ final class GroupAssigner {
         Command.newBuilder().setTransferGroups(command).build(),
         result -> {
           if (CommandResults.isOk(result)) {
-            deferredTransfers.stream()
+            transfers.stream()
                 .filter(transfer -> !isRetried(transfer.group()))
-                .forEach(
-                    transfer ->
-                        owners.assignGroup(
-                            transfer.group(), transfer.group().getEpoch(), transfer.owner()));
+                .forEach(transfer -> owners.assignGroup(transfer.group(), transfer.owner()));
           }
         });
-    long epoch = context.state().getRecord().getLastEpoch();
-    for (Transfer transfer : transfers) {
-      epoch++;
-      if (isSpeculative && ordersByTerm(transfer.owner())) {
-        owners.assignGroup(transfer.group(), epoch, transfer.owner());
-      } else {
-        deferredTransfers.add(transfer);
-      }
-    }
-  }
-
-  private static boolean ordersByTerm(@Nullable WorkerSession owner) {
-    return owner == null || owner.getHello().getFormatVersion() >= TERM_ORDER_PROTOCOL_VERSION;
   }
 
   private boolean isRetried(OwnershipGroup group) {

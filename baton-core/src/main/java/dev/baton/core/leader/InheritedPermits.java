@@ -17,7 +17,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -37,16 +36,8 @@ final class InheritedPermits {
   private final LeaderContext context;
   private final LongPredicate hasLiveLeader;
 
-  /** Receives each term whose expiry has just been queued. */
-  private final LongConsumer expiryListener;
-
   /** This server's own gateway has calls or results of {@code localOpenTerms}. */
-  InheritedPermits(
-      LeaderContext context,
-      Election election,
-      List<Long> localOpenTerms,
-      LongConsumer expiryListener) {
-    this.expiryListener = expiryListener;
+  InheritedPermits(LeaderContext context, Election election, List<Long> localOpenTerms) {
     this.context = context;
     hasLiveLeader = election.hasLiveLeader();
     for (OpenStep step : context.state().getSteps().getCalls()) {
@@ -117,7 +108,6 @@ final class InheritedPermits {
                     .build(),
                 result -> {});
         confirmations.remove();
-        expiryListener.accept(term);
       }
     }
   }

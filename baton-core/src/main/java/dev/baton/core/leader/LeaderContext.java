@@ -11,7 +11,7 @@ record LeaderContext(
     ShardSettings settings,
     ShardEnvironment environment,
     ShardState state,
-    TermClock clock,
+    ShardClock clock,
     SendLease lease,
     ProposalQueue proposals) {
   long getNanos() {

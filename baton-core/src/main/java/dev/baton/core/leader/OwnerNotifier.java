@@ -1,7 +1,6 @@
 package dev.baton.core.leader;
 
 import static dev.baton.protocol.StepKind.STEP_KIND_LOCAL;
-import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.port.WorkerSession;
 import dev.baton.core.state.OpenStep;
@@ -30,10 +29,8 @@ final class OwnerNotifier {
   private final Map<OwnershipGroup, Assignment> assignments = new HashMap<>();
   private final Map<StepKey, Speculation> speculations = new HashMap<>();
   private final int shard;
-  private final long term;
 
-  OwnerNotifier(int shard, long term) {
-    this.term = term;
+  OwnerNotifier(int shard) {
     this.shard = shard;
   }
 
@@ -47,18 +44,9 @@ final class OwnerNotifier {
     return assignment == null ? null : assignment.getOwner();
   }
 
-  /** Returns whether {@code session} owns the task and {@code execution} is its current one. */
-  boolean isCurrentOwner(Task task, WorkerSession session, ExecutionId execution) {
-    Assignment assignment = findAssignment(task.getGroup());
-    return assignment != null
-        && session.equals(assignment.getOwner())
-        && execution.getTerm() == term
-        && task.isCurrentExecution(execution, assignment.getEpoch());
-  }
-
-  /** Records a transfer, and wakes the group's runnable tasks. */
-  void assignGroup(OwnershipGroup group, long epoch, @Nullable WorkerSession owner) {
-    assignments.put(group, new Assignment(epoch, owner));
+  /** Records an applied transfer, and wakes the group's runnable tasks. */
+  void assignGroup(OwnershipGroup group, @Nullable WorkerSession owner) {
+    assignments.put(group, new Assignment(group.getEpoch(), owner));
     group.getRunnableTasks().forEach(this::restartExecution);
   }
 
@@ -84,11 +72,7 @@ final class OwnerNotifier {
   }
 
   void announceStart(Task task, TaskSpecification specification) {
-    sendNotification(
-        task,
-        TaskNotification.newBuilder()
-            .setStarted(specification)
-            .setStartedAtMillis(task.getHeader().getStartedAtMillis()));
+    sendNotification(task, TaskNotification.newBuilder().setStarted(specification));
   }
 
   void restartExecution(Task task) {
@@ -152,8 +136,7 @@ final class OwnerNotifier {
         .setShard(shard)
         .setTaskId(task.getId())
         .setInstance(task.getInstance())
-        .setTerm(term)
-        .setEpoch(requireNonNull(findAssignment(task.getGroup())).getEpoch())
+        .setEpoch(task.getGroup().getEpoch())
         .setGeneration(task.getProgress().getGeneration())
         .build();
   }

@@ -7,6 +7,7 @@ import dev.baton.core.apply.CommandResults;
 import dev.baton.core.port.ReplicatedLog;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
+import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.LogEntry;
 import dev.baton.protocol.SuspectTask;
 import java.util.ArrayDeque;
@@ -14,13 +15,8 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
-<<<<<<< HEAD
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-||||||| 866e7f8
-=======
-import java.util.function.IntSupplier;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
 /** Packs a leader's commands into pipelined log entries, and returns each command's result. */
 final class ProposalQueue {
@@ -42,38 +38,19 @@ final class ProposalQueue {
   private final SendLease lease;
   private final ShardClock clock;
   private final EntryPacer pacer;
-  private final TermClock clock;
   private final ReplicatedLog log;
   private final long term;
-<<<<<<< HEAD
   private int entryFormat = FormatVersions.OLDEST_LOG_ENTRY;
-||||||| 866e7f8
-=======
-  private final IntSupplier formatVersion;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   private long lastSequence;
   private long queuedBytes;
   private long inFlightBytes;
 
-<<<<<<< HEAD
   ProposalQueue(ReplicatedLog log, long term, SendLease lease, ShardClock clock, EntryPacer pacer) {
-||||||| 866e7f8
-  ProposalQueue(ReplicatedLog log, long term, SendLease lease, EntryPacer pacer) {
-=======
-  ProposalQueue(
-      ReplicatedLog log,
-      long term,
-      IntSupplier formatVersion,
-      SendLease lease,
-      EntryPacer pacer,
-      TermClock clock) {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     this.clock = clock;
     this.lease = lease;
     this.pacer = pacer;
     this.log = log;
     this.term = term;
-    this.formatVersion = formatVersion;
   }
 
   /**
@@ -133,14 +110,7 @@ final class ProposalQueue {
   }
 
   void proposeQueuedCommands(long nowNanos) {
-<<<<<<< HEAD
     while (!(queued.isEmpty() && queuedSuspects.isEmpty())
-||||||| 866e7f8
-  void proposeQueuedCommands(long nowNanos, long timeMillis) {
-    while (!queued.isEmpty()
-=======
-    while (!queued.isEmpty()
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
         && (queuedBytes >= TARGET_ENTRY_BYTES || pacer.isEntryDue(nowNanos))
         && inFlightBytes < MAX_IN_FLIGHT_BYTES
         && inFlightEntries.size() < MAX_IN_FLIGHT_ENTRY_COUNT) {
@@ -152,25 +122,13 @@ final class ProposalQueue {
   void proposeEntry(long nowNanos) {
     LogEntry.Builder entry =
         LogEntry.newBuilder()
-<<<<<<< HEAD
             .setFormatVersion(entryFormat)
-||||||| 866e7f8
-            .setFormatVersion(FormatVersions.LOG_ENTRY)
-=======
-            .setFormatVersion(formatVersion.getAsInt())
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
             .setSequence(++lastSequence)
             .setSendLeaseExtensionMillis(lease.selectExtensionMillis(nowNanos));
     clock.stampEntry(entry);
-<<<<<<< HEAD
     while (!queuedSuspects.isEmpty() && entry.getSuspectTasksCount() < MAX_SUSPECTS_PER_ENTRY) {
       entry.addSuspectTasks(queuedSuspects.pollFirstEntry().getValue());
     }
-||||||| 866e7f8
-            .setSendLeaseExtensionMillis(lease.selectExtensionMillis(nowNanos))
-            .setTimeMillis(timeMillis);
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     int sizeBytes = 0;
     while (!queued.isEmpty() && sizeBytes < TARGET_ENTRY_BYTES) {
       Proposal proposal = queued.remove();

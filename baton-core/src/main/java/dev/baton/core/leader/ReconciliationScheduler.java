@@ -15,6 +15,7 @@ import dev.baton.core.state.OpenStep;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.GrantPermit;
 import dev.baton.protocol.OpenStepRecord;
+import dev.baton.protocol.ReportStatusQuery;
 import dev.baton.protocol.StepResult;
 import java.util.HashSet;
 import java.util.Set;
@@ -78,19 +79,6 @@ final class ReconciliationScheduler {
 
   void scheduleCall(OpenStep step) {
     backOff(waitingCalls.createTicket(step));
-  }
-
-  /**
-   * Schedules the calls that the leader of {@code expiringTerm} may not have sent, so that their
-   * new permits share the commit of the command that expires the old ones.
-   */
-  void scheduleUnsentCalls(long expiringTerm) {
-    for (OpenStep step : context.state().getSteps().getCalls()) {
-      if (step.getRecord().getOpenPermitTerm() == expiringTerm
-          && !inheritedCalls.wasSentByFormerLeader(step)) {
-        delayTicket(waitingCalls.createTicket(step), 0);
-      }
-    }
   }
 
   void removeCall(OpenStep step) {
@@ -173,20 +161,12 @@ final class ReconciliationScheduler {
           };
       if (hasLeftQueue) {
         count++;
-<<<<<<< HEAD
       } else if (isTaskThrottled(ticket.step)) {
         waitingCalls.skipTask(ticket);
       } else {
         if (action != Action.QUERY) {
           saturatedProviders.add(provider);
         }
-||||||| 866e7f8
-      if (!hasLeftQueue) {
-=======
-      } else if (context.getGateway().isTaskThrottled(provider, ticket.step.getTask().getId())) {
-        waitingCalls.skipTask(ticket);
-      } else {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
         return;
       }
     }
@@ -275,7 +255,6 @@ final class ReconciliationScheduler {
       return;
     }
     if (result instanceof StatusQueryResult.Completed(StepResult stored)) {
-<<<<<<< HEAD
       ReportStatusQuery.Builder report =
           ReportStatusQuery.newBuilder()
               .setStep(ticket.step.buildId())
@@ -289,19 +268,6 @@ final class ReconciliationScheduler {
                 context.getGateway().releaseResponse(stored.getResponse());
                 backOff(ticket);
               });
-||||||| 866e7f8
-      ReportStatusQuery.Builder report =
-          ReportStatusQuery.newBuilder()
-              .setStep(ticket.step.buildId())
-              .setAttempt(attempt)
-              .setResult(stored);
-      context
-          .proposals()
-          .addCommand(
-              Command.newBuilder().setReportStatusQuery(report).build(), unused -> backOff(ticket));
-=======
-      dispatcher.proposeStoredResult(ticket.step, attempt, stored, reportResult -> backOff(ticket));
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     } else if (ActionSelector.needsResend(result, policy)
         && waitingCalls.isCurrent(ticket)
         && selector.allowsAttempt(ticket.step, policy)) {

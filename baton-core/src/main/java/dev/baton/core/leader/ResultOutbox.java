@@ -36,8 +36,6 @@ public final class ResultOutbox {
   private int inFlightReportCount;
 
   private long lastReportNanos;
-  private long lastLeaderTerm;
-  private boolean isReportQueued;
 
   public ResultOutbox(int shard, ShardEnvironment environment) {
     this.shard = shard;
@@ -52,7 +50,6 @@ public final class ResultOutbox {
 
   /** Sends what is due. {@code leaderTerm} is the term in which this replica leads, or 0. */
   public void sendReport(long leaderTerm) {
-    lastLeaderTerm = leaderTerm;
     long nowNanos = environment.monotonicClock().getNanos();
     // Confirmations continue while slow commits hold up the results. The router's timeout bounds
     // them.
@@ -105,16 +102,6 @@ public final class ResultOutbox {
   void addReport(ReportAttempt report) {
     openTerms.add(report.getPermitTerm());
     reports.add(report);
-    // On a slow server the next tick waits behind a backlog, which the shard's executor passes.
-    if (!isReportQueued) {
-      isReportQueued = true;
-      environment.shardExecutor().execute(this::sendQueuedReport);
-    }
-  }
-
-  private void sendQueuedReport() {
-    isReportQueued = false;
-    sendReport(lastLeaderTerm);
   }
 
   private void completeReport(GatewayReport report, CommandResult result) {

@@ -44,12 +44,7 @@ public final class ShardLeader implements ApplyObserver {
   private final CommandAdmission admission;
   private final InheritedPermits inheritedPermits;
 
-<<<<<<< HEAD
   /** The state does not show yet which calls and timers to hold. */
-||||||| 866e7f8
-=======
-  /** The state does not show yet which timers to hold. */
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   private boolean isDataLossUnapplied;
 
   /** The parts of a replica that outlive a term. */
@@ -61,21 +56,15 @@ public final class ShardLeader implements ApplyObserver {
       StartAdmission admission,
       SuspectTasks suspects) {}
 
-  ShardLeader(
+  public ShardLeader(
       ReplicaParts replica,
       ShardState state,
       WorkerDirectory workers,
       ReplicatedLog log,
-      Election election,
-      TermClock clock) {
+      Election election) {
     long term = election.term();
     long nowNanos = replica.environment().monotonicClock().getNanos();
-<<<<<<< HEAD
     ShardClock clock = replica.clock().startTerm(state, election);
-||||||| 866e7f8
-    replica.clock().followWallClock(state);
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     var lease = new SendLease(state.getRecord(), election, nowNanos);
     context =
         new LeaderContext(
@@ -88,24 +77,11 @@ public final class ShardLeader implements ApplyObserver {
             new ProposalQueue(
                 log,
                 term,
-<<<<<<< HEAD
                 lease,
                 clock,
                 new EntryPacer(replica.environment().minimumCommitLatency())));
     context.proposals().raiseEntryFormat(state.getRecord().getFormatVersion());
     owners = new OwnerNotifier(replica.settings().shard());
-||||||| 866e7f8
-                log, term, lease, new EntryPacer(replica.environment().minimumCommitLatency())));
-    owners = new OwnerNotifier(replica.settings().shard());
-    assigner = new GroupAssigner(context, owners, workers);
-=======
-                replica.environment().formatVersion(),
-                lease,
-                new EntryPacer(replica.environment().minimumCommitLatency()),
-                clock));
-    owners = new OwnerNotifier(replica.settings().shard(), term);
-    assigner = new GroupAssigner(context, owners, workers);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     dispatcher = new CallDispatcher(context, owners, replica.outbox());
     assigner = new GroupAssigner(context, owners, dispatcher, workers);
     reconciliation = new ReconciliationScheduler(context, owners, dispatcher);
@@ -113,36 +89,13 @@ public final class ShardLeader implements ApplyObserver {
     updates = new UpdateProposer(context, owners, dispatcher, reconciliation, loads);
     loads.setWorkers(workers);
     admission = new CommandAdmission(context, replica.admission());
-<<<<<<< HEAD
     timers = new TimerScheduler(context, owners, dispatcher);
     inheritedPermits = new InheritedPermits(context, election, replica.outbox().listOpenTerms());
-||||||| 866e7f8
-    timers = new TimerScheduler(context, owners);
-    inheritedPermits = new InheritedPermits(context, election, replica.outbox().listOpenTerms());
-=======
-    timers = new TimerScheduler(context, owners);
-    inheritedPermits =
-        new InheritedPermits(
-            context,
-            election,
-            replica.outbox().listOpenTerms(),
-            reconciliation::scheduleUnsentCalls);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     stateMachine = new StateMachine(replica.settings().clusterName(), state, this);
     DataLoss loss = new DataLossDetector(replica, state, election).findLoss();
     if (loss != null) {
       proposeDataLoss(loss);
     }
-  }
-
-  /** Must precede every other command of the term. */
-  void proposeDataLoss(DataLoss loss) {
-    isDataLossUnapplied = true;
-    context
-        .proposals()
-        .addCommand(
-            Command.newBuilder().setRecordDataLoss(loss).build(),
-            result -> isDataLossUnapplied = false);
   }
 
   public long getTerm() {
@@ -192,17 +145,11 @@ public final class ShardLeader implements ApplyObserver {
     boolean changesVersion = command.getRetryTask().getTypeVersion() != 0;
     // Only the expiry of its send lease revokes the permits of a former leader.
     boolean revokesPermits =
-<<<<<<< HEAD
         changesVersion
             || command.hasResolveEffect()
             || command.hasCancelTask()
             || command.hasTerminateTask()
             || command.getSetProviderPaused().getPaused();
-||||||| 866e7f8
-    boolean revokesPermits = changesVersion || command.hasResolveEffect();
-=======
-        changesVersion || command.hasResolveEffect() || command.hasTerminateTask();
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     if (context.lease().isReleased() || (revokesPermits && !mayChangeEpochs())) {
       callback.accept(NOT_LEADER);
       return;
@@ -227,18 +174,12 @@ public final class ShardLeader implements ApplyObserver {
       callback.accept(refusal);
     } else if (command.hasResolveEffect()) {
       dispatcher.proposeResolution(command, callback);
-<<<<<<< HEAD
     } else if (command.hasCancelTask()) {
       dispatcher.proposeCancellation(command, callback);
     } else if (command.hasTerminateTask()) {
       dispatcher.proposeRevocation(command.getTerminateTask().getTaskId(), command, callback);
     } else if (command.getSetProviderPaused().getPaused()) {
       dispatcher.proposePause(command, callback);
-||||||| 866e7f8
-=======
-    } else if (command.hasGatewayReport()) {
-      dispatcher.proposeGatewayReport(command.getGatewayReport(), callback);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     } else if (changesVersion) {
       assigner.proposeVersionChange(command, callback);
     } else {
@@ -248,32 +189,15 @@ public final class ShardLeader implements ApplyObserver {
 
   public void tick() {
     ProposalQueue proposals = context.proposals();
-<<<<<<< HEAD
     context.clock().sampleWallClocks();
     proposals.raiseEntryFormat(context.environment().peers().getCommonEntryFormat());
     if (!context.lease().isReleased() && !isDataLossUnapplied) {
-||||||| 866e7f8
-    context.clock().followWallClock(context.state());
-    long timeMillis = context.clock().getMillis();
-    if (!context.lease().isReleased()) {
-=======
-    if (!context.lease().isReleased()) {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       inheritedPermits.proposeExpiries();
       if (mayChangeEpochs()) {
-        assigner.proposeTransfers(
-            /* areEpochsPredictable= */ !isDataLossUnapplied && !timers.isExpiryProposed());
+        assigner.proposeTransfers();
         reconciliation.startDueActions();
       }
-<<<<<<< HEAD
       timers.proposeDueCommands(context.clock().getMillis());
-||||||| 866e7f8
-      timers.proposeDueCommands(timeMillis);
-=======
-      if (!isDataLossUnapplied) {
-        timers.proposeDueCommands(context.clock().getMillis());
-      }
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       if (context.lease().isRenewalRequested() && proposals.isIdle()) {
         proposals.proposeEntry(context.getNanos());
       }
@@ -317,27 +241,12 @@ public final class ShardLeader implements ApplyObserver {
   public void onTaskStarted(Task task, TaskSpecification specification) {
     assigner.requestOwner(task.getGroup());
     owners.announceStart(task, specification);
-    context.environment().metrics().recordTaskStart(specification.getType());
-  }
-
-  @Override
-  public void onStateChanged(Task task) {
-    if (!task.isActive()) {
-      long ageMillis = context.state().getCalendarMillis() - task.getHeader().getStartedAtMillis();
-      context
-          .environment()
-          .metrics()
-          .recordTaskOutcome(task.getHeader().getType(), task.getProgress().getState(), ageMillis);
-    }
   }
 
   @Override
   public void onExecutionInvalidated(Task task) {
     if (!task.isActive()) {
       loads.removeTask(task);
-    }
-    if (task.getProgress().getTerminated()) {
-      task.getOpenSteps().forEach(dispatcher::revokePermit);
     }
     owners.restartExecution(task);
   }

@@ -2,7 +2,6 @@ package dev.baton.core.leader;
 
 import static dev.baton.protocol.StepKind.STEP_KIND_SLEEP;
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.baton.core.apply.CommandResults;
@@ -32,104 +31,44 @@ final class TimerScheduler {
    */
   private static final long EXPIRY_INTERVAL_NANOS = SECONDS.toNanos(2);
 
-<<<<<<< HEAD
   /** Held timers stay due, so each scan visits all of them. */
   private static final long HELD_TIMER_SCAN_INTERVAL_MILLIS = 100;
-||||||| 866e7f8
-=======
-  /** Held timers stay at the head of the queue, where each scan passes all of them. */
-  private static final long HELD_TIMER_SCAN_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
   private final Set<TimerQueue.Timer> proposedTimers = new HashSet<>();
   private final LeaderContext context;
   private final OwnerNotifier owners;
   private final CallDispatcher dispatcher;
   private long nextExpiryNanos;
-<<<<<<< HEAD
   private long nextScanMillis = Long.MIN_VALUE;
-||||||| 866e7f8
-=======
-  private long nextScanNanos;
-
-  /** An expiry scans the store, which lacks the changes of an earlier one in the same entry. */
-  private boolean isExpiryProposed;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
   TimerScheduler(LeaderContext context, OwnerNotifier owners, CallDispatcher dispatcher) {
     this.dispatcher = dispatcher;
     this.context = context;
     this.owners = owners;
-    nextScanNanos = context.getNanos();
     nextExpiryNanos = context.getNanos() + EXPIRY_INTERVAL_NANOS;
   }
 
-  boolean isExpiryProposed() {
-    return isExpiryProposed;
-  }
-
   void proposeDueCommands(long nowMillis) {
-<<<<<<< HEAD
     boolean isScanDue = nowMillis >= nextScanMillis;
     for (TimerQueue.Timer timer : context.state().getTimers().getTimers()) {
       if (!isScanDue
           || timer.dueAtMillis() > nowMillis
           || proposedTimers.size() >= MAX_PROPOSED_TIMER_COUNT) {
-||||||| 866e7f8
-    for (TimerQueue.Timer timer : context.state().getTimers().getTimers()) {
-      if (timer.dueAtMillis() > nowMillis || proposedTimers.size() >= MAX_PROPOSED_TIMER_COUNT) {
-=======
-    if (context.getNanos() - nextScanNanos >= 0) {
-      proposeDueTimers(nowMillis);
-    }
-    if (!isExpiryProposed && context.getNanos() - nextExpiryNanos >= 0) {
-      proposeExpiry();
-    }
-  }
-
-  private void proposeDueTimers(long nowMillis) {
-    for (TimerQueue.Timer timer : context.state().getTimers().sortTimersUntil(nowMillis)) {
-      if (timer.getDueAtMillis() > nowMillis || proposedTimers.size() >= MAX_PROPOSED_TIMER_COUNT) {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
         break;
       }
       if (isHeld(timer)) {
-<<<<<<< HEAD
         nextScanMillis = nowMillis + HELD_TIMER_SCAN_INTERVAL_MILLIS;
       } else if (timer.stepIndex() == TimerQueue.TASK_TIMEOUT_INDEX) {
         proposeTaskTimeout(timer);
       } else if (proposedTimers.add(timer)) {
         proposeStepTimer(timer, nowMillis);
-||||||| 866e7f8
-      if (proposedTimers.add(timer)) {
-        context
-            .proposals()
-            .addCommand(prepareCommand(timer), result -> proposedTimers.remove(timer));
-=======
-        nextScanNanos = context.getNanos() + HELD_TIMER_SCAN_INTERVAL_NANOS;
-      } else if (proposedTimers.add(timer)) {
-        context
-            .proposals()
-            .addCommand(prepareCommand(timer), result -> proposedTimers.remove(timer));
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       }
     }
-  }
-
-  /**
-   * What a timeout waits for may be in the lost writes, so it waits for the operator's decision.
-   */
-  private boolean isHeld(TimerQueue.Timer timer) {
-    if (!context.state().isDataLossSuspected()
-        || timer.getTask().getInstance()
-            > context.state().getRecord().getDataLossesList().getLast().getLastInstance()) {
-      return false;
+    if (context.getNanos() - nextExpiryNanos >= 0) {
+      proposeExpiry();
     }
-    OpenStep step = timer.getTask().findOpenStep(timer.getStepIndex());
-    return step == null || step.getRecord().getKind() != STEP_KIND_SLEEP;
   }
 
-<<<<<<< HEAD
   /**
    * Lets a timeout that has passed precede the task's next command, whatever the timers' backlog.
    */
@@ -141,27 +80,7 @@ final class TimerScheduler {
       proposeTaskTimeout(
           new TimerQueue.Timer(
               task.getPendingTimeoutMillis(), task, TimerQueue.TASK_TIMEOUT_INDEX));
-||||||| 866e7f8
-  private Command prepareCommand(TimerQueue.Timer timer) {
-    if (timer.stepIndex() == TimerQueue.TASK_TIMEOUT_INDEX) {
-      return Command.newBuilder()
-          .setCancelTask(
-              CancelTask.newBuilder()
-                  .setTaskId(timer.task().getId())
-                  .setRequest(CancelRequested.newBuilder().setTimedOut(true)))
-          .build();
-=======
-  private Command prepareCommand(TimerQueue.Timer timer) {
-    if (timer.getStepIndex() == TimerQueue.TASK_TIMEOUT_INDEX) {
-      return Command.newBuilder()
-          .setCancelTask(
-              CancelTask.newBuilder()
-                  .setTaskId(timer.getTask().getId())
-                  .setRequest(CancelRequested.newBuilder().setTimedOut(true)))
-          .build();
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     }
-<<<<<<< HEAD
   }
 
   /** Like a cancellation, it waits until a former leader can send none of the task's calls. */
@@ -195,11 +114,6 @@ final class TimerScheduler {
   }
 
   private Command prepareCommand(OpenStep step) {
-||||||| 866e7f8
-    OpenStep step = requireNonNull(timer.task().findOpenStep(timer.stepIndex()));
-=======
-    OpenStep step = requireNonNull(timer.getTask().findOpenStep(timer.getStepIndex()));
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     boolean isSpeculative =
         step.getRecord().getKind() == STEP_KIND_SLEEP
             && owners.showSpeculativeResult(step, StepTransitions.SLEEP_RESULT);
@@ -209,7 +123,6 @@ final class TimerScheduler {
   }
 
   private void proposeExpiry() {
-    isExpiryProposed = true;
     nextExpiryNanos = context.getNanos() + EXPIRY_INTERVAL_NANOS;
     ExpireTasks.Builder command =
         ExpireTasks.newBuilder()
@@ -225,7 +138,6 @@ final class TimerScheduler {
         .addCommand(
             Command.newBuilder().setExpireTasks(command).build(),
             result -> {
-              isExpiryProposed = false;
               if (CommandResults.isOk(result)) {
                 nextExpiryNanos = context.getNanos();
               }

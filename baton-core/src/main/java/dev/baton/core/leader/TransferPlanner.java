@@ -56,9 +56,7 @@ final class TransferPlanner {
       if (owner == null) {
         isTransferNeeded =
             target != null || (owners.findAssignment(group) == null && !group.isEmpty());
-      } else if (target == null
-          || !workers.getSessions().contains(owner)
-          || (workers.isSlow(owner) && !workers.isSlow(target))) {
+      } else if (target == null || !workers.getSessions().contains(owner)) {
         isTransferNeeded = true;
       } else {
         isTransferNeeded =

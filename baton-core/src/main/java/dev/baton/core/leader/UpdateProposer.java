@@ -1,22 +1,12 @@
 package dev.baton.core.leader;
 
-<<<<<<< HEAD
 import static dev.baton.protocol.TaskState.TASK_STATE_CANCELLED;
 import static dev.baton.protocol.TaskState.TASK_STATE_FAILED;
 import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
-||||||| 866e7f8
-import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import static java.util.Objects.requireNonNull;
 
-<<<<<<< HEAD
 import dev.baton.core.apply.CommandResults;
 import dev.baton.core.apply.StopReasons;
-||||||| 866e7f8
-import dev.baton.core.apply.CommandResults;
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.core.leader.CallDispatcher.ProposedPermit;
 import dev.baton.core.port.EffectGateway;
 import dev.baton.core.port.ProviderPolicy;
@@ -27,13 +17,8 @@ import dev.baton.protocol.Command;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.InitialPermit;
 import dev.baton.protocol.InputBodies;
-<<<<<<< HEAD
 import dev.baton.protocol.Limits;
 import dev.baton.protocol.StateChanged;
-||||||| 866e7f8
-import dev.baton.protocol.StateChanged;
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.TaskUpdate;
 import dev.baton.protocol.UpdateTask;
@@ -65,7 +50,11 @@ final class UpdateProposer {
   /** Returns the task if {@code session} owns it and {@code execution} is its current one. */
   @Nullable Task findOwnedTask(WorkerSession session, ExecutionId execution) {
     Task task = context.state().getTasks().findLiveTask(execution.getTaskId());
-    return task != null && owners.isCurrentOwner(task, session, execution) ? task : null;
+    return task != null
+            && task.isCurrentExecution(execution)
+            && session.equals(owners.findOwner(task.getGroup()))
+        ? task
+        : null;
   }
 
   void proposeUpdate(WorkerSession session, TaskUpdate update) {
@@ -77,7 +66,7 @@ final class UpdateProposer {
     loads.removeTask(task);
     String error = UpdateValidator.findError(task.getHeader(), update, context.getGateway());
     if (error != null) {
-      proposeRefusal(update, error);
+      proposeSuspension(task, update, error);
       return;
     }
     UpdateTask.Builder command =
@@ -150,11 +139,10 @@ final class UpdateProposer {
         context.getNanos());
   }
 
-  private void proposeRefusal(TaskUpdate update, String reason) {
-    TaskUpdate.Builder refused =
+  private void proposeSuspension(Task task, TaskUpdate update, String reason) {
+    TaskUpdate.Builder suspension =
         TaskUpdate.newBuilder()
             .setExecution(update.getExecution())
-<<<<<<< HEAD
             .setFirstStepIndex(update.getFirstStepIndex())
             .setStateChange(
                 StateChanged.newBuilder().setState(TASK_STATE_SUSPENDED).setReason(reason));
@@ -163,40 +151,15 @@ final class UpdateProposer {
         && update.getSteps(0).getCompensation()
         && update.getSteps(0).getNameBytes().size() <= Limits.MAX_NAME_BYTES) {
       refusal.setRefusedCompensation(update.getSteps(0).toBuilder().clearRequest());
-||||||| 866e7f8
-            .setFirstStepIndex(update.getFirstStepIndex())
-            .setStateChange(
-                StateChanged.newBuilder().setState(TASK_STATE_SUSPENDED).setReason(reason));
-=======
-            .setFirstStepIndex(update.getFirstStepIndex());
-    if (UpdateValidator.isSingleCompensation(update)) {
-      refused.addSteps(update.getSteps(0).toBuilder().clearRequest());
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     }
     context
         .proposals()
         .addCommand(
-<<<<<<< HEAD
             Command.newBuilder().setUpdateTask(refusal).build(),
             result -> {
               if (CommandResults.isOk(result)) {
                 owners.restartExecution(task);
               }
             });
-||||||| 866e7f8
-            Command.newBuilder()
-                .setUpdateTask(UpdateTask.newBuilder().setUpdate(suspension))
-                .build(),
-            result -> {
-              if (CommandResults.isOk(result)) {
-                owners.restartExecution(task);
-              }
-            });
-=======
-            Command.newBuilder()
-                .setUpdateTask(UpdateTask.newBuilder().setUpdate(refused).setRefusal(reason))
-                .build(),
-            result -> {});
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 }

@@ -5,20 +5,16 @@ import dev.baton.protocol.TaskType;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** The worker sessions that may own this server's groups. */
 public final class WorkerDirectory {
   private final String localRegion;
   private final List<WorkerSession> sessions;
-  private final Set<WorkerSession> slowSessions;
 
   /** Every start needs its type's candidates. Only offered types are cached, which bounds it. */
   private final Map<TaskType, List<WorkerSession>> candidatesByType = new HashMap<>();
 
-  public WorkerDirectory(
-      String localRegion, List<WorkerSession> sessions, Set<WorkerSession> slowSessions) {
-    this.slowSessions = slowSessions;
+  public WorkerDirectory(String localRegion, List<WorkerSession> sessions) {
     this.localRegion = localRegion;
     this.sessions = sessions;
   }
@@ -27,14 +23,7 @@ public final class WorkerDirectory {
     return sessions;
   }
 
-  boolean isSlow(WorkerSession session) {
-    return slowSessions.contains(session);
-  }
-
-  /**
-   * Returns the sessions that offer {@code type} in the local region, or else in any region. Slow
-   * ones are the last resort.
-   */
+  /** Returns the sessions that offer {@code type} in the local region, or else in any region. */
   List<WorkerSession> findCandidates(TaskType type) {
     List<WorkerSession> candidates = candidatesByType.computeIfAbsent(type, this::selectCandidates);
     if (candidates.isEmpty()) {
@@ -48,12 +37,11 @@ public final class WorkerDirectory {
         sessions.stream()
             .filter(session -> session.getHello().getTaskTypesList().contains(type))
             .toList();
-    List<WorkerSession> fast = offering.stream().filter(session -> !isSlow(session)).toList();
     List<WorkerSession> local =
-        fast.stream()
+        offering.stream()
             .filter(session -> session.getHello().getRegion().equals(localRegion))
             .toList();
-    return local.isEmpty() ? (fast.isEmpty() ? offering : fast) : local;
+    return local.isEmpty() ? offering : local;
   }
 
   /** Returns the least queueing delay of the type's candidates, or 0 if it has none. */

@@ -37,7 +37,6 @@ public interface EffectGateway {
    * permit} drops is inconclusive.
    */
   boolean tryQueryStatus(
-<<<<<<< HEAD
       String provider,
       String taskId,
       String effectKey,
@@ -54,17 +53,4 @@ public interface EffectGateway {
 
   /** Frees the memory that is reserved for a reported response, once it needs no more saving. */
   default void releaseResponse(ProviderResponse response) {}
-||||||| 866e7f8
-  boolean tryQueryStatus(String provider, String effectKey, Consumer<StatusQueryResult> callback);
-=======
-      String provider, String taskId, String effectKey, Consumer<StatusQueryResult> callback);
-
-  /**
-   * Returns whether the task's latest call or status query was refused by a limit on that task
-   * alone, so that the requests of other tasks may still be admitted.
-   */
-  default boolean isTaskThrottled(String provider, String taskId) {
-    return false;
-  }
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 }

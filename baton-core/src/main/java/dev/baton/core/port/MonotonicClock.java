@@ -4,8 +4,4 @@ package dev.baton.core.port;
 @FunctionalInterface
 public interface MonotonicClock {
   long getNanos();
-
-  default long getMillis() {
-    return Math.floorDiv(getNanos(), 1_000_000);
-  }
 }

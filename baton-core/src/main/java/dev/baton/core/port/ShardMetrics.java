@@ -16,13 +16,11 @@ public interface ShardMetrics {
   /** A call was refused at the send because its permit is revoked or expired. */
   default void recordFencedCall() {}
 
-<<<<<<< HEAD
   /** A history could not be read for a worker. Called at most once a second while reads fail. */
   default void recordHistoryReadFailure(int shard, RuntimeException cause) {}
-||||||| 866e7f8
-=======
-  /** The store could not be read for {@code subject}. The shard or its caller repeats the read. */
-  default void recordReadFailure(String subject, RuntimeException cause) {}
+
+  /** The store could not be read for a query, which another replica can answer. */
+  default void recordQueryFailure(int shard, RuntimeException cause) {}
 
   /** A worker offers tasks of {@code type}. */
   default void recordOfferedType(String type) {}
@@ -31,5 +29,4 @@ public interface ShardMetrics {
 
   /** A task has finished, or waits for an operator, {@code ageMillis} after its start. */
   default void recordTaskOutcome(String type, TaskState state, long ageMillis) {}
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 }

@@ -13,11 +13,6 @@ public interface WorkerSession {
     return 0;
   }
 
-  /** Returns how long the worker takes to answer a ping at present. */
-  default long getPingDelayMillis(long nowNanos) {
-    return 0;
-  }
-
   /**
    * Reserves the server's memory for reading a history and passing it to {@link #sendMessage}.
    * Returns the action that releases it, or null if earlier histories must be sent first.
