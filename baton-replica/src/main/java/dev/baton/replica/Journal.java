@@ -297,7 +297,9 @@ public final class Journal implements AutoCloseable {
   private void runMaintenance() {
     var policy =
         new SnapshotPolicy(
-            options.snapshotIntervalBytes(), options.shardCount(), sharedLog.getSyncedPosition());
+            options.snapshotIntervalBytes(),
+            options.shardCount(),
+            sharedLog.getUncompressedPosition());
     for (SupervisedReplica replica : replicas.values()) {
       replica.runMaintenance(policy, expiredPosition);
     }

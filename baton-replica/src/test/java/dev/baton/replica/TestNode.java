@@ -2,6 +2,7 @@ package dev.baton.replica;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.protobuf.ByteString;
 import dev.baton.core.port.Election;
 import dev.baton.core.port.StateStore;
 import dev.baton.core.rejoin.LossTerms;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -58,7 +60,10 @@ final class TestNode implements ReplicaListener, AutoCloseable {
   }
 
   static LogEntry createEntry(long value, int sizeBytes) {
-    var padding = StartTask.newBuilder().setTaskId("x".repeat(sizeBytes));
+    // Incompressible, because tests count the bytes that are stored and transferred.
+    byte[] digest = new byte[sizeBytes];
+    new Random(value).nextBytes(digest);
+    var padding = StartTask.newBuilder().setDigest(ByteString.copyFrom(digest));
     return LogEntry.newBuilder()
         .setSequence(value)
         .setTimeMillis(value)

@@ -3,14 +3,15 @@ package dev.baton.replica.catchup;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.Empty;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.core.port.Keyspace;
-import dev.baton.protocol.LogEntry;
 import dev.baton.replica.format.CheckpointManifest;
 import dev.baton.replica.format.CloseCheckpointRequest;
 import dev.baton.replica.format.OpenCheckpointRequest;
 import dev.baton.replica.format.ReadChunkRequest;
 import dev.baton.replica.format.ReadChunkResponse;
 import dev.baton.storage.format.SnapshotDescriptor;
+import dev.baton.storage.log.EntryCompression;
 import dev.baton.storage.log.EntryLocation;
 import dev.baton.storage.log.RecordType;
 import dev.baton.storage.log.ShardLog;
@@ -99,7 +100,9 @@ public final class CheckpointExporter {
     for (long index = log.getFirstIndex(); index <= log.getLastIndex(); index++) {
       EntryLocation location = log.findEntry(index);
       if (location != null && location.type() == RecordType.DATA) {
-        return LogEntry.parseFrom(log.readPayload(index, location)).getTimeMillis();
+        return EntryCompression.decodeEntry(
+                UnsafeByteOperations.unsafeWrap(log.readPayload(index, location)))
+            .getTimeMillis();
       }
     }
     return Long.MAX_VALUE;

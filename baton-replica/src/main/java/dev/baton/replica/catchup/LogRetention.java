@@ -57,7 +57,7 @@ public final class LogRetention {
       node.releaseEntries(endIndex);
     }
     if (isQueryDue(policy)) {
-      lastQueryPosition = policy.syncedPosition();
+      lastQueryPosition = policy.uncompressedPosition();
       lastQueryNanos = System.nanoTime();
       context.getPeerNames().forEach(this::queryPeer);
     }
@@ -100,7 +100,7 @@ public final class LogRetention {
   }
 
   private boolean isQueryDue(SnapshotPolicy policy) {
-    return policy.syncedPosition() - lastQueryPosition
+    return policy.uncompressedPosition() - lastQueryPosition
             >= policy.intervalBytes() / QUERIES_PER_SNAPSHOT_INTERVAL
         || (log.getFirstIndex() < log.getSnapshot().getIndex()
             && System.nanoTime() - lastQueryNanos >= MAX_QUERY_INTERVAL_NANOS);

@@ -11,19 +11,19 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.core.port.Election;
 import dev.baton.core.rejoin.LogPosition;
 import dev.baton.protocol.LogEntry;
-import dev.baton.protocol.Messages;
 import dev.baton.replica.ReplicaListener;
 import dev.baton.storage.format.SnapshotDescriptor;
+import dev.baton.storage.log.EntryCompression;
 import dev.baton.storage.log.EntryLocation;
 import dev.baton.storage.log.RecordType;
 import dev.baton.storage.log.ShardLog;
 import dev.baton.storage.store.RocksStateStore;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
@@ -149,14 +149,14 @@ final class ListenerStateMachine extends StateMachineAdapter {
     for (; iterator.hasNext(); iterator.next()) {
       long index = iterator.getIndex();
       if (recordCommit(index, iterator.getTerm()) && !stopped) {
-        ByteBuffer data = iterator.getData();
+        ByteString data = UnsafeByteOperations.unsafeWrap(iterator.getData());
         deliverEntry(
             index,
             iterator.getTerm(),
-            data.remaining(),
+            EntryCompression.getUncompressedBytes(data),
             iterator.done() instanceof Proposal proposal
                 ? proposal::entry
-                : () -> parseEntry(data));
+                : () -> EntryCompression.decodeEntry(data));
       }
       applyProgress.setAppliedIndex(index);
     }
@@ -247,8 +247,12 @@ final class ListenerStateMachine extends StateMachineAdapter {
       checkRunning();
       EntryLocation location = requireNonNull(log.findEntry(index));
       if (location.type() == RecordType.DATA) {
-        ByteBuffer payload = log.readPayload(index, location);
-        deliverEntry(index, location.term(), payload.remaining(), () -> parseEntry(payload));
+        ByteString payload = UnsafeByteOperations.unsafeWrap(log.readPayload(index, location));
+        deliverEntry(
+            index,
+            location.term(),
+            location.uncompressedBytes(),
+            () -> EntryCompression.decodeEntry(payload));
       }
     }
     return lastPosition.index();
@@ -273,10 +277,6 @@ final class ListenerStateMachine extends StateMachineAdapter {
     if (listenerLoaded) {
       listener.onSnapshotRequested();
     }
-  }
-
-  private static LogEntry parseEntry(ByteBuffer payload) {
-    return Messages.parseWithoutCopy(LogEntry.parser(), UnsafeByteOperations.unsafeWrap(payload));
   }
 
   private void endLeadership() {

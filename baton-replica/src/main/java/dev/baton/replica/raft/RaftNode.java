@@ -15,6 +15,7 @@ import dev.baton.core.rejoin.LogPosition;
 import dev.baton.protocol.LogEntry;
 import dev.baton.replica.Replica;
 import dev.baton.replica.rpc.RpcMethod;
+import dev.baton.storage.log.EntryCompression;
 import dev.baton.storage.store.RocksStateStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -257,7 +258,7 @@ public final class RaftNode implements Replica {
     try {
       node.apply(
           new Task(
-              ByteBuffer.wrap(entry.toByteArray()),
+              ByteBuffer.wrap(EntryCompression.encodeEntry(entry).toByteArray()),
               new Proposal(term, entry, this::terminateLeadership),
               term));
     } catch (RuntimeException e) {

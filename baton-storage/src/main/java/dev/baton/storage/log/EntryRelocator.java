@@ -23,17 +23,21 @@ public record EntryRelocator(SharedLog sharedLog, long intervalBytes) {
 
   /** Blocks until a relocation, if one is due, has been synced. */
   public void relocateEntries() throws IOException {
-    long syncedPosition = sharedLog.getSyncedPosition();
-    long logBytes = syncedPosition - sharedLog.getRetainedPosition();
+    long endPosition = sharedLog.getUncompressedPosition();
     List<ShardLog> shardLogs = sharedLog.getShardLogs();
+    long logBytes =
+        endPosition
+            - shardLogs.stream()
+                .mapToLong(ShardLog::getRetainedUncompressedPosition)
+                .reduce(endPosition, Math::min);
     if (logBytes / MIN_LOG_INTERVAL_COUNT <= intervalBytes
         || logBytes / MIN_LOG_TO_RETAINED_RATIO
-            <= shardLogs.stream().mapToLong(ShardLog::getRetainedBytes).sum()) {
+            <= shardLogs.stream().mapToLong(ShardLog::getRetainedUncompressedBytes).sum()) {
       return;
     }
     for (ShardLog log : shardLogs) {
       // All of the shard's entries, so that their positions stay in the order of their indexes.
-      if (log.getRetainedPosition() < syncedPosition - 2 * intervalBytes) {
+      if (log.getRetainedUncompressedPosition() < endPosition - 2 * intervalBytes) {
         relocateShard(log, log.listEntriesBetween(0, Long.MAX_VALUE));
       }
     }

@@ -21,6 +21,12 @@ public record LogRecord(RecordType type, int shard, long index, long term, ByteS
     return HEADER_BYTES + payload.size();
   }
 
+  int getUncompressedBytes() {
+    return type == RecordType.DATA || type == RecordType.RELOCATED_DATA
+        ? HEADER_BYTES + EntryCompression.getUncompressedBytes(payload)
+        : getSizeBytes();
+  }
+
   <M> M parsePayload(Parser<M> parser) {
     try {
       return parser.parseFrom(payload);

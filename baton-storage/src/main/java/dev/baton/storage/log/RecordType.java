@@ -6,7 +6,7 @@ import com.google.common.collect.ImmutableList;
 public enum RecordType {
   /** The first record of a segment. The index is its start position, and the term a nonce. */
   SEGMENT_HEADER(1),
-  /** A Raft entry whose payload is a serialized LogEntry. */
+  /** A Raft entry whose payload is a LogEntry, as {@link EntryCompression} encodes it. */
   DATA(2),
   /** A Raft entry whose payload is the group's configuration. */
   CONFIGURATION(3),

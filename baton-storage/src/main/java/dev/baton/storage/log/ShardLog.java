@@ -35,7 +35,7 @@ public final class ShardLog {
 
   /** Fills a gap that a repair or a relocation left, until recovery has read the later records. */
   private static final EntryLocation MISSING_ENTRY =
-      new EntryLocation(RecordType.PADDING, UNKNOWN_TERM, -1, 0);
+      new EntryLocation(RecordType.PADDING, UNKNOWN_TERM, -1, 0, 0, -1);
 
   private static final int MAX_TERM_START_COUNT = 16;
 
@@ -170,7 +170,10 @@ public final class ShardLog {
         : locations.get((int) (index - firstLocationIndex));
   }
 
-  /** Returns the entries from {@code firstIndex} on, until their size reaches {@code maxBytes}. */
+  /**
+   * Returns the entries from {@code firstIndex} on, until their uncompressed size reaches {@code
+   * maxBytes}.
+   */
   public synchronized NavigableMap<Long, EntryLocation> listEntries(
       long firstIndex, long maxBytes) {
     var entries = new TreeMap<Long, EntryLocation>();
@@ -180,7 +183,7 @@ public final class ShardLog {
         sizeBytes < maxBytes && (location = findEntry(index)) != null;
         index++) {
       entries.put(index, location);
-      sizeBytes += location.sizeBytes();
+      sizeBytes += location.uncompressedBytes();
     }
     return entries;
   }
@@ -217,10 +220,15 @@ public final class ShardLog {
     return location != null && location.position() < position;
   }
 
-  /** Returns the growth of the shared log since the first entry at or after {@code index}. */
+  /**
+   * Returns the uncompressed growth of the shared log since the first entry at or after {@code
+   * index}.
+   */
   synchronized long getBytesSince(long index) {
     EntryLocation location = findEntry(Math.max(index, getFirstIndex()));
-    return location == null ? 0 : sharedLog.getSyncedPosition() - location.position();
+    return location == null
+        ? 0
+        : sharedLog.getUncompressedPosition() - location.uncompressedPosition();
   }
 
   /** Reads an entry. A failure is remembered for {@link #discardCorruptEntries}. */
@@ -407,8 +415,15 @@ public final class ShardLog {
     return locations.stream().mapToLong(EntryLocation::position).min().orElse(Long.MAX_VALUE);
   }
 
-  synchronized long getRetainedBytes() {
-    return locations.stream().mapToLong(EntryLocation::sizeBytes).sum();
+  synchronized long getRetainedUncompressedPosition() {
+    return locations.stream()
+        .mapToLong(EntryLocation::uncompressedPosition)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  synchronized long getRetainedUncompressedBytes() {
+    return locations.stream().mapToLong(EntryLocation::uncompressedBytes).sum();
   }
 
   /** Returns, by index, the entries from {@code startPosition} to before {@code endPosition}. */
@@ -440,25 +455,26 @@ public final class ShardLog {
   }
 
   /** Like {@link #applyRecord}, for recovery, in which a relocated entry may have no original. */
-  synchronized void replayRecord(LogRecord record, long position) {
+  synchronized void replayRecord(LogRecord record, long position, long uncompressedPosition) {
     if (record.type() == RecordType.RELOCATED_DATA
         || record.type() == RecordType.RELOCATED_CONFIGURATION) {
       extendLocations(record.index());
     }
-    applyRecord(record, position);
+    applyRecord(record, position, uncompressedPosition);
   }
 
   /** Applies a synced record, after a write and during recovery alike. */
-  synchronized void applyRecord(LogRecord record, long position) {
+  synchronized void applyRecord(LogRecord record, long position, long uncompressedPosition) {
     switch (record.type()) {
       case DATA, CONFIGURATION -> {
         removeEntriesFrom(record.index());
         extendLocations(record.index());
-        setEntry(record.type(), record, position);
+        setEntry(record.type(), record, position, uncompressedPosition);
         notifyAll();
       }
-      case RELOCATED_DATA -> setEntry(RecordType.DATA, record, position);
-      case RELOCATED_CONFIGURATION -> setEntry(RecordType.CONFIGURATION, record, position);
+      case RELOCATED_DATA -> setEntry(RecordType.DATA, record, position, uncompressedPosition);
+      case RELOCATED_CONFIGURATION ->
+          setEntry(RecordType.CONFIGURATION, record, position, uncompressedPosition);
       case PREFIX_TRUNCATION -> truncatePrefix(record.index());
       case RECOVERY_STATUS -> recoveryStatus = record.parsePayload(RecoveryStatus.parser());
       case TRUNCATION -> removeEntriesFrom(record.index() + 1);
@@ -491,14 +507,21 @@ public final class ShardLog {
     }
   }
 
-  private void setEntry(RecordType type, LogRecord record, long position) {
+  private void setEntry(
+      RecordType type, LogRecord record, long position, long uncompressedPosition) {
     // An entry can be released while it is being relocated.
     if (findEntry(record.index()) == null) {
       return;
     }
     locations.set(
         (int) (record.index() - firstLocationIndex),
-        new EntryLocation(type, record.term(), position, record.getSizeBytes()));
+        new EntryLocation(
+            type,
+            record.term(),
+            position,
+            record.getSizeBytes(),
+            record.getUncompressedBytes(),
+            uncompressedPosition));
     if (type == RecordType.CONFIGURATION) {
       configurationsByIndex.put(record.index(), record.parsePayload(VoterConfiguration.parser()));
     }

@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +48,7 @@ public final class SharedLog implements Closeable {
   private final BlockingQueue<PendingWrite> pendingWrites = new LinkedBlockingQueue<>();
   private final ExecutorService writerExecutor =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("log-writer").daemon().factory());
+  private final AtomicLong uncompressedPosition = new AtomicLong();
   private volatile @Nullable Long writeStartNanos;
   private volatile boolean lastWriteSlow;
 
@@ -162,6 +164,11 @@ public final class SharedLog implements Closeable {
     return appender.getSyncedPosition();
   }
 
+  /** Returns the uncompressed size of the records that have been recovered or synced. */
+  public long getUncompressedPosition() {
+    return uncompressedPosition.get();
+  }
+
   /** Blocks until {@code records} are synced and have been applied to their shard's log. */
   void writeRecords(List<LogRecord> records) throws IOException {
     var write = new PendingWrite(records, new CompletableFuture<>());
@@ -195,7 +202,9 @@ public final class SharedLog implements Closeable {
     long position = appender.getSyncedPosition();
     appender.appendRecords(records);
     for (LogRecord record : records) {
-      shardLogs.get(record.shard()).applyRecord(record, position);
+      shardLogs
+          .get(record.shard())
+          .applyRecord(record, position, advanceUncompressedPosition(record));
       position += record.getSizeBytes();
     }
     return position;
@@ -207,6 +216,10 @@ public final class SharedLog implements Closeable {
 
   void attachMarker() throws IOException {
     marker.attachFile(shardLogs.size());
+  }
+
+  private long advanceUncompressedPosition(LogRecord record) {
+    return uncompressedPosition.getAndAdd(record.getUncompressedBytes());
   }
 
   private static <T> T awaitWrite(CompletableFuture<T> completion) throws IOException {
@@ -244,7 +257,9 @@ public final class SharedLog implements Closeable {
               if (record.type() == RecordType.PADDING) {
                 paddingsByRequiredPosition.putIfAbsent(record.index(), position);
               } else {
-                shardLogs.get(record.shard()).replayRecord(record, position);
+                shardLogs
+                    .get(record.shard())
+                    .replayRecord(record, position, advanceUncompressedPosition(record));
               }
             });
     Map.Entry<Long, Long> padding = paddingsByRequiredPosition.higherEntry(scan.endPosition());

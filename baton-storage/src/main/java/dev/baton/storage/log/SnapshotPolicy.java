@@ -3,9 +3,9 @@ package dev.baton.storage.log;
 /**
  * Decides when a shard saves a snapshot, and how much log it retains for a peer that is behind.
  *
- * @param syncedPosition the current end of the shared log, in bytes
+ * @param uncompressedPosition see {@link SharedLog#getUncompressedPosition}
  */
-public record SnapshotPolicy(long intervalBytes, int shardCount, long syncedPosition) {
+public record SnapshotPolicy(long intervalBytes, int shardCount, long uncompressedPosition) {
   // Bounds the index in memory and the replay at start when entries are small.
   private static final long INTERVAL_ENTRY_COUNT = 20_000;
   // Entries are cheaper to send than a checkpoint, but the disk use must level off.
@@ -21,7 +21,7 @@ public record SnapshotPolicy(long intervalBytes, int shardCount, long syncedPosi
     long growthBytes = log.getBytesSince(snapshotIndex);
     long lastIndex = log.getLastIndex();
     long entryCount = lastIndex - snapshotIndex;
-    return hasCompletedInterval(log.getShard(), syncedPosition, growthBytes, intervalBytes)
+    return hasCompletedInterval(log.getShard(), uncompressedPosition, growthBytes, intervalBytes)
         || hasCompletedInterval(log.getShard(), lastIndex, entryCount, INTERVAL_ENTRY_COUNT);
   }
 
