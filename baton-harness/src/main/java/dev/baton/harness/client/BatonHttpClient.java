@@ -34,36 +34,18 @@ public final class BatonHttpClient implements TaskClient {
 
   private final HttpTransport transport;
   private final StartFormatter startFormatter;
-<<<<<<< HEAD
-||||||| 866e7f8
-  private final String taskType;
-=======
   private final ClientFailover failover;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
   /**
    * A request to a region goes to a random one of its servers, with the credentials of {@code
    * endpoint}.
    */
   public BatonHttpClient(
-<<<<<<< HEAD
-      List<List<URI>> serversByRegion, ClusterEndpoint endpoint, StartFormatter startFormatter) {
-||||||| 866e7f8
-      List<List<URI>> serversByRegion, ClusterEndpoint endpoint, String taskType) {
-=======
       List<List<URI>> serversByRegion,
       ClusterEndpoint endpoint,
       StartFormatter startFormatter,
       ClientFailover failover) {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     this.transport =
-<<<<<<< HEAD
-        new HttpTransport(serversByRegion, endpoint.getHeaders(), endpoint.getTrustManagers());
-    this.startFormatter = startFormatter;
-||||||| 866e7f8
-        new HttpTransport(serversByRegion, endpoint.getHeaders(), endpoint.getTrustManagers());
-    this.taskType = taskType;
-=======
         new HttpTransport(
             serversByRegion,
             endpoint.getHeaders(),
@@ -76,7 +58,6 @@ public final class BatonHttpClient implements TaskClient {
   @Override
   public ClientFailover getFailover() {
     return failover;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   @Override

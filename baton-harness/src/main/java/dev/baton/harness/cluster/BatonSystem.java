@@ -99,14 +99,8 @@ public final class BatonSystem implements SystemUnderTest {
         (taskIndex, plan, calls) ->
             layout.spec().derivedRequests()
                 ? BatonJson.formatStartWithOrder(taskType, plan, calls)
-<<<<<<< HEAD
-                : BatonJson.formatStart(taskType, taskIndex, plan, calls));
-||||||| 866e7f8
-        layout.spec().typedTasks() ? TripTask.TASK_TYPE : "plan");
-=======
                 : BatonJson.formatStart(taskType, taskIndex, plan, calls),
         layout.spec().clientFailover());
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   @Override

@@ -25,12 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param secure whether the servers require TLS and tokens, and the providers TLS
  * @param typedTasks whether the workload runs as typed SDK task code instead of {@code plan} tasks
  * @param derivedRequests whether the task code builds its requests, which the input otherwise holds
-<<<<<<< HEAD
-||||||| 866e7f8
-=======
  * @param clientFailover how clients move on from a server that does not answer
  * @param initialDataDirectory the files with which each server's data directory starts
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
  * @param serverConfig further top-level keys of the servers' configuration file
  * @param providerConfig further keys for every provider in that file
  */
@@ -45,11 +41,7 @@ public record ClusterSpec(
     boolean secure,
     boolean typedTasks,
     boolean derivedRequests,
-<<<<<<< HEAD
-||||||| 866e7f8
-=======
     ClientFailover clientFailover,
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     Duration retention,
     @Nullable String initialDataDirectory,
     Map<String, Object> serverConfig,
@@ -73,11 +65,7 @@ public record ClusterSpec(
         coresPerRegion,
         serversPerRegion);
     checkArgument(typedTasks || !derivedRequests, "derived_requests needs typed_tasks: true");
-<<<<<<< HEAD
-||||||| 866e7f8
-=======
     clientFailover = requireNonNullElse(clientFailover, ClientFailover.NEXT_REGION);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     spareHosts = requireNonNullElse(spareHosts, Map.of());
     disk = requireNonNullElse(disk, Disk.Kind.PLAIN);
     retention =

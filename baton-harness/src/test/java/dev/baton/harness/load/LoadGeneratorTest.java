@@ -12,11 +12,7 @@ import dev.baton.harness.check.Rule;
 import dev.baton.harness.check.RunDescription;
 import dev.baton.harness.client.BatonHttpClient;
 import dev.baton.harness.client.BatonJson;
-<<<<<<< HEAD
-||||||| 866e7f8
-=======
 import dev.baton.harness.client.ClientFailover;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.harness.provider.ProviderControl;
 import dev.baton.harness.provider.ProviderProcess;
 import dev.baton.harness.provider.ProviderProcessConfig;
@@ -161,14 +157,8 @@ class LoadGeneratorTest {
             new BatonHttpClient(
                 Stream.of(false, true, true).map(server::startRegion).map(List::of).toList(),
                 ClusterEndpoint.of("http://" + InMemoryPlanServer.HOST),
-<<<<<<< HEAD
-                (taskIndex, plan, calls) -> BatonJson.formatStart("plan", taskIndex, plan, calls));
-||||||| 866e7f8
-                "plan");
-=======
                 (taskIndex, plan, calls) -> BatonJson.formatStart("plan", taskIndex, plan, calls),
                 failover);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
         var load =
             new LoadGenerator(
                 WORKLOAD, PROVIDERS, client, control, directory, new LoadShare(1, 3))) {
