@@ -49,7 +49,7 @@ public record EventPayload(int offset, int length) {
               HistoryEvent.STEP_COMPLETED_FIELD_NUMBER,
                   nestField(StepCompleted.RESULT_FIELD_NUMBER, RESULT),
               HistoryEvent.EFFECT_PROGRESSED_FIELD_NUMBER,
-                  nestField(EffectProgressed.ACCEPTED_RESPONSE_FIELD_NUMBER, RESPONSE),
+                  nestField(EffectProgressed.RESPONSE_FIELD_NUMBER, RESPONSE),
               HistoryEvent.STATE_CHANGED_FIELD_NUMBER,
                   nestField(StateChanged.RESULT_FIELD_NUMBER, PAYLOAD),
               HistoryEvent.EFFECT_CONFLICTED_FIELD_NUMBER,
