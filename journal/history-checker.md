@@ -60,3 +60,6 @@ may have changed between those runs too.
 - **Every call open in the last second before a fault was exposed.** That included replies that had been saved in time, so their successors,
   which only the takeover delays, were left out of the takeover time. An isolation at 680 calls/s showed 175 reconciled calls, when about 70
   were open. A reply that was saved without being listed or requested again is now not exposed.
+- **Only an acknowledged decision could finish a task.** Under overload an operator's decision on a task's last call was saved but never answered. The task finished and
+  passed its retention of 15 s, and the checker reported three rules of P1 and P4 as violated. The retention now counts from the sending of such a decision, and the task is
+  reported as not judged. A task that is missing earlier, after a refused decision, or with another open step is still a loss (`SafetyRulesTest`).

@@ -34,6 +34,9 @@ final class CallHistory {
   /** When the last request or reply that this call depends on was sent. It cannot precede that. */
   long causeNanos = NEVER;
 
+  /** When an operator first sent a decision that may have been saved without an answer. */
+  long unansweredDecisionNanos = NEVER;
+
   /** When a client first saw the call as unresolved, and last saw it leave the listing. */
   long listedNanos = NEVER;
 

@@ -44,6 +44,9 @@ final class TaskHistory {
 
   @Nullable FinalStatusRead finalStatus;
 
+  /** Before {@link #finishedNanos} if an unanswered decision may have settled a last call. */
+  private long earliestFinishNanos;
+
   private final RunDescription run;
   private final CallHistory[] callsByStep;
   // By step index: when a signal or an operator's decision was first sent and first acknowledged.
@@ -106,7 +109,7 @@ final class TaskHistory {
 
   /** Returns whether the task can have finished and passed its retention by {@code timeNanos}. */
   boolean mayHaveExpired(long timeNanos) {
-    return timeNanos >= finishedNanos + run.retention().toNanos();
+    return timeNanos >= earliestFinishNanos + run.retention().toNanos();
   }
 
   boolean isMeasured(long timeNanos) {
@@ -172,6 +175,9 @@ final class TaskHistory {
         Math.min(writeAcknowledgedNanos[stepIndex], acknowledgedNanos);
     if (write.kind() == WriteKind.OPERATOR_DECISION && write.code().isSuccess()) {
       addDelivery(stepIndex, acknowledgedNanos, Event.UNKNOWN_REGION);
+    } else if (write.kind() == WriteKind.OPERATOR_DECISION && write.code().isUnanswered()) {
+      CallHistory call = callsByStep[stepIndex];
+      call.unansweredDecisionNanos = Math.min(call.unansweredDecisionNanos, write.sentNanos());
     }
   }
 
@@ -195,11 +201,13 @@ final class TaskHistory {
     long readyNanos = savedNanos;
     long causeNanos = planned.timeNanos();
     long sleepNanos = 0;
+    earliestFinishNanos = savedNanos;
     for (int start = 0; start < plan.getStepCount(); start = plan.findStageEnd(start)) {
       switch (plan.getKind(start)) {
         case SLEEP -> sleepNanos = plan.getWaitMillis(start) * MILLISECOND;
         case SIGNAL -> {
           readyNanos = Math.max(readyNanos, writeAcknowledgedNanos[start]);
+          earliestFinishNanos = Math.max(earliestFinishNanos, writeAcknowledgedNanos[start]);
           causeNanos = Math.max(causeNanos, writeSentNanos[start]);
         }
         case CALL, PARALLEL_CALL -> {
@@ -216,9 +224,11 @@ final class TaskHistory {
           sleepNanos = 0;
           readyNanos = BEFORE_RUN;
           causeNanos = BEFORE_RUN;
+          earliestFinishNanos = BEFORE_RUN;
           for (CallHistory call : stage) {
             long deliveryNanos = call.getFirstDeliveryNanos();
             readyNanos = Math.max(readyNanos, deliveryNanos);
+            earliestFinishNanos = Math.max(earliestFinishNanos, Math.min(deliveryNanos, call.unansweredDecisionNanos));
             causeNanos =
                 Math.max(causeNanos, Math.min(deliveryNanos, writeSentNanos[call.stepIndex]));
           }

@@ -23,6 +23,11 @@ public enum ReplyCode {
     return this == CREATED || this == OK;
   }
 
+  /** Returns whether the client cannot tell if its write was saved. */
+  public boolean isUnanswered() {
+    return this == COMMIT_UNKNOWN || this == NO_REPLY;
+  }
+
   public boolean isCertainRefusal() {
     return this == NO_QUORUM || this == OVERLOADED;
   }

@@ -29,12 +29,15 @@ import dev.baton.harness.record.Recording;
 import dev.baton.harness.record.ReplyCode;
 import dev.baton.harness.record.StepStatus;
 import dev.baton.harness.report.Report;
+import dev.baton.harness.workload.TaskPlan.StepKind;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Plants a violation of each safety rule, beside the similar histories that are correct. */
 class SafetyRulesTest {
@@ -71,6 +74,39 @@ class SafetyRulesTest {
     assertViolations();
     assertThat(createReport().failures())
         .contains("The final status of 1 tasks was not read in time");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NO_REPLY", "COMMIT_UNKNOWN"})
+  void reportsTaskAsUnjudgedAfterUnansweredDecisionAndRetention(ReplyCode code) throws IOException {
+    sendDecision(code, CALL).readFinalStatus(30, NOT_FOUND);
+
+    assertViolations();
+    assertThat(createReport().failures())
+        .contains("The final status of 1 tasks was not read in time");
+  }
+
+  @Test
+  void reportsLossWithinRetentionOfUnansweredDecision() throws IOException {
+    sendDecision(ReplyCode.NO_REPLY, CALL).readFinalStatus(24, NOT_FOUND);
+
+    assertViolations(Rule.START_KEPT, Rule.CALL_KEPT, Rule.MONOTONIC_READ);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NO_QUORUM", "OVERLOADED", "NOT_FOUND"})
+  void reportsLossAfterRefusedDecision(ReplyCode code) throws IOException {
+    sendDecision(code, CALL).readFinalStatus(30, NOT_FOUND);
+
+    assertViolations(Rule.START_KEPT, Rule.CALL_KEPT, Rule.MONOTONIC_READ);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CALL", "PARALLEL_CALL", "SIGNAL"})
+  void reportsLossOfTaskWithOpenStepAfterUnansweredDecision(StepKind nextKind) throws IOException {
+    sendDecision(ReplyCode.NO_REPLY, CALL, nextKind).readFinalStatus(30, NOT_FOUND);
+
+    assertViolations(Rule.START_KEPT, Rule.CALL_KEPT, Rule.MONOTONIC_READ);
   }
 
   @Test
@@ -309,6 +345,16 @@ class SafetyRulesTest {
         .startTask(0, CALL)
         .sendCall(0, 0.2, 1)
         .readStatus(2, RUNNING, createStep(0, SUCCEEDED));
+  }
+
+  /** Loses the reply to the first call, whose outcome an operator sends at 5 s. */
+  private HistoryBuilder.Task sendDecision(ReplyCode code, StepKind... kinds) {
+    return history
+        .planTask(0, HistoryBuilder.NON_DEDUPLICATING_PROVIDER, kinds)
+        .sendStart(0, REGION_B, ReplyCode.CREATED)
+        .sendCall(0, 0.2, 1, Disposition.APPLIED, Ending.REPLY_LOST)
+        .listEffect(0, 2)
+        .sendWrite(WriteKind.OPERATOR_DECISION, 0, 5, REGION_B, code);
   }
 
   private Report createReport() throws IOException {
