@@ -51,52 +51,10 @@ final class HistoryLoader {
       ShardState state, WorkerSession session, TaskHistory.Builder history, Runnable retry) {
     Task task = requireNonNull(state.getTasks().findLiveTask(history.getExecution().getTaskId()));
     history.setTypeVersion(task.getProgress().getTypeVersion());
-<<<<<<< HEAD
-    var reader = new HistoryReader(state.getStore(), task);
-    boolean isCompactPlan =
-        session.getHello().getCompactPlanTypesList().contains(task.getGroup().getType());
-    waitingLoads.add(
-        () -> {
-          try {
-            history.addAllEvents(reader.readSerializedEvents(0, reader.getEventCount()));
-            if (isCompactPlan) {
-              CompactHistories.compactHistory(history);
-            }
-          } catch (RuntimeException e) {
-            // An empty history would tell the worker that it does not own the task.
-            environment
-                .shardExecutor()
-                .execute(() -> handleFailure(history.getExecution().getShard(), e, retry));
-            return;
-          }
-          sendHistory(session, history);
-        });
-    startWaitingLoads();
-||||||| 866e7f8
-    var reader = new HistoryReader(state.getStore(), task);
-    boolean isCompactPlan =
-        session.getHello().getCompactPlanTypesList().contains(task.getGroup().getType());
-    waitingLoads.add(
-        () -> {
-          try {
-            history.addAllEvents(reader.readSerializedEvents(0, reader.getEventCount()));
-            if (isCompactPlan) {
-              CompactHistories.compactHistory(history);
-            }
-          } catch (RuntimeException e) {
-            // An empty history would tell the worker that it does not own the task.
-            environment.shardExecutor().execute(() -> retries.add(retry));
-            return;
-          }
-          sendHistory(session, history);
-        });
-    startWaitingLoads();
-=======
     var load = new Load(state, task, session, history, retry);
     if (!load.tryStart()) {
       waitingLoads.add(load);
     }
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   void tick() {
@@ -115,7 +73,6 @@ final class HistoryLoader {
     startWaitingLoads();
   }
 
-<<<<<<< HEAD
   private void handleFailure(int shard, RuntimeException cause, Runnable retry) {
     retries.add(retry);
     long nowNanos = environment.monotonicClock().getNanos();
@@ -125,10 +82,7 @@ final class HistoryLoader {
     }
   }
 
-||||||| 866e7f8
-=======
   /** Smaller loads pass one that must wait, so that a large history does not delay other tasks. */
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   private void startWaitingLoads() {
     long refusedBytes = Long.MAX_VALUE;
     for (Iterator<Load> loads = waitingLoads.iterator(); loads.hasNext(); ) {
@@ -141,10 +95,6 @@ final class HistoryLoader {
         }
       }
     }
-  }
-
-  private void queueRetry(Runnable retry) {
-    environment.shardExecutor().execute(() -> retries.add(retry));
   }
 
   /** Holds no event until it starts. */
@@ -192,9 +142,10 @@ final class HistoryLoader {
         history.addAllEvents(reader.readSerializedEvents(0, reader.getEventCount()));
         sendHistory(session, history);
       } catch (RuntimeException e) {
-        environment.metrics().recordReadFailure("the history of task_id=" + task.getId(), e);
         // An empty history would tell the worker that it does not own the task.
-        queueRetry(retry);
+        environment
+            .shardExecutor()
+            .execute(() -> handleFailure(history.getExecution().getShard(), e, retry));
       } finally {
         releaseMemory.run();
       }

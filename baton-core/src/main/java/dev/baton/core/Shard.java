@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.apply.ApplyObserver;
 import dev.baton.core.apply.StateMachine;
-import dev.baton.core.leader.LeaderStarter;
 import dev.baton.core.leader.LoadDecision;
 import dev.baton.core.leader.ResultOutbox;
 import dev.baton.core.leader.ShardLeader;
@@ -35,7 +34,6 @@ import dev.baton.protocol.TaskHistory;
 import dev.baton.protocol.TaskUpdate;
 import dev.baton.protocol.WorkerMessage;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -55,10 +53,6 @@ public final class Shard {
   private final SampleSender samples;
   private WorkerDirectory workers;
   private @Nullable LoadedState loaded;
-
-  /** Set from the election until the leadership ends. */
-  private @Nullable LeaderStarter starter;
-
   private @Nullable ShardLeader leader;
   private @Nullable PendingTerm pendingTerm;
 
@@ -73,7 +67,7 @@ public final class Shard {
             new SuspectTasks());
     historyLoader = new HistoryLoader(environment);
     samples = new SampleSender(settings, historyLoader, environment.monotonicClock().getNanos());
-    workers = new WorkerDirectory(settings.region(), List.of(), Set.of());
+    workers = new WorkerDirectory(settings.region(), List.of());
   }
 
   /** Loads the live tasks of {@code store}, at the start and after each installed snapshot. */
@@ -94,13 +88,6 @@ public final class Shard {
       return;
     }
     stopLeading();
-<<<<<<< HEAD
-
-||||||| 866e7f8
-    replica.clock().observeEntry(entry);
-=======
-    replica.clock().observeEntry(term, entry);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     requireNonNull(loaded).followerStateMachine().applyEntry(index, term, entry);
   }
 
@@ -115,7 +102,6 @@ public final class Shard {
    */
   public void startLeading(ReplicatedLog log, Election election) {
     stopLeading();
-<<<<<<< HEAD
     pendingTerm = new PendingTerm(log, election, replica.environment().monotonicClock().getNanos());
     startPendingTerm();
   }
@@ -126,17 +112,6 @@ public final class Shard {
         && replica.clock().canStartTerm(requireNonNull(loaded).state(), pending.electedAtNanos())) {
       pendingTerm = null;
       leader = new ShardLeader(replica, loaded.state(), workers, pending.log(), pending.election());
-||||||| 866e7f8
-    leader = new ShardLeader(replica, requireNonNull(loaded).state(), workers, log, election);
-=======
-    starter = new LeaderStarter(replica, log, election);
-    tryStartLeader();
-  }
-
-  private void tryStartLeader() {
-    if (leader == null && starter != null) {
-      leader = starter.tryStartLeader(requireNonNull(loaded).state(), workers);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     }
   }
 
@@ -144,21 +119,13 @@ public final class Shard {
     pendingTerm = null;
     ShardLeader stopped = leader;
     leader = null;
-    starter = null;
     if (stopped != null) {
       stopped.stopLeading();
     }
   }
 
   public boolean isLeader() {
-    return starter != null;
-  }
-
-  /**
-   * Returns whether this replica leads, and holds calls until an operator vouches for the disks.
-   */
-  public boolean isDataLossSuspected() {
-    return leader != null && requireNonNull(loaded).state().isDataLossSuspected();
+    return leader != null;
   }
 
   /**
@@ -184,13 +151,7 @@ public final class Shard {
    * Returns whether this replica can be removed without leaving the outcome of any call unknown.
    */
   public boolean isDrained() {
-<<<<<<< HEAD
     return leader == null && pendingTerm == null && areResultsSaved();
-||||||| 866e7f8
-    return leader == null && areResultsSaved();
-=======
-    return !isLeader() && areResultsSaved();
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   /**
@@ -198,12 +159,7 @@ public final class Shard {
    * between calls is therefore the batching delay, and should be a few milliseconds on a leader.
    */
   public void tick() {
-<<<<<<< HEAD
     startPendingTerm();
-||||||| 866e7f8
-=======
-    tryStartLeader();
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     if (leader != null) {
       leader.tick();
       samples.stopWarmUps();
@@ -241,47 +197,41 @@ public final class Shard {
     try {
       read = QueryPlanner.prepareQuery(loaded.state(), query);
     } catch (RuntimeException e) {
-      callback.accept(reportQueryFailure(query, e));
+      callback.accept(reportQueryFailure(e));
       return;
     }
     if (read.isInline()) {
-      callback.accept(runRead(query, read));
+      callback.accept(runRead(read));
       return;
     }
     try {
-      replica.environment().readExecutor().execute(() -> callback.accept(runRead(query, read)));
+      replica.environment().readExecutor().execute(() -> callback.accept(runRead(read)));
     } catch (RejectedExecutionException e) {
       callback.accept(
           QueryPlanner.buildFailure(RESULT_CODE_OVERLOADED, "The server's read queue is full."));
     }
   }
 
-<<<<<<< HEAD
+  private QueryResult runRead(PreparedQuery read) {
+    try {
+      return read.readResult();
+    } catch (RuntimeException e) {
+      return reportQueryFailure(e);
+    }
+  }
+
+  /** The store is being replaced by a snapshot or repaired, and another replica can answer. */
+  private QueryResult reportQueryFailure(RuntimeException cause) {
+    replica.environment().metrics().recordQueryFailure(replica.settings().shard(), cause);
+    return QueryPlanner.buildFailure(
+        RESULT_CODE_NO_QUORUM, "The replica's store cannot be read: " + cause);
+  }
+
   /** Returns the log entry format that a replica needs for the applied state, or 0 without one. */
   public int getFormatVersion() {
     return loaded == null ? 0 : loaded.state().getRecord().getFormatVersion();
   }
 
-||||||| 866e7f8
-=======
-  private QueryResult runRead(Query query, PreparedQuery read) {
-    try {
-      return read.readResult();
-    } catch (RuntimeException e) {
-      return reportQueryFailure(query, e);
-    }
-  }
-
-  /** The store is being replaced by a snapshot or repaired, and another replica can answer. */
-  private QueryResult reportQueryFailure(Query query, RuntimeException cause) {
-    String subject = "query=" + query.getKindCase() + " of shard=" + replica.settings().shard();
-    replica.environment().metrics().recordReadFailure(subject, cause);
-    return QueryPlanner.buildFailure(
-        RESULT_CODE_NO_QUORUM, "The replica's store cannot be read: " + cause);
-  }
-
-  /** Returns the total size of the live tasks' histories. */
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   public long getLiveHistoryBytes() {
     return loaded == null ? 0 : loaded.state().getTasks().getLiveHistoryBytes();
   }
@@ -295,12 +245,7 @@ public final class Shard {
 
   /** Sets the sessions that may own groups: those with a valid lease that are not draining. */
   public void setWorkers(List<? extends WorkerSession> sessions) {
-    setWorkers(sessions, Set.of());
-  }
-
-  /** Each of {@code slowSessions} owns only the groups that no other session can own. */
-  public void setWorkers(List<? extends WorkerSession> sessions, Set<WorkerSession> slowSessions) {
-    workers = new WorkerDirectory(replica.settings().region(), List.copyOf(sessions), slowSessions);
+    workers = new WorkerDirectory(replica.settings().region(), List.copyOf(sessions));
     samples.setWorkers(sessions);
     sessions.stream()
         .flatMap(session -> session.getHello().getTaskTypesList().stream())

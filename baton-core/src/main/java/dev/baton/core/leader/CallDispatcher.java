@@ -11,7 +11,6 @@ import dev.baton.core.port.EffectGateway;
 import dev.baton.core.port.ProviderCall;
 import dev.baton.core.port.ProviderPolicy;
 import dev.baton.core.port.SendPermit;
-import dev.baton.core.state.HistoryReader;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.Task;
 import dev.baton.protocol.AttemptResult;
@@ -71,7 +70,7 @@ final class CallDispatcher {
   private final LeaderContext context;
   private final OwnerNotifier owners;
   private final ResultOutbox outbox;
-  private @Nullable HistoryReader lastReader;
+  private final RequestLoader requests;
 
   /** The permits that were committed while their provider's pause was not applied yet. */
   private long permitsDuringPauseCount;
@@ -80,6 +79,7 @@ final class CallDispatcher {
     this.context = context;
     this.owners = owners;
     this.outbox = outbox;
+    requests = new RequestLoader(context.state());
   }
 
   static SendPolicy buildSendPolicy(ProviderPolicy policy) {
@@ -294,7 +294,6 @@ final class CallDispatcher {
             step.getRecord().getEffectKey(),
             proposed.assignment().getEpoch(),
             step.getTask().getHeader().getTraceParent());
-    outbox.openCall(context.term());
     proposed
         .reservation()
         .sendCall(
@@ -305,6 +304,8 @@ final class CallDispatcher {
                     .environment()
                     .shardExecutor()
                     .execute(() -> handleReport(buildReport(proposed, result))));
+    // If the gateway has thrown, no result follows, so the call must not be confirmed as open.
+    outbox.openCall(context.term());
   }
 
   /**
@@ -380,8 +381,7 @@ final class CallDispatcher {
   /** A failure ends the term, and leaves the call to the next leader. */
   private ProviderRequest readRequest(OpenStep step, ProposedPermit permit) {
     try {
-      lastReader = new HistoryReader(context.state().getStore(), step.getTask(), lastReader);
-      return lastReader.readRequest(step);
+      return requests.readRequest(step);
     } catch (RuntimeException e) {
       permit.reservation().release();
       reportNotSent(permit);

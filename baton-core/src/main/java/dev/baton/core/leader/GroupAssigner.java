@@ -131,9 +131,7 @@ final class GroupAssigner {
     OwnershipGroup source = task.getGroup();
     // No proposed command changes the epoch of a group that has an assignment.
     return source.equals(target)
-        || (!context.state().isFormat3()
-            && owners.findAssignment(source) != null
-            && target.getEpoch() > source.getEpoch());
+        || (owners.findAssignment(source) != null && target.getEpoch() > source.getEpoch());
   }
 
   /** Must not be called before the previous leader's send lease has expired. */

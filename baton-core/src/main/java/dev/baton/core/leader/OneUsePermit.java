@@ -37,18 +37,16 @@ final class OneUsePermit implements SendPermit {
     return Decision.SEND;
   }
 
-<<<<<<< HEAD
   int getAttempt() {
     return attempt;
-||||||| 866e7f8
-=======
+  }
+
   @Override
   public boolean isRevoked() {
     return !isAvailable.get()
         || assignment.isRevoked()
         || context.lease().isReleased()
         || context.getNanos() - deadlineNanos >= 0;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   void revoke() {

@@ -72,7 +72,11 @@ final class OwnerNotifier {
   }
 
   void announceStart(Task task, TaskSpecification specification) {
-    sendNotification(task, TaskNotification.newBuilder().setStarted(specification));
+    sendNotification(
+        task,
+        TaskNotification.newBuilder()
+            .setStarted(specification)
+            .setStartedAtMillis(task.getHeader().getStartedAtMillis()));
   }
 
   void restartExecution(Task task) {

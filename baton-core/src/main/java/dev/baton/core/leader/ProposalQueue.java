@@ -40,7 +40,7 @@ final class ProposalQueue {
   private final EntryPacer pacer;
   private final ReplicatedLog log;
   private final long term;
-  private int entryFormat = FormatVersions.OLDEST_LOG_ENTRY;
+  private int entryFormat = FormatVersions.OLDEST_WRITTEN_LOG_ENTRY;
   private long lastSequence;
   private long queuedBytes;
   private long inFlightBytes;
@@ -78,11 +78,6 @@ final class ProposalQueue {
   static boolean isAborted(CommandResult result) {
     return result.getCode() == RESULT_CODE_NOT_LEADER
         || result.getCode() == RESULT_CODE_COMMIT_UNKNOWN;
-  }
-
-  /** Returns the lowest format in which a command that is queued now can be proposed. */
-  int getEntryFormat() {
-    return entryFormat;
   }
 
   void raiseEntryFormat(int formatVersion) {

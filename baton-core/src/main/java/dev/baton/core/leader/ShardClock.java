@@ -7,7 +7,6 @@ import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.state.OpenStep;
 import dev.baton.protocol.ClockOffsets;
 import dev.baton.protocol.ClockReading;
-import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.LogEntry;
 import java.util.List;
 import java.util.Map;
@@ -72,7 +71,7 @@ final class ShardClock {
   void stampEntry(LogEntry.Builder entry) {
     entry.setTimeMillis(getMillis());
     lastStampNanos = environment.monotonicClock().getNanos();
-    if (unproposedOffsets != null && entry.getFormatVersion() > FormatVersions.OLDEST_LOG_ENTRY) {
+    if (unproposedOffsets != null) {
       entry.setClockOffsets(unproposedOffsets);
       unproposedOffsets = null;
     }

@@ -17,7 +17,6 @@ import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.DataLoss;
 import dev.baton.protocol.ExecutionId;
-import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.LogEntry;
 import dev.baton.protocol.ReleaseSendLease;
 import dev.baton.protocol.StepCompleted;
@@ -241,6 +240,19 @@ public final class ShardLeader implements ApplyObserver {
   public void onTaskStarted(Task task, TaskSpecification specification) {
     assigner.requestOwner(task.getGroup());
     owners.announceStart(task, specification);
+    context.environment().metrics().recordTaskStart(specification.getType());
+  }
+
+  @Override
+  public void onStateChanged(Task task) {
+    if (!task.isActive()) {
+      long ageMillis =
+          context.state().getCalendarMillis(task) - task.getHeader().getStartedAtMillis();
+      context
+          .environment()
+          .metrics()
+          .recordTaskOutcome(task.getHeader().getType(), task.getProgress().getState(), ageMillis);
+    }
   }
 
   @Override
@@ -269,8 +281,6 @@ public final class ShardLeader implements ApplyObserver {
 
   private void proposeDataLoss(DataLoss loss) {
     isDataLossUnapplied = true;
-    // A replica of an older release stops at this entry, instead of repeating effects if it leads.
-    context.proposals().raiseEntryFormat(FormatVersions.DATA_LOSS_LOG_ENTRY);
     context
         .proposals()
         .addCommand(

@@ -14,7 +14,6 @@ import dev.baton.protocol.CancelTask;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.ExpireTasks;
 import dev.baton.protocol.FireTimer;
-import dev.baton.protocol.FormatVersions;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -35,11 +34,18 @@ final class TimerScheduler {
   private static final long HELD_TIMER_SCAN_INTERVAL_MILLIS = 100;
 
   private final Set<TimerQueue.Timer> proposedTimers = new HashSet<>();
+
+  /** The tasks whose timeout is proposed and not applied yet. */
+  private final Set<Task> timedOutTasks = new HashSet<>();
+
   private final LeaderContext context;
   private final OwnerNotifier owners;
   private final CallDispatcher dispatcher;
   private long nextExpiryNanos;
   private long nextScanMillis = Long.MIN_VALUE;
+
+  /** An expiry scans the store, which lacks the changes of an earlier one in the same entry. */
+  private boolean isExpiryProposed;
 
   TimerScheduler(LeaderContext context, OwnerNotifier owners, CallDispatcher dispatcher) {
     this.dispatcher = dispatcher;
@@ -49,23 +55,27 @@ final class TimerScheduler {
   }
 
   void proposeDueCommands(long nowMillis) {
-    boolean isScanDue = nowMillis >= nextScanMillis;
-    for (TimerQueue.Timer timer : context.state().getTimers().getTimers()) {
-      if (!isScanDue
-          || timer.dueAtMillis() > nowMillis
-          || proposedTimers.size() >= MAX_PROPOSED_TIMER_COUNT) {
+    if (nowMillis >= nextScanMillis) {
+      proposeDueTimers(nowMillis);
+    }
+    if (!isExpiryProposed && context.getNanos() - nextExpiryNanos >= 0) {
+      proposeExpiry();
+    }
+  }
+
+  private void proposeDueTimers(long nowMillis) {
+    for (TimerQueue.Timer timer : context.state().getTimers().sortTimersUntil(nowMillis)) {
+      if (timer.getDueAtMillis() > nowMillis
+          || proposedTimers.size() + timedOutTasks.size() >= MAX_PROPOSED_TIMER_COUNT) {
         break;
       }
       if (isHeld(timer)) {
         nextScanMillis = nowMillis + HELD_TIMER_SCAN_INTERVAL_MILLIS;
-      } else if (timer.stepIndex() == TimerQueue.TASK_TIMEOUT_INDEX) {
-        proposeTaskTimeout(timer);
+      } else if (timer.getStepIndex() == TimerQueue.TASK_TIMEOUT_INDEX) {
+        proposeTaskTimeout(timer.getTask());
       } else if (proposedTimers.add(timer)) {
         proposeStepTimer(timer, nowMillis);
       }
-    }
-    if (context.getNanos() - nextExpiryNanos >= 0) {
-      proposeExpiry();
     }
   }
 
@@ -77,36 +87,34 @@ final class TimerScheduler {
     if (task != null
         && task.getPendingTimeoutMillis() <= context.clock().getMillis()
         && !context.state().areTimeoutsHeld(task)) {
-      proposeTaskTimeout(
-          new TimerQueue.Timer(
-              task.getPendingTimeoutMillis(), task, TimerQueue.TASK_TIMEOUT_INDEX));
+      proposeTaskTimeout(task);
     }
   }
 
   /** Like a cancellation, it waits until a former leader can send none of the task's calls. */
-  private void proposeTaskTimeout(TimerQueue.Timer timer) {
-    if (context.lease().haveEarlierLeasesExpired(context.getNanos()) && proposedTimers.add(timer)) {
+  private void proposeTaskTimeout(Task task) {
+    if (context.lease().haveEarlierLeasesExpired(context.getNanos()) && timedOutTasks.add(task)) {
       var cancel =
           CancelTask.newBuilder()
-              .setTaskId(timer.task().getId())
+              .setTaskId(task.getId())
               .setRequest(CancelRequested.newBuilder().setTimedOut(true));
       dispatcher.proposeRevocation(
           cancel.getTaskId(),
           Command.newBuilder().setCancelTask(cancel).build(),
-          result -> proposedTimers.remove(timer));
+          result -> timedOutTasks.remove(task));
     }
   }
 
   private boolean isHeld(TimerQueue.Timer timer) {
-    if (!context.state().areTimeoutsHeld(timer.task())) {
+    if (!context.state().areTimeoutsHeld(timer.getTask())) {
       return false;
     }
-    OpenStep step = timer.task().findOpenStep(timer.stepIndex());
+    OpenStep step = timer.getTask().findOpenStep(timer.getStepIndex());
     return step == null || step.getRecord().getKind() != STEP_KIND_SLEEP;
   }
 
   private void proposeStepTimer(TimerQueue.Timer timer, long nowMillis) {
-    OpenStep step = requireNonNull(timer.task().findOpenStep(timer.stepIndex()));
+    OpenStep step = requireNonNull(timer.getTask().findOpenStep(timer.getStepIndex()));
     context.proposals().addCommand(prepareCommand(step), result -> proposedTimers.remove(timer));
     if (step.getRecord().hasDueAtMillis() && step.getRecord().getDueAtMillis() <= nowMillis) {
       dispatcher.endUnsentAttempt(step);
@@ -123,21 +131,18 @@ final class TimerScheduler {
   }
 
   private void proposeExpiry() {
+    isExpiryProposed = true;
     nextExpiryNanos = context.getNanos() + EXPIRY_INTERVAL_NANOS;
     ExpireTasks.Builder command =
         ExpireTasks.newBuilder()
             .setHistoryRetentionMillis(context.settings().historyRetention().toMillis())
             .setIdRetentionMillis(context.settings().idRetention().toMillis());
-    if (context.proposals().getEntryFormat() == FormatVersions.OLDEST_LOG_ENTRY) {
-      // That format deducts the current history retention, whichever one an ID has had.
-      command.setIdRetentionMillis(
-          command.getIdRetentionMillis() + command.getHistoryRetentionMillis());
-    }
     context
         .proposals()
         .addCommand(
             Command.newBuilder().setExpireTasks(command).build(),
             result -> {
+              isExpiryProposed = false;
               if (CommandResults.isOk(result)) {
                 nextExpiryNanos = context.getNanos();
               }

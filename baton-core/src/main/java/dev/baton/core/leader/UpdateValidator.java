@@ -31,7 +31,7 @@ final class UpdateValidator {
   /** Returns why {@code update} must be refused, or null. */
   static @Nullable String findError(TaskHeader task, TaskUpdate update, EffectGateway gateway) {
     for (StepDefinition step : update.getStepsList()) {
-      if (!hasValidName(step)) {
+      if (step.getName().isEmpty() || step.getNameBytes().size() > Limits.MAX_NAME_BYTES) {
         return "A step name has "
             + step.getNameBytes().size()
             + " bytes, expected 1 to "
@@ -63,48 +63,20 @@ final class UpdateValidator {
     };
   }
 
-<<<<<<< HEAD
   private static @Nullable String findStepError(
       TaskHeader task, StepDefinition step, EffectGateway gateway) {
-||||||| 866e7f8
-  private static @Nullable String findStepError(StepDefinition step, EffectGateway gateway) {
-=======
-  /** Returns whether {@code update} has one step, a compensation that a history can record. */
-  static boolean isSingleCompensation(TaskUpdate update) {
-    return update.getStepsCount() == 1
-        && update.getSteps(0).getCompensation()
-        && update.getSteps(0).getKind() == STEP_KIND_EFFECT
-        && hasValidName(update.getSteps(0));
-  }
-
-  private static boolean hasValidName(StepDefinition step) {
-    return !step.getName().isEmpty() && step.getNameBytes().size() <= Limits.MAX_NAME_BYTES;
-  }
-
-  private static @Nullable String findStepError(StepDefinition step, EffectGateway gateway) {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     return switch (step.getKind()) {
       case STEP_KIND_EFFECT, STEP_KIND_QUERY -> {
-<<<<<<< HEAD
-        String sizeError = findSizeError("The request body", step.getRequest().getBody());
-        // The server that accepted a plan had its providers, so this one is about to load them.
-        boolean awaitsReload =
-            task.getType().equals(Plan.TASK_TYPE)
-                && gateway.getPolicy(step.getRequest().getProvider()) == null;
-        yield sizeError != null || awaitsReload
-            ? sizeError
-||||||| 866e7f8
-        String sizeError = findSizeError("The request body", step.getRequest().getBody());
-        yield sizeError != null
-            ? sizeError
-=======
         String error = findSizeError("The request body", step.getRequest().getBody());
         if (error == null) {
           error = ReplyHeaders.findError(step.getRequest().getReplyHeaderNamesList());
         }
-        yield error != null
+        // The server that accepted a plan had its providers, so this one is about to load them.
+        boolean awaitsReload =
+            task.getType().equals(Plan.TASK_TYPE)
+                && gateway.getPolicy(step.getRequest().getProvider()) == null;
+        yield error != null || awaitsReload
             ? error
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
             : gateway.findRequestError(step.getRequest(), step.getKind() == STEP_KIND_EFFECT);
       }
       case STEP_KIND_LOCAL -> findSizeError("The result", step.getLocalValue());
