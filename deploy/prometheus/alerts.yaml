@@ -31,12 +31,6 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is not ready. Its /readyz gives the reason."
-      - alert: BatonServerSlow
-        expr: avg_over_time(baton_slow[2m]) > 0.25
-        for: 30s
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.instance }} is slower than the other regions. Its /readyz gives the cause."
       - alert: BatonPeerUnreachable
         expr: count by (peer, peer_region) (baton_peer_reachable == 0)
         for: 1m
@@ -67,15 +61,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} tasks are suspended until an operator retries or terminates them."
-<<<<<<< HEAD
-||||||| 866e7f8
-=======
       - alert: BatonManyTasksSuspended
         expr: sum by (type) (increase(baton_task_outcomes_total{state="suspended"}[10m])) >= 100 and on () sum(baton_suspended_tasks) >= 100
         labels: {severity: critical}
         annotations:
           summary: "{{ $value | humanize }} tasks of type {{ $labels.type }} were suspended in 10 minutes. Check the latest deployment."
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       - alert: BatonCertificateExpiring
         expr: baton_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}
@@ -87,11 +77,6 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot connect to {{ $labels.provider }}."
-      - alert: BatonDataMayBeLost
-        expr: max(baton_data_loss_decisions_pending) > 0
-        labels: {severity: critical}
-        annotations:
-          summary: "Acknowledged writes may be lost, and shards wait for an operator's decision."
       - alert: BatonOverloaded
         expr: avg_over_time(baton_overloaded[2m]) > 0.5 or ignoring (code) rate(baton_http_errors_total{code="OVERLOADED"}[2m]) > 1
         for: 1m

@@ -76,8 +76,12 @@ final class ServerCommand implements Callable<Integer> {
     CarrierThreads.limitCount(CORES_PER_CARRIER);
     var configWatcher = new ConfigWatcher(configFile, nodeName);
     var options =
-<<<<<<< HEAD
-        new ServerOptions(nodeName, dataDirectory, selectMarkerDirectory(), diskConfirmedCurrent);
+        new ServerOptions(
+            nodeName,
+            dataDirectory,
+            selectMarkerDirectory(),
+            diskConfirmedCurrent,
+            listenAddress == null ? null : HostAndPort.fromString(listenAddress));
     AsyncLogging.installQueue(AsyncLogging.getRootLogger());
     try {
       BatonServer server = BatonServer.start(configWatcher.getInitialConfig(), options);
@@ -86,32 +90,6 @@ final class ServerCommand implements Callable<Integer> {
     } finally {
       AsyncLogging.stopQueue();
     }
-||||||| 866e7f8
-        new ServerOptions(nodeName, dataDirectory, selectMarkerDirectory(), diskConfirmedCurrent);
-    BatonServer server = BatonServer.start(configWatcher.getInitialConfig(), options);
-    ShutdownHook.closeOnShutdown(
-        () -> {
-          try (server) {
-            server.drain();
-          }
-        });
-    configWatcher.watchFiles(server::reloadConfig);
-=======
-        new ServerOptions(
-            nodeName,
-            dataDirectory,
-            selectMarkerDirectory(),
-            diskConfirmedCurrent,
-            listenAddress == null ? null : HostAndPort.fromString(listenAddress));
-    BatonServer server = BatonServer.start(configWatcher.getInitialConfig(), options);
-    ShutdownHook.closeOnShutdown(
-        () -> {
-          try (server) {
-            server.drain();
-          }
-        });
-    configWatcher.watchFiles(server::reloadConfig);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     return ExitCode.OK;
   }
 

@@ -8,40 +8,29 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.IoHandlerFactory;
-import io.netty.channel.epoll.Epoll;
-import io.vertx.core.impl.transports.EpollTransport;
+import io.netty.channel.nio.NioIoHandler;
 import io.vertx.core.impl.transports.NioTransport;
 import io.vertx.core.net.TcpConfig;
 import io.vertx.core.transport.Transport;
-<<<<<<< HEAD
-import java.util.function.Consumer;
-||||||| 866e7f8
-=======
+import java.nio.channels.spi.SelectorProvider;
 import java.time.Duration;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-<<<<<<< HEAD
 /** Vert.x's NIO transport, on event loops with the {@link BatchingSelectStrategy}. */
 public final class BatchingTransport implements Transport {
+  private static final Duration MIN_ITERATION_INTERVAL = Duration.ofMillis(2);
+
   private final Consumer<Channel> channelInitializer;
 
   /** {@code channelInitializer} runs for each accepted channel, before Vert.x adds its handlers. */
   public BatchingTransport(Consumer<Channel> channelInitializer) {
     this.channelInitializer = channelInitializer;
   }
-||||||| 866e7f8
-/** Vert.x's NIO transport, on event loops with the {@link BatchingSelectStrategy}. */
-final class BatchingTransport implements Transport {
-=======
-/** Vert.x's epoll or NIO transport, on event loops with the {@link BatchingSelectStrategy}. */
-final class BatchingTransport implements Transport {
-  private static final Duration MIN_ITERATION_INTERVAL = Duration.ofMillis(2);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
   @Override
   public String name() {
-    return "batching";
+    return "batching-nio";
   }
 
   @Override
@@ -55,21 +44,13 @@ final class BatchingTransport implements Transport {
   }
 
   @Override
-  public io.vertx.core.spi.transport.Transport implementation() {
-    IoHandlerFactory factory =
-        BatchingSelectStrategy.createIoHandlerFactory(MIN_ITERATION_INTERVAL);
-    if (Epoll.isAvailable()) {
-      return new EpollTransport() {
-        @Override
-        public IoHandlerFactory ioHandlerFactory() {
-          return factory;
-        }
-      };
-    }
+  public NioTransport implementation() {
     return new NioTransport() {
       @Override
       public IoHandlerFactory ioHandlerFactory() {
-        return factory;
+        return NioIoHandler.newFactory(
+            SelectorProvider.provider(),
+            BatchingSelectStrategy.createFactory(MIN_ITERATION_INTERVAL));
       }
 
       @Override

@@ -9,45 +9,25 @@ import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import dev.baton.core.Shard;
 import dev.baton.core.port.MinimumCommitLatency;
-import dev.baton.core.port.ServerSampleTable;
 import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.port.ShardSettings;
 import dev.baton.gateway.HttpEffectGateway;
 import dev.baton.protocol.CallCounters;
-import dev.baton.protocol.FormatRange;
 import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.Membership;
 import dev.baton.protocol.NodeStatus;
-<<<<<<< HEAD
 import dev.baton.replica.Journal;
 import dev.baton.replica.JournalOptions;
-||||||| 866e7f8
-=======
-import dev.baton.replica.ReplicaHost;
-import dev.baton.replica.ReplicaHostOptions;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.server.cluster.ClusterDirectory;
-<<<<<<< HEAD
-||||||| 866e7f8
-=======
-import dev.baton.server.cluster.CpuSampler;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.server.cluster.DelaySampler;
 import dev.baton.server.cluster.LeaderBalancer;
-import dev.baton.server.cluster.LossAcceptor;
 import dev.baton.server.cluster.NodeMonitor;
 import dev.baton.server.cluster.NodeStatusExchange;
-<<<<<<< HEAD
 import dev.baton.server.cluster.PeerSampleExchange;
-||||||| 866e7f8
-=======
-import dev.baton.server.cluster.ServerSampler;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.server.config.ClusterConfig;
 import dev.baton.server.config.NodeConfig;
 import dev.baton.server.http.ApiBackend;
 import dev.baton.server.http.HttpApi;
-import dev.baton.server.membership.FormatCoordinator;
 import dev.baton.server.membership.InitialMembership;
 import dev.baton.server.membership.LocalMembership;
 import dev.baton.server.membership.MembershipClient;
@@ -103,7 +83,6 @@ public final class BatonServer implements Closeable {
   private final NettyPeerTransport transport;
   private final OverloadDetector overloadDetector = new OverloadDetector();
   private final MinimumCommitLatency minimumCommitLatency = new MinimumCommitLatency();
-  private final CpuSampler cpu = new CpuSampler();
   private final LocalShards shards;
   private final NodeStatusExchange exchange;
   private final PeerSampleExchange samples;
@@ -111,8 +90,6 @@ public final class BatonServer implements Closeable {
   private final HttpEffectGateway gateway;
   private final LeaderMetrics leaderMetrics;
   private final WorkerEndpoint workers;
-  private final ServerSampler sampler;
-  private final ReplicaHost replicaHost;
   private final NodeMonitor monitor;
   private final ServerSecurity security;
   private final HttpApi api;
@@ -124,23 +101,16 @@ public final class BatonServer implements Closeable {
    * @throws IOException if the data directory or a port cannot be used
    */
   public static BatonServer start(ClusterConfig config, ServerOptions options) throws IOException {
-    return start(config, options, FormatVersions.CLUSTER);
-  }
-
-  @VisibleForTesting
-  static BatonServer start(ClusterConfig config, ServerOptions options, FormatRange formats)
-      throws IOException {
     Closer resources = Closer.create();
     try {
-      return new BatonServer(config, options, formats, resources);
+      return new BatonServer(config, options, resources);
     } catch (IOException | RuntimeException e) {
       resources.close();
       throw e;
     }
   }
 
-  private BatonServer(
-      ClusterConfig config, ServerOptions options, FormatRange formats, Closer resources)
+  private BatonServer(ClusterConfig config, ServerOptions options, Closer resources)
       throws IOException {
     this.config = config;
     this.resources = resources;
@@ -150,7 +120,6 @@ public final class BatonServer implements Closeable {
     membership =
         new LocalMembership(
             InitialMembership.createProposal(config.nodes(), config.shardCount()),
-            formats,
             options.dataDirectory(),
             this::updateAddresses);
     security = new ServerSecurity(config, node.name());
@@ -165,18 +134,9 @@ public final class BatonServer implements Closeable {
                 config.clusterName(),
                 config.shardCount(),
                 node.name(),
-<<<<<<< HEAD
-                NodeAddresses.toPeerAddress(node.address()),
+                NodeAddresses.toPeerAddress(listenAddress),
                 security.getPeerTls(),
                 membership));
-||||||| 866e7f8
-                NodeAddresses.toPeerAddress(node.address()),
-                security.getPeerTls()));
-=======
-                NodeAddresses.toPeerAddress(listenAddress),
-                membership::getUsableFormats,
-                security.getPeerTls()));
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     resources.register(transport::close);
     shards = new LocalShards(overloadDetector);
     resources.register(shards::close);
@@ -189,10 +149,8 @@ public final class BatonServer implements Closeable {
     var rateBudget = new RateBudgetChannel(transport, directory);
     gateway = new HttpEffectGateway(config.providers(), rateBudget);
     resources.register(gateway::close);
-    security.recordProviderCertificates(config.providers());
     workers = new WorkerEndpoint(node.name(), shards);
 
-<<<<<<< HEAD
     Journal journal = Journal.open(createJournalOptions(options), transport);
     resources.register(journal::close);
     monitor =
@@ -204,35 +162,18 @@ public final class BatonServer implements Closeable {
             new DelaySampler(shards, leaderMetrics.getCommitLatency()),
             createStatusSupplier(journal),
             membership::findClusterConflict);
-||||||| 866e7f8
-    Journal journal = Journal.open(createJournalOptions(options), transport);
-    resources.register(journal::close);
-    monitor = new NodeMonitor(shards, directory, exchange, createStatusSupplier(journal));
-=======
-    replicaHost = ReplicaHost.open(createReplicaHostOptions(options), transport);
-    resources.register(replicaHost::close);
-    sampler =
-        new ServerSampler(
-            new ServerSampleTable(
-                node.name(), replicaHost.getDiskProof(), System::nanoTime, InstantSource.system()),
-            membership::getPlacement,
-            transport);
-    var delays = new DelaySampler(shards, directory, replicaHost, gateway, cpu);
-    monitor = new NodeMonitor(shards, directory, exchange, delays, createStatusSupplier());
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     metrics
         .getRegistry()
         .getPrometheusRegistry()
         .register(new StateCollector(monitor, gateway, shards, security));
     membership.loadFile();
     var membershipClient = new MembershipClient(router, membership);
-    LossAcceptor lossAcceptor = LossAcceptor.connect(transport, replicaHost);
     transport.start();
     startPeriodicTasks(directory, Files.getFileStore(options.dataDirectory()));
     startMembershipTasks(
         membershipClient,
         new LocalShards.ReplicaDependencies(
-            node.name(), replicaHost, this::createShard, rateBudget.attachGateway(gateway)));
+            node.name(), journal, this::createShard, rateBudget.attachGateway(gateway)));
 
     api =
         new HttpApi(
@@ -240,33 +181,20 @@ public final class BatonServer implements Closeable {
                 router,
                 monitor,
                 membershipClient,
-<<<<<<< HEAD
                 new DataLossChannel(transport, membership, journal),
-||||||| 866e7f8
-=======
-                lossAcceptor,
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
                 gateway,
                 workers,
                 metrics,
                 metrics.getRegistry()),
             config,
             security);
-<<<<<<< HEAD
-    resources.register(new HttpListener(api)).startListening(node.address());
-    logger.info("Started node={} region={} address={}", node.name(), node.region(), node.address());
-||||||| 866e7f8
-    resources.register(new HttpListener()).startListening(api, node.address());
-    logger.info("Started node={} region={} address={}", node.name(), node.region(), node.address());
-=======
-    resources.register(new HttpListener()).startListening(api, listenAddress);
+    resources.register(new HttpListener(api)).startListening(listenAddress);
     logger.info(
         "Started node={} region={} address={} listen_address={}",
         node.name(),
         node.region(),
         node.address(),
         listenAddress);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   /** Adopts the certificates, tokens and providers of {@code newConfig}. This call blocks. */
@@ -280,7 +208,6 @@ public final class BatonServer implements Closeable {
           "tokens were applied, but no certificate or provider: " + e.getMessage(), e);
     }
     api.reloadCertificate();
-<<<<<<< HEAD
     try {
       var providerExpiries = ProviderCertificates.checkKeys(newConfig);
       gateway.reloadProviders(newConfig.providers());
@@ -289,12 +216,6 @@ public final class BatonServer implements Closeable {
       throw new IllegalArgumentException(
           "certificates and tokens were applied, but no provider: " + e.getMessage(), e);
     }
-||||||| 866e7f8
-    gateway.reloadProviders(newConfig.providers());
-=======
-    gateway.reloadProviders(newConfig.providers());
-    security.recordProviderCertificates(newConfig.providers());
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     api.setProviderNames(newConfig.providers().keySet());
   }
 
@@ -346,7 +267,6 @@ public final class BatonServer implements Closeable {
     Map<String, Runnable> tasks =
         Map.of(
             "membership-gossip",
-<<<<<<< HEAD
                 new MembershipGossip(
                         node.name(),
                         membership,
@@ -354,46 +274,14 @@ public final class BatonServer implements Closeable {
                         exchange::getStatus,
                         Lists.transform(config.nodes(), NodeConfig::name))
                     ::tick,
-||||||| 866e7f8
-                new MembershipGossip(
-                        membership,
-                        transport,
-                        exchange::getStatus,
-                        Lists.transform(config.nodes(), NodeConfig::name))
-                    ::tick,
-=======
-            new MembershipGossip(
-                    membership,
-                    transport,
-                    exchange::getStatus,
-                    Lists.transform(config.nodes(), NodeConfig::name))
-                ::tick,
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
             "replica-reconciler",
-<<<<<<< HEAD
                 new ReplicaReconciler(node.region(), membership, client, shards, dependencies)
                     ::tick,
-||||||| 866e7f8
-                new ReplicaReconciler(membership, client, shards, dependencies)::tick,
-=======
-            new ReplicaReconciler(membership, client, shards, dependencies)::tick,
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
             "move-coordinator",
-<<<<<<< HEAD
                 new MoveCoordinator(
                         membership, client, shards, exchange::getStatus, samples::getEntryFormat)
                     ::tick,
             "move-executor", new MoveExecutor(node.name(), membership, client, shards)::tick);
-||||||| 866e7f8
-                new MoveCoordinator(membership, client, shards, exchange::getStatus)::tick,
-            "move-executor", new MoveExecutor(node.name(), membership, client, shards)::tick);
-=======
-            new MoveCoordinator(membership, client, shards, exchange::getStatus)::tick,
-            "format-coordinator",
-            new FormatCoordinator(membership, client, shards, exchange::getStatus)::tick,
-            "move-executor",
-            new MoveExecutor(node.name(), membership, client, shards)::tick);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     tasks.forEach(
         (name, task) ->
             resources.register(new PeriodicTasks(name)).scheduleTask(MEMBERSHIP_INTERVAL, task));
@@ -405,16 +293,12 @@ public final class BatonServer implements Closeable {
             node.name(), membership::getPlacement, shards, exchange, transport::isRelayed);
     PeriodicTasks controlTasks = resources.register(new PeriodicTasks("server-control"));
     controlTasks.scheduleTask(ClusterRouter.TICK_INTERVAL, router::tick);
-    controlTasks.scheduleTask(ServerSampler.TICK_INTERVAL, sampler::tick);
     controlTasks.scheduleTask(NodeMonitor.TICK_INTERVAL, monitor::tick);
     controlTasks.scheduleTask(PeerSampleExchange.TICK_INTERVAL, samples::tick);
     controlTasks.scheduleTask(MEMBERSHIP_INTERVAL, this::updateServerUrls);
     controlTasks.scheduleTask(LeaderBalancer.TICK_INTERVAL, balancer::tick);
     controlTasks.scheduleTask(
         PROBE_INTERVAL, () -> gateway.probeProviders(directory.listUnreachableProviders()));
-    controlTasks.scheduleTask(
-        NodeMonitor.TICK_INTERVAL, () -> gateway.monitorPaths(directory.listDistantProviders()));
-    controlTasks.scheduleTask(SAMPLING_INTERVAL, cpu::tick);
     // Has its own thread, because a failing disk can block it.
     resources
         .register(new PeriodicTasks("resource-usage"))
@@ -431,15 +315,8 @@ public final class BatonServer implements Closeable {
             config.clusterName(), index, node.region(), config.retention(), config.idRetention()),
         new ShardEnvironment(
             System::nanoTime,
-<<<<<<< HEAD
             InstantSource.system(),
             samples.createSampler(index),
-||||||| 866e7f8
-            InstantSource.system(),
-=======
-            () -> sampler.getSamples(index),
-            () -> membership.getUsableFormats().oldest(),
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
             gateway,
             router,
             shardExecutor,
@@ -448,12 +325,7 @@ public final class BatonServer implements Closeable {
             leaderMetrics));
   }
 
-  @VisibleForTesting
-  ReplicaHost getReplicaHost() {
-    return replicaHost;
-  }
-
-  private Supplier<NodeStatus> createStatusSupplier() {
+  private Supplier<NodeStatus> createStatusSupplier(Journal journal) {
     // Sampled, because every change of the status is sent to every server.
     Supplier<CallCounters> callCounters =
         Suppliers.memoizeWithExpiration(
@@ -462,12 +334,10 @@ public final class BatonServer implements Closeable {
     return () ->
         NodeStatus.newBuilder()
             .setRelease(FormatVersions.RELEASE)
-            .setFormatVersion(membership.getUsableFormats().newest())
             .addAllWorkers(workers.listWorkers())
             .setWarmingUp(shards.isWarmingUpWorkers())
             .addAllUnreachableProviders(
                 gateway.getUnreachableProviders().stream().sorted().toList())
-<<<<<<< HEAD
             .addAllRespondingProviders(gateway.getRespondingProviders().stream().sorted().toList())
             .setRegion(node.region())
             .setAddress(node.address().toString())
@@ -475,18 +345,10 @@ public final class BatonServer implements Closeable {
             .putAllCertificateExpiriesMillis(
                 Maps.transformValues(security.getCertificateExpiries(), Instant::toEpochMilli))
             .setSlowDisk(journal.isDiskSlow())
-||||||| 866e7f8
-            .addAllRespondingProviders(gateway.getRespondingProviders().stream().sorted().toList())
-            .setSlowDisk(journal.isDiskSlow())
-=======
-            .putAllCertificateExpiryMillis(security.getCertificateExpiries())
-            .addAllLostShards(replicaHost.listShardsAwaitingLossAcceptance())
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
             .setCallCounters(callCounters.get())
             .build();
   }
 
-<<<<<<< HEAD
   private int countIncompleteReplicas(Journal journal) {
     Placement placement = membership.getPlacement();
     return (int)
@@ -498,13 +360,6 @@ public final class BatonServer implements Closeable {
 
   private JournalOptions createJournalOptions(ServerOptions options) {
     return new JournalOptions(
-||||||| 866e7f8
-  private JournalOptions createJournalOptions(ServerOptions options) {
-    return new JournalOptions(
-=======
-  private ReplicaHostOptions createReplicaHostOptions(ServerOptions options) {
-    return new ReplicaHostOptions(
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
         config.clusterName(),
         node.name(),
         config.shardCount(),

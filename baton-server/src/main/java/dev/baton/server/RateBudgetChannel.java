@@ -6,14 +6,8 @@ import dev.baton.gateway.limit.RateCoordinatorClient;
 import dev.baton.server.routing.ServiceIds;
 import dev.baton.server.routing.ShardLocator;
 import dev.baton.server.shard.ShardHost;
-<<<<<<< HEAD
 import dev.baton.transport.Lane;
 import dev.baton.transport.PeerTransport;
-||||||| 866e7f8
-=======
-import dev.baton.transport.PeerTransport;
-import dev.baton.transport.TrafficClass;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +35,7 @@ final class RateBudgetChannel implements RateCoordinatorClient {
           new IOException("No leader of shard=" + COORDINATOR_SHARD + " is reachable"));
     }
     return transport.sendRequest(
-        nodeName, TrafficClass.CONTROL, 0, ServiceIds.RATE_BUDGET, request, TIMEOUT);
+        nodeName, Lane.CONTROL, 0, ServiceIds.RATE_BUDGET, request, TIMEOUT);
   }
 
   /** Passes requests to {@code gateway}. The returned listener starts and stops its coordinator. */

@@ -8,15 +8,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The settings of one server process that are not part of the cluster configuration.
  *
-<<<<<<< HEAD
- * @see dev.baton.replica.JournalOptions
-||||||| 866e7f8
- * @see dev.baton.journal.JournalOptions
-=======
  * @param listenAddress replaces the host of the node's address for binding, and its port if it has
  *     one
- * @see dev.baton.replica.ReplicaHostOptions
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+ * @see dev.baton.replica.JournalOptions
  */
 public record ServerOptions(
     String nodeName,

@@ -8,6 +8,10 @@ import org.jspecify.annotations.Nullable;
 final class Handshake {
   static final int FORMAT_VERSION = 4;
 
+  private static final String FORMAT_KEY = "format_version";
+  private static final String UPGRADE_HINT =
+      "; these two releases cannot run in one cluster, see the upgrade steps in CHANGELOG.md";
+
   private Handshake() {}
 
   static PeerHello createHello(TransportConfig config, String targetName) {
@@ -28,7 +32,7 @@ final class Handshake {
   static @Nullable String findMismatch(
       TransportConfig config, Set<String> peerNames, PeerHello hello) {
     if (hello.getFormatVersion() != FORMAT_VERSION) {
-      return formatMismatch("format_version", hello.getFormatVersion(), FORMAT_VERSION);
+      return formatMismatch(FORMAT_KEY, hello.getFormatVersion(), FORMAT_VERSION) + UPGRADE_HINT;
     }
     if (!hello.getClusterName().equals(config.clusterName())) {
       return formatMismatch("cluster_name", hello.getClusterName(), config.clusterName());
@@ -47,6 +51,12 @@ final class Handshake {
           "one of " + peerNames + "; see 'baton cluster add-node'");
     }
     return null;
+  }
+
+  /** Describes a peer's refusal with {@code mismatch}, in which it need not name a remedy. */
+  static String describeRefusal(String mismatch) {
+    boolean needsHint = mismatch.startsWith(FORMAT_KEY) && !mismatch.endsWith(UPGRADE_HINT);
+    return "it refused this server's " + mismatch + (needsHint ? UPGRADE_HINT : "");
   }
 
   private static String formatMismatch(String key, Object actual, Object expected) {

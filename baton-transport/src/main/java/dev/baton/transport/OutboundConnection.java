@@ -264,7 +264,7 @@ final class OutboundConnection {
             .atLevel(lane == Lane.CONTROL ? Level.INFO : Level.DEBUG)
             .log("Connected to node={} lane={}", nodeName, lane);
       } else {
-        disconnect("it refused this server's " + frame.payload().toStringUtf8());
+        disconnect(Handshake.describeRefusal(frame.payload().toStringUtf8()));
       }
     }
 

@@ -6,8 +6,6 @@ import com.google.common.collect.SetMultimap;
 import dev.baton.protocol.Hello;
 import dev.baton.protocol.Member;
 import dev.baton.protocol.NodeStatus;
-import dev.baton.protocol.Stage;
-import dev.baton.protocol.StageDelay;
 import dev.baton.server.config.NodeConfig;
 import dev.baton.server.membership.Placement;
 import dev.baton.server.routing.ShardLocator;
@@ -88,23 +86,6 @@ public final class ClusterDirectory implements ShardLocator {
         .collect(Collectors.toSet());
   }
 
-  /** Returns the providers to which some server measures a long round trip. */
-  public Set<String> listDistantProviders() {
-    return getPlacement().listMembers().stream()
-        .flatMap(node -> exchange.getStatus(node.getName()).getDelaysList().stream())
-        .filter(delay -> delay.getStage() == Stage.STAGE_PROVIDER_PATH)
-        .filter(delay -> delay.getMillis() > SlownessDetector.MIN_EXCESSIVE_PROVIDER_MILLIS * 2 / 3)
-        .map(StageDelay::getProvider)
-        .collect(Collectors.toSet());
-  }
-
-  List<NodeStatus> listOtherRegionStatuses() {
-    return getPlacement().listMembers().stream()
-        .filter(node -> !node.getRegion().equals(localNode.region()))
-        .map(node -> exchange.getStatus(node.getName()))
-        .toList();
-  }
-
   ClusterStatus describeCluster() {
     List<ClusterStatus.ShardInfo> shards =
         IntStream.range(0, getPlacement().getShardCount()).mapToObj(this::describeShard).toList();
@@ -136,32 +117,18 @@ public final class ClusterDirectory implements ShardLocator {
         node.getName(),
         node.getRegion(),
         node.getAddress(),
-        Strings.emptyToNull(status.getRelease()),
-        status.getFormatVersion(),
         node.getState(),
         exchange.isReachable(node.getName()),
         status.getReady(),
         status.getDraining(),
-        exchange.isStatusStale(node.getName())
-            ? "It answers keepalives, but is too slow to send its status."
-            : Strings.emptyToNull(status.getSlowCause()),
-        getPlacement().areLeadersEvacuated(node.getName()),
         getPlacement().listShards(node.getName()).size(),
         (int) shards.stream().filter(shard -> node.getName().equals(shard.leaderName())).count(),
         status.getUnreachableProvidersList(),
-<<<<<<< HEAD
         status.getCallCounters(),
         status.getRegion(),
         status.getIncompleteReplicaCount(),
-        status.getCertificateExpiriesMillisMap());
-||||||| 866e7f8
-        status.getCallCounters());
-=======
-        status.getLostShardsList(),
-        status.getUnconfirmedShardsList(),
-        status.getCertificateExpiryMillisMap(),
-        status.getCallCounters());
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+        status.getCertificateExpiriesMillisMap(),
+        Strings.emptyToNull(status.getRelease()));
   }
 
   private List<ClusterStatus.WorkerInfo> describeWorkers() {

@@ -7,8 +7,5 @@ public interface ClusterMonitor {
   /** Returns why this server is not ready, or null if it has caught up and reaches a majority. */
   @Nullable String findNotReadyReason();
 
-  /** Returns why this server is slower than those of the other regions, or null if it is not. */
-  @Nullable String findSlowCause();
-
   ClusterStatus getStatus();
 }

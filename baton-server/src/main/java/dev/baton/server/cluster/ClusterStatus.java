@@ -16,50 +16,37 @@ public record ClusterStatus(
     List<WorkerInfo> workers,
     Membership membership) {
 
-<<<<<<< HEAD
   /**
    * A member. One that is not reachable is not ready, leads no shard, and has an empty {@code
-   * configuredRegion}. Releases with log entry format 3 report no field from that one on.
+   * configuredRegion} and no {@code release}.
    */
-||||||| 866e7f8
-  /** A member. One that is not reachable is not ready and leads no shard. */
-=======
-  /** A member. One that is not reachable is not ready, leads no shard and has no version. */
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   public record NodeInfo(
       String name,
       String region,
       String address,
-      @Nullable String release,
-      int formatVersion,
       MemberState state,
       boolean reachable,
       boolean ready,
       boolean draining,
-      @Nullable String slowCause,
-      boolean leadersEvacuated,
       int replicaCount,
       int leaderCount,
       List<String> unreachableProviders,
-<<<<<<< HEAD
       CallCounters callCounters,
       String configuredRegion,
       int incompleteReplicaCount,
-      Map<String, Long> certificateExpiriesMillis) {}
-||||||| 866e7f8
-      CallCounters callCounters) {}
-=======
-      List<Integer> lostShards,
-      List<Integer> unconfirmedShards,
-      Map<String, Long> certificateExpiryMillis,
-      CallCounters callCounters) {}
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+      Map<String, Long> certificateExpiriesMillis,
+      @Nullable String release) {}
 
   /** A shard. {@code leaderName} is null, and {@code term} 0, if no reachable server leads it. */
   public record ShardInfo(
       int index, @Nullable String leaderName, long term, List<String> replicaNames) {}
 
-  /** A worker process, with the reachable servers on which it has a session. */
+  /**
+   * A worker process, with the reachable servers on which it has a session.
+   *
+   * @param release null for an SDK that does not report it
+   * @param formatVersion the newest version of the worker protocol that it speaks
+   */
   public record WorkerInfo(
       String name,
       String region,

@@ -116,6 +116,7 @@ final class HandoverPlanner {
                       ? relievesSlowServer(handover)
                       : improvesBalance(handover, leaderShards.size()) && !wouldMoveAgain(handover))
                   && isStable(handover.successorName(), nowNanos)
+                  && !statuses.apply(handover.successorName()).getWarmingUp()
                   && isRampUpDue(handover, nowNanos);
     } else {
       return Optional.empty();

@@ -1,6 +1,5 @@
 package dev.baton.server.cluster;
 
-import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import dev.baton.protocol.Member;
 import dev.baton.protocol.NodeStatus;
@@ -17,39 +16,24 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Determines this server's own status, and publishes it. */
 public final class NodeMonitor implements ClusterMonitor {
   /** Bounds the time until servers without a replica of a shard learn of its new leader. */
   public static final Duration TICK_INTERVAL = Duration.ofMillis(100);
 
-<<<<<<< HEAD
   /** Exceeds the followers' election timeout, and the leader's timeout for a quorum. */
   private static final Duration SUSPENSION_DURATION = Duration.ofSeconds(5);
 
   private final Journal journal;
-||||||| 866e7f8
-=======
-  private static final Logger logger = LoggerFactory.getLogger(NodeMonitor.class);
-
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   private final LocalShards localShards;
   private final ClusterDirectory directory;
   private final NodeStatusExchange exchange;
   private final Supplier<NodeStatus> baseStatus;
-<<<<<<< HEAD
   private final Supplier<@Nullable String> clusterConflict;
   private final DelaySampler delaySampler;
   private final SlownessDetector slowness = new SlownessDetector();
   private final WarmUpDetector warmUp = new WarmUpDetector(System.nanoTime());
-||||||| 866e7f8
-  private final WarmUpDetector warmUp = new WarmUpDetector(System.nanoTime());
-=======
-  private final DelaySampler delays;
-  private final SlownessDetector detector = new SlownessDetector(System.nanoTime());
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
   /** A replica has caught up once it has applied a read index that it obtained after joining. */
   private final Map<Integer, CompletableFuture<Void>> catchUpReads = new HashMap<>();
@@ -57,7 +41,6 @@ public final class NodeMonitor implements ClusterMonitor {
   private final Map<ShardHost, StallDetector> stallDetectors = new HashMap<>();
 
   private volatile @Nullable String notReadyReason = "The server is starting.";
-  private volatile @Nullable String slowCause;
   private volatile boolean draining;
   private volatile boolean resultsSaved;
 
@@ -67,19 +50,11 @@ public final class NodeMonitor implements ClusterMonitor {
       LocalShards localShards,
       ClusterDirectory directory,
       NodeStatusExchange exchange,
-<<<<<<< HEAD
       DelaySampler delaySampler,
       Supplier<NodeStatus> baseStatus,
       Supplier<@Nullable String> clusterConflict) {
     this.clusterConflict = clusterConflict;
     this.journal = journal;
-||||||| 866e7f8
-      Supplier<NodeStatus> baseStatus) {
-=======
-      DelaySampler delays,
-      Supplier<NodeStatus> baseStatus) {
-    this.delays = delays;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     this.localShards = localShards;
     this.directory = directory;
     this.exchange = exchange;
@@ -90,11 +65,6 @@ public final class NodeMonitor implements ClusterMonitor {
   @Override
   public @Nullable String findNotReadyReason() {
     return draining ? "The server is draining." : notReadyReason;
-  }
-
-  @Override
-  public @Nullable String findSlowCause() {
-    return slowCause;
   }
 
   @Override
@@ -128,11 +98,7 @@ public final class NodeMonitor implements ClusterMonitor {
       if (term != 0) {
         status.putLeaderTerms(host.getIndex(), term);
       }
-      if (host.isDataLossSuspected()) {
-        status.addUnconfirmedShards(host.getIndex());
-      }
     }
-<<<<<<< HEAD
     delaySampler
         .pollSample(status.getLeaderTermsCount() > 0)
         .ifPresent(
@@ -142,22 +108,11 @@ public final class NodeMonitor implements ClusterMonitor {
                     listPeerStatuses(Lists.transform(placement.listMembers(), Member::getName))));
     slowness.fillStatus(status);
     notReadyReason = updateReadiness(placement);
-||||||| 866e7f8
-    notReadyReason = updateReadiness(placement);
-=======
-    String readinessProblem = updateReadiness(placement);
-    notReadyReason =
-        status.getLostShardsCount() == 0
-            ? readinessProblem
-            : "Two replicas of shards=%s have lost their logs, and an operator must accept the loss."
-                .formatted(status.getLostShardsList());
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     List<Integer> caughtUpShards = listCaughtUpShards(placement);
-    delays.addMeasurements(status, caughtUpShards, System.nanoTime());
-    if (notReadyReason != null && !draining) {
+    warmUp.recordLag(localShards.getMaxThreadLag(), !caughtUpShards.isEmpty(), System.nanoTime());
+    if (notReadyReason != null && !draining && warmUp.isWarm()) {
       status.addAllCaughtUpShards(caughtUpShards);
     }
-<<<<<<< HEAD
     exchange.publishStatus(
         Lists.transform(placement.listMembers(), Member::getName),
         status
@@ -169,51 +124,6 @@ public final class NodeMonitor implements ClusterMonitor {
             .setAwaitingResults(draining && !resultsSaved)
             .setThreadBlocked(isBlocked(localShards.getMaxThreadLag()))
             .build());
-||||||| 866e7f8
-    exchange.publishStatus(
-        Lists.transform(placement.listMembers(), Member::getName),
-        status
-            .setMembershipVersion(placement.membership().getVersion())
-            .setRunningReplicaCount(localShards.getHosts().size())
-            .setReady(findNotReadyReason() == null)
-            .setDraining(draining)
-            .build());
-=======
-    status
-        .setMembershipVersion(placement.membership().getVersion())
-        .setRunningReplicaCount(localShards.getHosts().size())
-        .setReady(findNotReadyReason() == null)
-        .setDraining(draining);
-    NodeStatus assessed =
-        detector.assessStatus(
-            status.build(), directory.listOtherRegionStatuses(), System.nanoTime());
-    reportSlowness(assessed);
-    exchange.publishStatus(Lists.transform(placement.listMembers(), Member::getName), assessed);
-  }
-
-  private void reportSlowness(NodeStatus status) {
-    String cause = Strings.emptyToNull(status.getSlowCause());
-    if (cause != null && slowCause == null) {
-      logger.warn("This server is slow. {}", cause);
-    } else if (cause == null && slowCause != null) {
-      logger.info("This server is no longer slow");
-    }
-    slowCause = cause;
-    if (logger.isTraceEnabled()) {
-      logger.trace(
-          "leader_count={} cpu_percent={} used_millicores={} idle_millicores={} delayed={} delay_sample_count={} delay_sum_us={} delays_ms={}",
-          status.getLeaderTermsCount(),
-          status.getCpuPercent(),
-          status.getUsedMillicores(),
-          status.getIdleMillicores(),
-          status.getDelayed(),
-          status.getCallCounters().getDelaySampleCount(),
-          status.getCallCounters().getDelaySumMicros(),
-          Lists.transform(
-              status.getDelaysList(),
-              delay -> delay.getStage() + ":" + delay.getProvider() + "=" + delay.getMillis()));
-    }
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   private List<NodeStatus> listPeerStatuses(List<String> nodeNames) {

@@ -6,12 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.Comparators;
 import dev.baton.gateway.config.ProviderConfig;
 import dev.baton.protocol.Limits;
-<<<<<<< HEAD
 import dev.baton.replica.JournalOptions;
-||||||| 866e7f8
-=======
-import dev.baton.replica.ReplicaHostOptions;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -40,8 +35,7 @@ public record ClusterConfig(
     retention = requireNonNullElse(retention, Duration.ofHours(24));
     idRetention = requireNonNullElse(idRetention, Comparators.max(retention, Duration.ofDays(7)));
     snapshotIntervalBytes =
-        requireNonNullElse(
-            snapshotIntervalBytes, ReplicaHostOptions.DEFAULT_SNAPSHOT_INTERVAL_BYTES);
+        requireNonNullElse(snapshotIntervalBytes, JournalOptions.DEFAULT_SNAPSHOT_INTERVAL_BYTES);
     providers = requireNonNullElse(providers, Map.of());
 
     NameChecks.checkName("cluster_name", clusterName);

@@ -1,14 +1,7 @@
 package dev.baton.server.membership;
 
-<<<<<<< HEAD
 import com.google.common.collect.Lists;
 import dev.baton.protocol.Member;
-||||||| 866e7f8
-=======
-import static com.google.common.base.Preconditions.checkArgument;
-
-import dev.baton.protocol.FormatRange;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.protocol.Membership;
 import dev.baton.transport.MembershipHolder;
 import java.io.IOException;
@@ -20,16 +13,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The latest version of the membership that this server knows. Thread-safe. */
-<<<<<<< HEAD
 public final class LocalMembership implements MembershipHolder {
   private static final Logger logger = LoggerFactory.getLogger(LocalMembership.class);
 
-||||||| 866e7f8
-public final class LocalMembership {
-=======
-public final class LocalMembership {
-  private final FormatRange supportedFormats;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   private final MembershipFile file;
   private final Consumer<Membership> listener;
   private volatile Placement placement;
@@ -37,16 +23,10 @@ public final class LocalMembership {
   private volatile @Nullable String clusterConflict;
 
   /** {@code listener} receives each adopted version, in order, and must not block. */
-  public LocalMembership(
-      Membership proposal,
-      FormatRange supportedFormats,
-      Path dataDirectory,
-      Consumer<Membership> listener) {
-    this.supportedFormats = supportedFormats;
+  public LocalMembership(Membership proposal, Path dataDirectory, Consumer<Membership> listener) {
     this.listener = listener;
     file = new MembershipFile(dataDirectory);
-    placement =
-        new Placement(proposal.toBuilder().setFormatVersion(supportedFormats.newest()).build());
+    placement = new Placement(proposal);
   }
 
   /** Called once, when the data directory is locked. It makes the first call of the listener. */
@@ -64,7 +44,6 @@ public final class LocalMembership {
     return placement;
   }
 
-<<<<<<< HEAD
   @Override
   public Membership getMembership() {
     return placement.membership();
@@ -95,32 +74,8 @@ public final class LocalMembership {
         : membership.getChangedAtMillis() > other.getChangedAtMillis();
   }
 
-||||||| 866e7f8
-=======
-  /** Returns the versions from the enabled one, which this server writes, to its newest. */
-  public FormatRange getUsableFormats() {
-    Placement current = placement;
-    int enabledVersion = current.isEstablished() ? current.membership().getFormatVersion() : 0;
-    return new FormatRange(
-        Math.max(supportedFormats.oldest(), enabledVersion), supportedFormats.newest());
-  }
-
-  /** Throws {@link IllegalArgumentException} if this release lacks the enabled format version. */
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   synchronized void adoptIfNewer(Membership membership) {
-<<<<<<< HEAD
     if (isNewer(membership, placement.membership())) {
-||||||| 866e7f8
-    if (membership.getVersion() > placement.membership().getVersion()) {
-=======
-    if (membership.getVersion() > placement.membership().getVersion()) {
-      int enabledVersion = membership.getFormatVersion();
-      checkArgument(
-          enabledVersion == 0 || supportedFormats.containsVersion(enabledVersion),
-          "The cluster has enabled format_version=%s, but this release supports %s. Run a release that supports it.",
-          enabledVersion,
-          supportedFormats);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       listener.accept(membership);
       placement = new Placement(membership);
     }

@@ -9,13 +9,8 @@ import dev.baton.protocol.Member;
 import dev.baton.protocol.MemberState;
 import dev.baton.protocol.Membership;
 import dev.baton.server.config.NodeConfig;
-<<<<<<< HEAD
 import java.net.URI;
 import java.net.URISyntaxException;
-||||||| 866e7f8
-=======
-import java.util.List;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
 /**
  * An operator's changes. Each is idempotent, and throws {@link IllegalArgumentException} with the
@@ -105,33 +100,6 @@ public final class MembershipChanges {
     return membership.getRemovedNamesList().contains(nodeName)
         ? membership
         : deactivateNode(membership, nodeName, MemberState.MEMBER_STATE_REMOVING);
-  }
-
-  public static Membership evacuateLeaders(Membership membership, String region) {
-    checkRegionExists(membership, region);
-    String evacuatedRegion = membership.getEvacuatedRegion();
-    checkArgument(
-        evacuatedRegion.equals(region) || !listRegions(membership).contains(evacuatedRegion),
-        "The leaders of region=%s are evacuated, and one region cannot lead every shard. Restore them first.",
-        evacuatedRegion);
-    return membership.toBuilder().setEvacuatedRegion(region).build();
-  }
-
-  public static Membership restoreLeaders(Membership membership, String region) {
-    if (membership.getEvacuatedRegion().equals(region)) {
-      return membership.toBuilder().clearEvacuatedRegion().build();
-    }
-    checkRegionExists(membership, region);
-    return membership;
-  }
-
-  private static void checkRegionExists(Membership membership, String region) {
-    List<String> regions = listRegions(membership);
-    checkArgument(regions.contains(region), "region=%s is not one of %s.", region, regions);
-  }
-
-  private static List<String> listRegions(Membership membership) {
-    return membership.getMembersList().stream().map(Member::getRegion).distinct().toList();
   }
 
   private static Membership deactivateNode(

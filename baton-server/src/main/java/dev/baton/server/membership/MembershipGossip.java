@@ -8,15 +8,9 @@ import dev.baton.protocol.Member;
 import dev.baton.protocol.Membership;
 import dev.baton.protocol.NodeStatus;
 import dev.baton.server.routing.ServiceIds;
-<<<<<<< HEAD
 import dev.baton.transport.Lane;
 import dev.baton.transport.PeerTransport;
 import java.security.SecureRandom;
-||||||| 866e7f8
-=======
-import dev.baton.transport.PeerTransport;
-import dev.baton.transport.TrafficClass;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -82,7 +76,6 @@ public final class MembershipGossip {
         .ifPresent(local::offerMembership);
   }
 
-  /** An older release reports no time. */
   private static boolean mayHaveNewerVersion(NodeStatus status, Membership membership) {
     return status.getMembershipVersion() > membership.getVersion()
         || status.getMembershipChangedAtMillis() > membership.getChangedAtMillis();
@@ -101,10 +94,7 @@ public final class MembershipGossip {
         local.offerMembership(answer);
       } else if (disagreeingNames.add(name)) {
         logger.warn(
-            "Cannot create the cluster: {} of node={}",
-            answer.getFormatVersion() == proposal.getFormatVersion()
-                ? "the key nodes differs in the configuration"
-                : "the newest format version differs in the release",
+            "Cannot create the cluster: the key nodes differs in the configuration of node={}",
             name);
       }
     }
@@ -122,8 +112,7 @@ public final class MembershipGossip {
 
   private Optional<Membership> fetchMembership(String nodeName) {
     return transport
-        .sendRequest(
-            nodeName, TrafficClass.CONTROL, 0, ServiceIds.MEMBERSHIP, ByteString.EMPTY, TIMEOUT)
+        .sendRequest(nodeName, Lane.CONTROL, 0, ServiceIds.MEMBERSHIP, ByteString.EMPTY, TIMEOUT)
         .thenApply(reply -> Optional.of(parseMessage(Membership.parser(), reply)))
         .exceptionally(_ -> Optional.empty())
         .join();

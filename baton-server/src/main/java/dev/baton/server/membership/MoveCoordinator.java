@@ -68,13 +68,12 @@ public final class MoveCoordinator {
     return MovePlanner.planSteps(
         membership,
         // A server gets no replica while its own configuration names another region, or it cannot
-        // apply the shards' entries. Releases with log entry format 3 report no region.
+        // apply the shards' entries.
         name -> {
           NodeStatus status = statuses.apply(name);
           return status.getMembershipVersion() > 0
               && entryFormats.applyAsInt(name) >= requiredFormat
-              && (status.getRegion().isEmpty()
-                  || status.getRegion().equals(placement.getRegion(name)));
+              && status.getRegion().equals(placement.getRegion(name));
         },
         name -> statuses.apply(name).getRunningReplicaCount() > 0);
   }

@@ -7,11 +7,7 @@ import dev.baton.protocol.Membership;
 import dev.baton.protocol.ReplicaMove;
 import dev.baton.protocol.ShardAssignment;
 import dev.baton.replica.Replica;
-<<<<<<< HEAD
 import dev.baton.replica.raft.IncompleteTargetException;
-||||||| 866e7f8
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.server.shard.LocalShards;
 import dev.baton.server.shard.ShardHost;
 import java.time.Duration;

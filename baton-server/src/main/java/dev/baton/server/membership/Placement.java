@@ -2,14 +2,12 @@ package dev.baton.server.membership;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.core.rejoin.LogPosition;
+import dev.baton.core.rejoin.VoterAssignment;
 import dev.baton.protocol.Member;
 import dev.baton.protocol.MemberState;
 import dev.baton.protocol.Membership;
 import dev.baton.protocol.ShardAssignment;
-import dev.baton.raft.LogPosition;
-import dev.baton.replica.VoterAssignment;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -39,10 +37,6 @@ public record Placement(Membership membership) {
     return requireNonNull(findMember(nodeName), nodeName).getRegion();
   }
 
-  public boolean areLeadersEvacuated(String nodeName) {
-    return getRegion(nodeName).equals(membership.getEvacuatedRegion());
-  }
-
   boolean isActive(String nodeName) {
     Member member = findMember(nodeName);
     return member != null && member.getState() == MemberState.MEMBER_STATE_ACTIVE;
@@ -65,18 +59,11 @@ public record Placement(Membership membership) {
     return membership.getShards(shard).getReplicaNamesList();
   }
 
-  /** The shards of one preferred leader alternate their successors, which then share its load. */
   VoterAssignment getAssignment(int shard) {
     ShardAssignment assignment = membership.getShards(shard);
-    var names = new ArrayList<>(getReplicaNames(shard));
-    long earlierCount =
-        IntStream.range(0, shard)
-            .filter(other -> getPreferredLeader(other).equals(names.getFirst()))
-            .count();
-    Comparator<String> byRegion = Comparator.comparing(this::getRegion);
-    names.subList(1, names.size()).sort(earlierCount % 2 == 0 ? byRegion : byRegion.reversed());
     return new VoterAssignment(
-        names, new LogPosition(assignment.getLastMoveTerm(), assignment.getLastMoveIndex()));
+        assignment.getReplicaNamesList(),
+        new LogPosition(assignment.getLastMoveTerm(), assignment.getLastMoveIndex()));
   }
 
   /** Returns the servers that must run a replica of {@code shard}, a move's target included. */

@@ -52,7 +52,7 @@ public final class ReplicaReconciler {
         .forEach(shard -> shards.startReplica(shard, placement.getAssignment(shard), dependencies));
 
     for (int shard : assignedShards) {
-      dependencies.replicaHost().updateAssignment(shard, placement.getAssignment(shard));
+      dependencies.journal().updateAssignment(shard, placement.getAssignment(shard));
     }
 
     // A version from a lagging peer can be older than this disk, so deletion needs a quorum read.
@@ -74,7 +74,7 @@ public final class ReplicaReconciler {
       return false;
     }
     try {
-      dependencies.replicaHost().removeReplica(shard);
+      dependencies.journal().removeReplica(shard);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

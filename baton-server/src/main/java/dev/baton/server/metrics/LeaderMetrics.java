@@ -1,6 +1,5 @@
 package dev.baton.server.metrics;
 
-import com.google.common.base.CharMatcher;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.baton.core.port.ShardMetrics;
@@ -26,7 +25,6 @@ public final class LeaderMetrics implements ShardMetrics {
           .toList();
 
   private static final double MAX_FAILURE_LOGS_PER_SECOND = 0.1;
-  private static final Logger logger = LoggerFactory.getLogger(LeaderMetrics.class);
 
   private final RateLimiter failureLogLimiter = RateLimiter.create(MAX_FAILURE_LOGS_PER_SECOND);
   private final Stopwatch uptime = Stopwatch.createStarted();
@@ -53,7 +51,7 @@ public final class LeaderMetrics implements ShardMetrics {
     fencedCalls = refusals.withTag("kind", "call");
     readFailures =
         Counter.builder("baton.store.read.failures")
-            .description("Reads of a shard's store that failed and are repeated.")
+            .description("Reads of a shard's store that failed.")
             .register(registry);
   }
 
@@ -85,20 +83,16 @@ public final class LeaderMetrics implements ShardMetrics {
   }
 
   @Override
-<<<<<<< HEAD
   public void recordHistoryReadFailure(int shard, RuntimeException cause) {
+    readFailures.increment();
     logger.warn("Cannot read a history of shard={} for a worker; retrying", shard, cause);
   }
 
-  public Timer getCommitLatency() {
-    return commitLatency;
-||||||| 866e7f8
-=======
-  public void recordReadFailure(String subject, RuntimeException cause) {
+  @Override
+  public void recordQueryFailure(int shard, RuntimeException cause) {
     readFailures.increment();
     if (failureLogLimiter.tryAcquire()) {
-      // The subject can contain a task ID, which a client has chosen.
-      logger.warn("Cannot read {}", CharMatcher.javaIsoControl().replaceFrom(subject, '?'), cause);
+      logger.warn("Cannot read the store of shard={} for a query", shard, cause);
     }
   }
 
@@ -115,7 +109,10 @@ public final class LeaderMetrics implements ShardMetrics {
   @Override
   public void recordTaskOutcome(String type, TaskState state, long ageMillis) {
     taskTypes.recordOutcome(type, state, ageMillis);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+  }
+
+  public Timer getCommitLatency() {
+    return commitLatency;
   }
 
   /** Returns the totals that this server shares with the others. */

@@ -71,11 +71,6 @@ public final class StateCollector implements MultiCollector {
         Labels.EMPTY,
         monitor.findNotReadyReason() == null ? 1 : 0);
     samples.addGauge(
-        "baton_slow",
-        "1 while this server is slower than those of the other regions. /readyz has the cause.",
-        Labels.EMPTY,
-        monitor.findSlowCause() == null ? 0 : 1);
-    samples.addGauge(
         "baton_overloaded",
         "1 while a lagging thread, the heap or the disk makes this server refuse new tasks.",
         Labels.EMPTY,
@@ -90,15 +85,6 @@ public final class StateCollector implements MultiCollector {
         "Shards that this server leads.",
         Labels.EMPTY,
         shards.getHosts().stream().filter(ShardHost::isActiveLeader).count());
-    security
-        .getCertificateExpiries()
-        .forEach(
-            (name, expiryMillis) ->
-                samples.addGauge(
-                    "baton_certificate_expiry_timestamp_seconds",
-                    "When a certificate that this server uses expires.",
-                    Labels.of("certificate", name),
-                    expiryMillis / 1000));
   }
 
   private void collectCertificates(Samples samples) {
@@ -124,13 +110,6 @@ public final class StateCollector implements MultiCollector {
         "Workers with a session on a reachable server.",
         Labels.EMPTY,
         status.workers().size());
-    samples.addGauge(
-        "baton_data_loss_decisions_pending",
-        "Replicas on reachable servers that wait for an operator's decision about lost writes.",
-        Labels.EMPTY,
-        status.nodes().stream()
-            .mapToLong(node -> node.lostShards().size() + (long) node.unconfirmedShards().size())
-            .sum());
     for (ClusterStatus.NodeInfo node : status.nodes()) {
       samples.addGauge(
           "baton_peer_reachable",
@@ -211,7 +190,6 @@ public final class StateCollector implements MultiCollector {
     }
     totals.forEach(
         (provider, total) -> samples.addGauge(name, help, Labels.of("provider", provider), total));
-<<<<<<< HEAD
   }
 
   private CompletableFuture<QueryResult> querySummary(ShardHost host) {
@@ -222,15 +200,5 @@ public final class StateCollector implements MultiCollector {
         reply::complete);
     return reply.completeOnTimeout(
         QueryResult.getDefaultInstance(), SHARD_TIMEOUT_SECONDS, SECONDS);
-||||||| 866e7f8
-    unresolvedCounts.forEach(
-        (provider, count) ->
-            samples.addGauge(
-                "baton_unresolved_effects",
-                "Unresolved effects in the shards that this server leads.",
-                Labels.of("provider", provider),
-                count));
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 }

@@ -94,38 +94,24 @@ public final class ClusterRouter implements ShardRouter {
                   logger.error("A callback of shard={} failed", request.shard, failure);
                   return null;
                 });
-<<<<<<< HEAD
     pendingRequests.add(request);
-    request.advance(clock.getNanos());
-||||||| 866e7f8
-    request.advance(clock.getNanos());
-=======
     request.advance(locator.findLeader(request.shard), clock.getNanos());
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   /** Retries and times out pending requests. */
   public void tick() {
     long nowNanos = clock.getNanos();
-<<<<<<< HEAD
-    pendingRequests.removeIf(RoutedRequest::isDone);
-    pendingRequests.forEach(request -> request.advance(nowNanos));
-||||||| 866e7f8
-    pendingRequests.removeIf(request -> request.getResult().isDone());
-    pendingRequests.forEach(request -> request.advance(nowNanos));
-=======
     Map<Integer, Optional<String>> leadersByShard = new HashMap<>();
     pendingRequests.removeIf(
         request -> {
           Optional<String> leaderName =
               leadersByShard.computeIfAbsent(request.shard, this::findLeader);
           request.advance(leaderName.orElse(null), nowNanos);
-          return request.getResult().isDone();
+          return request.isDone();
         });
   }
 
   private Optional<String> findLeader(int shard) {
     return Optional.ofNullable(locator.findLeader(shard));
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 }

@@ -9,14 +9,8 @@ import dev.baton.protocol.ForwardedCommand;
 import dev.baton.protocol.ForwardedQuery;
 import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
-<<<<<<< HEAD
 import dev.baton.transport.Lane;
 import dev.baton.transport.PeerTransport;
-||||||| 866e7f8
-=======
-import dev.baton.transport.PeerTransport;
-import dev.baton.transport.TrafficClass;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -42,7 +36,7 @@ final class ReplicaClient {
     ByteString request =
         ForwardedCommand.newBuilder().setShard(shard).setCommand(command).build().toByteString();
     return transport
-        .sendRequest(nodeName, TrafficClass.FORWARDING, shard, ServiceIds.COMMAND, request, timeout)
+        .sendRequest(nodeName, Lane.FORWARDING, shard, ServiceIds.COMMAND, request, timeout)
         .thenApply(reply -> parseMessage(CommandResult.parser(), reply));
   }
 
@@ -54,7 +48,7 @@ final class ReplicaClient {
     ByteString request =
         ForwardedQuery.newBuilder().setShard(shard).setQuery(query).build().toByteString();
     return transport
-        .sendRequest(nodeName, TrafficClass.FORWARDING, shard, ServiceIds.QUERY, request, timeout)
+        .sendRequest(nodeName, Lane.FORWARDING, shard, ServiceIds.QUERY, request, timeout)
         .thenApply(reply -> parseMessage(QueryResult.parser(), reply));
   }
 

@@ -71,29 +71,13 @@ abstract class RoutedRequest<R> {
   }
 
   /** Ends the request if it has timed out, and otherwise sends an attempt if one is due. */
-<<<<<<< HEAD
-  final synchronized void advance(long nowNanos) {
-    if (isDone()) {
-||||||| 866e7f8
-  final synchronized void advance(long nowNanos) {
-    if (result.isDone()) {
-=======
   final synchronized void advance(@Nullable String leaderName, long nowNanos) {
-    if (result.isDone()) {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+    if (isDone()) {
       return;
     }
     Duration elapsed = Duration.ofNanos(nowNanos - submittedAtNanos);
-<<<<<<< HEAD
-    if (hasTimedOut(elapsed)) {
-      completeRequest(buildTimeoutResult(mayHaveApplied()));
-||||||| 866e7f8
-    if (hasTimedOut(elapsed)) {
-      result.complete(buildTimeoutResult(mayHaveApplied()));
-=======
     if (hasTimedOut(leaderName, elapsed)) {
-      result.complete(buildTimeoutResult(mayHaveApplied()));
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+      completeRequest(buildTimeoutResult(mayHaveApplied()));
       return;
     }
     String nodeName = selectTarget(leaderName, unansweredNodeNames, nowNanos);
@@ -122,23 +106,11 @@ abstract class RoutedRequest<R> {
           case RESULT_CODE_OVERLOADED -> acceptOverloadRefusal(nodeName, mayHaveApplied());
           default -> true;
         };
-<<<<<<< HEAD
-    if (isFinal) {
-      completeRequest(reply);
-    } else {
-      failureCount++;
-||||||| 866e7f8
-    if (isFinal) {
-      result.complete(reply);
-    } else {
-      failureCount++;
-=======
-    if (isFinal && !result.isDone()) {
+    if (isFinal && !isDone()) {
       if (code != RESULT_CODE_OVERLOADED) {
         recordAnswer(nodeName, unansweredNodeNames.subList(0, attemptIndex));
       }
-      result.complete(reply);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+      completeRequest(reply);
     }
   }
 

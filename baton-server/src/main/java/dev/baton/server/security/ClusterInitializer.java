@@ -88,15 +88,9 @@ public final class ClusterInitializer {
 
   private void appendSecurity(Map<String, URI> providerUrls) {
     configText.append(SECURITY_SECTION);
-<<<<<<< HEAD
-    for (Role role : List.of(Role.OPERATOR, Role.VIEWER, Role.METRICS, Role.CLIENT, Role.WORKER)) {
-||||||| 866e7f8
-    for (Role role : List.of(Role.OPERATOR, Role.VIEWER, Role.CLIENT, Role.WORKER)) {
-=======
     for (Role role :
         List.of(
             Role.OPERATOR, Role.VIEWER, Role.OBSERVER, Role.METRICS, Role.CLIENT, Role.WORKER)) {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       appendToken(Ascii.toLowerCase(role.name()), role, null);
     }
     providerUrls.keySet().forEach(name -> appendToken("webhook-" + name, Role.WEBHOOK, name));

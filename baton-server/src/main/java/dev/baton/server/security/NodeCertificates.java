@@ -25,22 +25,12 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import javax.net.ssl.KeyManagerFactory;
 
-/**
- * The TLS contexts of one server, from files that were checked to work together.
- *
- * @param expiryMillisByName for the server's own chain, "node", and its issuer, "authority"
- */
+/** The TLS contexts of one server, from files that were checked to work together. */
 record NodeCertificates(
     KeyCertOptions httpKeyCertificate,
     SslContext peerServerContext,
     SslContext peerClientContext,
-<<<<<<< HEAD
     Map<String, Instant> expiriesByName) {
-||||||| 866e7f8
-    KeyCertOptions httpKeyCertificate, SslContext peerServerContext, SslContext peerClientContext) {
-=======
-    Map<String, Long> expiryMillisByName) {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   private static final String PEER_PROTOCOL = "TLSv1.3";
   private static final char[] IN_MEMORY_PASSWORD = {};
 
@@ -69,15 +59,7 @@ record NodeCertificates(
               .endpointIdentificationAlgorithm("HTTPS")
               .protocols(PEER_PROTOCOL)
               .build(),
-<<<<<<< HEAD
           Map.of("node", getChainExpiry(chain), "authority", authority.getNotAfter().toInstant()));
-||||||| 866e7f8
-              .build());
-=======
-          Map.of(
-              "node", CertificateExpiries.getExpiryMillis(chain),
-              "authority", CertificateExpiries.getExpiryMillis(List.of(authority))));
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     } catch (GeneralSecurityException | IOException e) {
       throw new ConfigException(
           files.certificateFile(),
@@ -86,7 +68,6 @@ record NodeCertificates(
     }
   }
 
-<<<<<<< HEAD
   /** Throws {@link ConfigException} unless a server at {@code host} could connect to itself. */
   void checkHandshake(TlsConfig files, String host) {
     try {
@@ -107,11 +88,6 @@ record NodeCertificates(
   }
 
   /** Returns the element of {@code authorities} that has issued {@code chain}. */
-||||||| 866e7f8
-  private static void validateChain(List<X509Certificate> chain, List<X509Certificate> authorities)
-=======
-  /** Returns the authority that has issued {@code chain}. */
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   private static X509Certificate validateChain(
       List<X509Certificate> chain, List<X509Certificate> authorities)
       throws GeneralSecurityException {

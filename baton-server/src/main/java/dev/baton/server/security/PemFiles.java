@@ -1,10 +1,7 @@
 package dev.baton.server.security;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import com.google.common.io.MoreFiles;
 import dev.baton.server.config.ConfigException;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.StringReader;
@@ -15,11 +12,7 @@ import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
-import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x9.X9ObjectIdentifiers;
 import org.bouncycastle.openssl.PEMKeyPair;
@@ -32,8 +25,6 @@ import org.bouncycastle.util.io.pem.PemWriter;
 /** Reads and writes PEM files. One that cannot be read causes a {@link ConfigException}. */
 final class PemFiles {
   private static final String BYTE_ORDER_MARK = "\uFEFF";
-  private static final Pattern CERTIFICATE_BLOCK =
-      Pattern.compile("-+BEGIN [^-]*CERTIFICATE-+([^-]*)-+END ");
 
   private PemFiles() {}
 
@@ -45,25 +36,6 @@ final class PemFiles {
       }
       return certificates.stream().map(X509Certificate.class::cast).toList();
     } catch (IOException | CertificateException e) {
-      throw new ConfigException(file, "cannot read the certificates: " + e);
-    }
-  }
-
-  /** Skips other content, as the gateway does, so the file may also hold the private key. */
-  static List<X509Certificate> readCertificateBlocks(Path file) {
-    try {
-      var factory = CertificateFactory.getInstance("X.509");
-      List<X509Certificate> certificates = new ArrayList<>();
-      Matcher block = CERTIFICATE_BLOCK.matcher(Files.readString(file, ISO_8859_1));
-      while (block.find()) {
-        var encoded = new ByteArrayInputStream(Base64.getMimeDecoder().decode(block.group(1)));
-        certificates.add((X509Certificate) factory.generateCertificate(encoded));
-      }
-      if (certificates.isEmpty()) {
-        throw new ConfigException(file, "the file contains no certificate");
-      }
-      return certificates;
-    } catch (IOException | CertificateException | IllegalArgumentException e) {
       throw new ConfigException(file, "cannot read the certificates: " + e);
     }
   }

@@ -3,12 +3,6 @@ package dev.baton.server.security;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toUnmodifiableMap;
 
-<<<<<<< HEAD
-||||||| 866e7f8
-import dev.baton.journal.transport.TransportConfig;
-=======
-import dev.baton.gateway.config.ProviderConfig;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.server.config.ClusterConfig;
 import dev.baton.server.config.SecurityConfig;
 import dev.baton.server.config.TlsConfig;
@@ -19,7 +13,6 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The current certificates and tokens of one server. Methods are thread-safe. */
@@ -29,12 +22,7 @@ public final class ServerSecurity {
   private final boolean isSecure;
   private volatile Map<String, Principal> principalsByDigest = Map.of();
   private volatile @Nullable NodeCertificates certificates;
-<<<<<<< HEAD
   private volatile Map<String, Instant> providerExpiries = Map.of();
-||||||| 866e7f8
-=======
-  private volatile Map<String, Long> providerExpiries = Map.of();
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
   public ServerSecurity(ClusterConfig config, String nodeName) {
     this.nodeName = nodeName;
@@ -71,20 +59,6 @@ public final class ServerSecurity {
     providerExpiries.forEach((name, expiry) -> expiries.put("provider:" + name, expiry));
     if (isSecure) {
       expiries.putAll(getCertificates().expiriesByName());
-    }
-    return expiries;
-  }
-
-  /** Reads the expiry of the client certificates that the gateway has just loaded. */
-  public void recordProviderCertificates(Map<String, ProviderConfig> providers) {
-    providerExpiries = CertificateExpiries.readProviderExpiries(providers);
-  }
-
-  /** Returns Unix milliseconds for "node", "authority" and each "provider:NAME" that is in use. */
-  public Map<String, Long> getCertificateExpiries() {
-    Map<String, Long> expiries = new TreeMap<>(providerExpiries);
-    if (isSecure) {
-      expiries.putAll(getCertificates().expiryMillisByName());
     }
     return expiries;
   }

@@ -3,40 +3,19 @@ package dev.baton.server.shard;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_NO_QUORUM;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_OVERLOADED;
 
-<<<<<<< HEAD
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Multiset;
-||||||| 866e7f8
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Lists;
-import com.google.common.collect.Multiset;
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.core.Shard;
 import dev.baton.core.apply.CommandResults;
 import dev.baton.core.leader.ShardLeader;
 import dev.baton.core.port.WorkerSession;
 import dev.baton.core.query.QueryPlanner;
-<<<<<<< HEAD
 import dev.baton.core.rejoin.VoterAssignment;
-||||||| 866e7f8
-import dev.baton.core.rejoin.VoterAssignment;
-import dev.baton.journal.Journal;
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
-<<<<<<< HEAD
 import dev.baton.replica.Journal;
-||||||| 866e7f8
-=======
-import dev.baton.replica.ReplicaHost;
-import dev.baton.replica.VoterAssignment;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.server.routing.ShardRouter;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
@@ -44,7 +23,6 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -64,7 +42,7 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
   /** What all replicas of the server {@code nodeName} share. */
   public record ReplicaDependencies(
       String nodeName,
-      ReplicaHost replicaHost,
+      Journal journal,
       ShardFactory factory,
       ShardHost.LeadershipListener leadershipListener) {}
 
@@ -79,8 +57,7 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
   private final List<ShardThread> threads;
   private final ThreadAssigner threadAssigner;
   private final ReadExecutor readExecutor;
-  private volatile List<WorkerSession> workerSessions = List.of();
-  private volatile Set<WorkerSession> slowWorkerSessions = Set.of();
+  private List<? extends WorkerSession> workerSessions = List.of();
 
   public LocalShards(OverloadDetector overloadDetector) {
     this.overloadDetector = overloadDetector;
@@ -88,46 +65,21 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
         Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREAD_COUNT);
     var threadFactory = new DefaultThreadFactory("shard", true);
     threads = Stream.generate(() -> new ShardThread(threadFactory)).limit(threadCount).toList();
-<<<<<<< HEAD
-    int readThreadCount = computeReadThreadCount(threadCount, Runtime.getRuntime().maxMemory());
-    readExecutor =
-        new ThreadPoolExecutor(
-            readThreadCount,
-            readThreadCount,
-            0,
-            SECONDS,
-            new LinkedBlockingQueue<>(MAX_QUEUED_READ_COUNT),
-            new DefaultThreadFactory("shard-read", true));
-||||||| 866e7f8
-    readExecutor =
-        new ThreadPoolExecutor(
-            threadCount + 1,
-            threadCount + 1,
-            0,
-            SECONDS,
-            new LinkedBlockingQueue<>(MAX_QUEUED_READ_COUNT),
-            new DefaultThreadFactory("shard-read", true));
-=======
     threadAssigner = new ThreadAssigner(threadCount);
-    readExecutor = new ReadExecutor(threadCount + 1, MAX_QUEUED_READ_COUNT);
+    int readThreadCount = computeReadThreadCount(threadCount, Runtime.getRuntime().maxMemory());
+    readExecutor = new ReadExecutor(readThreadCount, MAX_QUEUED_READ_COUNT);
     threads.forEach(thread -> thread.addTickListener(readExecutor::startReaderIfNeeded));
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
-<<<<<<< HEAD
   static int computeReadThreadCount(int shardThreadCount, long heapBytes) {
     return Math.clamp(heapBytes / HEAP_BYTES_PER_READ_THREAD, 2, shardThreadCount + 1);
   }
 
-  /** Starts a replica on the thread that has the fewest. See {@link Journal#startReplica}. */
-||||||| 866e7f8
-  /** Starts a replica on the thread that has the fewest. See {@link Journal#startReplica}. */
-=======
-  /** See {@link ReplicaHost#startReplica}. */
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+  /** See {@link Journal#startReplica}. */
   public synchronized void startReplica(
       int index, VoterAssignment assignment, ReplicaDependencies dependencies) {
-    ShardThread thread = threads.get(threadAssigner.assignShard(index, assignment.voterNames()));
+    ShardThread thread =
+        threads.get(threadAssigner.assignShard(index, assignment.voterNames().getFirst()));
     var host =
         new ShardHost(
             index,
@@ -135,9 +87,8 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
             thread,
             dependencies.nodeName(),
             dependencies.leadershipListener(),
-            listener ->
-                dependencies.replicaHost().startReplica(index, assignment, thread, listener));
-    host.setWorkers(workerSessions, slowWorkerSessions);
+            listener -> dependencies.journal().startReplica(index, assignment, thread, listener));
+    host.setWorkers(workerSessions);
     hosts.put(index, host);
   }
 
@@ -158,12 +109,8 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
     return hosts.get(shard);
   }
 
-  public List<Duration> listThreadLags() {
-    return threads.stream().map(ShardThread::getLag).toList();
-  }
-
   public Duration getMaxThreadLag() {
-    return Collections.max(listThreadLags());
+    return Collections.max(Lists.transform(threads, ShardThread::getLag));
   }
 
   /**
@@ -184,33 +131,17 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
     return hosts.values().stream().mapToLong(ShardHost::getLiveHistoryBytes).sum();
   }
 
+  public boolean isWarmingUpWorkers() {
+    return hosts.values().stream().anyMatch(ShardHost::isWarmingUpWorkers);
+  }
+
   public boolean isOverloaded() {
     return overloadDetector.findOverloadCause(getMaxThreadLag()) != null;
   }
 
   public synchronized void setWorkers(List<? extends WorkerSession> sessions) {
-    workerSessions = List.copyOf(sessions);
-    publishWorkers();
-  }
-
-  public boolean isWarmingUpWorkers() {
-    return hosts.values().stream().anyMatch(ShardHost::isWarmingUpWorkers);
-  }
-
-  public List<WorkerSession> listWorkers() {
-    return workerSessions;
-  }
-
-  /** See {@link Shard#setWorkers(List, Set)}. Must always be called by the same thread. */
-  public void setSlowWorkers(Set<WorkerSession> sessions) {
-    if (!sessions.equals(slowWorkerSessions)) {
-      slowWorkerSessions = sessions;
-      publishWorkers();
-    }
-  }
-
-  private synchronized void publishWorkers() {
-    hosts.values().forEach(host -> host.setWorkers(workerSessions, slowWorkerSessions));
+    workerSessions = sessions;
+    hosts.values().forEach(host -> host.setWorkers(sessions));
   }
 
   /** Applies {@code reader} to each shard on its thread, after the work that is already queued. */
@@ -229,16 +160,14 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
       return;
     }
     String overloadCause =
-        command.hasStartTask()
-            ? overloadDetector.findOverloadCause(host.getThreadLag())
-            : overloadDetector.findFullQueueCause(host.getThreadLag());
+        command.hasStartTask() ? overloadDetector.findOverloadCause(host.getThreadLag()) : null;
     if (overloadCause == null) {
       host.submitCommand(command, callback);
     } else {
       callback.accept(
           CommandResults.buildRejection(
               RESULT_CODE_OVERLOADED,
-              "The leader of shard=%d is overloaded: %s.",
+              "The leader of shard=%d accepts no new task: %s.",
               shard,
               overloadCause));
     }
@@ -251,16 +180,8 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
       callback.accept(
           QueryPlanner.buildFailure(
               RESULT_CODE_NO_QUORUM, "This server has no replica of shard=" + shard + "."));
-      return;
-    }
-    String overloadCause = overloadDetector.findFullQueueCause(host.getThreadLag());
-    if (overloadCause == null) {
-      host.submitQuery(query, callback);
     } else {
-      callback.accept(
-          QueryPlanner.buildFailure(
-              RESULT_CODE_OVERLOADED,
-              "The replica of shard=%d is overloaded: %s.".formatted(shard, overloadCause)));
+      host.submitQuery(query, callback);
     }
   }
 
@@ -268,9 +189,5 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
   public void close() {
     threads.forEach(ShardThread::close);
     readExecutor.close();
-  }
-
-  public long sumLiveHistoryBytes() {
-    return hosts.values().stream().mapToLong(ShardHost::getLiveHistoryBytes).sum();
   }
 }

@@ -4,20 +4,12 @@ import static com.google.common.base.Preconditions.checkState;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_NO_QUORUM;
 
 import dev.baton.core.Shard;
-import dev.baton.core.port.DelayMeter;
 import dev.baton.core.port.Election;
 import dev.baton.core.port.ReplicatedLog;
 import dev.baton.core.port.StateStore;
 import dev.baton.core.port.WorkerSession;
 import dev.baton.core.query.QueryPlanner;
-<<<<<<< HEAD
 import dev.baton.core.rejoin.LogPosition;
-||||||| 866e7f8
-import dev.baton.core.rejoin.LogPosition;
-import dev.baton.journal.Replica;
-import dev.baton.journal.ReplicaListener;
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.LogEntry;
@@ -25,23 +17,13 @@ import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.ReplicaMove;
 import dev.baton.protocol.WorkerMessage;
-<<<<<<< HEAD
-||||||| 866e7f8
-=======
-import dev.baton.raft.LogPosition;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.replica.Replica;
 import dev.baton.replica.ReplicaListener;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-<<<<<<< HEAD
-import java.util.concurrent.atomic.AtomicLong;
-||||||| 866e7f8
-=======
 import java.util.concurrent.Executor;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -67,24 +49,13 @@ public final class ShardHost {
   private final Runnable tickListener;
   private final LeadershipListener leadershipListener;
   private final Replica replica;
-<<<<<<< HEAD
   private final AtomicLong eventCount = new AtomicLong();
-||||||| 866e7f8
-=======
-  private volatile DelayMeter commits = new DelayMeter();
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   private volatile long leaderTerm;
   private volatile boolean handingOver;
-<<<<<<< HEAD
   private volatile boolean drained;
+  private volatile boolean warmingUpWorkers;
   private volatile long liveHistoryBytes;
   private volatile int formatVersion;
-||||||| 866e7f8
-=======
-  private volatile boolean dataLossSuspected;
-  private volatile long liveHistoryBytes;
-  private volatile boolean warmingUpWorkers;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
   /** Confined to the shard's thread. It must not overlap a handover. */
   private CompletableFuture<LogPosition> voterChange =
@@ -102,21 +73,16 @@ public final class ShardHost {
     this.nodeName = nodeName;
     this.leadershipListener = leadershipListener;
     // The shard's own tasks are the results of its calls, which must not wait behind a backlog.
-    shard = createShard.apply(this::executeUrgently);
+    shard = createShard.apply(task -> thread.executeUrgently(() -> runGuarded(task)));
     replica = startReplica.apply(new Listener());
-<<<<<<< HEAD
     tickListener =
         () -> {
           runGuarded(shard::tick);
           drained = shard.isDrained();
+          warmingUpWorkers = shard.isWarmingUpWorkers();
           liveHistoryBytes = shard.getLiveHistoryBytes();
           formatVersion = shard.getFormatVersion();
         };
-||||||| 866e7f8
-    tickListener = () -> runGuarded(shard::tick);
-=======
-    tickListener = () -> runGuarded(this::tickShard);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     thread.addTickListener(tickListener);
   }
 
@@ -138,42 +104,9 @@ public final class ShardHost {
     return leaderTerm != 0 && !handingOver;
   }
 
-  /** Returns how long this replica's entries take from their proposal to their apply at present. */
-  public long getCommitDelayMillis(long nowNanos) {
-    return commits.getDelayMillis(nowNanos);
-  }
-
-  /** See {@link Shard#isDataLossSuspected}. */
-  public boolean isDataLossSuspected() {
-    return dataLossSuspected;
-  }
-
-  long getLiveHistoryBytes() {
-    return liveHistoryBytes;
-  }
-
-  /** See {@link Shard#isWarmingUpWorkers}. */
-  boolean isWarmingUpWorkers() {
-    return warmingUpWorkers;
-  }
-
-  private void tickShard() {
-    shard.tick();
-    warmingUpWorkers = shard.isWarmingUpWorkers();
-    liveHistoryBytes = shard.getLiveHistoryBytes();
-    if (dataLossSuspected != shard.isDataLossSuspected()) {
-      dataLossSuspected = shard.isDataLossSuspected();
-      if (dataLossSuspected) {
-        logger.error(
-            "shard={} holds the calls that are unsafe to repeat, because its disks may be restored copies. Run `baton cluster confirm-disks` or `baton cluster accept-data-loss`.",
-            index);
-      }
-    }
-  }
-
   /** Does nothing if the shard cannot be handed over yet. */
   public void startHandover(String successorName) {
-    executeUrgently(
+    execute(
         () -> {
           if (voterChange.isDone()
               && shard.prepareHandover(() -> replica.transferLeadership(successorName))) {
@@ -204,7 +137,6 @@ public final class ShardHost {
     return inspectShard(Shard::isDrained);
   }
 
-<<<<<<< HEAD
   /** As {@link #checkDrained}, without waiting for the shard's thread. */
   public boolean wasDrainedAtLastTick() {
     return drained;
@@ -219,17 +151,15 @@ public final class ShardHost {
     return liveHistoryBytes;
   }
 
+  /** See {@link Shard#isWarmingUpWorkers}. */
+  boolean isWarmingUpWorkers() {
+    return warmingUpWorkers;
+  }
+
   ShardThread getThread() {
     return thread;
   }
 
-||||||| 866e7f8
-  ShardThread getThread() {
-    return thread;
-  }
-
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   void stopTicks() {
     thread.removeTickListener(tickListener);
   }
@@ -239,8 +169,8 @@ public final class ShardHost {
     execute(() -> shard.handleWorkerMessage(session, message));
   }
 
-  void setWorkers(List<? extends WorkerSession> sessions, Set<WorkerSession> slowSessions) {
-    execute(() -> shard.setWorkers(sessions, slowSessions));
+  void setWorkers(List<? extends WorkerSession> sessions) {
+    execute(() -> shard.setWorkers(sessions));
   }
 
   void submitCommand(Command command, Consumer<CommandResult> callback) {
@@ -259,7 +189,7 @@ public final class ShardHost {
       var _ =
           replica
               .awaitReadIndex()
-              .thenRunAsync(() -> runGuarded(() -> shard.submitQuery(query, callback)), thread)
+              .thenRunAsync(() -> shard.submitQuery(query, callback), thread)
               .exceptionally(
                   _ -> {
                     callback.accept(buildUnavailableResult("cannot confirm that it is current"));
@@ -290,10 +220,6 @@ public final class ShardHost {
     thread.execute(() -> runGuarded(action));
   }
 
-  private void executeUrgently(Runnable action) {
-    thread.executeUrgently(() -> runGuarded(action));
-  }
-
   // Only apply changes replicated state, so a failure elsewhere can have damaged only the leader's
   // transient state. Ending the term discards that state.
   private void runGuarded(Runnable action) {
@@ -322,9 +248,6 @@ public final class ShardHost {
 
     @Override
     public void onEntryCommitted(long entryIndex, long term, LogEntry entry) {
-      if (term == leaderTerm) {
-        commits.recordReply(entry.getSequence(), System.nanoTime());
-      }
       shard.applyEntry(entryIndex, term, entry);
       eventCount.incrementAndGet();
     }
@@ -337,12 +260,7 @@ public final class ShardHost {
     @Override
     public void onLeadershipStarted(Election election) {
       // The constructor may not have assigned `replica` yet, but it has before the first tick.
-      ReplicatedLog log =
-          (entryTerm, entry) -> {
-            commits.recordRequest(entry.getSequence(), System.nanoTime());
-            replica.propose(entryTerm, entry);
-          };
-      commits = new DelayMeter();
+      ReplicatedLog log = (entryTerm, entry) -> replica.propose(entryTerm, entry);
       shard.startLeading(log, election);
       eventCount.incrementAndGet();
       handingOver = false;

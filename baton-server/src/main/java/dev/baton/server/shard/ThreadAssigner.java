@@ -3,16 +3,15 @@ package dev.baton.server.shard;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * Selects the thread of each local replica. Shards with the same order of voters are led and taken
+ * Selects the thread of each local replica. Shards with the same preferred leader are led and taken
  * over together, so each such set is spread over all threads. Methods are thread-safe.
  */
 final class ThreadAssigner {
-  private record Assignment(int threadIndex, List<String> voterNames) {}
+  private record Assignment(int threadIndex, String leaderName) {}
 
   private final Map<Integer, Assignment> assignmentsByShard = new HashMap<>();
   private final int threadCount;
@@ -21,11 +20,11 @@ final class ThreadAssigner {
     this.threadCount = threadCount;
   }
 
-  /** Returns the index of the thread. {@code voterNames} is in the order of succession. */
-  synchronized int assignShard(int shard, List<String> voterNames) {
+  /** Returns the index of the thread. */
+  synchronized int assignShard(int shard, String preferredLeaderName) {
     Assignment assignment =
         IntStream.range(0, threadCount)
-            .mapToObj(threadIndex -> new Assignment(threadIndex, voterNames))
+            .mapToObj(threadIndex -> new Assignment(threadIndex, preferredLeaderName))
             .min(
                 Comparator.comparingInt(this::countEqualAssignments)
                     .thenComparingLong(this::countShardsOfThread))

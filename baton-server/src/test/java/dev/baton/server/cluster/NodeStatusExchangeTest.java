@@ -5,14 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.NodeStatus;
-<<<<<<< HEAD
 import dev.baton.transport.Lane;
 import dev.baton.transport.PeerTransport;
-||||||| 866e7f8
-=======
-import dev.baton.transport.PeerTransport;
-import dev.baton.transport.TrafficClass;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -59,7 +53,7 @@ class NodeStatusExchangeTest {
     @Override
     public CompletableFuture<ByteString> sendRequest(
         String nodeName,
-        TrafficClass trafficClass,
+        Lane lane,
         int orderingKey,
         int serviceId,
         ByteString request,

@@ -33,19 +33,6 @@ class InitialMembershipTest {
     }
   }
 
-  @Test
-  void dividesShardsOfEachServerBetweenSuccessorsInBothOtherRegions() {
-    var placement =
-        new Placement(InitialMembership.createProposal(TestNodes.createNodes(1, 1, 1), 24));
-
-    Multiset<List<String>> leadersAndSuccessors = HashMultiset.create();
-    for (int shard = 0; shard < 24; shard++) {
-      leadersAndSuccessors.add(placement.getAssignment(shard).voterNames().subList(0, 2));
-    }
-
-    assertThat(leadersAndSuccessors.entrySet()).hasSize(6).allMatch(pair -> pair.getCount() == 4);
-  }
-
   @ParameterizedTest
   @CsvSource({"2,24", "4,24", "10,60"})
   void spreadsFollowersOfEachRegionOverAllOtherServers(int serverCount, int shardCount) {

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
+import dev.baton.core.rejoin.LogPosition;
 import dev.baton.protocol.Membership;
 import dev.baton.protocol.ShardAssignment;
-import dev.baton.raft.LogPosition;
 import dev.baton.server.config.NodeConfig;
 import java.util.HashMap;
 import java.util.HashSet;
