@@ -1,5 +1,7 @@
 package dev.baton.gateway;
 
+import dev.baton.protocol.ReplyHeaders;
+import dev.baton.protocol.ProviderRequest;
 import com.google.common.primitives.Longs;
 import dev.baton.core.port.StatusQueryResult;
 import dev.baton.gateway.spi.Classification;
@@ -7,16 +9,9 @@ import dev.baton.gateway.spi.ProviderReply;
 import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.AttemptStatus;
 import dev.baton.protocol.Limits;
-<<<<<<< HEAD
 import dev.baton.protocol.Outcome;
 import dev.baton.protocol.ProviderResponse;
 import dev.baton.protocol.StepResult;
-||||||| 866e7f8
-=======
-import dev.baton.protocol.ProviderRequest;
-import dev.baton.protocol.ProviderResponse;
-import dev.baton.protocol.ReplyHeaders;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import io.netty.handler.codec.DateFormatter;
 import java.time.Duration;
 import java.time.Instant;
@@ -38,25 +33,11 @@ final class AttemptResults {
    * The result is journaled. Of a reply that is no outcome it holds only the status code, because
    * an error page can echo the request and its credentials.
    */
-<<<<<<< HEAD
-  static AttemptResult createResult(Classification classification, ProviderReply reply) {
-    ProviderResponse response =
-        classification == Classification.NOT_APPLIED || classification == Classification.UNKNOWN
-            ? ProviderResponse.newBuilder().setStatusCode(reply.statusCode()).build()
-            : reply.toResponse();
-||||||| 866e7f8
-  static AttemptResult createResult(Classification classification, ProviderReply reply) {
-=======
-  static AttemptResult createResult(
-      Classification classification,
-      ProviderRequest request,
-      ProviderReply reply,
-      Duration acceptedTimeout) {
+  static AttemptResult createResult(Classification classification, ProviderRequest request, ProviderReply reply, Duration acceptedTimeout) {
     ProviderResponse response =
         classification == Classification.NOT_APPLIED || classification == Classification.UNKNOWN
             ? ProviderResponse.newBuilder().setStatusCode(reply.statusCode()).build()
             : buildResponse(request, reply);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     AttemptResult.Builder result =
         AttemptResult.newBuilder()
             .setResponse(response)
@@ -66,10 +47,7 @@ final class AttemptResults {
       case DECLINED -> result.setStatus(AttemptStatus.ATTEMPT_STATUS_DECLINED);
       case DECLINED_STORED -> result.setStatus(AttemptStatus.ATTEMPT_STATUS_DECLINED_STORED);
       case ACCEPTED ->
-          result
-              .setStatus(AttemptStatus.ATTEMPT_STATUS_ACCEPTED)
-              .setReason("accepted")
-              .setAcceptedTimeoutMillis(acceptedTimeout.toMillis());
+          result.setStatus(AttemptStatus.ATTEMPT_STATUS_ACCEPTED).setReason("accepted").setAcceptedTimeoutMillis(acceptedTimeout.toMillis());
       case NOT_APPLIED ->
           result
               .setStatus(AttemptStatus.ATTEMPT_STATUS_NOT_APPLIED)
@@ -80,7 +58,15 @@ final class AttemptResults {
     return result.build();
   }
 
-<<<<<<< HEAD
+  private static ProviderResponse buildResponse(ProviderRequest request, ProviderReply reply) {
+    ProviderResponse response = reply.toResponse();
+    return request.getReplyHeaderNamesCount() == 0
+        ? response
+        : response.toBuilder()
+            .addAllHeaders(ReplyHeaders.selectHeaders(request, reply.headers()))
+            .build();
+  }
+
   /**
    * The decline is final if {@code answer} has the stored decline or shows that there is none.
    * Otherwise the attempt is unknown, so that reconciliation repeats the status query.
@@ -90,7 +76,7 @@ final class AttemptResults {
     if (answer instanceof StatusQueryResult.Completed(StepResult stored)
         && stored.getOutcome() == Outcome.OUTCOME_DECLINED) {
       if (!stored.getResponse().getBody().isEmpty()) {
-        result.setResponse(stored.getResponse());
+        result.setResponse(stored.getResponse().toBuilder().addAllHeaders(decline.getResponse().getHeadersList()));
       }
       return result.clearReason().build();
     }
@@ -102,16 +88,6 @@ final class AttemptResults {
         .setResponse(
             ProviderResponse.newBuilder().setStatusCode(decline.getResponse().getStatusCode()))
         .build();
-||||||| 866e7f8
-=======
-  private static ProviderResponse buildResponse(ProviderRequest request, ProviderReply reply) {
-    ProviderResponse response = reply.toResponse();
-    return request.getReplyHeaderNamesCount() == 0
-        ? response
-        : response.toBuilder()
-            .addAllHeaders(ReplyHeaders.selectHeaders(request, reply.headers()))
-            .build();
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   /** Returns the delay in the Retry-After header, which holds seconds or a date, or else zero. */

@@ -1,7 +1,6 @@
 package dev.baton.gateway;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-<<<<<<< HEAD
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.CharMatcher;
@@ -99,59 +98,6 @@ final class Credential {
   private static Pattern compileNameLabel(String name) {
     String names = Pattern.quote(name) + "|" + Pattern.quote("http_" + name.replace('-', '_'));
     return Pattern.compile("(?i)((?<![\\w-])|\\\\n)(" + names + ")\\W{1,8}(\\w+ )?\\z");
-||||||| 866e7f8
-=======
-
-import com.google.common.base.CharMatcher;
-import com.google.common.base.Splitter;
-import com.google.common.collect.ImmutableMap;
-import com.google.protobuf.ByteString;
-import java.util.Comparator;
-import java.util.regex.Pattern;
-
-/** A secret value, which a reply can contain as it is or with JSON, URL or XML escapes. */
-final class Credential {
-  /** A shorter value is likely to occur by chance, and masking it would lengthen the reply. */
-  static final int MIN_LENGTH = 8;
-
-  /** A shorter value can be an account's ID, which the IDs of its objects start with. */
-  private static final int MIN_PREFIX_LENGTH = 16;
-
-  private static final String MASK = "*".repeat(MIN_LENGTH);
-  private static final CharMatcher ESCAPABLE =
-      CharMatcher.inRange('a', 'z')
-          .or(CharMatcher.inRange('A', 'Z'))
-          .or(CharMatcher.inRange('0', '9'))
-          .negate()
-          .precomputed();
-  private static final ImmutableMap<Character, String> NAMED_ESCAPES =
-      ImmutableMap.of(
-          ' ', "|\\+", '&', "|&amp;", '<', "|&lt;", '>', "|&gt;", '"', "|&quot;", '\'', "|&apos;");
-
-  // One character for each byte of UTF-8, like the text that is searched.
-  private final String value;
-  // The longest part that no encoding changes. Most replies need only a search for it.
-  private final String invariantPart;
-
-  Credential(String value) {
-    this.value = ByteString.copyFromUtf8(value).toString(ISO_8859_1);
-    invariantPart =
-        Splitter.on(ESCAPABLE)
-            .splitToStream(this.value)
-            .max(Comparator.comparingInt(String::length))
-            .orElseThrow();
-  }
-
-  /** A short number is far more likely to be an account's ID, or an amount, than a secret. */
-  static boolean canBeSecret(String value) {
-    boolean isNumber = CharMatcher.inRange('0', '9').matchesAllOf(value);
-    return value.length() >= (isNumber ? MIN_PREFIX_LENGTH : MIN_LENGTH);
-  }
-
-  /** {@code text} holds one character for each byte. */
-  String maskOccurrences(String text) {
-    return text.contains(invariantPart) ? compilePattern().matcher(text).replaceAll(MASK) : text;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   private Pattern compilePattern() {

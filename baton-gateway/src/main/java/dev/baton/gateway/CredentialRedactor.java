@@ -1,6 +1,5 @@
 package dev.baton.gateway;
 
-<<<<<<< HEAD
 import static dev.baton.gateway.Credential.Certainty.AMBIGUOUS;
 import static dev.baton.gateway.Credential.Certainty.PROBABLE;
 import static dev.baton.gateway.Credential.Certainty.UNAMBIGUOUS;
@@ -92,7 +91,11 @@ final class CredentialRedactor {
     // ISO 8859-1 maps bytes to characters one to one, so the rest of the body is unchanged.
     String body = response.getBody().toString(ISO_8859_1);
     String maskedBody = maskText(body, isSuccessful);
-    return response.toBuilder()
+    ProviderResponse.Builder masked = response.toBuilder();
+    masked
+        .getHeadersBuilderList()
+        .forEach(header -> header.setValue(maskText(header.getValue(), isSuccessful)));
+    return masked
         .setContentType(maskText(response.getContentType(), isSuccessful))
         .setBody(
             maskedBody.equals(body)
@@ -190,182 +193,6 @@ final class CredentialRedactor {
       String value, Certainty certainty, @Nullable String echoName, List<Credential> credentials) {
     if (Credential.canBeSecret(value)) {
       credentials.add(new Credential(value, certainty, echoName));
-||||||| 866e7f8
-=======
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.base.CharMatcher;
-import com.google.common.base.Splitter;
-import com.google.common.io.BaseEncoding;
-import com.google.protobuf.ByteString;
-import dev.baton.gateway.config.ProviderConfig;
-import dev.baton.gateway.http.ExchangeResult;
-import dev.baton.gateway.spi.OutboundRequest;
-import dev.baton.gateway.spi.ProviderReply;
-import io.netty.handler.codec.http.QueryStringDecoder;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-
-/**
- * Masks the credentials that a provider echoes, before anything classifies, logs or saves a reply.
- * Only a value with a credential's name is masked, because tasks need others, such as an account
- * ID, unchanged.
- */
-final class CredentialRedactor {
-  private static final Pattern CREDENTIAL_NAME =
-      Pattern.compile(
-          "(?i).*(auth|authorization|cookie|credentials?|key|password|secret|session|signature|token)");
-  private static final Pattern SCHEME_AND_VALUE = Pattern.compile("(\\w+) +(.+)");
-  private static final Splitter PARAMETER_SPLITTER =
-      Splitter.on(CharMatcher.anyOf(",;")).trimResults();
-
-  private final List<Credential> configuredCredentials = new ArrayList<>();
-
-  CredentialRedactor(ProviderConfig config) {
-    config.headers().forEach((name, value) -> addHeader(name, value, configuredCredentials));
-    if (config.oauth2() != null) {
-      addValue(config.oauth2().clientSecret(), configuredCredentials);
-    }
-    if (config.plugin() != null) {
-      config
-          .plugin()
-          .settings()
-          .forEach((name, value) -> addParameter(name, value, configuredCredentials));
-    }
-    if (config.statusQuery() != null) {
-      addQueryParameters(config.statusQuery().path(), "", configuredCredentials);
-    }
-  }
-
-  /** Returns a callback that passes each result to {@code callback} with its reply redacted. */
-  static Consumer<ExchangeResult> wrapCallback(
-      Consumer<ExchangeResult> callback, UnaryOperator<ProviderReply> redaction) {
-    return result ->
-        callback.accept(
-            result instanceof ExchangeResult.Replied replied
-                ? new ExchangeResult.Replied(redaction.apply(replied.reply()))
-                : result);
-  }
-
-  /** Masks the credentials of the provider's configuration. */
-  ProviderReply redactReply(ProviderReply reply) {
-    return maskCredentials(reply, configuredCredentials);
-  }
-
-  /** Also masks those that an authenticator added to {@code request}. */
-  ProviderReply redactReply(
-      ProviderReply reply, OutboundRequest request, OutboundRequest authenticatedRequest) {
-    List<Credential> credentials = new ArrayList<>();
-    authenticatedRequest
-        .headers()
-        .forEach(
-            (name, value) -> {
-              if (!request.headers().containsValue(value)) {
-                addHeader(name, value, credentials);
-              }
-            });
-    if (!authenticatedRequest.target().equals(request.target())) {
-      addQueryParameters(authenticatedRequest.target(), request.target(), credentials);
-    }
-    credentials.addAll(configuredCredentials);
-    return maskCredentials(reply, credentials);
-  }
-
-  private static ProviderReply maskCredentials(ProviderReply reply, List<Credential> credentials) {
-    if (credentials.isEmpty()) {
-      return reply;
-    }
-    // ISO 8859-1 maps bytes to characters one to one, so the rest of the body is unchanged.
-    String body = reply.body().toString(ISO_8859_1);
-    String maskedBody = maskText(body, credentials);
-    Map<String, String> headers = new HashMap<>(reply.headers());
-    headers.replaceAll((_, value) -> maskText(value, credentials));
-    return new ProviderReply(
-        reply.statusCode(),
-        headers,
-        maskedBody.equals(body) ? reply.body() : ByteString.copyFrom(maskedBody, ISO_8859_1),
-        reply.bodyOmitted());
-  }
-
-  private static String maskText(String text, List<Credential> credentials) {
-    String maskedText = text;
-    for (Credential credential : credentials) {
-      maskedText = credential.maskOccurrences(maskedText);
-    }
-    return maskedText;
-  }
-
-  /** Adds the value without its scheme, and each secret part of it. */
-  private static void addHeader(String name, String value, List<Credential> credentials) {
-    if (!CREDENTIAL_NAME.matcher(name).matches()) {
-      return;
-    }
-    Matcher matcher = SCHEME_AND_VALUE.matcher(value);
-    boolean hasScheme = matcher.matches();
-    String secret = hasScheme ? matcher.group(2) : value;
-    addValue(secret.length() < Credential.MIN_LENGTH ? value : secret, credentials);
-    if (hasScheme && matcher.group(1).equalsIgnoreCase("Basic")) {
-      addBasicPassword(secret, credentials);
-    }
-    for (String parameter : PARAMETER_SPLITTER.split(secret)) {
-      int separatorIndex = parameter.indexOf('=');
-      if (separatorIndex > 0) {
-        addParameter(
-            parameter.substring(0, separatorIndex),
-            CharMatcher.is('"').trimFrom(parameter.substring(separatorIndex + 1)),
-            credentials);
-      }
-    }
-  }
-
-  /** Without a password, the user name is an API key. */
-  private static void addBasicPassword(String encoded, List<Credential> credentials) {
-    if (BaseEncoding.base64().canDecode(encoded)) {
-      String userAndPassword = new String(BaseEncoding.base64().decode(encoded), UTF_8);
-      Splitter.on(':')
-          .limit(2)
-          .splitToStream(userAndPassword)
-          .filter(part -> !part.isEmpty())
-          .reduce((_, password) -> password)
-          .ifPresent(secret -> addValue(secret, credentials));
-    }
-  }
-
-  private static void addQueryParameters(
-      String target, String originalTarget, List<Credential> credentials) {
-    try {
-      Map<String, List<String>> originals = new QueryStringDecoder(originalTarget).parameters();
-      new QueryStringDecoder(target)
-          .parameters()
-          .forEach(
-              (name, values) -> {
-                if (!values.equals(originals.get(name))) {
-                  values.forEach(value -> addParameter(name, value, credentials));
-                }
-              });
-    } catch (IllegalArgumentException _) {
-      // A malformed percent escape leaves the parameters unknown, so the whole query is secret.
-      addValue(target.substring(target.indexOf('?') + 1), credentials);
-    }
-  }
-
-  private static void addParameter(String name, String value, List<Credential> credentials) {
-    if (CREDENTIAL_NAME.matcher(name).matches()) {
-      addValue(value, credentials);
-    }
-  }
-
-  private static void addValue(String value, List<Credential> credentials) {
-    if (Credential.canBeSecret(value)) {
-      credentials.add(new Credential(value));
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     }
   }
 }

@@ -1,10 +1,12 @@
 package dev.baton.gateway;
 
+import java.util.Collections;
+import io.netty.channel.EventLoop;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.baton.core.port.EffectGateway;
@@ -17,16 +19,10 @@ import dev.baton.gateway.limit.ClusterRateLimits;
 import dev.baton.gateway.limit.RateCoordinatorClient;
 import dev.baton.gateway.limit.ReplyMemory;
 import dev.baton.protocol.ProviderRequest;
-<<<<<<< HEAD
 import dev.baton.protocol.ProviderResponse;
-||||||| 866e7f8
-=======
-import io.netty.channel.EventLoop;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,23 +55,7 @@ public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
   /** Throws IllegalArgumentException if a file or class that a provider names cannot be used. */
   public HttpEffectGateway(
       Map<String, ProviderConfig> configs, RateCoordinatorClient coordinatorClient) {
-<<<<<<< HEAD
-    this(configs, coordinatorClient, Runtime.getRuntime().maxMemory() / 4);
-  }
-
-  HttpEffectGateway(
-      Map<String, ProviderConfig> configs,
-      RateCoordinatorClient coordinatorClient,
-      long maxReplyBytes) {
-    replyMemory = new ReplyMemory(maxReplyBytes);
-    int threadCount =
-||||||| 866e7f8
-    int threadCount =
-=======
-    this(
-        configs,
-        coordinatorClient,
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+    this(configs, coordinatorClient, Runtime.getRuntime().maxMemory() / 4,
         Math.clamp(
             Runtime.getRuntime().availableProcessors() / PROCESSORS_PER_THREAD,
             1,
@@ -85,7 +65,8 @@ public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
   HttpEffectGateway(
       Map<String, ProviderConfig> configs,
       RateCoordinatorClient coordinatorClient,
-      int threadCount) {
+      long maxReplyBytes, int threadCount) {
+    replyMemory = new ReplyMemory(maxReplyBytes);
     eventLoops =
         new MultiThreadIoEventLoopGroup(
             threadCount,
@@ -121,13 +102,7 @@ public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
         (name, config) -> {
           Collections.rotate(loops, 1); // Spreads the providers' primary senders.
           try {
-<<<<<<< HEAD
-            clients.put(name, new ProviderClient(config, eventLoops.next(), replyMemory));
-||||||| 866e7f8
-            clients.put(name, new ProviderClient(config, eventLoops.next()));
-=======
-            clients.put(name, new ProviderClient(config, loops));
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+            clients.put(name, new ProviderClient(config, loops, replyMemory));
           } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException("providers." + name + ": " + e.getMessage(), e);
           }
@@ -175,19 +150,12 @@ public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
 
   @Override
   public boolean tryQueryStatus(
-<<<<<<< HEAD
       String provider,
       String taskId,
       String effectKey,
       SendPermit permit,
       Consumer<StatusQueryResult> callback) {
-||||||| 866e7f8
-      String provider, String effectKey, Consumer<StatusQueryResult> callback) {
-=======
-      String provider, String taskId, String effectKey, Consumer<StatusQueryResult> callback) {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     ProviderAdmission admission = providers.get(provider);
-<<<<<<< HEAD
     return admission != null && admission.tryQueryStatus(taskId, effectKey, permit, callback);
   }
 
@@ -200,17 +168,6 @@ public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
   @Override
   public void releaseResponse(ProviderResponse response) {
     replyMemory.releaseBody(response.getBody());
-||||||| 866e7f8
-    return admission != null && admission.tryQueryStatus(effectKey, callback);
-=======
-    return admission != null && admission.tryQueryStatus(taskId, effectKey, callback);
-  }
-
-  @Override
-  public boolean isTaskThrottled(String provider, String taskId) {
-    ProviderAdmission admission = providers.get(provider);
-    return admission != null && admission.isTaskThrottled(taskId);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   /** Refuses further reservations, for a drain. Reserved and open calls finish normally. */
@@ -238,26 +195,6 @@ public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
     Maps.filterKeys(providers, names::contains)
         .values()
         .forEach(admission -> admission.getClient().probeEndpoint());
-  }
-
-  /**
-   * Measures the round trip to each of {@code names}, and to every provider whose replies are
-   * unusually late. Must be called about ten times a second.
-   */
-  public void monitorPaths(Set<String> names) {
-    providers.forEach((name, admission) -> admission.getClient().monitorPath(names.contains(name)));
-  }
-
-  /** Returns the round trips that {@link #monitorPaths} is measuring, in order of provider name. */
-  public Map<String, Long> getPathDelaysMillis() {
-    Map<String, Long> delays = new TreeMap<>();
-    providers.forEach(
-        (name, admission) ->
-            admission
-                .getClient()
-                .findPathDelayMillis()
-                .ifPresent(millis -> delays.put(name, millis)));
-    return delays;
   }
 
   private Set<String> findProviders(Predicate<ProviderClient> filter) {

@@ -8,11 +8,7 @@ import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
-<<<<<<< HEAD
 import com.fasterxml.jackson.databind.DeserializationContext;
-||||||| 866e7f8
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -23,19 +19,13 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.protobuf.ByteString;
-<<<<<<< HEAD
 import dev.baton.protocol.json.JsonParserFactory;
-||||||| 866e7f8
-=======
-import dev.baton.protocol.json.InvalidJsonException;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and edits JSON by byte offsets, so that every other byte stays as it was written. */
 final class JsonBodies {
-<<<<<<< HEAD
   private static final JsonParserFactory FACTORY =
       new JsonParserFactory(
           JsonFactory.builder()
@@ -71,24 +61,6 @@ final class JsonBodies {
       }
     }
   }
-||||||| 866e7f8
-  private static final JsonFactory FACTORY =
-      JsonFactory.builder()
-          .disable(JsonFactory.Feature.CHARSET_DETECTION)
-          // A provider's parser could prefer the duplicate to the member that holds the key.
-          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-          .build();
-  private static final ObjectMapper MAPPER = new ObjectMapper();
-=======
-  private static final JsonFactory FACTORY =
-      JsonFactory.builder()
-          .disable(JsonFactory.Feature.CHARSET_DETECTION)
-          // A provider's parser could prefer the duplicate to the member that holds the key.
-          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-          .build();
-  private static final ObjectMapper MAPPER =
-      new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
   private JsonBodies() {}
 
@@ -157,7 +129,8 @@ final class JsonBodies {
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException(
           "body must be JSON to carry the idempotency key at %s: %s"
-              .formatted(pointer, new InvalidJsonException(e).getMessage()));
+              .formatted(pointer, e.getOriginalMessage()),
+          e);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

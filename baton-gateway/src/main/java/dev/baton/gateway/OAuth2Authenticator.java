@@ -29,14 +29,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Adds a bearer token from the client credentials grant. Concurrent requests share one token
  * request, and a token is replaced in the background before it expires. A 401 need not mean that
-<<<<<<< HEAD
  * the token is invalid, so rejections cause at most one replacement in an interval, unless other
  * replies show that the token was revoked.
-||||||| 866e7f8
- * request, and a token is replaced in the background before it expires.
-=======
- * the token is invalid, so rejections cause at most one replacement in an interval.
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
  */
 final class OAuth2Authenticator implements RequestAuthenticator {
   private static final Logger logger = LoggerFactory.getLogger(OAuth2Authenticator.class);
@@ -66,16 +60,11 @@ final class OAuth2Authenticator implements RequestAuthenticator {
   private @Nullable CompletableFuture<Token> refresh;
   private long refreshStartedAtNanos;
   private boolean tokenRejected;
-<<<<<<< HEAD
   private boolean tokenAccepted;
   private long consecutiveRejectionCount;
   private long nextRejectionAtNanos = System.nanoTime();
   // The request whose 401 caused the latest replacement, until it is accepted.
   private @Nullable OutboundRequest lastRejectedRequest;
-||||||| 866e7f8
-=======
-  private long nextRejectionAtNanos = System.nanoTime();
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
   OAuth2Authenticator(OAuth2Config config, HttpSender sender, ReplyMemory.Quota quota) {
     this.quota = quota;
@@ -92,20 +81,8 @@ final class OAuth2Authenticator implements RequestAuthenticator {
 
   @Override
   public synchronized void invalidateCredentials(OutboundRequest rejectedRequest) {
-<<<<<<< HEAD
     if (!hasCurrentToken(rejectedRequest)) {
       return;
-||||||| 866e7f8
-    if (token != null
-        && token.authorization().equals(rejectedRequest.headers().get(AUTHORIZATION))) {
-      token = null;
-=======
-    if (token != null
-        && System.nanoTime() - nextRejectionAtNanos >= 0
-        && token.authorization().equals(rejectedRequest.headers().get(AUTHORIZATION))) {
-      tokenRejected = true;
-      nextRejectionAtNanos = System.nanoTime() + REJECTION_INTERVAL_NANOS;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     }
     // A token that was accepted and now fails repeatedly has probably been revoked.
     boolean isRevoked =
@@ -196,12 +173,8 @@ final class OAuth2Authenticator implements RequestAuthenticator {
 
   private synchronized void storeToken(Token newToken) {
     token = newToken;
-<<<<<<< HEAD
     tokenAccepted = false;
     consecutiveRejectionCount = 0;
-||||||| 866e7f8
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     tokenRejected = false;
     refresh = null;
   }
@@ -214,7 +187,7 @@ final class OAuth2Authenticator implements RequestAuthenticator {
 
   // The messages leave out the reply's body, which can hold a token.
   private static Token parseToken(ExchangeResult result, long requestedAtNanos) throws IOException {
-    if (!(result instanceof ExchangeResult.Replied(ProviderReply reply))) {
+    if (!(result instanceof ExchangeResult.Replied(ProviderReply reply, _))) {
       throw new IOException(result.toString());
     }
     JsonNode document = JsonBodies.parseTree(reply.body());

@@ -1,6 +1,7 @@
 package dev.baton.gateway;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Maps;
@@ -85,13 +86,7 @@ final class ProviderAdmission {
       slot.releaseSlot();
       return null;
     }
-<<<<<<< HEAD
     return new CallReservation(current, taskId, slot, ticket);
-||||||| 866e7f8
-    return new CallReservation(current, requestBytes, ticket);
-=======
-    return new CallReservation(current, slot, ticket);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   boolean isTaskThrottled(String taskId) {
@@ -101,14 +96,8 @@ final class ProviderAdmission {
         || queryShare.isTaskThrottled(taskId);
   }
 
-<<<<<<< HEAD
   boolean tryQueryStatus(
       String taskId, String effectKey, SendPermit permit, Consumer<StatusQueryResult> callback) {
-||||||| 866e7f8
-  boolean tryQueryStatus(String effectKey, Consumer<StatusQueryResult> callback) {
-=======
-  boolean tryQueryStatus(String taskId, String effectKey, Consumer<StatusQueryResult> callback) {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     ProviderClient current = client;
     StatusQueryConfig config = current.getConfig().statusQuery();
     if (config == null || !current.canQueryStatus()) {
@@ -179,57 +168,24 @@ final class ProviderAdmission {
     // With another status code, Retry-After delays only the effect that received it.
     if (result.getResponse().getStatusCode() == TOO_MANY_REQUESTS) {
       slot.recordRateLimit(Duration.ofMillis(result.getRetryAfterMillis()));
-<<<<<<< HEAD
-||||||| 866e7f8
-      callBreaker.suspendRequests(Duration.ofMillis(result.getRetryAfterMillis()));
-=======
-    }
-  }
-
-  private record RateLimitedPermit(RateShare.Ticket ticket, SendPermit permit)
-      implements SendPermit {
-    @Override
-    public Decision tryConsume() {
-      return ticket.tryConsume(permit);
-    }
-
-    @Override
-    public boolean isRevoked() {
-      return permit.isRevoked();
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     }
   }
 
   private final class CallReservation implements EffectGateway.Reservation {
     // The call goes to the endpoint whose policy its permit records, also after a reload.
     private final ProviderClient reservedClient;
-<<<<<<< HEAD
     private final String taskId;
-||||||| 866e7f8
-    private final int requestBytes;
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     private final RequestLimiter.Slot slot;
     private final RateShare.@Nullable Ticket ticket;
     private boolean used;
 
     CallReservation(
         ProviderClient reservedClient,
-<<<<<<< HEAD
         String taskId,
-||||||| 866e7f8
-        ProviderClient reservedClient, int requestBytes, RateShare.@Nullable Ticket ticket) {
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
         RequestLimiter.Slot slot,
         RateShare.@Nullable Ticket ticket) {
       this.reservedClient = reservedClient;
-<<<<<<< HEAD
       this.taskId = taskId;
-||||||| 866e7f8
-      this.requestBytes = requestBytes;
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       this.slot = slot;
       this.ticket = ticket;
     }
@@ -238,16 +194,8 @@ final class ProviderAdmission {
     public void sendCall(ProviderCall call, SendPermit permit, Consumer<AttemptResult> callback) {
       markUsed();
       slot.recordStart();
-<<<<<<< HEAD
       SendPermit limitedPermit =
           ticket == null ? permit : () -> requireNonNull(ticket).tryConsume(permit);
-||||||| 866e7f8
-      long startedAtNanos = callBreaker.recordStart();
-      SendPermit limitedPermit =
-          ticket == null ? permit : () -> requireNonNull(ticket).tryConsume(permit);
-=======
-      SendPermit limitedPermit = ticket == null ? permit : new RateLimitedPermit(ticket, permit);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       reservedClient.sendCall(
           call,
           limitedPermit,

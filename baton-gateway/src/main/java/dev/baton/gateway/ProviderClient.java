@@ -1,5 +1,7 @@
 package dev.baton.gateway;
 
+import dev.baton.gateway.http.SenderGroup;
+import java.util.Optional;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -15,12 +17,7 @@ import dev.baton.gateway.http.ExchangeResult;
 import dev.baton.gateway.http.GrpcStatus;
 import dev.baton.gateway.http.HostResolver;
 import dev.baton.gateway.http.HttpSender;
-<<<<<<< HEAD
 import dev.baton.gateway.limit.ReplyMemory;
-||||||| 866e7f8
-=======
-import dev.baton.gateway.http.SenderGroup;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.gateway.spi.Classification;
 import dev.baton.gateway.spi.OutboundRequest;
 import dev.baton.gateway.spi.ProviderReply;
@@ -37,12 +34,7 @@ import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-<<<<<<< HEAD
 import java.util.Objects;
-||||||| 866e7f8
-=======
-import java.util.OptionalLong;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -65,62 +57,33 @@ final class ProviderClient {
   private final StatusQuery statusQuery;
   private final RequestSubmitter submitter;
   private final List<HttpSender> senders = new ArrayList<>();
-<<<<<<< HEAD
-  private final HttpSender callSender;
+  private final SenderGroup callSenders;
   // Status queries have a quarter of the connections, so that neither kind of backlog delays the
   // other.
-  private final HttpSender querySender;
-  private final @Nullable OAuth2Authenticator oauth2;
-||||||| 866e7f8
-  private final HttpSender callSender;
-  // Status queries have their own connections, so that neither kind of backlog delays the other.
-  private final HttpSender querySender;
-=======
-  private final SenderGroup callSenders;
-  // Status queries have their own connections, so that neither kind of backlog delays the other.
   private final SenderGroup querySenders;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+  private final @Nullable OAuth2Authenticator oauth2;
 
   /**
    * Throws IllegalArgumentException if a file or class that {@code config} names cannot be used.
    */
-<<<<<<< HEAD
-  ProviderClient(ProviderConfig config, EventLoop eventLoop, ReplyMemory replyMemory) {
+  ProviderClient(ProviderConfig config, List<EventLoop> eventLoops, ReplyMemory replyMemory) {
     this.replyMemory = replyMemory;
-||||||| 866e7f8
-  ProviderClient(ProviderConfig config, EventLoop eventLoop) {
-=======
-  ProviderClient(ProviderConfig config, List<EventLoop> eventLoops) {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     this.config = config;
     policy = ProviderPolicies.createPolicy(config);
     requestFactory = new RequestFactory(config);
     Endpoint endpoint =
         Endpoint.createEndpoint(
             config.baseUrl(), config.httpVersion(), config, HostResolver.SYSTEM);
-<<<<<<< HEAD
     int queryConnectionCount =
         config.statusQuery() == null ? 0 : Math.ceilDiv(endpoint.maxConnectionCount() - 1, 4);
-    callSender =
-        new HttpSender(
-            eventLoop,
-            endpoint.withMaxConnectionCount(endpoint.maxConnectionCount() - queryConnectionCount));
-    querySender =
+    callSenders =
+        new SenderGroup(eventLoops, endpoint, endpoint.maxConnectionCount() - queryConnectionCount);
+    querySenders =
         queryConnectionCount == 0
-            ? callSender
-            : new HttpSender(eventLoop, endpoint.withMaxConnectionCount(queryConnectionCount));
-    senders.addAll(List.of(callSender, querySender));
-||||||| 866e7f8
-    Endpoint endpoint = Endpoint.createEndpoint(config.baseUrl(), config.httpVersion(), config);
-    callSender = new HttpSender(eventLoop, endpoint);
-    querySender = new HttpSender(eventLoop, endpoint);
-    senders.addAll(List.of(callSender, querySender));
-=======
-    callSenders = new SenderGroup(eventLoops, endpoint);
-    querySenders = new SenderGroup(List.of(eventLoops.getFirst()), endpoint);
+            ? callSenders
+            : new SenderGroup(eventLoops, endpoint, queryConnectionCount);
     senders.addAll(callSenders.getSenders());
     senders.addAll(querySenders.getSenders());
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
     Object plugin = config.plugin() == null ? null : PluginLoader.loadPlugin(config.plugin());
     classifier =
@@ -136,13 +99,7 @@ final class ProviderClient {
           "oauth2 cannot be combined with a RequestAuthenticator plug-in");
       var tokenSender =
           new HttpSender(
-<<<<<<< HEAD
-              eventLoop,
-||||||| 866e7f8
-              eventLoop, Endpoint.createEndpoint(config.oauth2().tokenUrl(), null, config));
-=======
-              eventLoops.getFirst(),
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+eventLoops.getFirst(),
               Endpoint.createEndpoint(
                   config.oauth2().tokenUrl(), null, config, HostResolver.SYSTEM));
       senders.add(tokenSender);
@@ -170,31 +127,21 @@ final class ProviderClient {
   }
 
   boolean isReachable() {
-<<<<<<< HEAD
-    return listRequiredSenders().stream().allMatch(HttpSender::isReachable)
-        && querySender.isReachable();
-||||||| 866e7f8
-    return callSender.isReachable() && querySender.isReachable();
-=======
-    return callSenders.isReachable() && querySenders.isReachable();
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+    return callSenders.isReachable()
+        && querySenders.isReachable()
+        && findRequiredTokenSender().map(HttpSender::isReachable).orElse(true);
   }
 
   boolean isResponding() {
-<<<<<<< HEAD
-    return listRequiredSenders().stream().allMatch(HttpSender::isResponding);
+    return callSenders.isResponding()
+        && findRequiredTokenSender().map(HttpSender::isResponding).orElse(true);
   }
 
-  /** Lists the senders that the next call depends on. */
-  private List<HttpSender> listRequiredSenders() {
-    return oauth2 != null && oauth2.needsToken()
-        ? List.of(callSender, oauth2.getSender())
-        : List.of(callSender);
-||||||| 866e7f8
-    return callSender.isResponding();
-=======
-    return callSenders.isResponding();
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+  /** Returns the sender to the token endpoint if the next call depends on it. */
+  private Optional<HttpSender> findRequiredTokenSender() {
+    return Optional.ofNullable(oauth2)
+        .filter(OAuth2Authenticator::needsToken)
+        .map(OAuth2Authenticator::getSender);
   }
 
   long getMaxOpenCallCount() {
@@ -208,11 +155,6 @@ final class ProviderClient {
   private static long getMaxOpenRequestCount(SenderGroup group) {
     // The excess covers the requests that wait for their permit or a rate limit.
     return Math.ceilDiv(group.getMaxRequestCount() * 9, 8);
-  }
-
-  long getMaxOpenQueryCount() {
-    // The excess covers the queries that wait for the rate limit.
-    return Math.ceilDiv(querySender.getMaxRequestCount() * 9, 8);
   }
 
   boolean canSendCall() {
@@ -233,18 +175,6 @@ final class ProviderClient {
   }
 
   void sendCall(ProviderCall call, SendPermit permit, Consumer<AttemptResult> callback) {
-<<<<<<< HEAD
-||||||| 866e7f8
-    String method = call.request().getMethod();
-    String path = call.request().getPath();
-    boolean canFetchReplyAgain =
-        call.effectKey().isEmpty()
-            || config.deduplication() != null
-            || config.statusQuery() != null;
-=======
-    String method = call.request().getMethod();
-    String path = call.request().getPath();
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     submitter.submitRequest(
         callSenders.selectSender(),
         () -> requestFactory.createCallRequest(call),
@@ -253,25 +183,8 @@ final class ProviderClient {
         (result, redactor) ->
             callback.accept(
                 switch (result) {
-<<<<<<< HEAD
                   case ExchangeResult.Replied(ProviderReply reply, boolean truncated) ->
                       createResult(call, reply, truncated, redactor);
-||||||| 866e7f8
-                  case ExchangeResult.Replied(_, boolean truncated)
-                      when truncated && canFetchReplyAgain ->
-                      AttemptResults.createResult(
-                          AttemptStatus.ATTEMPT_STATUS_UNKNOWN, "response_truncated");
-                  case ExchangeResult.Replied(ProviderReply reply, _) ->
-                      AttemptResults.createResult(
-                          classifier.classifyReply(method, path, reply), reply);
-=======
-                  case ExchangeResult.Replied(ProviderReply reply) ->
-                      AttemptResults.createResult(
-                          classifyReply(method, path, reply),
-                          call.request(),
-                          reply,
-                          config.acceptedTimeout());
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
                   case ExchangeResult.NotSent(String reason) ->
                       AttemptResults.createResult(AttemptStatus.ATTEMPT_STATUS_NOT_SENT, reason);
                   case ExchangeResult.Unprocessed(String reason) ->
@@ -290,23 +203,12 @@ final class ProviderClient {
         querySenders.selectSender(),
         () -> createStatusRequest(effectKey),
         permit,
-<<<<<<< HEAD
         replyMemory.createQuota(/* isEffect= */ true),
         (result, redactor) -> {
           if (result instanceof ExchangeResult.Replied(ProviderReply reply, boolean truncated)
               && !truncated
               && !GrpcStatus.isUnsuccessful(reply)) {
             callback.accept(parseStatusReply(effectKey, reply, redactor), reply);
-||||||| 866e7f8
-        result -> {
-          if (result instanceof ExchangeResult.Replied(ProviderReply reply, boolean truncated)
-              && !truncated) {
-            callback.accept(parseStatusReply(effectKey, reply), reply);
-=======
-        result -> {
-          if (result instanceof ExchangeResult.Replied(ProviderReply reply)) {
-            callback.accept(parseStatusReply(effectKey, reply), reply);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
           } else {
             callback.accept(new StatusQueryResult.Inconclusive(), null);
           }
@@ -314,21 +216,8 @@ final class ProviderClient {
   }
 
   void probeEndpoint() {
-<<<<<<< HEAD
-    listRequiredSenders().forEach(HttpSender::probeEndpoint);
-||||||| 866e7f8
-    callSender.probeEndpoint();
-=======
     callSenders.getPrimarySender().probeEndpoint();
-  }
-
-  void monitorPath(boolean isRequested) {
-    callSenders.getPrimarySender().monitorPath(isRequested);
-  }
-
-  OptionalLong findPathDelayMillis() {
-    return callSenders.getPrimarySender().findPathDelayMillis();
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+    findRequiredTokenSender().ifPresent(HttpSender::probeEndpoint);
   }
 
   void stopProbing() {
@@ -350,7 +239,6 @@ final class ProviderClient {
         : new RuleStatusQuery(config.rules());
   }
 
-<<<<<<< HEAD
   private AttemptResult createResult(
       ProviderCall call, ProviderReply reply, boolean truncated, CredentialRedactor redactor) {
     Classification outcome = classifyReply(call.request(), reply);
@@ -365,7 +253,7 @@ final class ProviderClient {
         };
     AttemptResult.Builder result =
         AttemptResults.createResult(
-            truncated && needsWholeReply ? Classification.UNKNOWN : outcome, reply)
+            truncated && needsWholeReply ? Classification.UNKNOWN : outcome, call.request(), reply, config.acceptedTimeout())
             .toBuilder();
     boolean canQueryDecline = ReplyClassifier.isDecline(outcome) && config.statusQuery() != null;
     if (truncated && (needsWholeReply || canQueryDecline)) {
@@ -392,13 +280,6 @@ final class ProviderClient {
       logger.warn("Cannot classify a reply from {}", config.baseUrl(), new RedactedException(e));
       return Classification.UNKNOWN;
     }
-||||||| 866e7f8
-=======
-  private Classification classifyReply(String method, String path, ProviderReply reply) {
-    Classification outcome = classifier.classifyReply(method, path, reply);
-    boolean isPositive = outcome == Classification.SUCCEEDED || outcome == Classification.ACCEPTED;
-    return isPositive && GrpcStatus.isUnsuccessful(reply) ? Classification.UNKNOWN : outcome;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   private OutboundRequest createStatusRequest(String effectKey) {
@@ -415,17 +296,8 @@ final class ProviderClient {
     return requestFactory.resolveRequest(statusQuery.createRequest(effectKey, request));
   }
 
-<<<<<<< HEAD
   private StatusQueryResult parseStatusReply(
       String effectKey, ProviderReply reply, CredentialRedactor redactor) {
-||||||| 866e7f8
-  private StatusQueryResult parseStatusReply(String effectKey, ProviderReply reply) {
-=======
-  private StatusQueryResult parseStatusReply(String effectKey, ProviderReply reply) {
-    if (GrpcStatus.isUnsuccessful(reply)) {
-      return new StatusQueryResult.Inconclusive();
-    }
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     try {
       StatusQueryResult result = requireNonNull(statusQuery.parseReply(effectKey, reply));
       if (result instanceof StatusQueryResult.Completed(StepResult stepResult)

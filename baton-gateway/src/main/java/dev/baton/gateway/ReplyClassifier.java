@@ -116,14 +116,7 @@ final class ReplyClassifier {
         : Classification.UNKNOWN;
   }
 
-<<<<<<< HEAD
   static boolean isDecline(Classification outcome) {
-||||||| 866e7f8
-  private static Classification markStored(Classification classification) {
-    return classification == Classification.DECLINED
-=======
-  private static boolean isDecline(Classification outcome) {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     return outcome == Classification.DECLINED || outcome == Classification.DECLINED_STORED;
   }
 

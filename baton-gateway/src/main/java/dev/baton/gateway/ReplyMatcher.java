@@ -27,16 +27,10 @@ final class ReplyMatcher {
   private static final Pattern WORD = Pattern.compile("[A-Za-z_]{2,}");
   private static final Pattern PHRASE = Pattern.compile("[A-Za-z_]{2}[\\w ]*(?<! )");
 
-<<<<<<< HEAD
   // The configuration keeps the text of each scalar.
   private static final Pattern YAML_TRUE = Pattern.compile("(?i)true|yes|y|on");
   private static final Pattern YAML_FALSE = Pattern.compile("(?i)false|no|n|off");
 
-||||||| 866e7f8
-  /** {@code hasHeaders} is false for a stored reply, of which a status query returns none. */
-  ReplyMatcher(ProviderReply reply, boolean hasHeaders) {
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   private final ProviderReply reply;
   private final Source source;
   private @Nullable JsonNode tree;
@@ -44,16 +38,10 @@ final class ReplyMatcher {
   ReplyMatcher(ProviderReply reply, Source source) {
     this.reply = reply;
     this.source = source;
-<<<<<<< HEAD
   }
 
   static boolean isNoContentStatus(int statusCode) {
     return statusCode == 204 || statusCode == 205;
-||||||| 866e7f8
-    this.hasHeaders = hasHeaders;
-    tree = Suppliers.memoize(() -> JsonBodies.parseTree(reply.body()));
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   Match matchCondition(ResponseCondition condition) {
@@ -94,7 +82,6 @@ final class ReplyMatcher {
     if (text.contains(expectedText)) {
       return Match.YES;
     }
-<<<<<<< HEAD
     // ASCII text in UTF-16 or UTF-32 is valid UTF-8 with NUL characters.
     return reply.body().isValidUtf8() && text.indexOf(0) < 0 ? Match.NO : Match.UNDECIDABLE;
   }
@@ -149,53 +136,6 @@ final class ReplyMatcher {
     }
     if (node.isBoolean()) {
       return (node.booleanValue() ? YAML_TRUE : YAML_FALSE).matcher(expectedValue).matches();
-||||||| 866e7f8
-    // The tree holds a double, whose text for 0.00 would be 0.0.
-=======
-    return reply.body().isValidUtf8() ? Match.NO : Match.UNDECIDABLE;
-  }
-
-  /** Decides only if every serialization of {@code json}, or none, has {@code expectedText}. */
-  private static Match matchAnySerialization(String json, String expectedText) {
-    if (PHRASE.matcher(expectedText).matches()) {
-      return Match.of(json.contains(expectedText));
-    }
-    boolean lacksWord =
-        !expectedText.contains("\\")
-            && WORD.matcher(expectedText).results().anyMatch(word -> !json.contains(word.group()));
-    return lacksWord ? Match.NO : Match.UNDECIDABLE;
-  }
-
-  private Match matchJson(Map<String, String> expectedValues) {
-    return reply.bodyOmitted() || (!reply.body().isEmpty() && getTree().isMissingNode())
-        ? Match.UNDECIDABLE
-        : matchValues(expectedValues, this::hasJsonValue);
-  }
-
-  private static Match matchValues(
-      Map<String, String> expectedValues, BiPredicate<String, String> hasValue) {
-    for (Map.Entry<String, String> expected : expectedValues.entrySet()) {
-      if (!hasValue.test(expected.getKey(), expected.getValue())) {
-        return Match.NO;
-      }
-    }
-    return Match.YES;
-  }
-
-  private boolean hasHeader(String name, String expectedValue) {
-    String value = reply.headers().get(Ascii.toLowerCase(name));
-    return value != null
-        && (expectedValue.equals(ResponseCondition.ANY_VALUE) || expectedValue.equals(value));
-  }
-
-  private boolean hasJsonValue(String pointer, String expectedValue) {
-    JsonNode node = getTree().at(pointer);
-    if (node.isMissingNode() || node.isNull()) {
-      return false;
-    }
-    if (expectedValue.equals(ResponseCondition.ANY_VALUE)) {
-      return true;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     }
     if (!node.isNumber()) {
       return expectedValue.equals(node.isValueNode() ? node.asText() : node.toString());

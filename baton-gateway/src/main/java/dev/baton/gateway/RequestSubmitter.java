@@ -10,6 +10,7 @@ import dev.baton.gateway.limit.ReplyMemory;
 import dev.baton.gateway.spi.OutboundRequest;
 import dev.baton.gateway.spi.ProviderReply;
 import dev.baton.gateway.spi.RequestAuthenticator;
+import io.netty.channel.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BiConsumer;
@@ -37,7 +38,8 @@ final class RequestSubmitter {
   private final @Nullable RequestAuthenticator authenticator;
   private final CredentialRedactor redactor;
 
-  RequestSubmitter(ProviderConfig config, @Nullable RequestAuthenticator authenticator) {
+  RequestSubmitter(
+      ProviderConfig config, @Nullable RequestAuthenticator authenticator) {
     this.config = config;
     this.authenticator = authenticator;
     redactor = new CredentialRedactor(config);
@@ -64,15 +66,7 @@ final class RequestSubmitter {
             }
             if (authenticator == null) {
               sender.sendRequest(
-<<<<<<< HEAD
                   request, permit, quota, result -> callback.accept(result, redactor));
-||||||| 866e7f8
-              sender.sendRequest(request, permit, callback);
-=======
-                  request,
-                  permit,
-                  CredentialRedactor.wrapCallback(callback, redactor::redactReply));
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
             } else {
               sendAuthenticatedRequest(authenticator, sender, request, permit, quota, callback);
             }
@@ -102,47 +96,21 @@ final class RequestSubmitter {
                         "Cannot authenticate a request for {}",
                         config.baseUrl(),
                         failure == null ? null : new RedactedException(failure));
-<<<<<<< HEAD
                     callback.accept(new ExchangeResult.NotSent(AUTHENTICATION_FAILED), redactor);
-||||||| 866e7f8
-                    logger.debug("Cannot authenticate a request for {}", config.baseUrl(), failure);
-                    callback.accept(new ExchangeResult.NotSent(AUTHENTICATION_FAILED));
-=======
-                    callback.accept(new ExchangeResult.NotSent(AUTHENTICATION_FAILED));
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
                     return;
                   }
-                  Consumer<ExchangeResult> redactingCallback =
-                      CredentialRedactor.wrapCallback(
-                          callback, reply -> redactor.redactReply(reply, request, authenticated));
                   sender.sendRequest(
                       authenticated,
                       permit,
                       quota,
                       result -> {
                         try {
-<<<<<<< HEAD
                           if (result instanceof ExchangeResult.Replied(ProviderReply reply, _)) {
                             reportReply(authenticator, authenticated, reply);
-||||||| 866e7f8
-                          if (result instanceof ExchangeResult.Replied(ProviderReply reply, _)
-                              && reply.statusCode() == 401) {
-                            authenticator.invalidateCredentials(authenticated);
-=======
-                          if (result instanceof ExchangeResult.Replied(ProviderReply reply)
-                              && reply.statusCode() == 401) {
-                            authenticator.invalidateCredentials(authenticated);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
                           }
                         } finally {
-<<<<<<< HEAD
                           callback.accept(
                               result, redactor.withRequestCredentials(request, authenticated));
-||||||| 866e7f8
-                          callback.accept(result);
-=======
-                          redactingCallback.accept(result);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
                         }
                       });
                 });

@@ -63,12 +63,7 @@ final class StandardStatusQuery implements StatusQuery {
 
   /** The provider may not have stored the body, so only the status code shows that it was empty. */
   private static ProviderReply createReplyWithoutBody(int statusCode) {
-<<<<<<< HEAD
     boolean isEmpty = ReplyMatcher.isNoContentStatus(statusCode);
-||||||| 866e7f8
-=======
-    boolean isEmpty = statusCode == 204 || statusCode == 205;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     return new ProviderReply(statusCode, Map.of(), ByteString.EMPTY, /* bodyOmitted= */ !isEmpty);
   }
 }

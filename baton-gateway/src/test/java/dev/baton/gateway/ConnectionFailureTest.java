@@ -83,20 +83,11 @@ class ConnectionFailureTest {
     try (var server = createHttp1Server(response, new AtomicInteger())) {
       fixture.configureProvider(server.getUrl());
 
-<<<<<<< HEAD
       AttemptResult result = fixture.sendCall("/holds");
 
       assertThat(result.getStatus()).isEqualTo(ATTEMPT_STATUS_UNKNOWN);
       assertThat(result.getReason()).isEqualTo("response_truncated");
       assertThat(result.getResponse().getStatusCode()).isEqualTo(200);
-||||||| 866e7f8
-      fixture.configureProvider(server.getUrl(), "deduplication: {retention: 1h}");
-      assertThat(fixture.sendCall("/holds"))
-          .isEqualTo(AttemptResults.createResult(ATTEMPT_STATUS_UNKNOWN, "response_truncated"));
-=======
-      assertThat(fixture.sendCall("/holds"))
-          .isEqualTo(AttemptResults.createResult(ATTEMPT_STATUS_UNKNOWN, "response_truncated"));
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     }
   }
 
@@ -244,42 +235,6 @@ class ConnectionFailureTest {
         () -> {
           fixture.gateway.probeProviders(names);
           return !fixture.gateway.getUnreachableProviders().isEmpty();
-        });
-
-    assertThat(provider.arrivals).isEmpty();
-  }
-
-  @Test
-  void reportsRevokedCallAsUnsentWhileItWaitsForAConnection() throws IOException {
-    try (var proxy = new ScriptedSocketServer(client -> forwardBytes(client, _ -> true))) {
-      fixture.configureProvider(proxy.getUrl(), HTTP_2, "connect_timeout: 10m");
-      var revokedPermit =
-          new SendPermit() {
-            @Override
-            public Decision tryConsume() {
-              return Decision.DROP;
-            }
-
-            @Override
-            public boolean isRevoked() {
-              return true;
-            }
-          };
-
-      var call = fixture.startCall("/holds", revokedPermit);
-
-      assertThat(call.join().getReason()).isEqualTo("permit_revoked");
-    }
-  }
-
-  @Test
-  void measuresThePathToAProviderOnRequestWithoutSendingARequest() {
-    fixture.configureProvider(provider.getUrl(), HTTP_2);
-
-    waitUntil(
-        () -> {
-          fixture.gateway.monitorPaths(Set.of(GatewayFixture.PROVIDER));
-          return !fixture.gateway.getPathDelaysMillis().isEmpty();
         });
 
     assertThat(provider.arrivals).isEmpty();

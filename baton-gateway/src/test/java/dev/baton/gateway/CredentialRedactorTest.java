@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.baton.gateway.spi.OutboundRequest;
-<<<<<<< HEAD
 import dev.baton.protocol.ProviderResponse;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -139,86 +138,5 @@ class CredentialRedactorTest {
         .setContentType(text)
         .setBody(ByteString.copyFromUtf8(text))
         .build();
-||||||| 866e7f8
-=======
-import dev.baton.gateway.spi.ProviderReply;
-import java.util.Map;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
-
-class CredentialRedactorTest {
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "AQEy/hm+f&x==",
-        "AQEy\\/hm\\u002Bf\\u0026x\\u003d\\u003d",
-        "AQEy%2Fhm%2bf%26x%3D%3D",
-        "AQEy&#x2F;hm&#43;f&amp;x=="
-      })
-  void masksEscapedCredential(String echo) {
-    var redactor = createRedactor("headers: {X-API-Key: 'AQEy/hm+f&x=='}");
-
-    assertThat(redactor.redactReply(createReply("é " + echo + " 19.90")))
-        .isEqualTo(createReply("é ******** 19.90"));
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-      headers: {Authorization: Bearer short}                                 | Bearer short | ********
-      headers: {Authorization: Basic bWVyY2hhbnQxOnBhc3N3b3JkMQ==}           | merchant1:password1 | merchant1:********
-      headers: {Authorization: Basic c2tfdGVzdF8xOg==}                       | sk_test_1 | ********
-      headers: {Cookie: 'lang=en-GB-oed; session=abcdefgh'}                  | en-GB-oed abcdefgh | en-GB-oed ********
-      headers: {X-Merchant-Key: '10000001'}                                  | 10000001 10000001-77 | 10000001 10000001-77
-      headers: {X-Merchant-Key: MERCH001}                                    | MERCH001 MERCH001-77 | ******** MERCH001-77
-      headers: {X-Merchant-Account: ZimloECOM, X-Key: abc}                   | ZimloECOM abc | ZimloECOM abc
-      oauth2: {token_url: 'https://a.test', client_id: a, client_secret: geheimnis-é} | geheimnis-é | ********
-      plugin: {jar_file: a, class_name: A, settings: {api_key: abcdefgh, site: zimlo.test}} | abcdefgh zimlo.test | ******** zimlo.test
-      status_query: {path: '/orders?key=booking-{key}&access_token=abcd%2Fefgh'} | booking-7 abcd/efgh | booking-7 ********
-      """)
-  void masksOnlyCredentialsOfConfiguration(String settings, String body, String expectedBody) {
-    assertThat(createRedactor(settings).redactReply(createReply(body)).body().toStringUtf8())
-        .isEqualTo(expectedBody);
-  }
-
-  @Test
-  void masksOnlyCredentialsThatAuthenticatorAdded() {
-    var request =
-        new OutboundRequest(
-            "POST", "/a?token=offer123", Map.of("idempotency-key", KEY), ByteString.EMPTY);
-    var authenticatedRequest =
-        new OutboundRequest(
-                "POST", "/a?token=offer123&key=querykey", request.headers(), request.body())
-            .withHeader("X-Request-Key", KEY)
-            .withHeader("Authorization", "EAN APIKey=apikey12,Signature=f00df00d,time=1799460000");
-    ProviderReply reply = createReply("offer123 querykey apikey12 f00df00d 1799460000 " + KEY);
-
-    assertThat(createRedactor("").redactReply(reply, request, authenticatedRequest))
-        .isEqualTo(createReply("offer123 ******** ******** ******** 1799460000 " + KEY));
-  }
-
-  @Test
-  void keepsOtherBytesOfBinaryBody() {
-    ByteString prefix = ByteString.fromHex("00ff80c3");
-    var reply =
-        new ProviderReply(
-            200, Map.of(), prefix.concat(ByteString.copyFromUtf8("abcdefghi")), false);
-
-    assertThat(createRedactor("headers: {X-Key: abcdefghi}").redactReply(reply).body())
-        .isEqualTo(prefix.concat(ByteString.copyFromUtf8("********")));
-  }
-
-  private static CredentialRedactor createRedactor(String settings) {
-    return new CredentialRedactor(
-        GatewayFixture.parseConfig("base_url: https://provider.test\n" + settings));
-  }
-
-  private static ProviderReply createReply(String text) {
-    return new ProviderReply(200, Map.of("x-echo", text), ByteString.copyFromUtf8(text), false);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 }

@@ -150,7 +150,6 @@ class DocumentedProvidersTest {
       stripe   | POST | /v1/payment_intents           | 200 | ''                                                             | UNKNOWN
       stripe   | POST | /v1/payment_intents           | 402 | {}                                                             | DECLINED_STORED
       stripe   | GET  | /v1/payment_intents/7         | 200 | {"object":"payment_intent","status":"requires_action"}         | SUCCEEDED
-<<<<<<< HEAD
       stripe   | POST | /v1/treasury/outbound_payments/7/cancel | 200 | {"object":"treasury.outbound_payment","status":"canceled"}     | SUCCEEDED
       stripe   | POST | /v1/treasury/outbound_payments/7/cancel | 200 | {"object":"treasury.outbound_payment","status":"processing"}   | UNKNOWN
       stripe   | POST | /v1/issuing/cards/7           | 200 | {"object":"issuing.card","status":"canceled"}                  | UNKNOWN
@@ -182,46 +181,6 @@ class DocumentedProvidersTest {
       adyen    | POST | /payments                     | 200 | {}                                                             | UNKNOWN
       adyen    | POST | /cancels                      | 201 | {"status":"received"}                                          | ACCEPTED
       adyen    | POST | /orders                       | 200 | {"resultCode":"Success"}                                       | SUCCEEDED
-||||||| 866e7f8
-      stripe   | /v1/refunds          | 400 | {"error":{"type":"idempotency_error"}}      | UNKNOWN
-      stripe   | /v1/refunds          | 400 | {"error":{"type":"invalid_request_error"}}  | DECLINED
-      stripe   | /v1/refunds          | 409 | {}                                          | UNKNOWN
-      adyen    | /payments            | 200 | {"resultCode":"Authorised"}                 | SUCCEEDED
-      adyen    | /payments            | 200 | {"resultCode":"Pending"}                    | ACCEPTED
-      adyen    | /payments            | 422 | {"errorCode":"704"}                         | UNKNOWN
-      adyen    | /payments/7/captures | 201 | {"status":"received"}                       | ACCEPTED
-      rapid    | /v3/itineraries      | 400 | {"errors":[{"type":"duplicate_itinerary"}]} | ACCEPTED
-      rapid    | /v3/itineraries      | 409 | {"type":"price_mismatch"}                   | DECLINED
-      sendgrid | /v3/mail/send        | 202 | ''                                          | SUCCEEDED
-      sendgrid | /v3/mail/send        | 403 | {"errors":[]}                               | DECLINED
-      sendgrid | /v3/mail/send        | 500 | {"errors":[]}                               | UNKNOWN
-=======
-      stripe   | POST | /v1/refunds                   | 200 | {"object":"refund","status":"succeeded"}                       | SUCCEEDED
-      stripe   | POST | /v1/refunds                   | 200 | {"object":"refund","status":"pending"}                         | ACCEPTED
-      stripe   | POST | /v1/refunds                   | 200 | {"object":"refund","status":"failed"}                          | DECLINED_STORED
-      stripe   | POST | /v1/customers                 | 200 | {"object":"customer"}                                          | SUCCEEDED
-      stripe   | POST | /v1/refunds                   | 400 | {"error":{"type":"idempotency_error"}}                         | UNKNOWN
-      stripe   | POST | /v1/refunds                   | 400 | {"error":{"type":"invalid_request_error"}}                     | DECLINED
-      stripe   | POST | /v1/refunds                   | 409 | {}                                                             | UNKNOWN
-      adyen    | POST | /payments                     | 200 | {"resultCode":"Authorised"}                                    | SUCCEEDED
-      adyen    | POST | /payments                     | 200 | {"resultCode":"Pending"}                                       | ACCEPTED
-      adyen    | POST | /payments                     | 422 | {"errorCode":"704"}                                            | UNKNOWN
-      adyen    | POST | /payments/7/captures          | 201 | {"status":"received"}                                          | ACCEPTED
-      adyen    | POST | /payments                     | 200 | {"resultCode":"RedirectShopper"}                               | ACCEPTED
-      adyen    | POST | /payments                     | 200 | {"resultCode":"ChallengeShopper"}                              | ACCEPTED
-      adyen    | POST | /payments                     | 200 | {"resultCode":"IdentifyShopper"}                               | ACCEPTED
-      adyen    | POST | /payments                     | 200 | {"resultCode":"PresentToShopper"}                              | ACCEPTED
-      adyen    | POST | /payments                     | 200 | {"resultCode":"PartiallyAuthorised"}                           | ACCEPTED
-      adyen    | POST | /payments                     | 200 | {"resultCode":"Received"}                                      | ACCEPTED
-      adyen    | POST | /payments                     | 200 | {"resultCode":"Cancelled"}                                     | DECLINED_STORED
-      adyen    | POST | /payments                     | 200 | {"resultCode":"Error"}                                         | DECLINED_STORED
-      adyen    | POST | /payments                     | 200 | {"resultCode":"AuthenticationFinished"}                        | UNKNOWN
-      adyen    | POST | /payments                     | 200 | {}                                                             | UNKNOWN
-      adyen    | POST | /cancels                      | 201 | {"status":"received"}                                          | ACCEPTED
-      adyen    | POST | /orders/cancel                | 200 | {"resultCode":"Received"}                                      | ACCEPTED
-      adyen    | POST | /orders                       | 200 | {"resultCode":"Success"}                                       | SUCCEEDED
-      adyen    | POST | /paymentMethods               | 200 | {}                                                             | SUCCEEDED
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       rapid    | POST | /v3/itineraries               | 400 | {"errors":[{"type":"duplicate_itinerary"}]}                    | ACCEPTED
       rapid    | POST | /v3/itineraries               | 409 | {"type":"price_mismatch"}                                      | DECLINED
       rapid    | POST | /v3/itineraries               | 201 | {"itinerary_id":"7"}                                           | SUCCEEDED

@@ -35,8 +35,8 @@ import java.util.stream.IntStream;
 /** A gateway with one provider, which by default coordinates its own rate limits. */
 final class GatewayFixture implements AutoCloseable {
   static final String PROVIDER = "card";
-  static final int THREAD_COUNT = 2;
   static final String KEY = "k7f3k7f3k7f3k7f3k7f3";
+  static final int THREAD_COUNT = 2;
   static final SendPermit VALID_PERMIT = () -> SendPermit.Decision.SEND;
 
   private static final long MAX_REPLY_BYTES = 256 << 20;
@@ -48,14 +48,7 @@ final class GatewayFixture implements AutoCloseable {
           .addModule(new SimpleModule().addDeserializer(Duration.class, new DurationDeserializer()))
           .build();
 
-<<<<<<< HEAD
   final HttpEffectGateway gateway;
-||||||| 866e7f8
-  final HttpEffectGateway gateway = new HttpEffectGateway(Map.of(), this::handleRateRequest);
-=======
-  final HttpEffectGateway gateway =
-      new HttpEffectGateway(Map.of(), this::handleRateRequest, THREAD_COUNT);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
   private final AtomicInteger taskCount = new AtomicInteger();
 
@@ -64,12 +57,12 @@ final class GatewayFixture implements AutoCloseable {
   }
 
   GatewayFixture(long maxReplyBytes) {
-    gateway = new HttpEffectGateway(Map.of(), this::handleRateRequest, maxReplyBytes);
+    gateway = new HttpEffectGateway(Map.of(), this::handleRateRequest, maxReplyBytes, THREAD_COUNT);
     gateway.startRateCoordination();
   }
 
   private GatewayFixture(RateCoordinatorClient coordinatorClient) {
-    gateway = new HttpEffectGateway(Map.of(), coordinatorClient, MAX_REPLY_BYTES);
+    gateway = new HttpEffectGateway(Map.of(), coordinatorClient, MAX_REPLY_BYTES, THREAD_COUNT);
   }
 
   /**
@@ -185,15 +178,9 @@ final class GatewayFixture implements AutoCloseable {
 
   StatusQueryResult queryStatus(String effectKey, SendPermit permit) {
     var result = new CompletableFuture<StatusQueryResult>();
-<<<<<<< HEAD
     waitUntil(
         () ->
             gateway.tryQueryStatus(PROVIDER, createTaskId(), effectKey, permit, result::complete));
-||||||| 866e7f8
-    waitUntil(() -> gateway.tryQueryStatus(PROVIDER, effectKey, result::complete));
-=======
-    waitUntil(() -> gateway.tryQueryStatus(PROVIDER, createTaskId(), effectKey, result::complete));
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     return result.orTimeout(TIMEOUT.toSeconds(), SECONDS).join();
   }
 

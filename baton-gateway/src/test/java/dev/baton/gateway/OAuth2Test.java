@@ -8,11 +8,7 @@ import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-<<<<<<< HEAD
 import dev.baton.testsupport.ExpectedFailure;
-||||||| 866e7f8
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
@@ -77,7 +73,6 @@ class OAuth2Test {
   }
 
   @Test
-<<<<<<< HEAD
   void replacesEachTokenThatTheProviderRevokes() {
     configureOAuth2("basic", 3_600);
 
@@ -149,9 +144,6 @@ class OAuth2Test {
   }
 
   @Test
-||||||| 866e7f8
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   void keepsRejectedTokenIfItCannotBeReplaced() {
     configureOAuth2("basic", 3_600);
     provider.setHandler(

@@ -15,7 +15,6 @@ import dev.baton.core.port.SendPermit;
 import dev.baton.core.port.StatusQueryResult;
 import dev.baton.gateway.config.ProviderConfig;
 import dev.baton.protocol.AttemptResult;
-import io.vertx.core.http.HttpServerOptions;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -70,20 +69,6 @@ class ProviderLimitsTest {
     assertThat(countAvailableReservations(1)).isEqualTo(expectedCount);
   }
 
-  @ParameterizedTest
-  @CsvSource({"'', 128", "'deduplication: {retention: 1h}', 1000"})
-  void limitsStreamsOfConnectionByDeduplication(String setting, int expectedStreamCount) {
-    var options = new HttpServerOptions();
-    options.getInitialSettings().setMaxConcurrentStreams(5_000);
-    try (var server = new StubProvider(options)) {
-      fixture.configureProvider(
-          server.getUrl(), "http_version: '2'", "max_connections_per_server: 1", setting);
-      fixture.sendCall("/holds");
-
-      assertThat(countAvailableReservations(1)).isEqualTo(expectedStreamCount * 9 / 8);
-    }
-  }
-
   @Test
   void limitsReservedBytes() {
     fixture.configureProvider(provider.getUrl());
@@ -93,13 +78,12 @@ class ProviderLimitsTest {
 
   @ParameterizedTest
   @CsvSource({"429, false", "503, true"})
-  void appliesRetryAfterOfTwoTasksToAllCallsOnlyFor429(int statusCode, boolean expectedAdmission) {
+  void appliesRetryAfterToAllCallsOnlyFor429(int statusCode, boolean expectedAdmission) {
     fixture.configureProvider(provider.getUrl(), "not_applied_status_codes: [429, 503]");
     provider.setHandler(
         arrival -> arrival.addReplyHeader("Retry-After", "50").sendReply(statusCode, "{}"));
 
-    fixture.sendCall("/first-task");
-    AttemptResult result = fixture.sendCall("/second-task");
+    AttemptResult result = fixture.sendCall("/holds");
 
     assertThat(result.getStatus()).isEqualTo(ATTEMPT_STATUS_NOT_APPLIED);
     assertThat(result.getRetryAfterMillis()).isEqualTo(50_000);

@@ -5,7 +5,6 @@ import static dev.baton.gateway.GatewayFixture.createPost;
 import static dev.baton.gateway.GatewayFixture.waitUntil;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
 import static org.assertj.core.api.Assertions.assertThat;
-<<<<<<< HEAD
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.awaitility.Awaitility.await;
 
@@ -246,99 +245,6 @@ class SlowCallTest {
             client.getInputStream().transferTo(OutputStream.nullOutputStream());
           }
         });
-||||||| 866e7f8
-=======
-
-import dev.baton.core.port.ProviderCall;
-import dev.baton.gateway.config.ProviderConfig;
-import dev.baton.protocol.AttemptResult;
-import io.vertx.core.http.HttpConnection;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-
-/** Servers close a connection that sends too many control frames, and with it the open calls. */
-class SlowCallTest {
-  private static final String HTTP_2 = "http_version: '2'";
-
-  @TempDir static Path directory;
-  @AutoClose final GatewayFixture fixture = new GatewayFixture();
-  @AutoClose final StubProvider provider = new StubProvider();
-  private final SlowServers servers = new SlowServers();
-
-  @AfterEach
-  void stopServers() throws Exception {
-    servers.stopServers();
-  }
-
-  @Test
-  void completesSlowCallsToTomcatAndJetty() throws Exception {
-    Map<String, String> settingsByServer =
-        Map.of(
-            "tomcat", "base_url: " + servers.startTomcat(directory),
-            "jetty", "base_url: " + servers.startJetty());
-
-    assertSlowCallsSucceed(settingsByServer);
-  }
-
-  @Test
-  void completesSlowCallsThroughNginx() throws Exception {
-    NginxProcess.assumeInstalled();
-    var certificate = TestCertificate.generateCertificate(directory, "nginx", "ip:127.0.0.1");
-    try (var nginx =
-        new NginxProcess(directory, certificate, certificate, servers.startJetty(), "")) {
-      String settings =
-          "base_url: " + nginx.getUrl() + "\n" + certificate.formatTlsSetting(certificate);
-
-      assertSlowCallsSucceed(Map.of("nginx", settings));
-    }
-  }
-
-  @Test
-  void keepsTomcatConnectionWhenOtherCallsOnItTimeOut() throws Exception {
-    fixture.configureProvider(
-        servers.startTomcat(directory),
-        HTTP_2,
-        "request_timeout: 5s",
-        "max_connections_per_server: 1");
-    var expiring = fixture.startCalls(40);
-    Thread.sleep(Duration.ofSeconds(3));
-    var later = fixture.startCall("/later", VALID_PERMIT);
-
-    assertThat(expiring).allMatch(call -> call.join().getReason().equals("request_timeout"));
-    servers.releaseReplies();
-
-    // On a stalled machine it may time out too.
-    assertThat(later.join().getReason()).isIn("", "request_timeout");
-  }
-
-  /** With their default settings, gRPC servers close the connection at the third. */
-  @Test
-  void sendsAtMostTwoPingsOnConnectionWithoutReplies() throws InterruptedException {
-    Map<HttpConnection, Integer> pingCounts = new ConcurrentHashMap<>();
-    provider.setHandler(
-        arrival -> {
-          HttpConnection connection = arrival.request().connection();
-          connection.pingHandler(_ -> pingCounts.merge(connection, 1, Integer::sum));
-        });
-    fixture.configureProvider(provider.getUrl(), HTTP_2, "max_connections_per_server: 1");
-
-    for (int index = 1; index <= 5; index++) {
-      var _ = fixture.startCall("/slow", VALID_PERMIT);
-      int expectedCount = index;
-      waitUntil(() -> provider.arrivals.size() == expectedCount);
-      Thread.sleep(600);
-    }
-
-    assertThat(pingCounts.values()).singleElement().isIn(1, 2);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   /** Holds one call to each server on each HTTP version for 7 s. */

@@ -49,7 +49,6 @@ class TaskIsolationTest {
     waitUntil(
         () -> {
           var result = new CompletableFuture<StatusQueryResult>();
-<<<<<<< HEAD
           return !fixture.gateway.tryQueryStatus(
                   PROVIDER, BULK_TASK_ID, KEY, VALID_PERMIT, result::complete)
               || !(result.join() instanceof StatusQueryResult.Inconclusive);
@@ -72,29 +71,6 @@ class TaskIsolationTest {
 
     assertThat(reserveCalls(BULK_TASK_ID, 0, 1)).isZero();
     assertThat(fixture.canReserve()).isFalse();
-||||||| 866e7f8
-=======
-          return !fixture.gateway.tryQueryStatus(PROVIDER, BULK_TASK_ID, KEY, result::complete)
-              || !(result.join() instanceof StatusQueryResult.Inconclusive);
-        });
-
-    assertThat(fixture.gateway.isTaskThrottled(PROVIDER, BULK_TASK_ID)).isTrue();
-    for (int index = 0; index < 10; index++) {
-      assertThat(fixture.gateway.tryQueryStatus(PROVIDER, "other", KEY, _ -> {})).isTrue();
-    }
-  }
-
-  @Test
-  void suspendsOnlyTheTaskThatReceives429() {
-    fixture.configureProvider(provider.getUrl());
-    provider.setHandler(
-        arrival -> arrival.addReplyHeader("Retry-After", "50").sendReply(429, "{}"));
-
-    fixture.startCall(BULK_TASK_ID, QUERY_STEP, VALID_PERMIT).join();
-
-    assertThat(reserveCalls(BULK_TASK_ID, 0, 1)).isZero();
-    assertThat(fixture.canReserve()).isTrue();
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   @ParameterizedTest

@@ -1,10 +1,10 @@
 package dev.baton.gateway.config;
 
+import dev.baton.protocol.Limits;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.baton.core.port.ReconciliationStrategy;
-import dev.baton.protocol.Limits;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -67,20 +67,10 @@ public record ProviderConfig(
         tls == null || baseUrl.getScheme().equals("https"),
         "tls requires https, but base_url=%s",
         baseUrl);
-<<<<<<< HEAD
     ConfigChecks.checkTimeout("request_timeout", requestTimeout);
     ConfigChecks.checkTimeout("connect_timeout", connectTimeout);
     ConfigChecks.checkTimeout("idle_timeout", idleTimeout);
-||||||| 866e7f8
-    ConfigChecks.checkPositive("request_timeout", requestTimeout);
-    ConfigChecks.checkPositive("connect_timeout", connectTimeout);
-    ConfigChecks.checkPositive("idle_timeout", idleTimeout);
-=======
-    ConfigChecks.checkPositive("request_timeout", requestTimeout);
-    ConfigChecks.checkPositive("connect_timeout", connectTimeout);
-    ConfigChecks.checkPositive("idle_timeout", idleTimeout);
-    ConfigChecks.checkPositive("accepted_timeout", acceptedTimeout);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+    ConfigChecks.checkTimeout("accepted_timeout", acceptedTimeout);
     ConfigChecks.checkPositive("max_calls_per_second", maxCallsPerSecond);
     ConfigChecks.checkPositive("max_concurrent_calls_per_server", maxConcurrentCallsPerServer);
     ConfigChecks.checkPositive("max_connections_per_server", maxConnectionsPerServer);

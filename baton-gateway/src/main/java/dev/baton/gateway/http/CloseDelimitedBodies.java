@@ -3,7 +3,6 @@ package dev.baton.gateway.http;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.google.protobuf.ByteString;
-<<<<<<< HEAD
 import dev.baton.protocol.json.JsonParserFactory;
 import java.io.IOException;
 import javax.xml.XMLConstants;
@@ -45,49 +44,6 @@ final class CloseDelimitedBodies {
 
   private static boolean isWellFormedJson(ByteString body) {
     try (JsonParser parser = JSON.createParser(body.toByteArray())) {
-||||||| 866e7f8
-=======
-import java.io.IOException;
-import javax.xml.XMLConstants;
-import javax.xml.parsers.ParserConfigurationException;
-import javax.xml.parsers.SAXParserFactory;
-import org.xml.sax.SAXException;
-import org.xml.sax.helpers.DefaultHandler;
-
-/**
- * Judges a body that ends with its connection. A server that crashes closes the connection in the
- * same way, so the body needs other evidence that it is complete.
- */
-final class CloseDelimitedBodies {
-  private static final JsonFactory JSON = new JsonFactory();
-
-  private CloseDelimitedBodies() {}
-
-  /**
-   * JSON and XML must be well-formed, because a proxy can close cleanly after its upstream has
-   * failed. Any other body needs TLS's closure alert (RFC 9112, section 9.8).
-   */
-  static boolean isComplete(ByteString body, boolean hasClosureAlert) {
-    return switch (findFirstCharacter(body)) {
-      case '{', '[' -> isWellFormedJson(body);
-      case '<' -> isWellFormedXml(body);
-      case -1 -> false;
-      default -> hasClosureAlert;
-    };
-  }
-
-  /** Skips whitespace and a byte order mark. Returns -1 if nothing else follows. */
-  private static int findFirstCharacter(ByteString body) {
-    return body.toStringUtf8()
-        .chars()
-        .filter(character -> character != '\uFEFF' && !Character.isWhitespace(character))
-        .findFirst()
-        .orElse(-1);
-  }
-
-  private static boolean isWellFormedJson(ByteString body) {
-    try (JsonParser parser = JSON.createParser(body.newInput())) {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       while (parser.nextToken() != null) {
         parser.skipChildren();
       }

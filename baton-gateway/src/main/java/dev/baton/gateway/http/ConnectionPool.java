@@ -4,18 +4,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.primitives.Ints;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
-<<<<<<< HEAD
 import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.SocketException;
-||||||| 866e7f8
-=======
-import java.net.InetAddress;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -54,11 +48,7 @@ final class ConnectionPool {
   private long connectProgressAtNanos = System.nanoTime();
   // The duration of the latest successful connection attempt.
   private long handshakeNanos;
-<<<<<<< HEAD
   private long certificateRejectedAtNanos = System.nanoTime() - RECENT_READ_NANOS;
-||||||| 866e7f8
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   private volatile boolean reachable = true;
   private volatile boolean responding;
 
@@ -81,10 +71,6 @@ final class ConnectionPool {
   /** Safe for use by any thread. */
   boolean isResponding() {
     return responding;
-  }
-
-  long getHandshakeNanos() {
-    return handshakeNanos;
   }
 
   boolean isEmpty() {
@@ -156,21 +142,6 @@ final class ConnectionPool {
     openConnections(1, nowNanos);
   }
 
-<<<<<<< HEAD
-||||||| 866e7f8
-=======
-  /** Makes a TCP handshake and disconnects. Returns null until a lookup has found an address. */
-  @Nullable Future<?> startPathProbe() {
-    List<InetAddress> known = addresses.getKnownAddresses();
-    if (known.isEmpty()) {
-      var _ = addresses.resolveHost();
-      return null;
-    }
-    return Handshake.openSocket(eventLoop, endpoint, known.getFirst(), endpoint.connectTimeout())
-        .addListener(ChannelFutureListener.CLOSE);
-  }
-
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   void enforceTimeouts(long nowNanos) {
     for (HttpConnection connection : List.copyOf(connections)) {
       if (connection.shouldClose(nowNanos)) {
@@ -268,16 +239,8 @@ final class ConnectionPool {
     exchangesPerConnection = connection.getMaxExchangeCount();
     connections.add(connection);
     addresses.preferAddress(connection.address);
-<<<<<<< HEAD
     var _ = connection.certificateRejection.thenAccept(this::handleCertificateRejection);
     connection.joinPool(() -> offerConnection(connection), this::isFullForPings);
-||||||| 866e7f8
-    connection.setCapacityListener(() -> offerConnection(connection));
-=======
-    connection.joinPool(
-        () -> offerConnection(connection),
-        () -> connections.size() >= endpoint.maxConnectionCount());
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     var _ =
         connection.outputClosed.addListener(
             _ -> {
@@ -324,12 +287,7 @@ final class ConnectionPool {
     if (eventLoop.isShuttingDown() || hasReadWithin(RECENT_READ_NANOS, nowNanos)) {
       return;
     }
-<<<<<<< HEAD
     connections.forEach(this::offerConnection);
-||||||| 866e7f8
-=======
-    boolean isTimeout = cause instanceof ConnectTimeoutException;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     // A server at its connection limit refuses probes, but still serves the open connections.
     if (!isTimeout && findWritableConnection(nowNanos) != null) {
       return;

@@ -1,10 +1,10 @@
 package dev.baton.gateway.http;
 
+import dev.baton.gateway.config.ProxyConfig;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.gateway.config.ProviderConfig;
 import dev.baton.gateway.config.ProviderTlsConfig;
-import dev.baton.gateway.config.ProxyConfig;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
@@ -53,15 +53,6 @@ public record Endpoint(
         config.deduplication() != null);
   }
 
-<<<<<<< HEAD
-  public Endpoint withMaxConnectionCount(int count) {
-    return new Endpoint(
-        url,
-        resolver,
-        httpVersion,
-        sslContext,
-||||||| 866e7f8
-=======
   Endpoint withMaxConnectionCount(int count) {
     return new Endpoint(
         url,
@@ -69,7 +60,6 @@ public record Endpoint(
         httpVersion,
         sslContext,
         proxy,
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
         connectTimeout,
         requestTimeout,
         idleTimeout,

@@ -29,7 +29,6 @@ import org.slf4j.LoggerFactory;
 /** One request and the assembly of its reply. */
 final class Exchange {
   private static final Logger logger = LoggerFactory.getLogger(Exchange.class);
-<<<<<<< HEAD
   private static final String DEFLATE_ENCODING = "deflate";
   private static final ImmutableSet<String> COMPRESSED_ENCODINGS =
       ImmutableSet.of("gzip", "x-gzip", DEFLATE_ENCODING);
@@ -40,27 +39,12 @@ final class Exchange {
 
   // With its headers, such a body fits TCP's initial window, so it leaves the socket at once.
   private static final int MAX_SMALL_BODY_BYTES = 8 << 10;
-||||||| 866e7f8
-  private static final ImmutableSet<String> COMPRESSED_ENCODINGS =
-      ImmutableSet.of("gzip", "x-gzip", "deflate", "br", "zstd");
-=======
-  private static final ImmutableSet<String> GZIP_ENCODINGS = ImmutableSet.of("gzip", "x-gzip");
-  private static final ImmutableSet<String> UNSUPPORTED_ENCODINGS =
-      ImmutableSet.of("deflate", "br", "zstd");
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
   private final SendPermit permit;
   private final Consumer<ExchangeResult> callback;
-<<<<<<< HEAD
   private final ReplyMemory.Quota quota;
   private final boolean isHeadRequest;
   private final boolean isLargeRequest;
-||||||| 866e7f8
-  private final Semaphore replyBufferBytes;
-=======
-  private final Semaphore replyBufferBytes;
-  private final boolean isHeadRequest;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   // Null after the write, so that a call in flight does not retain its headers.
   private @Nullable OutboundRequest request;
   private long phaseStartedAtNanos = System.nanoTime();
@@ -80,24 +64,13 @@ final class Exchange {
     this.request = request;
     this.permit = permit;
     this.callback = callback;
-<<<<<<< HEAD
     this.quota = quota;
     isHeadRequest = request.method().equals("HEAD");
     isLargeRequest = request.body().size() > MAX_SMALL_BODY_BYTES;
-||||||| 866e7f8
-    this.replyBufferBytes = replyBufferBytes;
-=======
-    this.replyBufferBytes = replyBufferBytes;
-    isHeadRequest = request.method().equals("HEAD");
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   SendPermit.Decision tryConsumePermit() {
     return permit.tryConsume();
-  }
-
-  boolean isPermitRevoked() {
-    return permit.isRevoked();
   }
 
   /** Returns the request, once, and starts the request timeout. */
@@ -169,39 +142,11 @@ final class Exchange {
     }
   }
 
-  /** Adds the gRPC status, which is the only trailer that affects an outcome, to the headers. */
-  void addGrpcStatus(@Nullable CharSequence status) {
-    if (status != null) {
-      headers.merge(
-          GrpcStatus.FIELD_NAME,
-          status.toString(),
-          (header, trailer) -> trailer.equals(GrpcStatus.OK) ? header : trailer);
-    }
-  }
-
   /** Returns false if the body has exceeded a limit, which finishes the exchange. */
   boolean appendBody(ByteBuf chunk) {
     if (body.size() + chunk.readableBytes() > Limits.MAX_PAYLOAD_BYTES) {
       finishWithoutBody();
-<<<<<<< HEAD
     } else if (!tryReserveMemory(body.size() + chunk.readableBytes())) {
-||||||| 866e7f8
-    boolean isOversized = body.size() + chunk.readableBytes() > Limits.MAX_PAYLOAD_BYTES;
-    if (isOversized || !replyBufferBytes.tryAcquire(chunk.readableBytes())) {
-      finishWithoutBody(!isOversized);
-      return false;
-    }
-    body = body.concat(UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(chunk)));
-    return true;
-  }
-
-  void finishReply() {
-    ByteString content = decodeBody();
-    if (content == null) {
-      finishWithoutBody(false);
-=======
-    } else if (!replyBufferBytes.tryAcquire(chunk.readableBytes())) {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       finishTruncated();
     } else {
       body = body.concat(UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(chunk)));
@@ -224,39 +169,11 @@ final class Exchange {
     finishBody(/* isEndMarked= */ !canHaveBody(), hasClosureAlert);
   }
 
-<<<<<<< HEAD
   private boolean tryReserveMemory(int bodyBytes) {
     boolean isReserved = quota.tryResize(reservedBytes, bodyBytes);
     if (isReserved) {
       reservedBytes = bodyBytes;
-||||||| 866e7f8
-  /**
-   * Returns null if the body cannot be decoded within the payload limit. No rule would match an
-   * encoded body, so a decline could pass as a success.
-   */
-  private @Nullable ByteString decodeBody() {
-    String encoding = Ascii.toLowerCase(headers.getOrDefault("content-encoding", ""));
-    if (body.isEmpty() || !COMPRESSED_ENCODINGS.contains(encoding)) {
-      return body;
-=======
-  private boolean canHaveBody() {
-    return !isHeadRequest && statusCode != 204 && statusCode != 304;
-  }
-
-  // An undecodable body is omitted. No rule would match it, so a decline could pass as a success.
-  private void finishBody(boolean isEndMarked, boolean hasClosureAlert) {
-    String encoding = Ascii.toLowerCase(headers.getOrDefault("content-encoding", ""));
-    if (!body.isEmpty() && GZIP_ENCODINGS.contains(encoding)) {
-      finishGzipBody(isEndMarked);
-    } else if (!isEndMarked && !CloseDelimitedBodies.isComplete(body, hasClosureAlert)) {
-      finishTruncated();
-    } else if (!body.isEmpty() && UNSUPPORTED_ENCODINGS.contains(encoding)) {
-      finishWithoutBody();
-    } else {
-      finishWithBody(body);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     }
-<<<<<<< HEAD
     return isReserved;
   }
 
@@ -298,31 +215,6 @@ final class Exchange {
       finishWithoutBody();
     } else if (!tryReserveMemory(content.length)) {
       finishTruncated();
-||||||| 866e7f8
-    try (var input = new GZIPInputStream(body.newInput())) {
-      byte[] content = input.readNBytes(Limits.MAX_PAYLOAD_BYTES);
-      return input.read() < 0 ? UnsafeByteOperations.unsafeWrap(content) : null;
-    } catch (IOException _) {
-      return null;
-=======
-  }
-
-  /** The gzip format marks its own end. */
-  private void finishGzipBody(boolean isEndMarked) {
-    byte[] content;
-    try (var input = new GZIPInputStream(body.newInput())) {
-      content = input.readNBytes(Limits.MAX_PAYLOAD_BYTES + 1);
-    } catch (IOException e) {
-      if (e instanceof EOFException || !isEndMarked) {
-        finishTruncated();
-      } else {
-        finishWithoutBody();
-      }
-      return;
-    }
-    if (content.length > Limits.MAX_PAYLOAD_BYTES) {
-      finishWithoutBody();
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     } else {
       finishWithBody(UnsafeByteOperations.unsafeWrap(content));
     }
@@ -350,7 +242,6 @@ final class Exchange {
   }
 
   private void finishWithBody(ByteString content) {
-<<<<<<< HEAD
     finishWithReply(new ProviderReply(statusCode, headers, content, false), /* truncated= */ false);
   }
 
@@ -365,28 +256,9 @@ final class Exchange {
   }
 
   private void finishWithReply(ProviderReply reply, boolean truncated) {
-||||||| 866e7f8
-  private void finishWithoutBody(boolean truncated) {
-=======
-    finishWith(new ExchangeResult.Replied(new ProviderReply(statusCode, headers, content, false)));
-  }
-
-  private void finishWithoutBody() {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     finishWith(
-<<<<<<< HEAD
         isEarlySuccess()
             ? new ExchangeResult.Unanswered("request_truncated")
             : new ExchangeResult.Replied(reply, truncated));
-||||||| 866e7f8
-        new ExchangeResult.Replied(
-            new ProviderReply(statusCode, headers, ByteString.EMPTY, true), truncated));
-=======
-        new ExchangeResult.Replied(new ProviderReply(statusCode, headers, ByteString.EMPTY, true)));
-  }
-
-  private void finishTruncated() {
-    finishWith(new ExchangeResult.Unanswered("response_truncated"));
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 }

@@ -4,8 +4,12 @@ import dev.baton.gateway.spi.ProviderReply;
 
 /** How one HTTP request ended. Each reason is in snake_case. */
 public sealed interface ExchangeResult {
-  /** The reply arrived completely, or up to the payload limit. */
-  record Replied(ProviderReply reply) implements ExchangeResult {}
+  /**
+   * The status line and the headers arrived.
+   *
+   * @param truncated the body did not arrive completely, although it was within the payload limit
+   */
+  record Replied(ProviderReply reply, boolean truncated) implements ExchangeResult {}
 
   /** No byte of the request was written, and none will be. */
   record NotSent(String reason) implements ExchangeResult {}
@@ -13,6 +17,6 @@ public sealed interface ExchangeResult {
   /** The server guarantees that it did not process the request (RFC 9113, section 8.7). */
   record Unprocessed(String reason) implements ExchangeResult {}
 
-  /** The request may have arrived, and there is no complete reply. */
+  /** The request may have arrived, and there is no reply. */
   record Unanswered(String reason) implements ExchangeResult {}
 }

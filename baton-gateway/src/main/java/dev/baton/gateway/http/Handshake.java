@@ -1,6 +1,13 @@
 package dev.baton.gateway.http;
 
-<<<<<<< HEAD
+import java.net.InetSocketAddress;
+import io.netty.handler.proxy.ProxyConnectionEvent;
+import io.netty.handler.proxy.HttpProxyHandler;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.IoEventLoop;
+import dev.baton.gateway.config.ProxyConfig;
+import com.google.common.net.HostAndPort;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.bootstrap.Bootstrap;
@@ -20,7 +27,7 @@ import java.net.InetAddress;
 import javax.net.ssl.SSLSession;
 
 /**
- * The TCP handshake with one address, the TLS handshake and the HTTP/2 preface.
+ * The TCP handshake with one address, a proxy's tunnel, the TLS handshake and the HTTP/2 preface.
  *
  * <p>Invariant: no request is written, and no permit consumed, before all of these are complete.
  */
@@ -42,24 +49,51 @@ final class Handshake {
   /** It has no timeout. Cancelling the promise closes the socket. */
   static Promise<HttpConnection> connectAddress(
       EventLoop eventLoop, Endpoint endpoint, InetAddress address) {
-    ChannelFuture connected =
+    ProxyConfig proxy = endpoint.proxy();
+    var socketAddress = new InetSocketAddress(address, endpoint.getSocketPort());
+    Bootstrap bootstrap =
         new Bootstrap()
             .group(eventLoop)
-            .channel(NioSocketChannel.class)
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0)
-            .handler(new ChannelInboundHandlerAdapter())
-            .connect(address, endpoint.getPort());
+            .channel(
+                ((IoEventLoop) eventLoop).isIoType(NioIoHandler.class)
+                    ? NioSocketChannel.class
+                    : EpollSocketChannel.class)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0);
+    ChannelFuture connected =
+        proxy == null
+            ? bootstrap.handler(new ChannelInboundHandlerAdapter()).connect(socketAddress)
+            : openTunnel(bootstrap, endpoint, proxy, socketAddress);
     var handshake = new Handshake(connected.channel(), endpoint, eventLoop.newPromise());
     var _ =
         connected.addListener(
             _ -> {
               if (!connected.isSuccess()) {
                 handshake.result.tryFailure(connected.cause());
-              } else {
+              } else if (proxy == null) {
                 handshake.startProtocols();
+              } else {
+                handshake.channel.pipeline().addLast(handshake.new TunnelListener());
               }
             });
     return handshake.result.addListener(_ -> handshake.closeIfFailed());
+  }
+
+  /**
+   * The future completes with the TCP handshake. A plaintext provider is tunneled too: a proxy that
+   * forwards requests may repeat them, and its error replies could not be told from the provider's.
+   */
+  private static ChannelFuture openTunnel(
+      Bootstrap bootstrap, Endpoint endpoint, ProxyConfig proxy, InetSocketAddress proxyAddress) {
+    HttpProxyHandler tunnel =
+        proxy.username() == null
+            ? new HttpProxyHandler(proxyAddress)
+            : new HttpProxyHandler(proxyAddress, proxy.username(), proxy.password());
+    tunnel.setConnectTimeoutMillis(0); // ConnectAttempt enforces connect_timeout.
+    String host = HostAndPort.fromHost(endpoint.url().getHost()).getHost();
+    return bootstrap
+        .disableResolver()
+        .handler(tunnel)
+        .connect(InetSocketAddress.createUnresolved(host, endpoint.getPort()));
   }
 
   private void startProtocols() {
@@ -139,155 +173,6 @@ final class Handshake {
       if (channel.isOpen()) {
         var _ = channel.close();
       }
-||||||| 866e7f8
-=======
-import com.google.common.net.HostAndPort;
-import dev.baton.gateway.config.ProxyConfig;
-import io.netty.bootstrap.Bootstrap;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoop;
-import io.netty.channel.IoEventLoop;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.proxy.HttpProxyHandler;
-import io.netty.handler.proxy.ProxyConnectionEvent;
-import io.netty.handler.ssl.ApplicationProtocolNames;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslHandler;
-import io.netty.util.concurrent.Promise;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.time.Duration;
-
-/**
- * The TCP handshake with one address, a proxy's tunnel, the TLS handshake and the HTTP/2 preface.
- *
- * <p>Invariant: no request is written, and no permit consumed, before all of these are complete.
- */
-final class Handshake {
-  private final Channel channel;
-  private final Endpoint endpoint;
-  private final Promise<HttpConnection> result;
-
-  private Handshake(Channel channel, Endpoint endpoint, Promise<HttpConnection> result) {
-    this.channel = channel;
-    this.endpoint = endpoint;
-    this.result = result;
-  }
-
-  /** It has no timeout. Cancelling the promise closes the socket. */
-  static Promise<HttpConnection> connectAddress(
-      EventLoop eventLoop, Endpoint endpoint, InetAddress address) {
-    ProxyConfig proxy = endpoint.proxy();
-    ChannelFuture connected =
-        proxy == null
-            ? openSocket(eventLoop, endpoint, address, Duration.ZERO)
-            : openTunnel(eventLoop, endpoint, proxy, address);
-    var handshake = new Handshake(connected.channel(), endpoint, eventLoop.newPromise());
-    var _ =
-        connected.addListener(
-            _ -> {
-              if (!connected.isSuccess()) {
-                handshake.result.tryFailure(connected.cause());
-              } else if (proxy == null) {
-                handshake.startProtocols();
-              } else {
-                handshake.channel.pipeline().addLast(handshake.new TunnelListener());
-              }
-            });
-    return handshake.result.addListener(_ -> handshake.closeIfFailed());
-  }
-
-  /** Makes only the TCP handshake, with the proxy if there is one. A zero timeout means none. */
-  static ChannelFuture openSocket(
-      EventLoop eventLoop, Endpoint endpoint, InetAddress address, Duration timeout) {
-    return createBootstrap(eventLoop, timeout)
-        .handler(new ChannelInboundHandlerAdapter())
-        .connect(address, endpoint.getSocketPort());
-  }
-
-  /**
-   * The future completes with the TCP handshake. A plaintext provider is tunneled too: a proxy that
-   * forwards requests may repeat them, and its error replies could not be told from the provider's.
-   */
-  private static ChannelFuture openTunnel(
-      EventLoop eventLoop, Endpoint endpoint, ProxyConfig proxy, InetAddress address) {
-    var proxyAddress = new InetSocketAddress(address, endpoint.getSocketPort());
-    HttpProxyHandler tunnel =
-        proxy.username() == null
-            ? new HttpProxyHandler(proxyAddress)
-            : new HttpProxyHandler(proxyAddress, proxy.username(), proxy.password());
-    tunnel.setConnectTimeoutMillis(0); // ConnectAttempt enforces connect_timeout.
-    String host = HostAndPort.fromHost(endpoint.url().getHost()).getHost();
-    return createBootstrap(eventLoop, Duration.ZERO)
-        .disableResolver()
-        .handler(tunnel)
-        .connect(InetSocketAddress.createUnresolved(host, endpoint.getPort()));
-  }
-
-  private static Bootstrap createBootstrap(EventLoop eventLoop, Duration timeout) {
-    return new Bootstrap()
-        .group(eventLoop)
-        .channel(
-            ((IoEventLoop) eventLoop).isIoType(NioIoHandler.class)
-                ? NioSocketChannel.class
-                : EpollSocketChannel.class)
-        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, Math.toIntExact(timeout.toMillis()));
-  }
-
-  private void startProtocols() {
-    var _ =
-        channel
-            .closeFuture()
-            .addListener(
-                _ -> {
-                  if (!result.isDone()) {
-                    result.setFailure(
-                        new IOException("The connection closed during the handshake"));
-                  }
-                });
-    SslContext sslContext = endpoint.sslContext();
-    if (sslContext == null) {
-      startHttp("2".equals(endpoint.httpVersion()));
-      return;
-    }
-    SslHandler tls =
-        sslContext.newHandler(channel.alloc(), endpoint.url().getHost(), endpoint.getPort());
-    tls.setHandshakeTimeoutMillis(0); // Netty's 10 s would override a longer connect_timeout.
-    channel.pipeline().addLast(tls);
-    var _ =
-        tls.handshakeFuture()
-            .addListener(
-                handshake -> {
-                  if (handshake.isSuccess()) {
-                    startHttp(ApplicationProtocolNames.HTTP_2.equals(tls.applicationProtocol()));
-                  } else {
-                    result.tryFailure(handshake.cause());
-                  }
-                });
-  }
-
-  private void startHttp(boolean isHttp2) {
-    if (isHttp2) {
-      var _ = new Http2Connection(channel, endpoint, result::trySuccess);
-    } else {
-      result.trySuccess(new Http1Connection(channel, endpoint));
-    }
-  }
-
-  private void closeIfFailed() {
-    if (!result.isSuccess()) {
-      // The pool reports the cause, so the pipeline must not log it as unhandled.
-      channel.pipeline().addLast(new ExceptionDiscarder());
-      if (channel.isOpen()) {
-        var _ = channel.close();
-      }
     }
   }
 
@@ -307,7 +192,6 @@ final class Handshake {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
       result.tryFailure(cause);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.baton.gateway.http;
 
-<<<<<<< HEAD
 import com.google.common.base.Throwables;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
@@ -31,7 +30,7 @@ final class HostAddresses {
       lookup = promise;
       // thenCompose turns an Error, such as a failed thread creation, into a failed lookup.
       var _ =
-          CompletableFuture.completedFuture(endpoint.url().getHost())
+          CompletableFuture.completedFuture(endpoint.getSocketHost())
               .thenCompose(endpoint.resolver()::resolveHost)
               .whenCompleteAsync(
                   (resolved, failure) -> {
@@ -60,76 +59,5 @@ final class HostAddresses {
 
   void preferAddress(InetAddress address) {
     preferredAddress = address;
-||||||| 866e7f8
-=======
-import io.netty.channel.EventLoop;
-import io.netty.util.concurrent.Future;
-import io.netty.util.concurrent.Promise;
-import java.net.InetAddress;
-import java.net.UnknownHostException;
-import java.util.Comparator;
-import java.util.List;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
-import java.util.concurrent.RejectedExecutionException;
-import org.jspecify.annotations.Nullable;
-
-/** The addresses of an endpoint's host. It is confined to its event loop. */
-final class HostAddresses {
-  /** The system resolver blocks in native code, which would pin a virtual thread's carrier. */
-  private static final Executor RESOLVER_THREADS =
-      Executors.newCachedThreadPool(
-          Thread.ofPlatform().daemon().name("baton-resolver-", 0).factory());
-
-  private final EventLoop eventLoop;
-  private final Endpoint endpoint;
-  private List<InetAddress> addresses = List.of();
-  private @Nullable InetAddress preferredAddress;
-  private @Nullable Future<List<InetAddress>> lookup;
-
-  HostAddresses(EventLoop eventLoop, Endpoint endpoint) {
-    this.eventLoop = eventLoop;
-    this.endpoint = endpoint;
-  }
-
-  /** Starts a lookup, or returns the one in progress. */
-  Future<List<InetAddress>> resolveHost() {
-    if (lookup == null || lookup.isDone()) {
-      Promise<List<InetAddress>> promise = eventLoop.newPromise();
-      lookup = promise;
-      RESOLVER_THREADS.execute(() -> runLookup(promise));
-    }
-    return lookup;
-  }
-
-  /** Returns the latest successful lookup's addresses, with the preferred one first. */
-  List<InetAddress> getKnownAddresses() {
-    return addresses.stream()
-        .sorted(Comparator.comparing(address -> !address.equals(preferredAddress)))
-        .toList();
-  }
-
-  boolean containsAddress(InetAddress address) {
-    return addresses.contains(address);
-  }
-
-  void preferAddress(InetAddress address) {
-    preferredAddress = address;
-  }
-
-  private void runLookup(Promise<List<InetAddress>> promise) {
-    try {
-      List<InetAddress> resolved = endpoint.resolver().resolveHost(endpoint.getSocketHost());
-      eventLoop.execute(
-          () -> {
-            addresses = resolved;
-            promise.setSuccess(getKnownAddresses());
-          });
-    } catch (RejectedExecutionException _) {
-      // The gateway has closed, and no request waits for this lookup.
-    } catch (UnknownHostException | RuntimeException e) {
-      promise.setFailure(e);
-    }
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 }

@@ -3,7 +3,6 @@ package dev.baton.gateway.http;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.List;
-<<<<<<< HEAD
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -33,15 +32,4 @@ public interface HostResolver {
             },
             threads);
   }
-||||||| 866e7f8
-=======
-
-/** Resolves host names. It may block. */
-public interface HostResolver {
-  /** The JDK caches its answers, by default for 30 s. */
-  HostResolver SYSTEM = host -> List.of(InetAddress.getAllByName(host));
-
-  /** Returns at least one address, in order of preference. */
-  List<InetAddress> resolveHost(String host) throws UnknownHostException;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 }

@@ -42,13 +42,8 @@ final class Http1Connection extends HttpConnection {
 
   Http1Connection(Channel channel, Endpoint endpoint) {
     super(channel, endpoint, KEEP_ALIVE_INTERVAL_SECONDS);
-<<<<<<< HEAD
     SslHandler tls = channel.pipeline().get(SslHandler.class);
     usesTls13 = tls != null && tls.engine().getSession().getProtocol().equals("TLSv1.3");
-||||||| 866e7f8
-    super(channel, endpoint);
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     lastWrite = channel.newSucceededFuture();
     // After a failed write, the socket may still hold a reply or a TLS alert.
     channel.config().setAutoClose(false);
@@ -158,28 +153,10 @@ final class Http1Connection extends HttpConnection {
       currentExchange = null;
       abortConnection(CONNECTION_LOST);
     } else if (part instanceof LastHttpContent last) {
-<<<<<<< HEAD
       exchange.addGrpcStatus(last.trailingHeaders().get(GrpcStatus.FIELD_NAME));
       if (exchange.recordReplyEnd()) {
         finishExchange(exchange);
-||||||| 866e7f8
-    } else if (part instanceof LastHttpContent) {
-      currentExchange = null;
-      lastUsedAtNanos = System.nanoTime();
-      // A server can answer before it has read the whole request.
-      keepAlive &= lastWrite.isSuccess();
-      if (!keepAlive) {
-        closeConnection();
-=======
-      currentExchange = null;
-      lastUsedAtNanos = System.nanoTime();
-      // A server can answer before it has read the whole request.
-      keepAlive &= lastWrite.isSuccess();
-      if (!keepAlive) {
-        closeConnection();
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       }
-<<<<<<< HEAD
     }
   }
 
@@ -195,20 +172,9 @@ final class Http1Connection extends HttpConnection {
       exchange.finishCloseDelimitedReply(hasClosureAlert());
     } else {
       exchange.finishReply();
-||||||| 866e7f8
-      exchange.finishReply();
-=======
-      exchange.addGrpcStatus(last.trailingHeaders().get(GrpcStatus.FIELD_NAME));
-      if (closeDelimited) {
-        exchange.finishCloseDelimitedReply(hasClosureAlert());
-      } else {
-        exchange.finishReply();
-      }
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     }
   }
 
-<<<<<<< HEAD
   /**
    * A TLS 1.3 server checks the client certificate after the client's handshake has ended, but
    * before it reads a request (RFC 8446, section 4.4.2.4).
@@ -224,9 +190,6 @@ final class Http1Connection extends HttpConnection {
     super.exceptionCaught(context, cause);
   }
 
-||||||| 866e7f8
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   private boolean hasClosureAlert() {
     SslHandler tls = channel.pipeline().get(SslHandler.class);
     return tls != null && tls.sslCloseFuture().isSuccess();

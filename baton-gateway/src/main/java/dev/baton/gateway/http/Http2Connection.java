@@ -1,5 +1,9 @@
 package dev.baton.gateway.http;
 
+import io.netty.handler.codec.http2.Http2HeadersEncoder;
+import io.netty.handler.codec.http2.UniformStreamByteDistributor;
+import io.netty.handler.codec.http2.DefaultHttp2RemoteFlowController;
+import io.netty.handler.codec.http2.DefaultHttp2Connection;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -10,29 +14,17 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-<<<<<<< HEAD
 import io.netty.channel.ChannelPromise;
-||||||| 866e7f8
-=======
-import io.netty.handler.codec.http2.DefaultHttp2Connection;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
-<<<<<<< HEAD
 import io.netty.handler.codec.http2.Http2Connection.PropertyKey;
-||||||| 866e7f8
-=======
-import io.netty.handler.codec.http2.DefaultHttp2RemoteFlowController;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2ConnectionHandlerBuilder;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2EventAdapter;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Headers;
-import io.netty.handler.codec.http2.Http2HeadersEncoder;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
-import io.netty.handler.codec.http2.UniformStreamByteDistributor;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -53,13 +45,7 @@ final class Http2Connection extends HttpConnection {
   private static final int RECEIVE_WINDOW_BYTES = 4 << 20;
   private static final int MIN_SEND_WINDOW_BYTES = 16 << 10;
   private static final int KEEP_ALIVE_INTERVAL_SECONDS = 1;
-<<<<<<< HEAD
   private static final int MIN_REPLIES_PER_RESET = 8;
-||||||| 866e7f8
-  private static final long PING_AFTER_SILENCE_NANOS = MILLISECONDS.toNanos(400);
-  private static final long MAX_SILENCE_FOR_SEND_NANOS = SECONDS.toNanos(1);
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   private static final long PING_TIMEOUT_NANOS = SECONDS.toNanos(6);
 
   // By stream ID, in the order of the writes and so of the request timeouts.
@@ -68,7 +54,7 @@ final class Http2Connection extends HttpConnection {
   private final Http2ConnectionHandler codec;
   private final ChannelHandlerContext codecContext;
   private final PingSchedule pings = new PingSchedule();
-<<<<<<< HEAD
+  private final int maxStreamCount;
   // They have timed out without a reset, and still count toward the server's stream limit.
   private final SequencedSet<Integer> abandonedStreamIds = new LinkedHashSet<>();
   // A stream's value is the last stream ID that existed once its request had been written.
@@ -77,11 +63,6 @@ final class Http2Connection extends HttpConnection {
   private int abandonedEndStreamId = -1;
   private int highestAnsweredStreamId;
   private long repliesSinceResetCount;
-||||||| 866e7f8
-  private long pingSentAtNanos = lastReadAtNanos;
-=======
-  private final int maxStreamCount;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   private int unwrittenBodyBytes;
 
   /**
@@ -114,12 +95,8 @@ final class Http2Connection extends HttpConnection {
             .frameListener(listener)
             .build();
     codec.connection().addListener(listener);
-<<<<<<< HEAD
     requestEndKey = codec.connection().newKey();
-||||||| 866e7f8
-=======
     EmptyFlushFilter.installHandler(channel);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     codecContext = channel.pipeline().addLast(codec, this).context(codec);
   }
 
@@ -153,13 +130,7 @@ final class Http2Connection extends HttpConnection {
     var connection = codec.connection();
     int sendWindowBytes =
         codec.encoder().flowController().windowSize(connection.connectionStream());
-<<<<<<< HEAD
-    return connection.numActiveStreams() < MAX_STREAM_COUNT
-||||||| 866e7f8
-    return exchanges.size() < MAX_STREAM_COUNT
-=======
     return connection.numActiveStreams() < maxStreamCount
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
         && connection.local().canOpenStream()
         && connection.local().lastStreamCreated() < MAX_STREAM_ID
         && !connection.goAwayReceived()
@@ -236,26 +207,12 @@ final class Http2Connection extends HttpConnection {
   @Override
   void enforceTimeouts(long nowNanos) {
     while (hasExchanges() && isRequestTimeoutExpired(exchanges.firstEntry().getValue(), nowNanos)) {
-<<<<<<< HEAD
       abandonStream(exchanges.firstEntry().getKey(), nowNanos);
-||||||| 866e7f8
-      int streamId = exchanges.firstEntry().getKey();
-      removeExchange(streamId, exchange -> exchange.abortReply(REQUEST_TIMEOUT));
-      cancelStream(streamId);
-=======
-      abandonStream(exchanges.firstEntry().getKey());
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     }
-<<<<<<< HEAD
     // Servers tolerate resets that are rare among the requests.
     if (!abandonedStreamIds.isEmpty() && repliesSinceResetCount >= MIN_REPLIES_PER_RESET) {
       cancelStream(abandonedStreamIds.removeFirst());
     }
-||||||| 866e7f8
-    long pingWaitNanos = getPingWaitNanos(nowNanos);
-    if (pingWaitNanos > PING_TIMEOUT_NANOS) {
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     if (pings.getPingWaitNanos(nowNanos) > PING_TIMEOUT_NANOS) {
       abortConnection(CONNECTION_LOST);
     } else if (!hasExchanges() && codec.connection().numActiveStreams() > 0) {
@@ -267,7 +224,6 @@ final class Http2Connection extends HttpConnection {
   }
 
   /**
-<<<<<<< HEAD
    * Resets the stream at once only if it still transfers data. Servers treat many resets as an
    * attack, and close the connection with its other streams.
    */
@@ -292,18 +248,6 @@ final class Http2Connection extends HttpConnection {
     Http2Stream stream = codec.connection().stream(streamId);
     Integer endStreamId = stream == null ? null : stream.getProperty(requestEndKey);
     return requireNonNullElse(endStreamId, codec.connection().local().lastStreamCreated());
-||||||| 866e7f8
-=======
-   * Resets the stream only if it still transfers data. Servers treat many resets as an attack, and
-   * close the connection with its other streams.
-   */
-  private void abandonStream(int streamId) {
-    boolean isReceiving = requireNonNull(exchanges.get(streamId)).hasStatus();
-    removeExchange(streamId, exchange -> exchange.abortReply(REQUEST_TIMEOUT));
-    if (isReceiving || isSending(streamId)) {
-      cancelStream(streamId);
-    }
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   private boolean isSending(int streamId) {
@@ -363,15 +307,7 @@ final class Http2Connection extends HttpConnection {
       return;
     }
     removeExchange(streamId, Exchange::finishReply);
-<<<<<<< HEAD
     // A server can refuse a request before it has read all of it.
-||||||| 866e7f8
-    // A server can answer before it has read the whole request.
-    Http2Stream stream = codec.connection().stream(streamId);
-    if (stream != null && stream.state().localSideOpen()) {
-=======
-    // A server can answer before it has read the whole request.
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     if (isSending(streamId)) {
       cancelStream(streamId);
     }
@@ -413,12 +349,8 @@ final class Http2Connection extends HttpConnection {
       boolean startsReply = statusCode >= 200;
       if (startsReply) {
         pings.recordReply();
-<<<<<<< HEAD
         repliesSinceResetCount++;
         highestAnsweredStreamId = Math.max(highestAnsweredStreamId, streamId);
-||||||| 866e7f8
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       }
       Exchange exchange = exchanges.get(streamId);
       if (exchange == null) {

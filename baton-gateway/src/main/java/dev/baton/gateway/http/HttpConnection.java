@@ -1,25 +1,17 @@
 package dev.baton.gateway.http;
 
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
-<<<<<<< HEAD
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.util.concurrent.Promise;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-||||||| 866e7f8
-=======
-import io.netty.channel.epoll.EpollChannelOption;
-import io.netty.channel.socket.nio.NioChannelOption;
-import io.netty.channel.socket.nio.NioSocketChannel;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.util.Map;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import java.util.function.BooleanSupplier;
 import jdk.net.ExtendedSocketOptions;
 import org.slf4j.Logger;
@@ -49,36 +41,18 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
   private BooleanSupplier poolFull = () -> false;
   private boolean used;
   private boolean retired;
-<<<<<<< HEAD
   // The JDK cannot tell whether the end of that request is still in the socket.
   private boolean hasLargeSuccessfulRequest;
   private boolean resetsOnClose;
-||||||| 866e7f8
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
   /** TCP keep-alive detects a lost connection without a frame that the HTTP server could count. */
   HttpConnection(Channel channel, Endpoint endpoint, int keepAliveIntervalSeconds) {
     this.channel = channel;
     this.endpoint = endpoint;
     address = ((InetSocketAddress) channel.remoteAddress()).getAddress();
-<<<<<<< HEAD
     outputClosed = channel.eventLoop().newPromise();
     var _ = channel.closeFuture().addListener(_ -> outputClosed.trySuccess(true));
 
-    channel
-        .config()
-        .setOptions(
-            Map.of(
-                ChannelOption.SO_KEEPALIVE,
-                true,
-                NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE),
-                keepAliveIntervalSeconds,
-                NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL),
-                keepAliveIntervalSeconds,
-                NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT),
-||||||| 866e7f8
-=======
     boolean isNio = channel instanceof NioSocketChannel;
     channel
         .config()
@@ -97,7 +71,6 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
                 isNio
                     ? NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT)
                     : EpollChannelOption.TCP_KEEPCNT,
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
                 KEEP_ALIVE_PROBE_COUNT));
   }
 
@@ -144,14 +117,7 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
   /** Encodes the request of {@code exchange}. The caller flushes the channel. */
   final void writeRequest(Exchange exchange, long nowNanos) {
     used = true;
-<<<<<<< HEAD
     setResetOnClose(!hasLargeSuccessfulRequest);
-||||||| 866e7f8
-  /** Sets the listener that runs whenever {@link #canSend} may have become true. */
-  final void setCapacityListener(Runnable listener) {
-    capacityListener = listener;
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     encodeRequest(exchange, nowNanos);
   }
 

@@ -1,5 +1,6 @@
 package dev.baton.gateway.http;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -9,16 +10,7 @@ import dev.baton.gateway.spi.OutboundRequest;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
-<<<<<<< HEAD
-||||||| 866e7f8
-import java.util.concurrent.Semaphore;
-=======
-import java.util.OptionalLong;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicInteger;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sends requests to one endpoint. It never retries and never follows a redirect. Its callers bound
@@ -30,48 +22,22 @@ public final class HttpSender {
   private static final long QUEUE_TIMEOUT_NANOS = SECONDS.toNanos(10);
   private static final long SATURATED_WAIT_NANOS = SECONDS.toNanos(1);
   private static final long PAUSE_THRESHOLD_NANOS = MILLISECONDS.toNanos(500);
-<<<<<<< HEAD
-||||||| 866e7f8
-  private static final int MAX_REPLY_BUFFER_BYTES = 256 << 20;
-=======
-  static final int MAX_REPLY_BUFFER_BYTES = 256 << 20;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
   /** Bounds the time between the permit check of a request and its socket write. */
   private static final int MAX_REQUESTS_PER_FLUSH = 16;
 
   private final EventLoop eventLoop;
   private final ConnectionPool pool;
-  private final PathMonitor path;
-  private final PathMonitor primaryPath;
   private final Deque<Exchange> queue = new ArrayDeque<>();
-<<<<<<< HEAD
-||||||| 866e7f8
-  private final Semaphore replyBufferBytes = new Semaphore(MAX_REPLY_BUFFER_BYTES);
-=======
-  private final Semaphore replyBufferBytes;
   private final AtomicInteger openRequestCount = new AtomicInteger();
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   private boolean dispatchScheduled;
   private boolean tickScheduled;
   private volatile boolean saturated;
   private volatile boolean probingEnabled = true;
 
   public HttpSender(EventLoop eventLoop, Endpoint endpoint) {
-    this(eventLoop, endpoint, new Semaphore(MAX_REPLY_BUFFER_BYTES), null);
-  }
-
-  /** {@code primarySender} monitors the path for this sender, unless it is null. */
-  HttpSender(
-      EventLoop eventLoop,
-      Endpoint endpoint,
-      Semaphore replyBufferBytes,
-      @Nullable HttpSender primarySender) {
     this.eventLoop = eventLoop;
-    this.replyBufferBytes = replyBufferBytes;
     pool = new ConnectionPool(eventLoop, endpoint, this::scheduleDispatch);
-    path = new PathMonitor(pool::startPathProbe, pool::getHandshakeNanos);
-    primaryPath = primarySender == null ? path : primarySender.path;
   }
 
   /**
@@ -97,22 +63,13 @@ public final class HttpSender {
       eventLoop.execute(() -> sendRequest(request, permit, quota, callback));
       return;
     }
-<<<<<<< HEAD
-    queue.add(new Exchange(request, permit, callback, quota));
-||||||| 866e7f8
-    queue.add(new Exchange(request, permit, callback, replyBufferBytes));
-=======
-    long requestedAtNanos = System.nanoTime();
-    path.recordRequest(requestedAtNanos);
     openRequestCount.incrementAndGet();
-    Consumer<ExchangeResult> monitoredCallback =
+    Consumer<ExchangeResult> countingCallback =
         result -> {
-          path.recordResult(requestedAtNanos);
           openRequestCount.decrementAndGet();
           callback.accept(result);
         };
-    queue.add(new Exchange(request, permit, monitoredCallback, replyBufferBytes));
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+    queue.add(new Exchange(request, permit, countingCallback, quota));
     scheduleDispatch();
     scheduleTick();
   }
@@ -123,7 +80,7 @@ public final class HttpSender {
   }
 
   /** Returns whether an open connection has read data in the last second. */
-  boolean isResponding() {
+  public boolean isResponding() {
     return pool.isResponding();
   }
 
@@ -136,16 +93,6 @@ public final class HttpSender {
             scheduleTick();
           }
         });
-  }
-
-  /** Measures the round trip to the endpoint if replies are late, or if {@code isRequested}. */
-  public void monitorPath(boolean isRequested) {
-    eventLoop.execute(() -> path.probeIfDue(isRequested, System.nanoTime()));
-  }
-
-  /** Returns nothing unless {@link #monitorPath} is measuring. */
-  public OptionalLong findPathDelayMillis() {
-    return path.findDelayMillis(System.nanoTime());
   }
 
   int getRequestsPerConnection() {
@@ -191,9 +138,6 @@ public final class HttpSender {
     Deque<Exchange> held = new ArrayDeque<>();
     while (!queue.isEmpty()) {
       long nowNanos = System.nanoTime();
-      if (primaryPath.isPathStalled(nowNanos) && pool.isReachable()) {
-        break;
-      }
       HttpConnection connection = pool.findWritableConnection(nowNanos);
       if (connection != null) {
         writeBatch(connection, held, nowNanos);
@@ -231,18 +175,6 @@ public final class HttpSender {
     connection.channel.flush();
   }
 
-  /** A new leader can send these calls only once it knows that this server has not. */
-  private void dropRevokedRequests() {
-    for (int remainingCount = queue.size(); remainingCount > 0; remainingCount--) {
-      Exchange exchange = queue.removeFirst();
-      if (exchange.isPermitRevoked()) {
-        exchange.finishWith(new ExchangeResult.NotSent("permit_revoked"));
-      } else {
-        queue.add(exchange);
-      }
-    }
-  }
-
   private void failQueue(String reason) {
     while (!queue.isEmpty()) {
       queue.removeFirst().finishWith(new ExchangeResult.NotSent(reason));
@@ -268,7 +200,6 @@ public final class HttpSender {
     if (nowNanos - scheduledAtNanos < PAUSE_THRESHOLD_NANOS) {
       pool.enforceTimeouts(nowNanos);
     }
-    dropRevokedRequests();
     while (!queue.isEmpty() && queue.getFirst().getWaitNanos(nowNanos) > QUEUE_TIMEOUT_NANOS) {
       queue.removeFirst().finishWith(new ExchangeResult.NotSent("queue_timeout"));
     }

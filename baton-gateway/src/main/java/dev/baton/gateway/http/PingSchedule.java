@@ -8,7 +8,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  *
  * <p>Invariant: each PING follows a request, and at most two lie between two replies. Tomcat closes
  * a connection whose PINGs outweigh its requests, and a gRPC server closes it at the third PING
-<<<<<<< HEAD
  * without a reply. See journal/K28.md.
  */
 final class PingSchedule {
@@ -69,69 +68,6 @@ final class PingSchedule {
   /**
    * Returns whether a request may be written. Without a PING left, the loss of the connection would
    * go unnoticed, so the request needs another connection unless the pool opens none for it.
-||||||| 866e7f8
-=======
- * without a reply. See journal/provider-http-client.md.
- */
-final class PingSchedule {
-  private static final int MAX_PINGS_BETWEEN_REPLIES = 2;
-  private static final long PING_AFTER_SILENCE_NANOS = MILLISECONDS.toNanos(400);
-  private static final long MAX_SILENCE_FOR_SEND_NANOS = SECONDS.toNanos(1);
-
-  private long silenceStartedAtNanos = System.nanoTime();
-  private long pingSentAtNanos;
-  private boolean hasRequestSincePing;
-  // Any read answers a PING.
-  private boolean awaitingRead;
-  private int pingCount;
-  private int unacknowledgedCount;
-
-  void recordRequest(long nowNanos) {
-    if (!hasRequestSincePing && !awaitingRead) {
-      silenceStartedAtNanos = nowNanos;
-    }
-    hasRequestSincePing = true;
-  }
-
-  void recordRead(long nowNanos) {
-    silenceStartedAtNanos = nowNanos;
-    awaitingRead = false;
-  }
-
-  void recordPingAcknowledgement() {
-    unacknowledgedCount = Math.max(0, unacknowledgedCount - 1);
-  }
-
-  /** The server counts a PING that it acknowledges after this reply toward the next one. */
-  void recordReply() {
-    pingCount = unacknowledgedCount;
-  }
-
-  /** Called when the last open request has ended. */
-  void recordIdle() {
-    hasRequestSincePing = false;
-  }
-
-  /** Returns true if the caller must now write a PING. */
-  boolean tryStartPing(long nowNanos) {
-    if (!hasRequestSincePing
-        || awaitingRead
-        || pingCount >= MAX_PINGS_BETWEEN_REPLIES
-        || getSilenceNanos(nowNanos) <= PING_AFTER_SILENCE_NANOS) {
-      return false;
-    }
-    pingSentAtNanos = nowNanos;
-    hasRequestSincePing = false;
-    awaitingRead = true;
-    pingCount++;
-    unacknowledgedCount++;
-    return true;
-  }
-
-  /**
-   * Returns whether a request may be written. Without a PING left, the loss of the connection would
-   * go unnoticed, so the request needs another connection unless the pool can open none.
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
    */
   boolean allowsRequest(long nowNanos, boolean isPoolFull) {
     if (pingCount >= MAX_PINGS_BETWEEN_REPLIES) {

@@ -33,20 +33,17 @@ public final class SenderGroup {
   private int remainingRequestCount;
 
   /** The primary sender runs on the first of {@code eventLoops}. */
-  public SenderGroup(List<EventLoop> eventLoops, Endpoint endpoint) {
-    maxConnectionCount = endpoint.maxConnectionCount();
+  public SenderGroup(List<EventLoop> eventLoops, Endpoint endpoint, int maxConnectionCount) {
+    this.maxConnectionCount = maxConnectionCount;
     int senderCount =
         Math.clamp(maxConnectionCount / MIN_CONNECTIONS_PER_SENDER, 1, eventLoops.size());
-    var replyBufferBytes = new Semaphore(HttpSender.MAX_REPLY_BUFFER_BYTES);
     List<HttpSender> newSenders = new ArrayList<>();
     for (int index = 0; index < senderCount; index++) {
       int connectionCount = Math.ceilDiv(maxConnectionCount - index, senderCount);
       newSenders.add(
           new HttpSender(
               eventLoops.get(index),
-              endpoint.withMaxConnectionCount(connectionCount),
-              replyBufferBytes,
-              index == 0 ? null : newSenders.getFirst()));
+endpoint.withMaxConnectionCount(connectionCount)));
     }
     senders = ImmutableList.copyOf(newSenders);
     selectedSender = senders.getFirst();
@@ -56,7 +53,7 @@ public final class SenderGroup {
     return senders;
   }
 
-  /** Returns the sender that gets requests at any load, and so represents the path. */
+  /** Returns the sender that gets requests at any load. */
   public HttpSender getPrimarySender() {
     return senders.getFirst();
   }

@@ -58,12 +58,7 @@ public final class CircuitBreaker {
     return isAdmitted;
   }
 
-<<<<<<< HEAD
   private boolean isSuspended() {
-||||||| 866e7f8
-=======
-  synchronized boolean isSuspended() {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     return clock.getNanos() - suspendedUntilNanos < 0;
   }
 

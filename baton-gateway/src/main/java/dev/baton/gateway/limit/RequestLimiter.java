@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the open requests to one provider, and throttles them while they fail. Each limit exists
-<<<<<<< HEAD
  * for the provider and for each task, and no single task's failures open the provider's breaker. It
  * is thread-safe. See journal/K27.md.
  */
@@ -106,117 +105,6 @@ public final class RequestLimiter {
   private final MonotonicClock clock;
   private final CircuitBreaker providerBreaker;
   private final Map<String, TaskUsage> tasks = new HashMap<>();
-||||||| 866e7f8
-=======
- * for the provider and for each task, and no single task can trigger the provider's. It is
- * thread-safe. See journal/task-isolation.md.
- */
-public final class RequestLimiter {
-  private static final long MAX_OPEN_BYTES = 256 << 20;
-  private static final long SAMPLE_INTERVAL_NANOS = SECONDS.toNanos(1);
-  private static final long FAILURE_RETENTION_NANOS = SECONDS.toNanos(5);
-
-  /** Exists while the task has open requests, recent failures or an open breaker. */
-  private static final class TaskUsage {
-    final CircuitBreaker breaker;
-    int openCount;
-    long openBytes;
-    boolean throttled;
-    long nextStartSampleAtNanos;
-    long nextFailureSampleAtNanos;
-    long nextProbeAtNanos;
-    long retainedUntilNanos;
-
-    TaskUsage(MonotonicClock clock) {
-      breaker = new CircuitBreaker(clock);
-      long nowNanos = clock.getNanos();
-      nextStartSampleAtNanos = nowNanos;
-      nextFailureSampleAtNanos = nowNanos;
-      nextProbeAtNanos = nowNanos;
-      retainedUntilNanos = nowNanos;
-    }
-
-    boolean isExpired(long nowNanos) {
-      return openCount == 0 && nowNanos - retainedUntilNanos >= 0 && !breaker.isOpen();
-    }
-  }
-
-  /** The capacity of one request. Its methods must not be called after {@link #releaseSlot}. */
-  public final class Slot {
-    private final String taskId;
-    private final TaskUsage task;
-    private final int requestBytes;
-    private long startedAtNanos;
-
-    private Slot(String taskId, TaskUsage task, int requestBytes) {
-      this.taskId = taskId;
-      this.task = task;
-      this.requestBytes = requestBytes;
-    }
-
-    public void recordStart() {
-      synchronized (RequestLimiter.this) {
-        startedAtNanos = task.breaker.recordStart();
-        if (startedAtNanos - task.nextStartSampleAtNanos >= 0) {
-          task.nextStartSampleAtNanos = startedAtNanos + SAMPLE_INTERVAL_NANOS;
-          providerBreaker.recordStart();
-        }
-      }
-    }
-
-    public void recordSuccess() {
-      synchronized (RequestLimiter.this) {
-        task.breaker.recordSuccess(startedAtNanos);
-        task.nextProbeAtNanos = clock.getNanos();
-        providerBreaker.recordSuccess(startedAtNanos);
-      }
-    }
-
-    /** The provider's breaker counts one failure a second for each task. */
-    public void recordFailure() {
-      synchronized (RequestLimiter.this) {
-        long nowNanos = clock.getNanos();
-        task.breaker.recordFailure(startedAtNanos);
-        task.retainedUntilNanos = nowNanos + FAILURE_RETENTION_NANOS;
-        if (nowNanos - task.nextFailureSampleAtNanos >= 0) {
-          task.nextFailureSampleAtNanos = nowNanos + SAMPLE_INTERVAL_NANOS;
-          providerBreaker.recordFailure(startedAtNanos);
-        }
-      }
-    }
-
-    /**
-     * Suspends the task for {@code retryAfter}. A 429 can concern a single resource, so all tasks
-     * are suspended only if another task's Retry-After has not passed yet.
-     */
-    public void recordRateLimit(Duration retryAfter) {
-      synchronized (RequestLimiter.this) {
-        TaskUsage previous = rateLimitedTask;
-        if (previous != null && !previous.equals(task) && previous.breaker.isSuspended()) {
-          providerBreaker.suspendRequests(retryAfter);
-        }
-        task.breaker.suspendRequests(retryAfter);
-        if (retryAfter.isPositive()) {
-          rateLimitedTask = task;
-        }
-      }
-    }
-
-    public void releaseSlot() {
-      synchronized (RequestLimiter.this) {
-        addUsage(task, -1, -requestBytes);
-        if (task.isExpired(clock.getNanos())) {
-          tasks.remove(taskId);
-        }
-      }
-    }
-  }
-
-  private final MonotonicClock clock;
-  private final CircuitBreaker providerBreaker;
-  private final Map<String, TaskUsage> tasks = new HashMap<>();
-  private @Nullable TaskUsage rateLimitedTask;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   private int openCount;
   private long openBytes;
   private long nextExpiryScanAtNanos;
