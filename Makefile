@@ -1,8 +1,9 @@
 .PHONY: test test-faults test-faults-short test-examples compile-benchmarks install-sdk format dist clean
 
-# Starts from a clean tree, because the linter only sees the files that are compiled.
+# Starts from a clean tree, because the linter only sees the files that are compiled. One module
+# builds at a time for every eight cores.
 test: clean
-	bin/maven --activate-profiles lint spotless:check verify
+	bin/maven --threads $$((($$(nproc) + 7) / 8)) --activate-profiles lint spotless:check verify
 	$(MAKE) test-examples compile-benchmarks
 	bin/baton create-aot-cache
 	$(MAKE) test-faults-short

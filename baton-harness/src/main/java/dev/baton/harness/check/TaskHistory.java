@@ -228,7 +228,9 @@ final class TaskHistory {
           for (CallHistory call : stage) {
             long deliveryNanos = call.getFirstDeliveryNanos();
             readyNanos = Math.max(readyNanos, deliveryNanos);
-            earliestFinishNanos = Math.max(earliestFinishNanos, Math.min(deliveryNanos, call.unansweredDecisionNanos));
+            earliestFinishNanos =
+                Math.max(
+                    earliestFinishNanos, Math.min(deliveryNanos, call.unansweredDecisionNanos));
             causeNanos =
                 Math.max(causeNanos, Math.min(deliveryNanos, writeSentNanos[call.stepIndex]));
           }
