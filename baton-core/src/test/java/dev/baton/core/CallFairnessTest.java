@@ -1,6 +1,5 @@
 package dev.baton.core;
 
-<<<<<<< HEAD
 import static dev.baton.core.RecordingGateway.DEDUPLICATING;
 import static dev.baton.core.RecordingGateway.PLAIN;
 import static dev.baton.core.RecordingGateway.QUERYABLE;
@@ -124,85 +123,6 @@ class CallFairnessTest extends ShardFixture {
     settle();
 
     assertThat(gateway.releasedResponseCount).isOne();
-||||||| 866e7f8
-=======
-import static dev.baton.core.RecordingGateway.PLAIN;
-import static dev.baton.core.RecordingGateway.QUERYABLE;
-import static dev.baton.protocol.Outcome.OUTCOME_SUCCEEDED;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.baton.core.port.StatusQueryResult;
-import dev.baton.protocol.StepDefinition;
-import dev.baton.protocol.StepResult;
-import dev.baton.protocol.TaskUpdate;
-import java.time.Duration;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-
-class CallFairnessTest extends ShardFixture {
-  private static final String BULK_TASK_ID = "bulk";
-  private static final int BULK_CALL_COUNT = 500;
-
-  @Test
-  void alternatesBetweenTasksThatWaitForCapacity() {
-    gateway.hasCapacity = false;
-    scheduleCalls(BULK_TASK_ID, PLAIN, BULK_CALL_COUNT);
-    scheduleCalls(TASK_ID, PLAIN, 2);
-
-    gateway.hasCapacity = true;
-    runFor(Duration.ofSeconds(1));
-
-    assertThat(getCallingTaskIds())
-        .hasSize(BULK_CALL_COUNT + 2)
-        .startsWith(BULK_TASK_ID, TASK_ID, BULK_TASK_ID, TASK_ID, BULK_TASK_ID);
-  }
-
-  @Test
-  void sendsWaitingCallsAtTheSameRateWhenTicksAreRare() {
-    gateway.hasCapacity = false;
-    scheduleCalls(BULK_TASK_ID, PLAIN, BULK_CALL_COUNT);
-    gateway.hasCapacity = true;
-
-    advanceClock(Duration.ofMillis(8));
-    proposeCommands();
-    assertThat(gateway.openReservationCount).isEqualTo(64);
-
-    advanceClock(Duration.ofMillis(200));
-    proposeCommands();
-    assertThat(gateway.openReservationCount).isEqualTo(BULK_CALL_COUNT);
-  }
-
-  @Test
-  void sendsOtherCallsWhileOneTaskIsThrottled() {
-    gateway.throttledTaskId = BULK_TASK_ID;
-    scheduleCalls(BULK_TASK_ID, PLAIN, BULK_CALL_COUNT);
-    runFor(Duration.ofSeconds(1));
-
-    scheduleCalls(TASK_ID, PLAIN, 1);
-    assertThat(getCallingTaskIds()).containsExactly(TASK_ID);
-
-    gateway.throttledTaskId = "";
-    runFor(Duration.ofSeconds(1));
-    assertThat(gateway.calls).hasSize(BULK_CALL_COUNT + 1);
-  }
-
-  @Test
-  void sharesStatusQueryBudgetBetweenTasksAfterTakeover() {
-    scheduleCalls(TASK_ID, QUERYABLE, 1);
-    advanceClock(Duration.ofMillis(100));
-    scheduleCalls(BULK_TASK_ID, QUERYABLE, BULK_CALL_COUNT);
-    gateway.statusQueryBudget = 0;
-    takeOver();
-    runFor(Duration.ofSeconds(1));
-
-    gateway.statusQueryBudget = 2;
-    runFor(Duration.ofSeconds(1));
-    StepResult stored = StepResult.newBuilder().setOutcome(OUTCOME_SUCCEEDED).build();
-    gateway.statusQueries.forEach(query -> query.accept(new StatusQueryResult.Completed(stored)));
-    settle();
-
-    assertThat(getOutcomes()).containsExactly(OUTCOME_SUCCEEDED);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   /** Starts a task with parallel effects, whose path is the task's ID. */

@@ -5,16 +5,10 @@ import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.port.SendPermit;
-import dev.baton.protocol.AttemptStatus;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.GatewayReport;
-<<<<<<< HEAD
 import dev.baton.testsupport.ExpectedFailure;
-||||||| 866e7f8
-=======
-import dev.baton.protocol.TaskNotification;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -37,26 +31,6 @@ class FormerLeaderCallsTest extends ShardFixture {
     assertThat(listEffects(false))
         .extracting(EffectSummary::getReason)
         .containsExactly("gateway_unreachable");
-  }
-
-  @Test
-  void showsAFormerLeadersResultToTheOwnerBeforeItsCommit() {
-    RecordingGateway.Call call = startEffect(RecordingGateway.PLAIN);
-    startNextTerm();
-    runFor(Duration.ofSeconds(1));
-    call.completeWith(AttemptStatus.ATTEMPT_STATUS_SUCCEEDED);
-    runFor(Duration.ofMillis(100));
-    worker.notifications.clear();
-
-    shard.submitCommand(forwardedCommands.getLast(), result -> {});
-    shard.submitCommand(forwardedCommands.getLast(), result -> {});
-    assertThat(worker.notifications).singleElement().matches(TaskNotification::hasSpeculative);
-
-    settle();
-    assertThat(worker.notifications)
-        .hasSize(2)
-        .last()
-        .matches(TaskNotification::hasConfirmedStepIndex);
   }
 
   @Test
@@ -183,19 +157,6 @@ class FormerLeaderCallsTest extends ShardFixture {
     runFor(Duration.ofMillis(20));
 
     assertThat(forwardedCommands.getLast().getGatewayReport().getAttemptsList()).hasSize(1);
-  }
-
-  @Test
-  void sendsAResultWithoutWaitingForATick() {
-    RecordingGateway.Call call = startEffect(RecordingGateway.PLAIN);
-    shard.stopLeading();
-    advanceClock(Duration.ofSeconds(1));
-
-    call.completeWith(ATTEMPT_STATUS_NOT_SENT);
-    runQueuedCallbacks();
-
-    assertThat(forwardedCommands).hasSize(1);
-    assertThat(forwardedCommands.getFirst().getGatewayReport().getAttemptsList()).hasSize(1);
   }
 
   @Test

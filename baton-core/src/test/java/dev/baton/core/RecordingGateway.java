@@ -48,12 +48,7 @@ final class RecordingGateway implements EffectGateway {
   String throttledTaskId = "";
   Duration keyRetention = KEY_RETENTION;
   boolean hasCapacity = true;
-<<<<<<< HEAD
   boolean hasProviders = true;
-||||||| 866e7f8
-=======
-  String throttledTaskId = "";
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   int openReservationCount;
 
   @Override
@@ -79,14 +74,7 @@ final class RecordingGateway implements EffectGateway {
 
   @Override
   public Reservation tryReserve(String provider, String taskId, int requestBytes) {
-<<<<<<< HEAD
     if (!hasCapacity || reservationBudget == 0 || isTaskThrottled(provider, taskId)) {
-||||||| 866e7f8
-  public Reservation tryReserve(String provider, int requestBytes) {
-    if (!hasCapacity) {
-=======
-    if (!hasCapacity || isTaskThrottled(provider, taskId)) {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       return null;
     }
     reservationBudget--;
@@ -107,7 +95,6 @@ final class RecordingGateway implements EffectGateway {
 
   @Override
   public boolean tryQueryStatus(
-<<<<<<< HEAD
       String provider,
       String taskId,
       String effectKey,
@@ -126,19 +113,5 @@ final class RecordingGateway implements EffectGateway {
   @Override
   public void releaseResponse(ProviderResponse response) {
     releasedResponseCount++;
-||||||| 866e7f8
-      String provider, String effectKey, Consumer<StatusQueryResult> callback) {
-    return statusQueries.size() < statusQueryBudget && statusQueries.add(callback);
-=======
-      String provider, String taskId, String effectKey, Consumer<StatusQueryResult> callback) {
-    return statusQueries.size() < statusQueryBudget
-        && !isTaskThrottled(provider, taskId)
-        && statusQueries.add(callback);
-  }
-
-  @Override
-  public boolean isTaskThrottled(String provider, String taskId) {
-    return taskId.equals(throttledTaskId);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 }

@@ -23,13 +23,8 @@ final class RecordingWorker implements WorkerSession {
   final List<TaskNotification> notifications = new ArrayList<>();
   final List<TaskHistory> histories = new ArrayList<>();
   long queueingDelayMillis;
-<<<<<<< HEAD
   boolean failsToSend;
-||||||| 866e7f8
-=======
-  boolean isBroken;
   long availableLoadBytes = Long.MAX_VALUE;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   private final Map<String, ExecutionId> executions = new HashMap<>();
   private final Hello hello;
 
@@ -73,12 +68,7 @@ final class RecordingWorker implements WorkerSession {
 
   @Override
   public void sendMessage(ServerMessage message) {
-<<<<<<< HEAD
     checkState(!failsToSend, "The session cannot send");
-||||||| 866e7f8
-=======
-    checkState(!isBroken, "The session is broken");
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     if (message.hasHistory()) {
       histories.add(message.getHistory());
     } else if (message.hasNotification()) {

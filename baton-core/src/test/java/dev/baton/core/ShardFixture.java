@@ -6,15 +6,9 @@ import static dev.baton.protocol.StepKind.STEP_KIND_SLEEP;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import dev.baton.core.port.DiskProof;
 import dev.baton.core.port.Election;
 import dev.baton.core.port.MinimumCommitLatency;
-<<<<<<< HEAD
 import dev.baton.core.port.PeerSampler;
-||||||| 866e7f8
-=======
-import dev.baton.core.port.ReplicaSample;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.port.ShardMetrics;
 import dev.baton.core.port.ShardSettings;
@@ -24,6 +18,7 @@ import dev.baton.protocol.CancelTask;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.EffectSummary;
+import dev.baton.protocol.ExpireTasks;
 import dev.baton.protocol.FindEffects;
 import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.GetTask;
@@ -48,6 +43,7 @@ import dev.baton.protocol.TaskUpdate;
 import dev.baton.protocol.TerminateTask;
 import dev.baton.protocol.WorkerMessage;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -69,7 +65,7 @@ abstract class ShardFixture {
   final List<LogEntry> committedEntries = new ArrayList<>();
   final List<Command> forwardedCommands = new ArrayList<>();
   final Set<Long> liveLeaderTerms = new HashSet<>();
-  final List<String> failedReads = new ArrayList<>();
+  final List<RuntimeException> queryFailures = new ArrayList<>();
   final List<String> taskMetrics = new ArrayList<>();
   RecordingWorker worker;
   Shard shard;
@@ -79,29 +75,16 @@ abstract class ShardFixture {
   int readCount;
   int historyReadFailureCount;
   boolean areAllVotersAlive;
-<<<<<<< HEAD
   LossTerms lossTerms = LossTerms.NONE;
   long wallClockOffsetMillis = INITIAL_WALL_MILLIS;
   Duration historyRetention = HISTORY_RETENTION;
+
+  /** A format that no leader writes any more is simulated by converting each proposed entry. */
   int commonEntryFormat = FormatVersions.LOG_ENTRY;
 
   /** The error of the wall clock of each other region that answers. */
   final Map<String, Duration> peerClockErrors =
       new TreeMap<>(Map.of("b", Duration.ZERO, "c", Duration.ZERO));
-||||||| 866e7f8
-  long wallClockOffsetMillis = 1_800_000_000_000L;
-=======
-  long acceptedLossTerm;
-  Duration lastEntryAge = Duration.ZERO;
-  int formatVersion = FormatVersions.CLUSTER.newest();
-  Duration historyRetention = HISTORY_RETENTION;
-
-  /** The servers that a leader can sample, with the error of each one's wall clock. */
-  final Map<String, Duration> clockErrors =
-      new TreeMap<>(Map.of("a", Duration.ZERO, "b", Duration.ZERO, "c", Duration.ZERO));
-
-  final Map<String, DiskProof> diskProofs = new TreeMap<>();
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
   private final Deque<LogEntry> proposedEntries = new ArrayDeque<>();
   private final Deque<Runnable> shardQueue = new ArrayDeque<>();
@@ -124,15 +107,8 @@ abstract class ShardFixture {
             new ShardSettings("test", 0, "a", historyRetention, ID_RETENTION),
             new ShardEnvironment(
                 () -> nowNanos,
-<<<<<<< HEAD
                 () -> Instant.ofEpochMilli(wallClockOffsetMillis).plusNanos(nowNanos),
                 new Peers(),
-||||||| 866e7f8
-                () -> Instant.ofEpochMilli(wallClockOffsetMillis).plusNanos(nowNanos),
-=======
-                this::sampleReplicas,
-                () -> formatVersion,
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
                 gateway,
                 (shardIndex, command, callback) -> forwardedCommands.add(command),
                 shardQueue::add,
@@ -143,16 +119,16 @@ abstract class ShardFixture {
                 new MinimumCommitLatency(),
                 new ShardMetrics() {
                   @Override
-<<<<<<< HEAD
                   public void recordHistoryReadFailure(int shardIndex, RuntimeException cause) {
                     historyReadFailureCount++;
                   }
-                }));
-    shard.loadState(store);
-||||||| 866e7f8
-                new ShardMetrics() {}));
-    shard.loadState(store);
-=======
+
+                  @Override
+                  public void recordQueryFailure(int shardIndex, RuntimeException cause) {
+                    queryFailures.add(cause);
+                  }
+
+                  @Override
                   public void recordTaskStart(String type) {
                     taskMetrics.add("started");
                   }
@@ -161,49 +137,38 @@ abstract class ShardFixture {
                   public void recordTaskOutcome(String type, TaskState state, long ageMillis) {
                     taskMetrics.add(state + " " + ageMillis);
                   }
-
-                  @Override
-                  public void recordReadFailure(String subject, RuntimeException cause) {
-                    failedReads.add(subject + ": " + cause.getMessage());
-                  }
                 }));
     observedStore = new ObservedStore(store);
     shard.loadState(observedStore);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     replaceWorker(1);
     startNextTerm();
   }
 
-  long getTrueWallMillis() {
-    return 1_800_000_000_000L + nowNanos / 1_000_000;
-  }
-
-  private List<ReplicaSample> sampleReplicas() {
-    List<ReplicaSample> samples = new ArrayList<>();
-    clockErrors.forEach(
-        (name, error) -> {
-          long wallMillis = getTrueWallMillis() + error.toMillis();
-          DiskProof proof = diskProofs.getOrDefault(name, new DiskProof(1, false));
-          samples.add(new ReplicaSample(name, wallMillis, wallMillis, proof));
-        });
-    return samples.size() < 2 ? List.of() : samples;
-  }
-
   void startNextTerm() {
     shard.startLeading(
-        (unusedTerm, entry) -> proposedEntries.add(entry),
-<<<<<<< HEAD
+        (unusedTerm, entry) -> proposedEntries.add(convertEntry(entry)),
         new Election(++term, nowNanos, areAllVotersAlive, liveLeaderTerms::contains, lossTerms));
-||||||| 866e7f8
-        new Election(++term, nowNanos, areAllVotersAlive, liveLeaderTerms::contains));
-=======
-        new Election(
-            ++term,
-            nowNanos - lastEntryAge.toNanos(),
-            areAllVotersAlive,
-            liveLeaderTerms::contains,
-            acceptedLossTerm));
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+  }
+
+  /** Returns {@code entry} as a leader of the release with {@code commonEntryFormat} wrote it. */
+  private LogEntry convertEntry(LogEntry entry) {
+    int format = Math.max(commonEntryFormat, shard.getFormatVersion());
+    if (format >= FormatVersions.OLDEST_WRITTEN_LOG_ENTRY) {
+      return entry;
+    }
+    LogEntry.Builder converted = entry.toBuilder().setFormatVersion(format);
+    if (format == 3) {
+      converted.clearClockOffsets();
+      for (Command.Builder command : converted.getCommandsBuilderList()) {
+        if (command.hasExpireTasks()) {
+          // Format 3 deducts the history retention from the ID retention.
+          ExpireTasks.Builder expiry = command.getExpireTasksBuilder();
+          expiry.setIdRetentionMillis(
+              expiry.getIdRetentionMillis() + expiry.getHistoryRetentionMillis());
+        }
+      }
+    }
+    return converted.build();
   }
 
   void takeOver() {

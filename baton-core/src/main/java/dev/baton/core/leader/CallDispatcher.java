@@ -99,13 +99,17 @@ final class CallDispatcher {
       ProposedPermit permit, @Nullable ProviderRequest request, CommandResult result) {
     OpenStep step = context.state().getTasks().findOpenStep(permit.stepId());
     if (CommandResults.isOk(result) && step != null && step.hasOpenPermit()) {
-      sendCall(step, permit, request == null ? readRequest(step, permit) : request);
+      if (request == null) {
+        sendSavedRequest(step, permit);
+      } else {
+        sendCall(step, permit, request);
+      }
       return;
     }
     permit.reservation().release();
     if (result.getCode() == RESULT_CODE_COMMIT_UNKNOWN && isUngranted(permit)) {
       // A later leader may still commit the permit, which nobody will then consume.
-      reportNotSent(permit);
+      outbox.addReport(buildReport(permit, buildUnsentResult("leader_changed")));
     }
   }
 
@@ -244,10 +248,7 @@ final class CallDispatcher {
         .setAttempt(permit.getAttempt())
         .setPermitTerm(context.term())
         .setReceivedAtMillis(context.clock().getMillis())
-        .setResult(
-            AttemptResult.newBuilder()
-                .setStatus(ATTEMPT_STATUS_NOT_SENT)
-                .setReason("permit_revoked"))
+        .setResult(buildUnsentResult("permit_revoked"))
         .build();
   }
 
@@ -273,6 +274,21 @@ final class CallDispatcher {
         : step.getRecord().getAttemptCount() < permit.attempt();
   }
 
+  /** A damaged history is repaired from a peer, so the call is repeated after its backoff. */
+  private void sendSavedRequest(OpenStep step, ProposedPermit permit) {
+    ProviderRequest request;
+    try {
+      request = requests.readRequest(step);
+    } catch (RuntimeException e) {
+      context.environment().metrics().recordHistoryReadFailure(context.settings().shard(), e);
+      permit.reservation().release();
+      queueResult(permit, buildUnsentResult("request_unreadable"));
+      outbox.openCall(context.term());
+      return;
+    }
+    sendCall(step, permit, request);
+  }
+
   private void sendCall(OpenStep step, ProposedPermit proposed, ProviderRequest request) {
     long deadlineNanos =
         context.getNanos() + MILLISECONDS.toNanos(computeLifetimeMillis(step, proposed.policy()));
@@ -294,18 +310,13 @@ final class CallDispatcher {
             step.getRecord().getEffectKey(),
             proposed.assignment().getEpoch(),
             step.getTask().getHeader().getTraceParent());
-    proposed
-        .reservation()
-        .sendCall(
-            call,
-            permit,
-            result ->
-                context
-                    .environment()
-                    .shardExecutor()
-                    .execute(() -> handleReport(buildReport(proposed, result))));
+    proposed.reservation().sendCall(call, permit, result -> queueResult(proposed, result));
     // If the gateway has thrown, no result follows, so the call must not be confirmed as open.
     outbox.openCall(context.term());
+  }
+
+  private void queueResult(ProposedPermit permit, AttemptResult result) {
+    context.environment().shardExecutor().execute(() -> handleReport(buildReport(permit, result)));
   }
 
   /**
@@ -368,24 +379,7 @@ final class CallDispatcher {
         .build();
   }
 
-  private void reportNotSent(ProposedPermit permit) {
-    outbox.addReport(
-        buildReport(
-            permit,
-            AttemptResult.newBuilder()
-                .setStatus(ATTEMPT_STATUS_NOT_SENT)
-                .setReason("leader_changed")
-                .build()));
-  }
-
-  /** A failure ends the term, and leaves the call to the next leader. */
-  private ProviderRequest readRequest(OpenStep step, ProposedPermit permit) {
-    try {
-      return requests.readRequest(step);
-    } catch (RuntimeException e) {
-      permit.reservation().release();
-      reportNotSent(permit);
-      throw e;
-    }
+  private static AttemptResult buildUnsentResult(String reason) {
+    return AttemptResult.newBuilder().setStatus(ATTEMPT_STATUS_NOT_SENT).setReason(reason).build();
   }
 }

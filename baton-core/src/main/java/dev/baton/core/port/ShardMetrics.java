@@ -16,7 +16,10 @@ public interface ShardMetrics {
   /** A call was refused at the send because its permit is revoked or expired. */
   default void recordFencedCall() {}
 
-  /** A history could not be read for a worker. Called at most once a second while reads fail. */
+  /**
+   * A history could not be read, and the read will be repeated. Called at most once a second for
+   * workers' loads, and once for each attempt of a call.
+   */
   default void recordHistoryReadFailure(int shard, RuntimeException cause) {}
 
   /** The store could not be read for a query, which another replica can answer. */
