@@ -247,7 +247,6 @@ class ClientCommandsTest {
   @Test
   void clusterStatusNamesTheFailedRegion() {
     addReply(200, "{'nodes':[{'region':'a','reachable':true,'ready':true},{'region':'b'}]}");
-    addReply(200, "{'providers':[{'name':'card','unresolved_count':0}]}");
 
     Result result = runClient("cluster status");
 
@@ -256,7 +255,21 @@ class ClientCommandsTest {
   }
 
   @Test
-<<<<<<< HEAD
+  void clusterStatusShowsReleasesAndTasksWithoutAWorker() {
+    addReply(
+        200,
+        "{'nodes':[{'reachable':true,'ready':true,'version':'1.2.3'}],'workers':[{'version':'4.5.6'}]}");
+    addReply(200, "{'tasks_without_worker':[{'type':'trip','type_version':2,'task_count':7}]}");
+
+    Result result = runClient("cluster status");
+
+    assertThat(result.output())
+        .contains("1.2.3", "4.5.6", "tasks without a worker for type trip version 2: 7")
+        .doesNotContain("healthy");
+    assertThat(result.exitCode()).isZero();
+  }
+
+  @Test
   void clusterStatusIsNotHealthyWhileHistoriesLackACopy() {
     addReply(
         200,
@@ -337,65 +350,6 @@ class ClientCommandsTest {
 
     assertThat(result.exitCode()).isEqualTo(1);
     assertThat(result.errors()).contains("no effect key");
-||||||| 866e7f8
-=======
-  void clusterStatusNamesWhatNeedsAnOperatorWithoutFailing() {
-    addReply(
-        200,
-        "{'nodes':[{'name':'a1','reachable':true,'ready':true,'certificates':[{'name':'authority'},{'name':'node','expires_at':'2027-02-01','expiring':true}]}]}");
-    addReply(
-        200,
-        "{'suspended_task_count':2,'compensation_failed_task_count':3,'providers':[{'name':'card','unresolved_count':4,'conflicted_count':5}]}");
-
-    Result result = runClient("cluster status");
-
-    assertThat(result.output())
-        .contains(
-            "the node certificate of server a1 expires at 2027-02-01",
-            "suspended tasks: 2",
-            "failed compensations: 3",
-            "unresolved effects of card: 4",
-            "conflicted effects of card: 5")
-        .doesNotContain("healthy", "authority");
-    assertThat(result.exitCode()).isZero();
-  }
-
-  @Test
-  void clusterStatusIsHealthyOnlyIfItHasTheCounts() {
-    String cluster = "{'nodes':[{'reachable':true,'ready':true}]}";
-    addReply(200, cluster);
-    addReply(200, "{'suspended_task_count':0}");
-    addReply(200, cluster);
-    addReply(503, "{'code':'NO_QUORUM'}");
-
-    assertThat(runClient("cluster status").output()).contains(": healthy\n");
-    assertThat(runClient("cluster status").output()).contains(": the task counts are unavailable");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"trip, [], 0", "retired, [{}], 0", "tirp, [], 3"})
-  void listRefusesATypeThatNoWorkerAndNoTaskHas(String type, String tasks, int expectedExitCode) {
-    addReply(200, "{'tasks':[]}");
-    addReply(200, "{'workers':[{'name':'tirp','task_types':[{'name':'trip'}]}]}");
-    addReply(200, "{'tasks':" + tasks + "}");
-
-    assertThat(runClient("task list --state suspended --type " + type).exitCode())
-        .isEqualTo(expectedExitCode);
-  }
-
-  @Test
-  void resolveSendsABodyThatIsNotJson() throws IOException {
-    Files.write(directory.resolve("reply"), new byte[] {'<', (byte) 0xe9});
-    addReply(200, "{'results':[]}");
-    addReply(200, "{'results':[]}");
-    String command = "effect resolve a --outcome succeeded --reason report --content-type text/xml";
-
-    runClient(command + " --body <ok/>");
-    runClient(command + " --body @DIR/reply");
-
-    assertThat(requests.getFirst()).contains("\"content_type\":\"text/xml\",\"body\":\"<ok/>\"");
-    assertThat(requests.getLast()).contains("\"body\":\"POk=\",\"body_encoding\":\"base64\"");
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   @Test

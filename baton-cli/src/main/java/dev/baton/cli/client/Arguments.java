@@ -21,7 +21,10 @@ final class Arguments {
   private Arguments() {}
 
   static JsonNode readJson(String name, String argument) throws IOException {
-    ByteString json = readBytes(argument);
+    ByteString json =
+        argument.startsWith("@")
+            ? readFile(argument.substring(1))
+            : ByteString.copyFromUtf8(argument);
     try {
       JsonNode value = JsonCodec.PAYLOAD.readTree(json);
       checkKeysAreDistinct(name, json);
@@ -31,7 +34,6 @@ final class Arguments {
     }
   }
 
-<<<<<<< HEAD
   /** A tree keeps only the last value of a repeated key. */
   private static void checkKeysAreDistinct(String name, ByteString json) throws IOException {
     try (JsonParser parser = JsonCodec.PAYLOAD.createParser(json.toByteArray())) {
@@ -40,18 +42,10 @@ final class Arguments {
     } catch (JsonParseException e) {
       throw new IllegalArgumentException(name + " is ambiguous: " + e.getOriginalMessage(), e);
     }
-||||||| 866e7f8
-=======
-  /** Returns the content of @FILE, or else the argument itself. */
-  static ByteString readBytes(String argument) throws IOException {
-    return argument.startsWith("@")
-        ? readFile(argument.substring(1))
-        : ByteString.copyFromUtf8(argument);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   /** Reads standard input if {@code fileName} is a hyphen. */
-  private static ByteString readFile(String fileName) throws IOException {
+  static ByteString readFile(String fileName) throws IOException {
     try (InputStream input =
         fileName.equals("-") ? System.in : Files.newInputStream(Path.of(fileName))) {
       byte[] content = input.readNBytes(Limits.MAX_PAYLOAD_BYTES + 1);

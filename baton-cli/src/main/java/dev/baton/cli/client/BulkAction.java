@@ -55,13 +55,13 @@ final class BulkAction {
         output.printDocument(document, () -> {});
       } else if (!options.confirmAction(action, taskIds.size())) {
         output.printDocument(document, () -> {});
-        output.printDiagnostic("No task was changed. Add --yes to proceed.");
+        output.printWarning("No task was changed. Add --yes to proceed.");
         return ExitCodes.FAILURE;
       } else {
         exitCode = reportResult(document, changeTasks(client, taskIds));
       }
       if (!preview.getUnreachableShards().isEmpty()) {
-        output.printDiagnostic(
+        output.printWarning(
             "No answer from shards %s. Repeat the command for their tasks."
                 .formatted(preview.getUnreachableShards()));
         return ExitCodes.UNAVAILABLE;
@@ -82,7 +82,7 @@ final class BulkAction {
         nextBatchAtNanos =
             System.nanoTime() + TimeUnit.SECONDS.toNanos(batch.size()) / options.maxTasksPerSecond;
         unconfirmedIds.addAll(submitBatch(client, batch));
-        output.printDiagnostic(
+        output.printWarning(
             "%d of %d tasks".formatted(changedCount + skippedCount, taskIds.size()));
       }
       remainingIds = unconfirmedIds;
@@ -121,7 +121,7 @@ final class BulkAction {
     if (unconfirmedCount == 0) {
       return ExitCodes.SUCCESS;
     }
-    output.printDiagnostic(
+    output.printWarning(
         "%d tasks are unconfirmed (%s). Repeat the command."
             .formatted(unconfirmedCount, lastFailure));
     return ExitCodes.UNAVAILABLE;

@@ -41,8 +41,6 @@ import picocli.CommandLine.Spec;
       NodeCommand.Add.class,
       NodeCommand.Drain.class,
       NodeCommand.Remove.class,
-      RegionCommand.Evacuate.class,
-      RegionCommand.Restore.class,
     })
 public final class ClusterCommand {
   @Spec private CommandSpec command;
@@ -83,13 +81,7 @@ public final class ClusterCommand {
               names = "--role",
               required = true,
               paramLabel = "ROLE",
-<<<<<<< HEAD
-              description = "client, worker, webhook, metrics, viewer or operator.")
-||||||| 866e7f8
-              description = "client, worker, webhook, viewer or operator.")
-=======
               description = "client, worker, webhook, metrics, observer, viewer or operator.")
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
           Role role,
       @Option(names = "--provider", paramLabel = "NAME", description = "For the role webhook.")
           @Nullable String provider,
@@ -137,7 +129,6 @@ public final class ClusterCommand {
         "Continues without the writes that lost or restored disks lack.",
         "Every remaining effect of a surviving task then counts as possibly sent."
       })
-<<<<<<< HEAD
   int acceptDataLoss(@Mixin ClientOptions options, @Mixin ReasonOption reason)
       throws InterruptedException {
     return submitDecision(options, reason, "accept-data-loss", "Accepted the loss for shards ");
@@ -167,34 +158,6 @@ public final class ClusterCommand {
       }
       options.createOutput().printConfirmation(reply, message);
       return isIncomplete ? ExitCodes.UNAVAILABLE : 0;
-||||||| 866e7f8
-=======
-  void acceptDataLoss(@Mixin ClientOptions options, @Mixin ReasonOption reason)
-      throws InterruptedException {
-    submitDecision(options, reason, "accept-data-loss", "Accepted the loss for shards ");
-  }
-
-  @Command(
-      name = "confirm-disks",
-      description = "States that no disk was restored from a copy, which sends the held calls.")
-  void confirmDisks(@Mixin ClientOptions options, @Mixin ReasonOption reason)
-      throws InterruptedException {
-    submitDecision(options, reason, "confirm-disks", "Confirmed the disks of shards ");
-  }
-
-  private static void submitDecision(
-      ClientOptions options, ReasonOption reason, String decision, String confirmation)
-      throws InterruptedException {
-    try (ApiClient client = options.openClient()) {
-      JsonNode reply =
-          client.sendJson(
-              "POST", ApiPath.of("/v1/cluster/{decision}", decision), reason.createBody());
-      JsonNode shards = reply.path("shards");
-      options
-          .createOutput()
-          .printConfirmation(
-              reply, shards.isEmpty() ? "No shard waits for a decision" : confirmation + shards);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     }
   }
 

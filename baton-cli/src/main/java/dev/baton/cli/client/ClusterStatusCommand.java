@@ -4,15 +4,9 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import com.fasterxml.jackson.databind.JsonNode;
-<<<<<<< HEAD
 import dev.baton.sdk.BatonException;
 import java.time.Duration;
 import java.time.Instant;
-||||||| 866e7f8
-=======
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.baton.sdk.BatonException;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,14 +19,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "status",
     description =
-<<<<<<< HEAD
         "Shows servers and workers. Exits 1 if a server is not ready or lacks histories, or a shard has no leader.")
-||||||| 866e7f8
-        "Shows servers and workers. Exits 1 if a server is not ready or a shard has no leader.")
-=======
-        "Shows servers, workers and what needs an operator."
-            + " Exits 1 if a server is not ready or a shard has no leader.")
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 final class ClusterStatusCommand implements Callable<Integer> {
   private static final List<String> NODE_COLUMNS =
       List.of(
@@ -60,7 +47,6 @@ final class ClusterStatusCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     Output output = options.createOutput();
     try (ApiClient client = options.openClient()) {
-<<<<<<< HEAD
       JsonNode cluster = client.getJson(ApiPath.of("/v1/cluster"));
       List<String> problems = findProblems(cluster);
       // The counts need a quorum. A rolling restart waits for the exit code, so they do not set it.
@@ -74,25 +60,6 @@ final class ClusterStatusCommand implements Callable<Integer> {
       findings.addAll(findCertificateWarnings(cluster));
       output.printDocument(cluster, () -> printCluster(output, cluster, findings));
       return problems.isEmpty() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
-||||||| 866e7f8
-      JsonNode cluster = client.getJson(ApiPath.of("/v1/cluster"));
-      List<String> problems = findProblems(cluster);
-      output.printDocument(cluster, () -> printCluster(output, cluster, problems));
-      return problems.isEmpty() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
-=======
-      ObjectNode cluster = client.getJson(ApiPath.of("/v1/cluster")).deepCopy();
-      List<String> outages = findOutages(cluster);
-      List<String> problems = new ArrayList<>(outages);
-      problems.addAll(ClusterWarnings.listServerWarnings(cluster));
-      // The counts need a quorum, and a request without one would be retried until its timeout.
-      if (countLeaderlessShards(cluster) == 0) {
-        problems.addAll(fetchTaskWarnings(client));
-      }
-      problems.forEach(cluster.putArray("problems")::add);
-      output.printDocument(cluster, () -> printCluster(output, cluster, problems));
-      // A rolling restart waits for this code, which a suspended task must not hold up.
-      return outages.isEmpty() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     }
   }
 
@@ -115,7 +82,6 @@ final class ClusterStatusCommand implements Callable<Integer> {
   }
 
   private static List<String> fetchTaskWarnings(ApiClient client) throws InterruptedException {
-<<<<<<< HEAD
     JsonNode counts;
     try {
       counts = client.getJson(ApiPath.of("/v1/providers"));
@@ -129,6 +95,14 @@ final class ClusterStatusCommand implements Callable<Integer> {
         counts.path("unconfirmed_shard_count"));
     addCount(warnings, "suspended tasks", counts.path("suspended_task_count"));
     addCount(warnings, "failed compensations", counts.path("compensation_failed_task_count"));
+    for (JsonNode waiting : counts.path("tasks_without_worker")) {
+      String version =
+          waiting.has("type_version") ? " version " + waiting.path("type_version") : "";
+      addCount(
+          warnings,
+          "tasks without a worker for type " + waiting.path("type").asText() + version,
+          waiting.path("task_count"));
+    }
     for (JsonNode provider : counts.path("providers")) {
       addCount(
           warnings,
@@ -164,26 +138,6 @@ final class ClusterStatusCommand implements Callable<Integer> {
   }
 
   private static List<String> findProblems(JsonNode cluster) {
-||||||| 866e7f8
-  private static List<String> findProblems(JsonNode cluster) {
-=======
-    try {
-      return ClusterWarnings.listTaskWarnings(client.getJson(ApiPath.of("/v1/providers")));
-    } catch (BatonException e) {
-      return List.of("the task counts are unavailable (" + e.getCode() + ")");
-    }
-  }
-
-  private static long countLeaderlessShards(JsonNode cluster) {
-    return cluster
-        .path("shards")
-        .valueStream()
-        .filter(shard -> !shard.hasNonNull("leader"))
-        .count();
-  }
-
-  private static List<String> findOutages(JsonNode cluster) {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     List<String> problems = new ArrayList<>();
     Map<String, List<JsonNode>> nodesByRegion =
         cluster
@@ -191,7 +145,8 @@ final class ClusterStatusCommand implements Callable<Integer> {
             .valueStream()
             .collect(groupingBy(node -> node.path("region").asText(), TreeMap::new, toList()));
     nodesByRegion.forEach((region, nodes) -> problems.addAll(findRegionProblems(region, nodes)));
-    long leaderlessCount = countLeaderlessShards(cluster);
+    long leaderlessCount =
+        cluster.path("shards").valueStream().filter(shard -> !shard.hasNonNull("leader")).count();
     if (leaderlessCount > 0) {
       problems.add(leaderlessCount + " shards have no leader");
     }

@@ -1,11 +1,6 @@
 package dev.baton.cli.client;
 
-<<<<<<< HEAD
 import static com.google.common.base.Preconditions.checkArgument;
-||||||| 866e7f8
-=======
-import static java.util.Objects.requireNonNullElse;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -16,10 +11,8 @@ import com.google.common.collect.Lists;
 import dev.baton.protocol.Limits;
 import dev.baton.protocol.json.JsonCodec;
 import dev.baton.server.http.endpoint.EffectEndpoints;
-import dev.baton.server.http.endpoint.OutcomeRequest;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -50,7 +43,6 @@ public final class EffectCommand {
           "state",
           "reason",
           "attempt_count",
-          "accepted_reply",
           "result",
           "resolved_by",
           "conflicted",
@@ -126,18 +118,14 @@ public final class EffectCommand {
           @Nullable Integer statusCode,
       @Option(
               names = "--body",
-              paramLabel = "BODY",
-              description = "The reply that the task sees: text, @FILE, or @- for standard input.")
-          @Nullable String body,
-      @Option(
-              names = "--content-type",
-              paramLabel = "TYPE",
-              description = "The type of --body, such as text/xml. Default: application/json.")
-          @Nullable String contentType,
+              paramLabel = "JSON",
+              defaultValue = "null",
+              description = "The reply that the task sees: " + Arguments.JSON_SYNTAX)
+          String body,
       @Mixin ReasonOption reason)
       throws IOException, InterruptedException {
     ObjectNode request = reason.createBody().put("outcome", outcome).put("status_code", statusCode);
-    addBody(request.put("content_type", contentType), body, requireNonNullElse(contentType, ""));
+    request.set("body", Arguments.readJson("--body", body));
     List<String> effectKeys = readKeys(arguments);
     ObjectNode report = ApiClient.createObject();
     ArrayNode results = report.putArray("results");
@@ -182,20 +170,6 @@ public final class EffectCommand {
     options.submitChange("POST", path, request, "Acknowledged effect " + effectKey);
   }
 
-  private static void addBody(ObjectNode request, @Nullable String body, String contentType)
-      throws IOException {
-    if (body == null) {
-      request.putNull("body");
-    } else if (OutcomeRequest.isJsonType(contentType)) {
-      request.set("body", Arguments.readJson("--body without another --content-type", body));
-    } else if (body.startsWith("@")) {
-      String encoded = Base64.getEncoder().encodeToString(Arguments.readBytes(body).toByteArray());
-      request.put("body", encoded).put("body_encoding", "base64");
-    } else {
-      request.put("body", body);
-    }
-  }
-
   /** The server's limit applies to the copies of {@code body} for all keys together. */
   private static int computeBatchSize(JsonNode body) {
     int bodyBytes = JsonCodec.PAYLOAD.writeValue(body).size();
@@ -207,7 +181,8 @@ public final class EffectCommand {
     List<String> keys = new ArrayList<>();
     for (String argument : arguments) {
       if (argument.startsWith("@")) {
-        keys.addAll(KEY_SPLITTER.splitToList(Arguments.readBytes(argument).toStringUtf8()));
+        keys.addAll(
+            KEY_SPLITTER.splitToList(Arguments.readFile(argument.substring(1)).toStringUtf8()));
       } else {
         keys.add(argument);
       }

@@ -23,8 +23,7 @@ public final class ExitCodes {
           "SIGNAL_CONFLICT",
           "OUTCOME_CONFLICT",
           "INVALID_TASK_STATE",
-          "MEMBERSHIP_CONFLICT",
-          "DISKS_NOT_CURRENT" ->
+          "MEMBERSHIP_CONFLICT" ->
           CONFLICT;
       case "UNAUTHENTICATED", "FORBIDDEN" -> ACCESS_DENIED;
       case BatonException.UNAVAILABLE, "NO_QUORUM", "COMMIT_UNKNOWN", "OVERLOADED" -> UNAVAILABLE;

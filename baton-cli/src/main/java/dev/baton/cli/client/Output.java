@@ -77,19 +77,7 @@ public final class Output {
     return ExitCodes.SUCCESS;
   }
 
-<<<<<<< HEAD
   void printWarning(String text) {
-||||||| 866e7f8
-=======
-  /** Prints {@code message} as an error, and returns the exit code. */
-  int reportNotFound(String message) {
-    errorOutput.println("baton: " + escapeText(message));
-    return ExitCodes.NOT_FOUND;
-  }
-
-  /** Prints progress or a warning, which is not part of the command's result. */
-  void printDiagnostic(String text) {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     errorOutput.println(escapeText(text));
   }
 

@@ -3,8 +3,6 @@ package dev.baton.cli.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.baton.protocol.plan.Plan;
-import dev.baton.sdk.BatonException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -113,41 +111,10 @@ public final class TaskCommand {
               description = "Default: ${DEFAULT-VALUE}.")
           int limit)
       throws InterruptedException {
-    String type = filter.getType();
+
     try (ApiClient client = options.openClient()) {
       JsonNode listing = client.getListing(filter.createListingPath(), "tasks", limit);
-      if (type != null && isEmptyListing(listing) && !isKnownType(client, type)) {
-        return options
-            .createOutput()
-            .reportNotFound(
-                "No retained task has --type=%s, and no worker is known to offer it"
-                    .formatted(type));
-      }
       return options.createOutput().printListing(listing, "tasks", LIST_COLUMNS);
-    }
-  }
-
-  private static boolean isEmptyListing(JsonNode listing) {
-    return listing.path("tasks").isEmpty() && !listing.path("incomplete").asBoolean();
-  }
-
-  /** No configuration lists the task types, so only tasks and workers show that one exists. */
-  private static boolean isKnownType(ApiClient client, String type) throws InterruptedException {
-    return type.equals(Plan.TASK_TYPE)
-        || isOfferedType(client, type)
-        || !isEmptyListing(
-            client.getListing(ApiPath.of("/v1/tasks").withQuery("type", type), "tasks", 1));
-  }
-
-  private static boolean isOfferedType(ApiClient client, String type) throws InterruptedException {
-    try {
-      return client.getJson(ApiPath.of("/v1/cluster")).findValues("task_types").stream()
-          .anyMatch(types -> types.findValuesAsText("name").contains(type));
-    } catch (BatonException e) {
-      if (e.getCode().equals("FORBIDDEN")) {
-        return false; // The client role lists tasks, but not workers.
-      }
-      throw e;
     }
   }
 

@@ -34,10 +34,6 @@ final class TaskFilterOptions {
   @Option(names = "--started-before", paramLabel = "TIME", description = "Before this time.")
   private @Nullable String startedBefore;
 
-  @Nullable String getType() {
-    return type;
-  }
-
   ApiPath createListingPath() {
     ApiPath path = ApiPath.of("/v1/tasks");
     for (Map.Entry<String, JsonNode> field : createScalarFields().properties()) {

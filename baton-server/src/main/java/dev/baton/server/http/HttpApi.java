@@ -4,12 +4,6 @@ import dev.baton.server.config.ClusterConfig;
 import dev.baton.server.http.endpoint.BulkTaskEndpoints;
 import dev.baton.server.http.endpoint.ClusterEndpoints;
 import dev.baton.server.http.endpoint.DataLossEndpoints;
-<<<<<<< HEAD
-import dev.baton.server.http.endpoint.EffectEndpoints;
-||||||| 866e7f8
-import dev.baton.server.http.endpoint.EffectEndpoints;
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.server.http.endpoint.MembershipEndpoints;
 import dev.baton.server.http.endpoint.ShardClient;
 import dev.baton.server.http.endpoint.TaskCommandEndpoints;
@@ -19,12 +13,8 @@ import dev.baton.server.http.exchange.ErrorCounters;
 import dev.baton.server.http.exchange.FlushBatcher;
 import dev.baton.server.http.exchange.HttpLimits;
 import dev.baton.server.http.exchange.RequestPipeline;
-<<<<<<< HEAD
 import dev.baton.server.http.exchange.UpgradeFilter;
-||||||| 866e7f8
-=======
 import dev.baton.server.security.RedactingRouter;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.server.security.ServerSecurity;
 import io.netty.channel.Channel;
 import io.vertx.core.Vertx;
@@ -78,38 +68,18 @@ public final class HttpApi {
             new ErrorCounters(backend.meterRegistry()));
 
     var shards = new ShardClient(backend.router(), config.shardCount());
-<<<<<<< HEAD
-    routes = new RouteTable(pipeline);
-    routes.addTaskRoutes(
-        new TaskCommandEndpoints(shards, backend.gateway()), new TaskQueryEndpoints(shards));
-    var providers = new ProviderEndpoints(shards, () -> providerNames);
-    routes.addEffectRoutes(new EffectEndpoints(shards, providers));
-    routes.addProviderRoutes(providers);
-||||||| 866e7f8
-    routes = new RouteTable(pipeline);
-    routes.addTaskRoutes(
-        new TaskCommandEndpoints(shards, backend.gateway()), new TaskQueryEndpoints(shards));
-    routes.addEffectRoutes(new EffectEndpoints(shards));
-    routes.addProviderRoutes(new ProviderEndpoints(shards, () -> providerNames));
-=======
     var redactedShards =
         new ShardClient(new RedactingRouter(backend.router()), config.shardCount());
-    var reads = new ReadEndpoints(shards, () -> providerNames);
+    var reads = ReadEndpoints.createEndpoints(shards, () -> providerNames);
     routes =
-        new RouteTable(pipeline, reads, new ReadEndpoints(redactedShards, () -> providerNames));
+        new RouteTable(
+            pipeline, reads, ReadEndpoints.createEndpoints(redactedShards, () -> providerNames));
     routes.addTaskRoutes(new TaskCommandEndpoints(shards, backend.gateway()));
     routes.addBulkRoutes(new BulkTaskEndpoints(shards));
     routes.addEffectRoutes(reads.effects());
     routes.addProviderRoutes(reads.providers());
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     routes.addMembershipRoutes(new MembershipEndpoints(backend.membership()));
-<<<<<<< HEAD
     routes.addDataLossRoutes(new DataLossEndpoints(shards, backend.lossAcceptor()));
-||||||| 866e7f8
-=======
-    routes.addDataLossRoutes(
-        new DataLossEndpoints(shards, backend.monitor(), backend.lossAcceptor()));
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     routes.addServerRoutes(new ClusterEndpoints(config.clusterName(), backend.monitor()), backend);
     StaticFiles.loadFiles().forEach(routes::addStaticFile);
   }

@@ -10,10 +10,9 @@ import java.util.function.Supplier;
 /** The endpoints that read from the shards. Each instance has its own cache of statuses. */
 record ReadEndpoints(
     TaskQueryEndpoints tasks, EffectEndpoints effects, ProviderEndpoints providers) {
-  ReadEndpoints(ShardClient shards, Supplier<Set<String>> providerNames) {
-    this(
-        new TaskQueryEndpoints(shards),
-        new EffectEndpoints(shards, providerNames),
-        new ProviderEndpoints(shards, providerNames));
+  static ReadEndpoints createEndpoints(ShardClient shards, Supplier<Set<String>> providerNames) {
+    var providers = new ProviderEndpoints(shards, providerNames);
+    return new ReadEndpoints(
+        new TaskQueryEndpoints(shards), new EffectEndpoints(shards, providers), providers);
   }
 }

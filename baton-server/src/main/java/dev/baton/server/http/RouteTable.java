@@ -6,11 +6,7 @@ import static dev.baton.protocol.TaskAction.TASK_ACTION_RETRY;
 import static dev.baton.protocol.TaskAction.TASK_ACTION_TERMINATE;
 import static dev.baton.server.config.Role.CLIENT;
 import static dev.baton.server.config.Role.METRICS;
-<<<<<<< HEAD
-||||||| 866e7f8
-=======
 import static dev.baton.server.config.Role.OBSERVER;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import static dev.baton.server.config.Role.OPERATOR;
 import static dev.baton.server.config.Role.VIEWER;
 import static dev.baton.server.config.Role.WEBHOOK;
@@ -48,21 +44,12 @@ import java.util.function.Function;
 /** Every route of the HTTP port, with the roles that may use it. */
 final class RouteTable {
   private static final Set<Role> TASK_WRITERS = immutableEnumSet(CLIENT, OPERATOR);
-<<<<<<< HEAD
-  private static final Set<Role> TASK_READERS = immutableEnumSet(CLIENT, VIEWER, OPERATOR);
-  private static final Set<Role> CLUSTER_READERS = immutableEnumSet(VIEWER, OPERATOR);
-  private static final Set<Role> METRICS_READERS = immutableEnumSet(METRICS, VIEWER, OPERATOR);
-||||||| 866e7f8
-  private static final Set<Role> TASK_READERS = immutableEnumSet(CLIENT, VIEWER, OPERATOR);
-  private static final Set<Role> CLUSTER_READERS = immutableEnumSet(VIEWER, OPERATOR);
-=======
   private static final Set<Role> TASK_READERS =
       immutableEnumSet(CLIENT, OBSERVER, VIEWER, OPERATOR);
   private static final Set<Role> PAYLOAD_READERS = immutableEnumSet(CLIENT, VIEWER, OPERATOR);
   private static final Set<Role> CLUSTER_READERS = immutableEnumSet(OBSERVER, VIEWER, OPERATOR);
   private static final Set<Role> METRICS_READERS =
       immutableEnumSet(METRICS, OBSERVER, VIEWER, OPERATOR);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   private static final Set<Role> OUTCOME_WRITERS = immutableEnumSet(WEBHOOK, OPERATOR);
   private static final Set<Role> OPERATORS = immutableEnumSet(OPERATOR);
   private static final Set<Role> WORKERS = immutableEnumSet(WORKER);
@@ -85,7 +72,7 @@ final class RouteTable {
     addHandler(
         PUT,
         "/v1/tasks/:id",
-        pipeline.limitStarts(pipeline.createHandler(TASK_WRITERS, commands::startTask)));
+        pipeline.refuseDuringBacklog(pipeline.createHandler(TASK_WRITERS, commands::startTask)));
     addRead("/v1/tasks/:id", TASK_READERS, reads -> reads.tasks()::getStatus);
     addEndpoint(PUT, "/v1/tasks/:id/signals/:name", TASK_WRITERS, commands::signalTask);
     addEndpoint(PUT, "/v1/tasks/:id/signals/:name/:signal_id", TASK_WRITERS, commands::signalTask);
@@ -130,13 +117,6 @@ final class RouteTable {
     addEndpoint(PUT, "/v1/cluster/nodes/:name", OPERATORS, nodes::addNode);
     addEndpoint(POST, "/v1/cluster/nodes/:name/drain", OPERATORS, nodes::drainNode);
     addEndpoint(POST, "/v1/cluster/nodes/:name/remove", OPERATORS, nodes::removeNode);
-    addEndpoint(POST, "/v1/cluster/regions/:name/evacuate", OPERATORS, nodes::evacuateLeaders);
-    addEndpoint(POST, "/v1/cluster/regions/:name/restore", OPERATORS, nodes::restoreLeaders);
-  }
-
-  void addDataLossRoutes(DataLossEndpoints decisions) {
-    addEndpoint(POST, "/v1/cluster/accept-data-loss", OPERATORS, decisions::acceptDataLoss);
-    addEndpoint(POST, "/v1/cluster/confirm-disks", OPERATORS, decisions::confirmDisks);
   }
 
   void addDataLossRoutes(DataLossEndpoints losses) {

@@ -21,7 +21,14 @@ public record RedactingRouter(ShardRouter delegate) implements ShardRouter {
           .putAll("Attribution", "actor")
           .putAll("EffectPage", "next_cursor")
           .putAll("EffectProgressed", "reason")
-          .putAll("EffectSummary", "step_name", "provider", "effect_key", "reason", "cursor")
+          .putAll(
+              "EffectSummary",
+              "step_name",
+              "provider",
+              "effect_key",
+              "reason",
+              "cursor",
+              "listed_conflict")
           .putAll("GroupOwner", "worker_name", "region")
           .putAll("LabelsEntry", "key", "value")
           .putAll("PausedProvidersEntry", "key")

@@ -28,12 +28,8 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
-<<<<<<< HEAD
 import java.util.concurrent.TimeUnit;
-||||||| 866e7f8
-=======
 import java.util.function.UnaryOperator;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
 /** The HTTP API on an ephemeral port, in front of a {@link FakeCluster}. */
 final class ApiFixture implements AutoCloseable {
@@ -70,12 +66,7 @@ final class ApiFixture implements AutoCloseable {
                 CompletableFuture.completedFuture(
                         InitialMembership.createProposal(config.nodes(), 1))
                     .thenApply(change),
-<<<<<<< HEAD
             () -> CompletableFuture.completedFuture(cluster.lostShards),
-||||||| 866e7f8
-=======
-            _ -> CompletableFuture.completedFuture(null),
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
             cluster,
             context -> context.request().toWebSocket(),
             context -> context.end("metrics"),

@@ -28,13 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(60)
 class AuthorizationTest {
   private static final List<String> ROLES =
-<<<<<<< HEAD
-      List.of("client", "worker", "webhook", "metrics", "viewer", "operator");
-||||||| 866e7f8
-      List.of("client", "worker", "webhook", "viewer", "operator");
-=======
       List.of("client", "worker", "webhook", "metrics", "observer", "viewer", "operator");
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   private static final String OUTCOME_PATH = "/v1/effects/" + Samples.CAPTURE_KEY + "/outcome";
 
   /** The method, path and allowed roles of every operation that needs a token. */
@@ -63,30 +57,14 @@ class AuthorizationTest {
       GET /v1/providers observer viewer operator
       POST /v1/providers/{name}/pause operator
       POST /v1/providers/{name}/resume operator
-<<<<<<< HEAD
       POST /v1/cluster/accept-data-loss operator
       POST /v1/cluster/confirm-disks operator
-      GET /v1/cluster viewer operator
-||||||| 866e7f8
-      GET /v1/cluster viewer operator
-=======
       GET /v1/token client worker webhook metrics observer viewer operator
       GET /v1/cluster observer viewer operator
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       PUT /v1/cluster/nodes/{name} operator
       POST /v1/cluster/nodes/{name}/drain operator
       POST /v1/cluster/nodes/{name}/remove operator
-<<<<<<< HEAD
-      GET /metrics metrics viewer operator
-||||||| 866e7f8
-      GET /metrics viewer operator
-=======
-      POST /v1/cluster/regions/{name}/evacuate operator
-      POST /v1/cluster/regions/{name}/restore operator
-      POST /v1/cluster/accept-data-loss operator
-      POST /v1/cluster/confirm-disks operator
       GET /metrics metrics observer viewer operator
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       GET /v1/worker worker
       """;
 

@@ -55,19 +55,10 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
   volatile Set<Integer> unreachableShards = Set.of();
   volatile List<Integer> lostShards = List.of();
   volatile String notReadyReason;
-<<<<<<< HEAD
   volatile boolean isProviderPaused;
   volatile ShardSummary summaryFields = ShardSummary.getDefaultInstance();
-||||||| 866e7f8
-=======
-  volatile String slowCause;
   volatile Supplier<ClusterStatus> statusSource = Samples::createStatusWithoutRegionC;
-
-  /** Is merged into the summary of every shard. */
-  volatile ShardSummary summaryOverrides = ShardSummary.getDefaultInstance();
-
   volatile boolean dropsQueries;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
   @Override
   public void submitCommand(int shard, Command command, Consumer<CommandResult> callback) {
@@ -126,16 +117,10 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
       case FIND_START -> result.setCode(ResultCode.RESULT_CODE_TASK_NOT_FOUND);
       case LIST_EFFECTS -> result.setEffects(listEffects(shard, query.getListEffects()));
       default -> {
-<<<<<<< HEAD
         var summary = summaryFields.toBuilder().setLiveTaskCount(1000);
         if (isProviderPaused) {
           summary.putPausedProviders("card", Attribution.getDefaultInstance());
         }
-||||||| 866e7f8
-        var summary = ShardSummary.newBuilder().setLiveTaskCount(1000);
-=======
-        var summary = ShardSummary.newBuilder().setLiveTaskCount(1000).mergeFrom(summaryOverrides);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
         yield result.setSummary(
             summary.putUnresolvedCountsByProvider("card", shard == 0 ? effects.size() : 0));
       }
@@ -163,11 +148,6 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
   }
 
   @Override
-  public String findSlowCause() {
-    return slowCause;
-  }
-
-  @Override
   public ClusterStatus getStatus() {
     return statusSource.get();
   }
@@ -189,17 +169,11 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
 
   @Override
   public boolean tryQueryStatus(
-<<<<<<< HEAD
       String provider,
       String taskId,
       String effectKey,
       SendPermit permit,
       Consumer<StatusQueryResult> callback) {
-||||||| 866e7f8
-      String provider, String effectKey, Consumer<StatusQueryResult> callback) {
-=======
-      String provider, String taskId, String effectKey, Consumer<StatusQueryResult> callback) {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     throw new UnsupportedOperationException();
   }
 }

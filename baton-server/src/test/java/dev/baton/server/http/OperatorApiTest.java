@@ -8,13 +8,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.Outcome;
 import dev.baton.protocol.ResolveEffect;
-<<<<<<< HEAD
 import dev.baton.protocol.ResultCode;
 import dev.baton.protocol.ShardSummary;
-||||||| 866e7f8
-=======
 import dev.baton.protocol.TaskFilter;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.protocol.TaskState;
 import dev.baton.server.config.SecurityConfig.Mode;
 import dev.baton.server.http.exchange.HttpLimits;
@@ -160,36 +156,6 @@ class OperatorApiTest {
     ResolveEffect resolution = api.cluster.commands.getLast().getResolveEffect();
     assertThat(resolution.getResult().getOutcome()).isEqualTo(Outcome.OUTCOME_DECLINED);
     assertThat(resolution.getResult().getResponse().getBody().toStringUtf8()).isEqualTo("[1.50]");
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          "content_type":"xml","body":"a"                            | not a media type
-          "content_type":"text/xml","body":{}                        | must be a string
-          "body_encoding":"text"                                     | must be a string
-          "body_encoding":"hex","body":"a"                           | body_encoding=hex
-          "body_encoding":"base64","body":"<"                        | not valid base64
-          "content_type":"text/xml; charset=us-ascii","body":"é"     | cannot be encoded
-          "content_type":"text/xml; charset=unregistered","body":"a" | cannot be encoded
-          """)
-  void refusesAReplyThatItCannotSaveExactly(String fields, String detail) throws Exception {
-    var response =
-        api.sendRequest(
-            "PUT",
-            "/v1/effects/" + Samples.CAPTURE_KEY + "/outcome",
-            "{\"outcome\":\"succeeded\"," + fields + "}");
-
-    assertProblem(response, 400, "INVALID_REQUEST", detail);
-    assertThat(api.cluster.commands).isEmpty();
-  }
-
-  @Test
-  void marksOnlyTheCertificatesThatExpireSoon() throws Exception {
-    assertThat(api.getJson("/v1/cluster").findValuesAsText("expiring"))
-        .containsExactly("false", "true");
   }
 
   @Test

@@ -104,29 +104,17 @@ final class Samples {
         region + "1",
         region,
         "127.0.0.1:7100",
-        isReachable ? "0.2.0" : null,
-        isReachable ? 4 : 0,
         MemberState.MEMBER_STATE_ACTIVE,
         isReachable,
         isReachable,
         false,
-        null,
-        false,
         1,
         0,
         List.of(),
-<<<<<<< HEAD
         counters.build(),
         isReachable ? region : "",
         0,
-        Map.of("node", Instant.parse("2100-01-01T00:00:00Z").toEpochMilli()));
-||||||| 866e7f8
-        counters.build());
-=======
-        List.of(),
-        List.of(),
-        isReachable ? Map.of("node", region.equals("b") ? 1_000 : Long.MAX_VALUE / 2) : Map.of(),
-        counters.build());
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+        Map.of("node", Instant.parse("2100-01-01T00:00:00Z").toEpochMilli()),
+        isReachable ? "0.2.0" : null);
   }
 }

@@ -159,16 +159,6 @@ class TaskApiTest {
   }
 
   @Test
-  void staysReadyWhileSlowAndNamesTheCause() throws Exception {
-    api.cluster.slowCause = "Its log writes take 300 ms.";
-
-    var response = api.sendRequest("GET", "/readyz", "");
-
-    assertThat(response.statusCode()).isEqualTo(200);
-    assertThat(response.body()).contains("\"slow_cause\":\"Its log writes take 300 ms.\"");
-  }
-
-  @Test
   void answersEveryErrorWithAProblemDocument() throws Exception {
     api.cluster.notReadyReason = "no majority";
 

@@ -11,20 +11,10 @@ import dev.baton.server.cluster.ClusterStatus.WorkerInfo;
 import dev.baton.server.membership.MovePlanner;
 import dev.baton.server.membership.Placement;
 import java.io.IOException;
-<<<<<<< HEAD
-||||||| 866e7f8
-=======
-import java.time.Duration;
-import java.time.Instant;
-import java.util.Map;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import java.util.TreeMap;
 
 /** The nodes, shards and workers of the cluster. */
 public final class ClusterDocuments {
-  /** The alert BatonCertificateExpiring has the same threshold. */
-  private static final Duration CERTIFICATE_WARNING_PERIOD = Duration.ofDays(30);
-
   private ClusterDocuments() {}
 
   public static void writeCluster(JsonOutput json, String clusterName, ClusterStatus status)
@@ -39,7 +29,6 @@ public final class ClusterDocuments {
 
   private static void writeMembership(JsonOutput json, Membership membership) throws IOException {
     json.writeNumberField("membership_version", membership.getVersion());
-    json.writeNumberField("format_version", membership.getFormatVersion());
     json.writeBooleanField("rebalancing", MovePlanner.isRebalancing(membership));
     json.writeObjects(
         "moves",
@@ -57,17 +46,13 @@ public final class ClusterDocuments {
     json.writeStringField("region", node.region());
     json.writeStringField("address", node.address());
     json.writeStringField("version", node.release());
-    json.writeNumberField("format_version", node.formatVersion());
     json.writeStringField("state", EnumNames.MEMBER_STATES.getName(node.state()));
     json.writeBooleanField("reachable", node.reachable());
     json.writeBooleanField("ready", node.ready());
     json.writeBooleanField("draining", node.draining());
-    json.writeStringField("slow_cause", node.slowCause());
-    json.writeBooleanField("leaders_evacuated", node.leadersEvacuated());
     json.writeNumberField("replica_count", node.replicaCount());
     json.writeNumberField("leader_count", node.leaderCount());
     json.writeScalars("unreachable_providers", node.unreachableProviders());
-<<<<<<< HEAD
     if (!node.configuredRegion().isEmpty() && !node.configuredRegion().equals(node.region())) {
       json.writeStringField("configured_region", node.configuredRegion());
     }
@@ -79,26 +64,9 @@ public final class ClusterDocuments {
       }
       json.writeEndObject();
     }
-||||||| 866e7f8
-=======
-    json.writeScalars("lost_shards", node.lostShards());
-    json.writeScalars("unconfirmed_shards", node.unconfirmedShards());
-    json.writeObjects(
-        "certificates",
-        new TreeMap<>(node.certificateExpiryMillis()).entrySet(),
-        ClusterDocuments::writeCertificate);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     if (node.reachable()) {
       writeCallCounters(json, node.callCounters());
     }
-  }
-
-  private static void writeCertificate(JsonOutput json, Map.Entry<String, Long> expiryMillis)
-      throws IOException {
-    Instant warningEnd = Instant.now().plus(CERTIFICATE_WARNING_PERIOD);
-    json.writeStringField("name", expiryMillis.getKey());
-    json.writeOptionalTime("expires_at", expiryMillis.getValue());
-    json.writeBooleanField("expiring", expiryMillis.getValue() < warningEnd.toEpochMilli());
   }
 
   private static void writeCallCounters(JsonOutput json, CallCounters counters) throws IOException {

@@ -49,7 +49,8 @@ public final class EffectDocuments {
   }
 
   /** Writes the state of the step of {@code found} and its events, which include the request. */
-  public static void writeEvidence(JsonOutput json, TaskSnapshot task, EffectSummary found)
+  public static void writeEvidence(
+      JsonOutput json, TaskSnapshot task, EffectSummary found, boolean includePayloads)
       throws IOException {
     int stepIndex = found.getStep().getStepIndex();
     List<HistoryEvent> events =
@@ -68,9 +69,11 @@ public final class EffectDocuments {
     json.writeStringField("task_id", task.getSummary().getTaskId());
     json.writeOptionalText("conflict", step.isConflicted() ? found.getListedConflict() : "");
     json.writeObjectFieldStart("step");
-    step.writeFields(json, true);
+    step.writeFields(json, includePayloads);
     json.writeEndObject();
     json.writeObjects(
-        "events", events, (output, event) -> EventDocuments.writeEvent(output, event, true));
+        "events",
+        events,
+        (output, event) -> EventDocuments.writeEvent(output, event, includePayloads));
   }
 }

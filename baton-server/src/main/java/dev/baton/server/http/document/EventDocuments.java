@@ -98,19 +98,10 @@ public final class EventDocuments {
     json.writeStringField("state", EnumNames.STEP_STATES.getName(progress.getState()));
     json.writeNumberField("attempt", progress.getAttempt());
     json.writeOptionalText("reason", progress.getReason());
-<<<<<<< HEAD
     StepFields.writeResponse(
         json,
         progress.getResponse().toBuilder().setStatusCode(progress.getStatusCode()).build(),
         includePayloads);
-||||||| 866e7f8
-    json.writeOptionalNumber("status_code", progress.getStatusCode());
-=======
-    json.writeOptionalNumber("status_code", progress.getStatusCode());
-    if (progress.hasAcceptedResponse()) {
-      StepFields.writeAcceptedReply(json, progress.getAcceptedResponse(), includePayloads);
-    }
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   private static void writeStateChange(

@@ -42,35 +42,17 @@ public final class StatusView {
     instance = task.getSummary().getInstance();
     nextSequence = previous.nextSequence + events.size();
     input = previous.nextSequence == 0 ? events.getFirst().getStarted().getInput() : previous.input;
-<<<<<<< HEAD
-    lastChange =
-        events.stream()
-            .filter(HistoryEvent::hasStateChanged)
-            .map(HistoryEvent::getStateChanged)
-            .reduce(previous.lastChange, (_, later) -> later);
-    isCancelRequested =
-        previous.isCancelRequested || events.stream().anyMatch(HistoryEvent::hasCancelRequested);
-    hasTimedOut =
-        previous.hasTimedOut
-            || events.stream().anyMatch(event -> event.getCancelRequested().getTimedOut());
-||||||| 866e7f8
-    lastChange =
-        events.stream()
-            .filter(HistoryEvent::hasStateChanged)
-            .map(HistoryEvent::getStateChanged)
-            .reduce(previous.lastChange, (_, later) -> later);
-    isCancelRequested =
-        previous.isCancelRequested || events.stream().anyMatch(HistoryEvent::hasCancelRequested);
-=======
     StateChanged change = previous.lastChange;
     boolean hasCancelRequest = previous.isCancelRequested;
+    boolean hasTimeout = previous.hasTimedOut;
     for (HistoryEvent event : events) {
       change = event.hasStateChanged() ? event.getStateChanged() : change;
       hasCancelRequest |= event.hasCancelRequested();
+      hasTimeout |= event.getCancelRequested().getTimedOut();
     }
     lastChange = change;
     isCancelRequested = hasCancelRequest;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+    hasTimedOut = hasTimeout;
     steps = previous.steps.applyEvents(events);
     sizeBytes = input.size() + lastChange.getSerializedSize() + steps.estimateBytes();
   }

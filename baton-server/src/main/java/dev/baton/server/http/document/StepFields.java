@@ -50,13 +50,6 @@ final class StepFields {
     json.writeEndObject();
   }
 
-  static void writeAcceptedReply(
-      JsonOutput json, ProviderResponse response, boolean includePayloads) throws IOException {
-    json.writeObjectFieldStart("accepted_reply");
-    writeResponse(json, response, includePayloads);
-    json.writeEndObject();
-  }
-
   static void writeResponse(JsonOutput json, ProviderResponse response, boolean includePayloads)
       throws IOException {
     json.writeOptionalNumber("status_code", response.getStatusCode());

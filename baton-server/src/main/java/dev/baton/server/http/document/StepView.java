@@ -3,7 +3,6 @@ package dev.baton.server.http.document;
 import dev.baton.protocol.EffectProgressed;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.HistoryEvent;
-import dev.baton.protocol.ProviderResponse;
 import dev.baton.protocol.StepScheduled;
 import dev.baton.protocol.StepState;
 import java.io.IOException;
@@ -14,7 +13,6 @@ record StepView(
     StepScheduled scheduled,
     long scheduledAtMillis,
     EffectProgressed progress,
-    @Nullable ProviderResponse acceptedReply,
     @Nullable HistoryEvent completion,
     boolean isConflicted) {
   private static final EffectProgressed NO_PROGRESS =
@@ -22,8 +20,7 @@ record StepView(
 
   /** Returns the step that {@code event} schedules. */
   static StepView createScheduled(HistoryEvent event) {
-    return new StepView(
-        event.getStepScheduled(), event.getTimeMillis(), NO_PROGRESS, null, null, false);
+    return new StepView(event.getStepScheduled(), event.getTimeMillis(), NO_PROGRESS, null, false);
   }
 
   /** Returns the state after {@code event}, which must concern this step. */
@@ -32,9 +29,6 @@ record StepView(
         scheduled,
         scheduledAtMillis,
         event.hasEffectProgressed() ? event.getEffectProgressed() : progress,
-        event.getEffectProgressed().hasAcceptedResponse()
-            ? event.getEffectProgressed().getAcceptedResponse()
-            : acceptedReply,
         event.hasStepCompleted() ? event : completion,
         event.hasEffectConflicted()
             ? !event.getEffectConflicted().getAcknowledged()
@@ -49,13 +43,11 @@ record StepView(
             .setReason(unresolvedEffect.getReason())
             .setAttempt(unresolvedEffect.getAttemptCount())
             .build();
-    return new StepView(
-        scheduled, scheduledAtMillis, listed, acceptedReply, completion, isConflicted);
+    return new StepView(scheduled, scheduledAtMillis, listed, completion, isConflicted);
   }
 
   int getEventBytes() {
     return scheduled.getSerializedSize()
-        + (acceptedReply == null ? 0 : acceptedReply.getSerializedSize())
         + (completion == null ? 0 : completion.getSerializedSize());
   }
 
@@ -70,9 +62,6 @@ record StepView(
       json.writeStringField("state", EnumNames.STEP_STATES.getName(StepState.STEP_STATE_COMPLETED));
       json.writeOptionalTime("completed_at", completion.getTimeMillis());
       StepFields.writeCompletion(json, completion.getStepCompleted(), includePayloads);
-    }
-    if (acceptedReply != null) {
-      StepFields.writeAcceptedReply(json, acceptedReply, includePayloads);
     }
     if (isConflicted) {
       json.writeBooleanField("conflicted", true);

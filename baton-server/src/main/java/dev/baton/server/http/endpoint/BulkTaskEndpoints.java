@@ -41,7 +41,7 @@ public final class BulkTaskEndpoints {
   private final BulkPacer pacer = new BulkPacer(System::nanoTime);
 
   private record Action(TaskFilter filter, Attribution attribution, int typeVersion) {
-    Command.Builder createCommand(String taskId) {
+    Command.Builder createCommand(ApiRequest request, String taskId) {
       var command = Command.newBuilder();
       switch (filter.getAction()) {
         case TASK_ACTION_RETRY ->
@@ -65,7 +65,8 @@ public final class BulkTaskEndpoints {
                 .setAttribution(attribution);
         default -> throw new IllegalStateException("action=" + filter.getAction());
       }
-      return command;
+      // A task that was suspended again must not be retried by a repeat of the same request.
+      return command.hasRetryTask() ? request.addRequestId(command) : command;
     }
   }
 
@@ -96,7 +97,8 @@ public final class BulkTaskEndpoints {
             "task_ids excludes dry_run=true, page_size and page_token");
       }
       List<String> taskIds = body.getTextList("task_ids", MAX_TASK_COUNT);
-      return changeTasks(action, taskIds, new ShardListing.Page<>(List.of(), null, List.of()));
+      return changeTasks(
+          request, action, taskIds, new ShardListing.Page<>(List.of(), null, List.of()));
     }
     return readPage(filter, body, isDryRun ? ShardListing.MAX_PAGE_SIZE : MAX_TASK_COUNT)
         .compose(
@@ -104,7 +106,10 @@ public final class BulkTaskEndpoints {
                 isDryRun
                     ? Future.succeededFuture(page.renderItems(TaskQueryEndpoints.TASKS))
                     : changeTasks(
-                        action, Lists.transform(page.items(), TaskSummary::getTaskId), page));
+                        request,
+                        action,
+                        Lists.transform(page.items(), TaskSummary::getTaskId),
+                        page));
   }
 
   private Future<ShardListing.Page<TaskSummary>> readPage(
@@ -120,7 +125,7 @@ public final class BulkTaskEndpoints {
   }
 
   private Future<ApiResponse> changeTasks(
-      Action action, List<String> taskIds, ShardListing.Page<?> page) {
+      ApiRequest request, Action action, List<String> taskIds, ShardListing.Page<?> page) {
     Duration delay = pacer.reserveBatch(taskIds.size());
     Map<String, Future<Boolean>> replies = new LinkedHashMap<>();
     return Vertx.currentContext()
@@ -130,7 +135,8 @@ public final class BulkTaskEndpoints {
             _ -> {
               for (String taskId : taskIds) {
                 replies.computeIfAbsent(
-                    taskId, _ -> shards.submitCommand(taskId, action.createCommand(taskId)));
+                    taskId,
+                    _ -> shards.submitCommand(taskId, action.createCommand(request, taskId)));
               }
               return Future.join(List.copyOf(replies.values())).otherwiseEmpty();
             })

@@ -32,15 +32,6 @@ public final class ClusterEndpoints {
     if (reason != null) {
       throw new ApiException(ErrorCode.NOT_READY, reason);
     }
-    // A slow server still answers correctly, and a rolling restart must not wait for it.
-    String slowCause = monitor.findSlowCause();
-    return slowCause == null
-        ? getHealth()
-        : ApiResponse.createJson(
-            200,
-            json -> {
-              json.writeStringField("status", "slow");
-              json.writeStringField("slow_cause", slowCause);
-            });
+    return getHealth();
   }
 }

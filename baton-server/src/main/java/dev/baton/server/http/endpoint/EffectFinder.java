@@ -21,29 +21,16 @@ import java.util.Map;
 /** Looks up the effect keys of one request, with one query for each shard. */
 final class EffectFinder {
   private final ShardClient shards;
-<<<<<<< HEAD
   private final boolean includesContentType;
-||||||| 866e7f8
-=======
-  private final FindEffects options;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   private final Map<Integer, Future<Map<String, EffectSummary>>> repliesByShard = new HashMap<>();
 
-<<<<<<< HEAD
   EffectFinder(ShardClient shards, List<String> effectKeys) {
     this(shards, effectKeys, /* includesContentType= */ false);
   }
 
   EffectFinder(ShardClient shards, List<String> effectKeys, boolean includesContentType) {
     this.includesContentType = includesContentType;
-||||||| 866e7f8
-  EffectFinder(ShardClient shards, List<String> effectKeys) {
-=======
-  /** {@code options} is the query without its keys. */
-  EffectFinder(ShardClient shards, List<String> effectKeys, FindEffects options) {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     this.shards = shards;
-    this.options = options;
     ListMultimap<Integer, String> keysByShard = ArrayListMultimap.create();
     effectKeys.stream()
         .filter(EffectKeys::isWellFormed)
@@ -76,18 +63,12 @@ final class EffectFinder {
   }
 
   private Future<Map<String, EffectSummary>> queryShard(int shard, Collection<String> keys) {
-<<<<<<< HEAD
     var query =
         Query.newBuilder()
             .setFindEffects(
                 FindEffects.newBuilder()
                     .addAllEffectKeys(keys)
                     .setIncludeRequestContentType(includesContentType));
-||||||| 866e7f8
-    var query = Query.newBuilder().setFindEffects(FindEffects.newBuilder().addAllEffectKeys(keys));
-=======
-    var query = Query.newBuilder().setFindEffects(options.toBuilder().addAllEffectKeys(keys));
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     return shards
         .submitQuery(shard, query)
         .map(

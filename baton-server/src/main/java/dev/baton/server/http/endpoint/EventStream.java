@@ -16,9 +16,6 @@ import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
-import java.util.ArrayDeque;
-import java.util.List;
-import java.util.Queue;
 
 /**
  * One task's history as server-sent events. An event's ID is its sequence number, which is the same
@@ -59,137 +56,44 @@ final class EventStream {
     }
   }
 
-<<<<<<< HEAD
-  Future<ApiResponse> openStream() {
-    return readEvents().map(this::createResponse);
-  }
-
-  private ApiResponse createResponse(TaskSnapshot task) {
-    if (isFinished(task) && task.getEventsCount() == 0) {
-      // This status code tells an EventSource not to reconnect.
-      return new ApiResponse.Complete(204, CONTENT_TYPE, Buffer.buffer());
-    }
-    instance = task.getSummary().getInstance();
-    // The producer is retained for as long as the stream, but its first events must not be.
-    Queue<TaskSnapshot> firstRead = new ArrayDeque<>(List.of(task));
-||||||| 866e7f8
-  Future<ApiResponse> openStream() {
-    return readEvents().map(this::createResponse);
-  }
-
-  private ApiResponse createResponse(TaskSnapshot task) {
-    if (isFinished(task) && task.getEventsCount() == 0) {
-      // This status code tells an EventSource not to reconnect.
-      return new ApiResponse.Complete(204, CONTENT_TYPE, Buffer.buffer());
-    }
-    instance = task.getSummary().getInstance();
-=======
   ApiResponse openStream() {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     return new ApiResponse.Streamed(
         CONTENT_TYPE,
         followsTask,
         sink -> {
-<<<<<<< HEAD
-          continueStream(sink, firstRead.remove());
-||||||| 866e7f8
-          continueStream(sink, task);
-=======
-          pollEvents(sink);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+          pollEvents(sink, /* allowStale= */ false);
           return completion.future();
         });
   }
 
-<<<<<<< HEAD
-  private void continueStream(ChunkSink sink, TaskSnapshot task) {
-    if (task.getSummary().getInstance() != instance) {
-      completion.complete();
-    } else if (isFinished(task) || !followsTask || task.getEventsCount() == remainingEventCount) {
-      writeEvents(sink, task).onComplete(completion);
-    } else {
-      writeEvents(sink, task)
-          .compose(_ -> Vertx.currentContext().owner().timer(POLL_INTERVAL_MILLIS, MILLISECONDS))
-          .compose(
-              _ -> {
-                pollCount++;
-                return readEvents();
-              })
-          .onSuccess(update -> continueStream(sink, update))
-          .onFailure(completion::fail);
-    }
-  }
-
   /** Only a linearizable read ends a stream, because the local replica may lag behind the task. */
-  private Future<TaskSnapshot> readEvents() {
-    if (isHeartbeatDue()) {
-      return readEvents(/* allowStale= */ false);
-    }
-    return readEvents(/* allowStale= */ true)
-        .transform(
-            read ->
-                read.succeeded()
-                        && read.result().getSummary().getInstance() == instance
-                        && !isFinished(read.result())
-                    ? Future.succeededFuture(read.result())
-                    : readEvents(/* allowStale= */ false));
-  }
-
-  private Future<TaskSnapshot> readEvents(boolean allowStale) {
-    return shards.readTask(
-||||||| 866e7f8
-  private void continueStream(ChunkSink sink, TaskSnapshot task) {
-    if (task.getSummary().getInstance() != instance) {
-      completion.complete();
-    } else if (isFinished(task) || !followsTask || task.getEventsCount() == remainingEventCount) {
-      writeEvents(sink, task).onComplete(completion);
-    } else {
-      writeEvents(sink, task)
-          .compose(_ -> Vertx.currentContext().owner().timer(POLL_INTERVAL_MILLIS, MILLISECONDS))
-          .compose(
-              _ -> {
-                pollCount++;
-                return readEvents();
-              })
-          .onSuccess(update -> continueStream(sink, update))
-          .onFailure(completion::fail);
-    }
-  }
-
-  private Future<TaskSnapshot> readEvents() {
-    return shards.readTask(
-=======
-  private void pollEvents(ChunkSink sink) {
+  private void pollEvents(ChunkSink sink, boolean allowStale) {
     var read =
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
         GetTask.newBuilder()
             .setTaskId(taskId)
             .setFirstSequence(nextSequence)
-<<<<<<< HEAD
-            .setMaxEventCount(remainingEventCount),
-        allowStale);
-||||||| 866e7f8
-            .setMaxEventCount(remainingEventCount),
-        /* allowStale= */ !isHeartbeatDue());
-=======
             .setMaxEventCount(remainingEventCount)
             .setOmitInputBodies(!includePayloads)
             .setOmitUnresolvedEffects(true);
-    new HistoryPager(shards, memory, read, /* allowStale= */ !isHeartbeatDue())
+    new HistoryPager(shards, memory, read, allowStale)
         .streamPages(page -> writeEvents(sink, page))
-        .onFailure(completion::fail)
-        .onSuccess(
+        .onComplete(
             task -> {
-              if (isFinished(task) || !followsTask || remainingEventCount == 0) {
+              if (task.succeeded() && (!followsTask || remainingEventCount == 0)) {
                 completion.complete();
-              } else {
+              } else if (task.succeeded() && !isFinished(task.result())) {
                 pollCount++;
                 Vertx.currentContext()
                     .owner()
-                    .setTimer(POLL_INTERVAL_MILLIS, _ -> pollEvents(sink));
+                    .setTimer(
+                        POLL_INTERVAL_MILLIS,
+                        _ -> pollEvents(sink, /* allowStale= */ !isHeartbeatDue()));
+              } else if (allowStale) {
+                pollEvents(sink, /* allowStale= */ false);
+              } else {
+                completion.complete(null, task.cause());
               }
             });
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   private Future<Void> writeEvents(ChunkSink sink, TaskSnapshot page) {

@@ -8,6 +8,7 @@ import dev.baton.protocol.Outcome;
 import dev.baton.protocol.TaskSnapshot;
 import dev.baton.server.http.exchange.ApiRequest;
 import dev.baton.server.http.exchange.JsonBody;
+import dev.baton.server.http.exchange.RequestMemory;
 import io.vertx.core.Future;
 import java.util.List;
 
@@ -31,27 +32,26 @@ final class ExpectedConflicts {
    * success which may have replaced the acceptance that the operator has read. The history is read
    * after {@code effect}, so it has the report of the listed conflict.
    */
-  static Future<String> findDefaultConflict(ShardClient shards, EffectSummary effect) {
+  static Future<String> findDefaultConflict(
+      ShardClient shards, RequestMemory memory, EffectSummary effect) {
     String listedConflict = effect.getListedConflict();
     if (!listedConflict.equals(LateReports.SUCCESS)
         || effect.getSavedOutcome() != Outcome.OUTCOME_NOT_APPLIED
         || EffectEndpoints.isExpiredConflict(effect)) {
       return Future.succeededFuture(listedConflict);
     }
-    int stepIndex = effect.getStep().getStepIndex();
-    return shards
-        .readTask(effect.getStep().getTaskId())
-        .map(
-            task -> mayFollowAcceptance(task, stepIndex) ? LateReports.ACCEPTANCE : listedConflict);
+    return HistoryPager.readStepEvents(
+            shards, memory, effect.getStep(), /* includePayloads= */ false)
+        .map(task -> mayFollowAcceptance(task) ? LateReports.ACCEPTANCE : listedConflict);
   }
 
   /** An event has no reason, but only a gateway reports an acceptance, and without attribution. */
-  private static boolean mayFollowAcceptance(TaskSnapshot task, int stepIndex) {
+  private static boolean mayFollowAcceptance(TaskSnapshot task) {
     List<EffectConflicted> reports =
         task.getEventsList().stream()
             .filter(HistoryEvent::hasEffectConflicted)
             .map(HistoryEvent::getEffectConflicted)
-            .filter(report -> report.getStepIndex() == stepIndex && !report.getAcknowledged())
+            .filter(report -> !report.getAcknowledged())
             .toList();
     return reports.size() > 1 && !reports.getFirst().hasAttribution();
   }

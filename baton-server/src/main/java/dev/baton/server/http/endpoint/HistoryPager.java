@@ -3,11 +3,16 @@ package dev.baton.server.http.endpoint;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.protocol.GetTask;
+import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.StepId;
 import dev.baton.protocol.TaskSnapshot;
+import dev.baton.server.http.document.EventDocuments;
 import dev.baton.server.http.exchange.ApiException;
 import dev.baton.server.http.exchange.ErrorCode;
 import dev.baton.server.http.exchange.RequestMemory;
 import io.vertx.core.Future;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -56,6 +61,23 @@ final class HistoryPager {
    */
   Future<TaskSnapshot> collectPages(PageHandler handler, LongSupplier retainedBytes) {
     return repeatUntilEnd(() -> processPage(handler, retainedBytes));
+  }
+
+  /** Yields the task with only the events of {@code step}. */
+  static Future<TaskSnapshot> readStepEvents(
+      ShardClient shards, RequestMemory memory, StepId step, boolean includePayloads) {
+    List<HistoryEvent> events = new ArrayList<>();
+    var read = GetTask.newBuilder().setTaskId(step.getTaskId()).setOmitPayloads(!includePayloads);
+    return new HistoryPager(shards, memory, read, /* allowStale= */ false)
+        .collectPages(
+            page -> {
+              page.getEventsList().stream()
+                  .filter(event -> EventDocuments.getStepIndex(event) == step.getStepIndex())
+                  .forEach(events::add);
+              return Future.succeededFuture();
+            },
+            () -> events.stream().mapToLong(HistoryEvent::getSerializedSize).sum())
+        .map(task -> task.toBuilder().addAllEvents(events).build());
   }
 
   private Future<TaskSnapshot> repeatUntilEnd(Supplier<Future<Boolean>> step) {

@@ -44,22 +44,11 @@ public final class ProviderEndpoints {
     return submitToAllShards(request, parseChange(request).setPaused(false).build());
   }
 
-<<<<<<< HEAD
   void checkProviderName(String name) {
-||||||| 866e7f8
-  private SetProviderPaused.Builder parseChange(ApiRequest request) {
-    String name = request.getPathParameter("name");
-=======
-  static ApiException rejectProvider(String name, Set<String> knownNames) {
-    return new ApiException(
-        ErrorCode.PROVIDER_NOT_FOUND, "provider=%s is not one of %s".formatted(name, knownNames));
-  }
-
-  private SetProviderPaused.Builder parseChange(ApiRequest request) {
-    String name = request.getPathParameter("name");
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     if (!configuredNames.get().contains(name)) {
-      throw rejectProvider(name, configuredNames.get());
+      throw new ApiException(
+          ErrorCode.PROVIDER_NOT_FOUND,
+          "provider=%s is not one of %s".formatted(name, configuredNames.get()));
     }
   }
 
@@ -106,46 +95,13 @@ public final class ProviderEndpoints {
             .formatted(replies.stream().filter(Future::succeeded).count(), replies.size()));
   }
 
-<<<<<<< HEAD
-  private void writeProviders(JsonOutput json, ShardResults results) throws IOException {
-    List<ShardSummary> summaries =
-        results.resultsByShard().values().stream().map(QueryResult::getSummary).toList();
-    // A provider that was removed from the configuration may still have unresolved effects.
-    Set<String> names = new TreeSet<>(configuredNames.get());
-    summaries.forEach(shard -> names.addAll(shard.getUnresolvedCountsByProviderMap().keySet()));
-    summaries.forEach(shard -> names.addAll(shard.getConflictedCountsByProviderMap().keySet()));
-    json.writeObjects("providers", names, (output, name) -> writeProvider(output, name, summaries));
-||||||| 866e7f8
-  private void writeProviders(JsonOutput json, ShardResults results) throws IOException {
-    List<ShardSummary> summaries =
-        results.resultsByShard().values().stream().map(QueryResult::getSummary).toList();
-    // A provider that was removed from the configuration may still have unresolved effects.
-    Set<String> names = new TreeSet<>(configuredNames.get());
-    summaries.forEach(shard -> names.addAll(shard.getUnresolvedCountsByProviderMap().keySet()));
-    json.writeObjects("providers", names, (output, name) -> writeProvider(output, name, summaries));
-=======
   private void writeProviders(JsonOutput json, ShardSummaries results) throws IOException {
     json.writeObjects(
         "providers",
         results.listProviders(configuredNames.get()),
         (output, name) -> writeProvider(output, name, results));
     json.writeNumberField("live_task_count", results.sumCounts(ShardSummary::getLiveTaskCount));
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     json.writeNumberField(
-<<<<<<< HEAD
-        "live_task_count", summaries.stream().mapToLong(ShardSummary::getLiveTaskCount).sum());
-    json.writeNumberField(
-        "suspended_task_count",
-        summaries.stream().mapToLong(ShardSummary::getSuspendedTaskCount).sum());
-    json.writeNumberField(
-        "compensation_failed_task_count",
-        summaries.stream().mapToLong(ShardSummary::getCompensationFailedTaskCount).sum());
-    json.writeNumberField(
-        "unconfirmed_shard_count",
-        summaries.stream().filter(ShardSummary::getDataLossSuspected).count());
-||||||| 866e7f8
-        "live_task_count", summaries.stream().mapToLong(ShardSummary::getLiveTaskCount).sum());
-=======
         "suspended_task_count", results.sumCounts(ShardSummary::getSuspendedTaskCount));
     json.writeNumberField(
         "compensation_failed_task_count",
@@ -158,7 +114,9 @@ public final class ProviderEndpoints {
           output.writeOptionalNumber("type_version", count.getKey().getVersion());
           output.writeNumberField("task_count", count.getValue());
         });
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+    json.writeNumberField(
+        "unconfirmed_shard_count",
+        results.sumCounts(shard -> shard.getDataLossSuspected() ? 1 : 0));
     ShardResults.writeCompleteness(json, results.unreachableShards());
   }
 
@@ -180,24 +138,9 @@ public final class ProviderEndpoints {
     }
     json.writeNumberField(
         "unresolved_count",
-<<<<<<< HEAD
-        summaries.stream()
-            .mapToLong(shard -> shard.getUnresolvedCountsByProviderOrDefault(name, 0))
-            .sum());
-    json.writeNumberField(
-        "conflicted_count",
-        summaries.stream()
-            .mapToLong(shard -> shard.getConflictedCountsByProviderOrDefault(name, 0))
-            .sum());
-||||||| 866e7f8
-        summaries.stream()
-            .mapToLong(shard -> shard.getUnresolvedCountsByProviderOrDefault(name, 0))
-            .sum());
-=======
         results.sumCounts(shard -> shard.getUnresolvedCountsByProviderOrDefault(name, 0)));
     json.writeNumberField(
         "conflicted_count",
         results.sumCounts(shard -> shard.getConflictedCountsByProviderOrDefault(name, 0)));
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 }

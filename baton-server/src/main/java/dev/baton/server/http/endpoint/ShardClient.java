@@ -26,7 +26,7 @@ import dev.baton.protocol.TaskHash;
 import dev.baton.protocol.TaskSnapshot;
 import dev.baton.server.http.exchange.ApiException;
 import dev.baton.server.http.exchange.ErrorCode;
-import dev.baton.server.http.exchange.Offloading;
+import dev.baton.server.memory.MemoryBudget;
 import dev.baton.server.routing.ShardRouter;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -39,6 +39,10 @@ import java.util.function.IntConsumer;
  * with an {@link ApiException}.
  */
 public final class ShardClient {
+  /** Bounds the results that wait for an event loop. A history page counts toward its request. */
+  private static final MemoryBudget QUEUE_BUDGET =
+      new MemoryBudget(MemoryBudget.DEFAULT_CAPACITY_BYTES);
+
   private final ShardRouter router;
   private final int shardCount;
 
@@ -70,31 +74,19 @@ public final class ShardClient {
   }
 
   Future<QueryResult> submitQuery(int shard, Query.Builder query) {
-<<<<<<< HEAD
-    var reply = new CompletableFuture<QueryResult>();
-    router.submitQuery(shard, query.build(), reply::complete);
-    return Offloading.receiveMessage(reply)
-        .map(
+    MemoryBudget.Reservation reservation = QUEUE_BUDGET.createReservation();
+    return submitQuery(
+            shard,
+            query,
             result -> {
-              if (result.getCode() != ResultCode.RESULT_CODE_OK) {
-                throw convertRefusal(result.getCode(), result.getMessage());
+              if (!reservation.tryResize(result.getSerializedSize())) {
+                throw new ApiException(
+                    ErrorCode.OVERLOADED,
+                    "The query results that wait for an event loop would exceed the server's limit of %d bytes"
+                        .formatted(QUEUE_BUDGET.getLimitBytes(result.getSerializedSize())));
               }
-              return result;
-            });
-||||||| 866e7f8
-    var reply = new CompletableFuture<QueryResult>();
-    router.submitQuery(shard, query.build(), reply::complete);
-    return Future.fromCompletionStage(reply, Vertx.currentContext())
-        .map(
-            result -> {
-              if (result.getCode() != ResultCode.RESULT_CODE_OK) {
-                throw convertRefusal(result.getCode(), result.getMessage());
-              }
-              return result;
-            });
-=======
-    return submitQuery(shard, query, _ -> {});
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+            })
+        .andThen(_ -> reservation.release());
   }
 
   /**

@@ -78,7 +78,6 @@ final class ShardListing<T> {
 
   static <T> Future<ApiResponse> listPage(
       ShardClient shards, ApiRequest request, ItemType<T> type, QueryFactory queries) {
-<<<<<<< HEAD
     return listPage(shards, request, type, queries, () -> {});
   }
 
@@ -89,30 +88,22 @@ final class ShardListing<T> {
       ItemType<T> type,
       QueryFactory queries,
       Runnable emptyListingCheck) {
-    var listing = new ShardListing<>(shards, request, type, queries);
-    boolean isFirstPage = request.getQueryValue("page_token", "").isEmpty();
-    return listing
-        .runRounds(MAX_ROUND_COUNT)
-        .map(
-            _ -> {
-              if (isFirstPage
-                  && listing.position.isAtEnd()
-                  && listing.items.isEmpty()
-                  && listing.unreachableShards.isEmpty()) {
-                emptyListingCheck.run();
-              }
-              return listing.renderPage();
-||||||| 866e7f8
-    var listing = new ShardListing<>(shards, request, type, queries);
-    return listing.runRounds(MAX_ROUND_COUNT).map(_ -> listing.renderPage());
-=======
     int pageSize =
         ApiRequest.parseInteger(
             "page_size", request.getQueryValue("page_size", DEFAULT_PAGE_SIZE), 1, MAX_PAGE_SIZE);
-    return new ShardListing<>(
-            shards, type, queries, pageSize, request.getQueryValue("page_token", ""))
+    String pageToken = request.getQueryValue("page_token", "");
+    return new ShardListing<>(shards, type, queries, pageSize, pageToken)
         .readPage()
-        .map(page -> page.renderItems(type));
+        .map(
+            page -> {
+              if (pageToken.isEmpty()
+                  && page.nextPageToken() == null
+                  && page.items().isEmpty()
+                  && page.unreachableShards().isEmpty()) {
+                emptyListingCheck.run();
+              }
+              return page.renderItems(type);
+            });
   }
 
   Future<Page<T>> readPage() {
@@ -121,7 +112,6 @@ final class ShardListing<T> {
             _ -> {
               items.sort(type.orderInPage());
               return new Page<>(items, position.encodeToken(), unreachableShards);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
             });
   }
 

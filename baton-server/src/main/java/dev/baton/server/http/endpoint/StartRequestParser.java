@@ -23,13 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-<<<<<<< HEAD
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-||||||| 866e7f8
-import java.util.regex.Pattern;
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
 /** Validates a start request, so that a task that can never run is not saved. */
 final class StartRequestParser {

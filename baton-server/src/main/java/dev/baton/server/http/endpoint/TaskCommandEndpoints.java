@@ -6,14 +6,9 @@ import dev.baton.core.query.ResetPlanner;
 import dev.baton.protocol.CancelRequested;
 import dev.baton.protocol.CancelTask;
 import dev.baton.protocol.Command;
-<<<<<<< HEAD
-import dev.baton.protocol.GetTask;
-||||||| 866e7f8
-=======
 import dev.baton.protocol.DeletePayloads;
 import dev.baton.protocol.GetTask;
 import dev.baton.protocol.ResetPlan;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.protocol.RetryTask;
 import dev.baton.protocol.SignalTask;
 import dev.baton.protocol.TerminateTask;
@@ -25,13 +20,9 @@ import dev.baton.server.http.exchange.JsonBody;
 import dev.baton.server.http.exchange.JsonPayload;
 import io.vertx.core.Future;
 import java.util.List;
-<<<<<<< HEAD
 import java.util.Map;
-||||||| 866e7f8
-=======
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
 /** The requests that change a task. Each is answered after its command is committed. */
 public final class TaskCommandEndpoints {
@@ -39,6 +30,7 @@ public final class TaskCommandEndpoints {
 
   private final ShardClient shards;
   private final StartRequestParser startParser;
+  private final StartThrottle startThrottle = new StartThrottle(System::nanoTime);
 
   public TaskCommandEndpoints(ShardClient shards, EffectGateway gateway) {
     this.shards = shards;
@@ -47,7 +39,6 @@ public final class TaskCommandEndpoints {
 
   public Future<ApiResponse> startTask(ApiRequest request) {
     String taskId = request.getPathParameter("id");
-<<<<<<< HEAD
     startThrottle.checkAdmission();
     StartRequestParser.ParsedStart start = startParser.parseRequest(taskId, request);
     Map<String, String> labels = start.command().getSpecification().getLabelsMap();
@@ -79,22 +70,17 @@ public final class TaskCommandEndpoints {
         .submitCommand(
             start.command().getTaskId(), Command.newBuilder().setStartTask(start.command()))
         .andThen(result -> startThrottle.recordResult(result.cause()));
-||||||| 866e7f8
-    startThrottle.checkAdmission();
-    return submitCreation(
-            taskId, Command.newBuilder().setStartTask(startParser.parseRequest(taskId, request)))
-        .andThen(result -> startThrottle.recordResult(result.cause()));
-=======
-    return submitCreation(
-        taskId, Command.newBuilder().setStartTask(startParser.parseRequest(taskId, request)));
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   /** The start is saved, so a failed read of the task's labels only makes labels_saved null. */
   private Future<ApiResponse> acknowledgeRepeatedStart(String taskId, Map<String, String> labels) {
-    var summaryRead = GetTask.newBuilder().setTaskId(taskId).setFirstSequence(Integer.MAX_VALUE);
+    var summaryRead =
+        GetTask.newBuilder()
+            .setTaskId(taskId)
+            .setFirstSequence(Integer.MAX_VALUE)
+            .setOmitUnresolvedEffects(true);
     return shards
-        .readTask(summaryRead, /* allowStale= */ false)
+        .readPage(summaryRead.build(), /* allowStale= */ false, _ -> {})
         .map(task -> task.getSummary().getLabelsMap().entrySet().containsAll(labels.entrySet()))
         .otherwiseEmpty()
         .map(
@@ -136,23 +122,8 @@ public final class TaskCommandEndpoints {
   public Future<ApiResponse> retryTask(ApiRequest request) {
     String taskId = request.getPathParameter("id");
     JsonBody body = request.parseFields(List.of("reason", "type_version"));
-<<<<<<< HEAD
-    var retry =
-        RetryTask.newBuilder()
-            .setTaskId(taskId)
-            .setAttribution(request.createAttribution(body.getText("reason")))
-            .setTypeVersion(body.getOptionalInteger("type_version", 1, Integer.MAX_VALUE));
-    return submitAction(taskId, request.addRequestId(Command.newBuilder().setRetryTask(retry)));
-||||||| 866e7f8
-    var retry =
-        RetryTask.newBuilder()
-            .setTaskId(taskId)
-            .setAttribution(request.createAttribution(body.getText("reason")))
-            .setTypeVersion(body.getOptionalInteger("type_version", 1, Integer.MAX_VALUE));
-    return submitAction(taskId, Command.newBuilder().setRetryTask(retry));
-=======
-    return submitAction(taskId, Command.newBuilder().setRetryTask(parseRetry(request, body)));
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+    return submitAction(
+        taskId, request.addRequestId(Command.newBuilder().setRetryTask(parseRetry(request, body))));
   }
 
   public Future<ApiResponse> terminateTask(ApiRequest request) {
@@ -165,15 +136,6 @@ public final class TaskCommandEndpoints {
     return submitAction(taskId, Command.newBuilder().setTerminateTask(terminate));
   }
 
-<<<<<<< HEAD
-||||||| 866e7f8
-  private Future<ApiResponse> submitCreation(String taskId, Command.Builder command) {
-    return shards
-        .submitCommand(taskId, command)
-        .map(isDuplicate -> createAcknowledgement(isDuplicate ? 200 : 201, taskId));
-  }
-
-=======
   public Future<ApiResponse> resetTask(ApiRequest request) {
     String taskId = request.getPathParameter("id");
     JsonBody body =
@@ -184,6 +146,8 @@ public final class TaskCommandEndpoints {
             body.getText("step"),
             body.getOptionalBoolean("discard_signals"),
             retry.getAttribution());
+    // The request ID must not depend on the plan, which can differ between two attempts.
+    Command.Builder command = request.addRequestId(Command.newBuilder().setRetryTask(retry));
     var read = GetTask.newBuilder().setTaskId(taskId).setOmitInputBodies(true);
     return new HistoryPager(shards, request.getMemory(), read, /* allowStale= */ false)
         .streamPages(
@@ -195,7 +159,7 @@ public final class TaskCommandEndpoints {
             task ->
                 switch (planner.planReset(task.getSummary())) {
                   case ResetPlanner.Planned(ResetPlan plan) ->
-                      submitAction(taskId, Command.newBuilder().setRetryTask(retry.setReset(plan)));
+                      submitAction(taskId, command.setRetryTask(retry.setReset(plan)));
                   case ResetPlanner.Repeated _ ->
                       Future.succeededFuture(createAcknowledgement(202, taskId));
                   case ResetPlanner.Refused(String reason) ->
@@ -227,13 +191,6 @@ public final class TaskCommandEndpoints {
         .setTypeVersion(body.getOptionalInteger("type_version", 1, Integer.MAX_VALUE));
   }
 
-  private Future<ApiResponse> submitCreation(String taskId, Command.Builder command) {
-    return shards
-        .submitCommand(taskId, command)
-        .map(isDuplicate -> createAcknowledgement(isDuplicate ? 200 : 201, taskId));
-  }
-
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   private Future<ApiResponse> submitAction(String taskId, Command.Builder command) {
     return shards.submitCommand(taskId, command).map(_ -> createAcknowledgement(202, taskId));
   }

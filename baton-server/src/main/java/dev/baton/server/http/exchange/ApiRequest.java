@@ -10,7 +10,6 @@ import dev.baton.protocol.Command;
 import dev.baton.server.http.document.EnumNames;
 import dev.baton.server.security.Principal;
 import io.vertx.ext.web.RoutingContext;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 
@@ -75,15 +74,7 @@ public final class ApiRequest {
   }
 
   public List<String> getQueryValues(String name) {
-<<<<<<< HEAD
     return context.queryParam(name);
-||||||| 866e7f8
-    return context.queryParam(name).stream().filter(value -> !value.isEmpty()).toList();
-=======
-    List<String> values = new ArrayList<>(context.queryParam(name));
-    values.removeIf(String::isEmpty);
-    return values;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   /** An empty value counts as absent. */

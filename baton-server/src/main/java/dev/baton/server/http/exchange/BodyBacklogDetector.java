@@ -1,6 +1,6 @@
 package dev.baton.server.http.exchange;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.vertx.core.Future;
 
@@ -10,6 +10,7 @@ import io.vertx.core.Future;
  */
 final class BodyBacklogDetector {
   private static final int MIN_BACKLOG_BODY_COUNT = 64;
+  private static final long MAX_BACKLOG_NANOS = MILLISECONDS.toNanos(500);
 
   private int incompleteBodyCount;
   private long backlogStartNanos;
@@ -22,10 +23,8 @@ final class BodyBacklogDetector {
     body.onComplete(_ -> incompleteBodyCount--);
   }
 
-  /** Returns for how long there has been a backlog, or 0. */
-  long getBacklogMillis() {
+  boolean hasBacklog() {
     return incompleteBodyCount >= MIN_BACKLOG_BODY_COUNT
-        ? NANOSECONDS.toMillis(System.nanoTime() - backlogStartNanos)
-        : 0;
+        && System.nanoTime() - backlogStartNanos > MAX_BACKLOG_NANOS;
   }
 }

@@ -108,19 +108,9 @@ public final class ConnectionGuard {
     }
   }
 
-<<<<<<< HEAD
   boolean hasBodyBacklog(HttpConnection connection) {
     ConnectionState state = findState(connection);
     return state != null && state.backlogDetector.hasBacklog();
-||||||| 866e7f8
-  boolean hasBodyBacklog(HttpConnection connection) {
-    ConnectionState state = states.get(connection);
-    return state != null && state.backlogDetector.hasBacklog();
-=======
-  long getBodyBacklogMillis(HttpConnection connection) {
-    ConnectionState state = states.get(connection);
-    return state == null ? 0 : state.backlogDetector.getBacklogMillis();
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   void recordWriteStarted(HttpConnection connection) {

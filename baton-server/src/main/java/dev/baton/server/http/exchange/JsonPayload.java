@@ -12,15 +12,6 @@ import java.io.IOException;
  * @param digest of the {@link CanonicalForm}
  */
 public record JsonPayload(ByteString source, ByteString digest) {
-  /** Returns whether {@code json} has the same canonical form. It may be any bytes. */
-  public boolean isSameValue(ByteString json) {
-    try {
-      return digest.equals(JsonBody.parsePayload(json.toByteArray()).digest());
-    } catch (ApiException e) {
-      return false;
-    }
-  }
-
   /** Consumes the value at the current token of {@code parser}, which reads {@code document}. */
   static JsonPayload readPayload(String name, JsonParser parser, ByteString document)
       throws IOException {

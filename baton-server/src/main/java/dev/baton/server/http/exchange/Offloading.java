@@ -1,16 +1,9 @@
 package dev.baton.server.http.exchange;
 
-import com.google.protobuf.MessageLite;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
-<<<<<<< HEAD
 import io.vertx.core.internal.ContextInternal;
-import java.util.concurrent.CompletionStage;
-||||||| 866e7f8
-=======
-import java.util.concurrent.CompletableFuture;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
@@ -21,85 +14,47 @@ import java.util.function.Supplier;
  */
 public final class Offloading {
   private static final int MAX_INLINE_BYTES = 256 << 10;
-
-  /** Few threads, so that readers of large histories leave the other cores to the shards. */
-  private static final Executor RENDER_EXECUTOR =
-      Executors.newFixedThreadPool(
-          Math.max(1, Runtime.getRuntime().availableProcessors() / 4),
-          Thread.ofPlatform().name("history-render-", 0).daemon().factory());
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
 
   /** A parsed or rendered document can be 100 times its source, which is all the budget counts. */
   private static final long HEAP_BYTES_PER_THREAD = 1 << 30;
 
-  private static final Executor EXECUTOR =
-      Executors.newFixedThreadPool(
-          Math.clamp(
-              Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_THREAD,
-              1,
-              Runtime.getRuntime().availableProcessors()),
-          Thread.ofPlatform().daemon().name("large-document-", 0).factory());
+  private static final Executor BODY_EXECUTOR = createExecutor("large-body-", CORE_COUNT);
+
+  /** Few threads, so that readers of large histories leave the other cores to the shards. */
+  private static final Executor HISTORY_EXECUTOR =
+      createExecutor("history-render-", Math.max(1, CORE_COUNT / 4));
 
   private Offloading() {}
 
-  /**
-   * Runs {@code work}, whose cost is proportional to {@code byteCount}, without a Vert.x context.
-   */
+  /** Runs {@code work}, whose cost is proportional to {@code byteCount}. */
   public static <T> Future<T> renderHistory(int byteCount, Supplier<T> work) {
-    return byteCount <= MAX_INLINE_BYTES
-        ? runInline(work)
-        : Future.fromCompletionStage(
-            CompletableFuture.supplyAsync(work, RENDER_EXECUTOR), Vertx.currentContext());
+    return runWork(HISTORY_EXECUTOR, byteCount, work);
   }
 
-<<<<<<< HEAD
-  /** Passes a message to the current context. While it waits there, it counts toward the budget. */
-  public static <T extends MessageLite> Future<T> receiveMessage(CompletionStage<T> source) {
-    return Future.fromCompletionStage(
-            source.thenApply(Offloading::reserveMessage), Vertx.currentContext())
-        .compose(reservation -> reservation)
-        .andThen(
-            reservation -> {
-              if (reservation.succeeded()) {
-                QUEUE_BUDGET.releaseBytes(reservation.result().getSerializedSize());
-              }
-            });
+  /** Like {@link #renderHistory}, but {@code work} does not queue behind large histories. */
+  public static <T> Future<T> processBody(int byteCount, Supplier<T> work) {
+    return runWork(BODY_EXECUTOR, byteCount, work);
   }
 
-  private static <T extends MessageLite> Future<T> reserveMessage(T message) {
-    try {
-      QUEUE_BUDGET.reserveBytes(message.getSerializedSize(), message.getSerializedSize());
-      return Future.succeededFuture(message);
-    } catch (ApiException e) {
-      return Future.failedFuture(e);
+  private static Executor createExecutor(String threadNamePrefix, int maxThreadCount) {
+    return Executors.newFixedThreadPool(
+        Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_THREAD, 1, maxThreadCount),
+        Thread.ofPlatform().daemon().name(threadNamePrefix, 0).factory());
+  }
+
+  private static <T> Future<T> runWork(Executor executor, int byteCount, Supplier<T> work) {
+    if (byteCount <= MAX_INLINE_BYTES) {
+      return runInline(work);
     }
-  }
-
-  private static <T> Future<T> enqueueWork(int byteCount, Supplier<T> work) {
-    QUEUE_BUDGET.reserveBytes(byteCount, byteCount);
     // The work may call shards, whose futures complete on the current context.
     var context = (ContextInternal) Vertx.currentContext();
     Promise<T> result = context.promise();
-    EXECUTOR.execute(
-        () ->
-            context.dispatch(
-                () -> Future.succeededFuture().map(_ -> work.get()).onComplete(result)));
-    return result.future().andThen(_ -> QUEUE_BUDGET.releaseBytes(byteCount));
-||||||| 866e7f8
-  private static <T> Future<T> enqueueWork(int byteCount, Supplier<T> work) {
-    QUEUE_BUDGET.reserveBytes(byteCount, byteCount);
-    return Vertx.currentContext()
-        .executeBlocking(work::get, false)
-        .andThen(_ -> QUEUE_BUDGET.releaseBytes(byteCount));
-=======
-  /** Runs {@code work} in the request's context. It does not queue behind large histories. */
-  public static <T> Future<T> processBody(int byteCount, Supplier<T> work) {
-    return byteCount <= MAX_INLINE_BYTES
-        ? runInline(work)
-        : Vertx.currentContext().executeBlocking(work::get, false);
+    executor.execute(() -> context.dispatch(() -> runInline(work).onComplete(result)));
+    return result.future();
   }
 
   private static <T> Future<T> runInline(Supplier<T> work) {
     return Future.succeededFuture().map(_ -> work.get());
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
-import dev.baton.core.leader.Load;
 import dev.baton.server.config.Role;
 import dev.baton.server.memory.MemoryBudget;
 import dev.baton.server.security.Principal;
@@ -34,7 +33,6 @@ public final class RequestPipeline {
   private final HttpLimits limits;
   private final Semaphore streamPermits;
   private final ResponseWriter writer;
-  private final StartThrottle startThrottle = new StartThrottle(System::nanoTime);
 
   /** Has its own budget, so that clients without a token cannot use up that of the others. */
   private final ResponseWriter publicWriter;
@@ -98,26 +96,23 @@ public final class RequestPipeline {
   }
 
   /**
-   * Refuses starts by their head. HTTP/2 clients interleave their bodies, so with ever more open
-   * requests, none would be complete before its client's timeout.
+   * Refuses a request by its head while its connection has a backlog. HTTP/2 clients interleave
+   * their bodies, so with ever more open requests, none would be complete before its client's
+   * timeout.
    */
-  public Handler<RoutingContext> limitStarts(Handler<RoutingContext> handler) {
+  public Handler<RoutingContext> refuseDuringBacklog(Handler<RoutingContext> handler) {
     return context -> {
-      long backlogMillis = connections.getBodyBacklogMillis(context.request().connection());
-      Load load = startThrottle.findRefusalCause(backlogMillis);
-      if (load == null) {
-        context.addHeadersEndHandler(
-            _ -> startThrottle.recordReply(context.response().getStatusCode()));
-        handler.handle(context);
-        return;
-      }
-      var refusal =
-          new ApiException(
-              ErrorCode.OVERLOADED, "This server limits new tasks: " + load.describeCause());
-      Future<Void> reply = writer.sendProblem(context.request(), refusal);
-      if (backlogMillis > 0) {
+      if (connections.hasBodyBacklog(context.request().connection())) {
         // A reset without an error code stops the upload, and must follow the whole reply.
-        reply.onSuccess(_ -> context.response().reset());
+        writer
+            .sendProblem(
+                context.request(),
+                new ApiException(
+                    ErrorCode.OVERLOADED,
+                    "Requests arrive on this connection faster than their bodies are read"))
+            .onSuccess(_ -> context.response().reset());
+      } else {
+        handler.handle(context);
       }
     };
   }
