@@ -2,6 +2,7 @@ package dev.baton.core;
 
 import static dev.baton.core.RecordingGateway.PLAIN;
 import static dev.baton.core.RecordingGateway.QUERYABLE;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_SENT;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_UNKNOWN;
 import static dev.baton.protocol.Outcome.OUTCOME_SUCCEEDED;
@@ -15,6 +16,7 @@ import dev.baton.core.port.SendPermit;
 import dev.baton.core.port.StatusQueryResult;
 import dev.baton.core.state.StateKeys;
 import dev.baton.protocol.Command;
+import dev.baton.protocol.LogEntry;
 import dev.baton.protocol.SetProviderPaused;
 import dev.baton.protocol.StartTask;
 import dev.baton.protocol.StepDefinition;
@@ -52,11 +54,15 @@ final class CallDispatchTest extends ShardFixture {
         List.of(new Mutation(Keyspace.HISTORY, StateKeys.encodeEventKey(1, 1), null)));
     gateway.hasCapacity = true;
 
-    assertThatThrownBy(() -> runFor(Duration.ofSeconds(1)))
-        .isInstanceOf(IllegalStateException.class);
+    runFor(Duration.ofSeconds(1));
 
     assertThat(gateway.openReservationCount).isZero();
-    assertThat(shard.areResultsSaved()).as("the attempt awaits its report as not sent").isFalse();
+    assertThat(gateway.calls).isEmpty();
+    assertThat(committedEntries)
+        .flatExtracting(LogEntry::getCommandsList)
+        .filteredOn(Command::hasReportAttempt)
+        .extracting(command -> command.getReportAttempt().getResult().getStatus())
+        .containsOnly(ATTEMPT_STATUS_NOT_SENT);
   }
 
   @Test

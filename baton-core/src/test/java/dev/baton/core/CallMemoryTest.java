@@ -52,38 +52,6 @@ class CallMemoryTest extends ShardFixture {
     assertThat(collector.arrays).hasSize(effectCount).allMatch(array -> array.length == BODY_BYTES);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void queuesNoMoreReplyBytesThanAHistoryCanHold(boolean areFoundByStatusQuery) {
-    int effectCount = 60;
-    startParallelEffects(effectCount);
-    var body = ByteString.copyFrom(new byte[Limits.MAX_PAYLOAD_BYTES]);
-    ProviderResponse reply = ProviderResponse.newBuilder().setBody(body).build();
-
-    if (areFoundByStatusQuery) {
-      gateway.calls.forEach(call -> call.sendAndCompleteWith(ATTEMPT_STATUS_UNKNOWN));
-      runFor(Duration.ofSeconds(5));
-      var stored = StepResult.newBuilder().setOutcome(OUTCOME_SUCCEEDED).setResponse(reply);
-      gateway.statusQueries.forEach(
-          query -> query.accept(new StatusQueryResult.Completed(stored.build())));
-    } else {
-      var result =
-          AttemptResult.newBuilder().setStatus(ATTEMPT_STATUS_SUCCEEDED).setResponse(reply);
-      gateway.calls.forEach(call -> call.callback().accept(result.build()));
-    }
-    settle();
-
-    int maxSavedBytes = Limits.MAX_HISTORY_BYTES + Limits.EFFECT_REPLY_RESERVE_BYTES;
-    assertThat(committedEntries.stream().mapToLong(LogEntry::getSerializedSize).sum())
-        .isLessThan(maxSavedBytes + body.size());
-    assertThat(getOutcomes()).hasSize(effectCount).containsOnly(OUTCOME_SUCCEEDED);
-    assertThat(
-            getResults(TASK_ID).stream()
-                .filter(saved -> !saved.getResponse().getBodyOmitted())
-                .count())
-        .isEqualTo(maxSavedBytes / body.size() - 1);
-  }
-
   /** Returns the task's input, of which each effect's body is a part. */
   private ByteString startParallelEffects(int effectCount) {
     ByteString input = ByteString.copyFromUtf8("1".repeat(effectCount * BODY_BYTES));

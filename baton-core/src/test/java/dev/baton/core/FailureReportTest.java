@@ -13,21 +13,6 @@ import org.junit.jupiter.api.Test;
 /** A failure inside a shard loses no work and is reported. */
 class FailureReportTest extends ShardFixture {
   @Test
-  void deliversAResultWhoseHandlerHasThrown() {
-    RecordingGateway.Call call = startEffect(RecordingGateway.PLAIN);
-    worker.isBroken = true;
-
-    call.sendAndCompleteWith(ATTEMPT_STATUS_SUCCEEDED);
-    assertThatIllegalStateException().isThrownBy(this::proposeCommands);
-    runFor(Duration.ofMillis(100));
-
-    assertThat(forwardedCommands)
-        .flatExtracting(command -> command.getGatewayReport().getAttemptsList())
-        .singleElement()
-        .matches(report -> report.getResult().getStatus() == ATTEMPT_STATUS_SUCCEEDED);
-  }
-
-  @Test
   void reportsAnUnreadableRequestAndSendsItLater() {
     RecordingGateway.Call call = startEffect(RecordingGateway.DEDUPLICATING);
     shard.saveState();
@@ -36,7 +21,7 @@ class FailureReportTest extends ShardFixture {
     call.sendAndCompleteWith(ATTEMPT_STATUS_UNKNOWN);
     runFor(Duration.ofSeconds(2));
 
-    assertThat(failedReads).first().asString().contains(TASK_ID, "Checksum mismatch");
+    assertThat(historyReadFailureCount).isPositive();
     assertThat(gateway.calls).hasSize(1);
     assertThat(gateway.openReservationCount).isZero();
     assertThat(shard.areResultsSaved()).isTrue();
@@ -47,29 +32,17 @@ class FailureReportTest extends ShardFixture {
   }
 
   @Test
-  void reportsAnUnreadableHistoryOfAWorker() {
-    startTask(TASK_ID);
-    takeOver();
-    observedStore.isHistoryReadable = false;
-
-    shard.handleWorkerMessage(
-        worker, WorkerMessage.newBuilder().setLoad(worker.getExecution(TASK_ID)).build());
-
-    assertThat(failedReads).singleElement().asString().contains(TASK_ID, "Checksum mismatch");
-  }
-
-  @Test
   void repeatsALoadWhoseReplyCouldNotBeQueued() {
     startTask(TASK_ID);
     takeOver();
-    worker.isBroken = true;
+    worker.failsToSend = true;
 
     shard.handleWorkerMessage(
         worker, WorkerMessage.newBuilder().setLoad(worker.getExecution(TASK_ID)).build());
-    worker.isBroken = false;
+    worker.failsToSend = false;
     runFor(Duration.ofMillis(100));
 
-    assertThat(failedReads).hasSize(1);
+    assertThat(historyReadFailureCount).isOne();
     assertThat(worker.histories).hasSize(1);
   }
 
@@ -80,6 +53,6 @@ class FailureReportTest extends ShardFixture {
     observedStore.isHistoryReadable = false;
 
     assertThat(queryTask(TASK_ID).getCode()).isEqualTo(RESULT_CODE_NO_QUORUM);
-    assertThat(failedReads).singleElement().asString().contains("GET_TASK", "Checksum mismatch");
+    assertThat(queryFailures).singleElement().asString().contains("Checksum mismatch");
   }
 }

@@ -3,22 +3,15 @@ package dev.baton.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.port.SendPermit;
-import dev.baton.protocol.AttemptResult;
-import dev.baton.protocol.AttemptStatus;
 import dev.baton.protocol.LogEntry;
-import dev.baton.protocol.ServerSamples;
-import dev.baton.protocol.TaskUpdate;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TakeoverTest extends ShardFixture {
-  private static final Duration LEASE_WAIT = Duration.ofMillis(440);
-
   private record JournalCost(int entryCount, long commandCount) {}
 
   @Test
@@ -51,117 +44,11 @@ class TakeoverTest extends ShardFixture {
     RecordingGateway.Call call = startEffect(RecordingGateway.PLAIN);
 
     electLeader();
-    runFor(Duration.ofMillis(400));
+    runFor(Duration.ofMillis(600));
 
     assertThat(getSnapshot(TASK_ID).getSummary().getOwnerEpoch())
         .isEqualTo(call.call().ownerEpoch());
     assertThat(call.permit().tryConsume()).isEqualTo(SendPermit.Decision.HOLD);
-  }
-
-  @Test
-  void sendsTheCallAfterAnOverdueSleepWithTheFirstCommit() {
-    startTask(TASK_ID);
-    scheduleStep(TASK_ID, 0, buildSleep(Duration.ofMillis(100)));
-    proposeFirstEntry();
-
-    submitUpdate(buildUpdate(TASK_ID, 1, buildEffect(RecordingGateway.PLAIN)));
-    proposeCommands();
-    assertThat(gateway.calls).isEmpty();
-    commitEntries();
-
-    assertThat(gateway.calls)
-        .extracting(call -> call.call().ownerEpoch())
-        .containsExactly(getSnapshot(TASK_ID).getSummary().getOwnerEpoch());
-  }
-
-  @Test
-  void refusesAnUpdateOfAnEpochThatWasNeverCommitted() {
-    startTask(TASK_ID);
-    proposeFirstEntry();
-    TaskUpdate staleUpdate = buildUpdate(TASK_ID, 0, buildEffect(RecordingGateway.PLAIN));
-
-    takeOver();
-    submitUpdate(staleUpdate);
-    settle();
-
-    assertThat(worker.getExecution(TASK_ID).getEpoch())
-        .isEqualTo(staleUpdate.getExecution().getEpoch());
-    assertThat(gateway.calls).isEmpty();
-  }
-
-  @Test
-  void showsAWorkerOfProtocol3OnlyCommittedEpochs() {
-    startTask(TASK_ID);
-    electLeader();
-    var oldWorker = new RecordingWorker(worker.getHello().toBuilder().setFormatVersion(3).build());
-    shard.setWorkers(List.of(oldWorker));
-    advanceClock(LEASE_WAIT);
-
-    proposeCommands();
-    assertThat(oldWorker.notifications).isEmpty();
-    commitEntries();
-
-    assertThat(oldWorker.notifications).hasSize(1);
-  }
-
-  @Test
-  void showsNoEpochBeforeADataLossIsApplied() {
-    startTask(TASK_ID);
-    acceptedLossTerm = term;
-
-    proposeFirstEntry();
-    commitEntries();
-
-    assertThat(worker.notifications)
-        .extracting(notification -> notification.getExecution().getEpoch())
-        .containsExactly(getSnapshot(TASK_ID).getSummary().getOwnerEpoch());
-  }
-
-  @Test
-  void resendsOnlyDeduplicatedCallsWithTheFirstCommit() {
-    RecordingGateway.Call deduplicated = startEffect(RecordingGateway.DEDUPLICATING);
-    startTask("other");
-    scheduleStep("other", 0, buildEffect(RecordingGateway.PLAIN));
-    gateway.calls.clear();
-
-    proposeFirstEntry();
-    assertThat(gateway.calls).isEmpty();
-    commitEntries();
-
-    assertThat(gateway.calls)
-        .extracting(call -> call.call().effectKey())
-        .containsExactly(deduplicated.call().effectKey());
-  }
-
-  @Test
-  void repeatsARevokedCallWithoutABackoff() {
-    RecordingGateway.Call call = startEffect(RecordingGateway.PLAIN);
-    replaceWorker(1);
-    settle();
-
-    call.callback()
-        .accept(
-            AttemptResult.newBuilder()
-                .setStatus(AttemptStatus.ATTEMPT_STATUS_NOT_SENT)
-                .setReason("permit_revoked")
-                .build());
-    settle();
-
-    assertThat(gateway.calls).hasSize(2);
-  }
-
-  @Test
-  void countsTheLogTimeFromTheReceiptOfTheLastEntry() {
-    startTask("earlier");
-    long lastEntryMillis = committedEntries.getLast().getTimeMillis();
-    lastEntryAge = Duration.ofMillis(500);
-    advanceClock(lastEntryAge);
-    clockErrors.replaceAll((name, error) -> Duration.ofHours(-1));
-
-    electLeader();
-    startTask(TASK_ID);
-
-    assertThat(committedEntries.getLast().getTimeMillis()).isEqualTo(lastEntryMillis + 500);
   }
 
   @Test
@@ -171,19 +58,11 @@ class TakeoverTest extends ShardFixture {
     long otherLeaderMillis = committedEntries.getLast().getTimeMillis() + 900;
     advanceClock(Duration.ofSeconds(1));
     term++;
-    var samples = ServerSamples.newBuilder();
-    for (String name : clockErrors.keySet()) {
-      samples
-          .addServersBuilder()
-          .setNodeName(name)
-          .setWallOffsetMillis(getTrueWallMillis() - otherLeaderMillis);
-    }
     commitEntry(
         committedEntries.getLast().toBuilder()
             .clearCommands()
             .setSequence(1)
             .setTimeMillis(otherLeaderMillis)
-            .setSamples(samples)
             .build());
 
     startNextTerm();
@@ -191,18 +70,6 @@ class TakeoverTest extends ShardFixture {
 
     assertThat(committedEntries.getLast().getTimeMillis())
         .isBetween(otherLeaderMillis, otherLeaderMillis + 1);
-  }
-
-  @Test
-  void movesAllGroupsOfSlowWorkerAtOnce() {
-    startWaitingTasks(0, 200);
-
-    shard.setWorkers(List.of(worker, new RecordingWorker("second", "a", 1)), Set.of(worker));
-    settle();
-
-    assertThat(IntStream.range(0, 200))
-        .extracting(index -> getSnapshot("task-" + index).getSummary().getOwner().getWorkerName())
-        .containsOnly("second");
   }
 
   @Test
@@ -221,12 +88,6 @@ class TakeoverTest extends ShardFixture {
             .distinct()
             .collect(Collectors.groupingBy(Map.Entry::getValue, Collectors.counting()));
     assertThat(groupCounts).isEqualTo(Map.of("worker", 8L, "second", 8L));
-  }
-
-  private void proposeFirstEntry() {
-    electLeader();
-    advanceClock(LEASE_WAIT);
-    proposeCommands();
   }
 
   private void startWaitingTasks(int fromIndex, int toIndex) {

@@ -23,7 +23,7 @@ final class OneUsePermit implements SendPermit {
   @Override
   public Decision tryConsume() {
     long nowNanos = context.getNanos();
-    if (isRevoked()) {
+    if (assignment.isRevoked() || context.lease().isReleased() || nowNanos - deadlineNanos >= 0) {
       revoke();
     }
     if (isAvailable.get() && !context.lease().checkValidity(nowNanos)) {
@@ -39,14 +39,6 @@ final class OneUsePermit implements SendPermit {
 
   int getAttempt() {
     return attempt;
-  }
-
-  @Override
-  public boolean isRevoked() {
-    return !isAvailable.get()
-        || assignment.isRevoked()
-        || context.lease().isReleased()
-        || context.getNanos() - deadlineNanos >= 0;
   }
 
   void revoke() {

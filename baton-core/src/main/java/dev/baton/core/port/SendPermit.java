@@ -15,9 +15,4 @@ public interface SendPermit {
 
   /** Must be called immediately before the socket write, after all queueing and connecting. */
   Decision tryConsume();
-
-  /** Returns whether {@link #tryConsume} will never again return anything but DROP. */
-  default boolean isRevoked() {
-    return false;
-  }
 }
