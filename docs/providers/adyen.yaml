@@ -10,11 +10,6 @@ response_rules:
   # The successes. Add a rule for each other operation that your tasks call.
   - {when: {status_codes: [200], json: {/resultCode: Authorised}}, outcome: succeeded}
   - {path: /orders, when: {status_codes: [200], json: {/resultCode: Success}}, outcome: succeeded}
-<<<<<<< HEAD
-||||||| 866e7f8
-=======
-  - {path: /paymentMethods, when: {status_codes: [200]}, outcome: succeeded}
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
   - {when: {status_codes: [200], json: {/resultCode: Refused}}, outcome: declined_stored}
   - {when: {status_codes: [200], json: {/resultCode: Cancelled}}, outcome: declined_stored}

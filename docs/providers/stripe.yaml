@@ -13,7 +13,6 @@ response_rules:
   # A cancellation succeeds only if the object is canceled.
   - {method: POST, path: /v1/*/*/cancel, when: {status_codes: [200], json: {/status: canceled}}, outcome: succeeded}
   - {method: POST, path: /v1/*/*/cancel, when: {status_codes: [200]}, outcome: unknown}
-<<<<<<< HEAD
   - {method: POST, path: /v1/*/*/*/cancel, when: {status_codes: [200], json: {/status: canceled}}, outcome: succeeded}
   - {method: POST, path: /v1/*/*/*/cancel, when: {status_codes: [200]}, outcome: unknown}
 
@@ -32,17 +31,6 @@ response_rules:
   - {method: POST, when: {status_codes: [200], json: {/object: payment_intent, /status: canceled}}, outcome: declined_stored}
   - {method: POST, when: {status_codes: [200], json: {/object: setup_intent, /status: canceled}}, outcome: declined_stored}
   - {method: POST, when: {status_codes: [200], json: {/object: refund, /status: canceled}}, outcome: declined_stored}
-||||||| 866e7f8
-=======
-
-  # The successes. Add a rule for each other object that your tasks create or change.
-  - {method: POST, when: {status_codes: [200], json: {/status: succeeded}}, outcome: succeeded}
-  - {method: POST, when: {status_codes: [200], json: {/status: requires_capture}}, outcome: succeeded}
-  - {method: POST, when: {status_codes: [200], json: {/object: customer}}, outcome: succeeded}
-
-  - {method: POST, when: {status_codes: [200], json: {/status: failed}}, outcome: declined_stored}
-  - {method: POST, when: {status_codes: [200], json: {/status: canceled}}, outcome: declined_stored}
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   - method: POST
     when: {status_codes: [200], json: {/status: requires_payment_method, /last_payment_error: "*"}}
     outcome: declined_stored

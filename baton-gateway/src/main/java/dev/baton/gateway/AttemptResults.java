@@ -1,7 +1,5 @@
 package dev.baton.gateway;
 
-import dev.baton.protocol.ReplyHeaders;
-import dev.baton.protocol.ProviderRequest;
 import com.google.common.primitives.Longs;
 import dev.baton.core.port.StatusQueryResult;
 import dev.baton.gateway.spi.Classification;
@@ -10,7 +8,9 @@ import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.AttemptStatus;
 import dev.baton.protocol.Limits;
 import dev.baton.protocol.Outcome;
+import dev.baton.protocol.ProviderRequest;
 import dev.baton.protocol.ProviderResponse;
+import dev.baton.protocol.ReplyHeaders;
 import dev.baton.protocol.StepResult;
 import io.netty.handler.codec.DateFormatter;
 import java.time.Duration;
@@ -33,7 +33,11 @@ final class AttemptResults {
    * The result is journaled. Of a reply that is no outcome it holds only the status code, because
    * an error page can echo the request and its credentials.
    */
-  static AttemptResult createResult(Classification classification, ProviderRequest request, ProviderReply reply, Duration acceptedTimeout) {
+  static AttemptResult createResult(
+      Classification classification,
+      ProviderRequest request,
+      ProviderReply reply,
+      Duration acceptedTimeout) {
     ProviderResponse response =
         classification == Classification.NOT_APPLIED || classification == Classification.UNKNOWN
             ? ProviderResponse.newBuilder().setStatusCode(reply.statusCode()).build()
@@ -47,7 +51,10 @@ final class AttemptResults {
       case DECLINED -> result.setStatus(AttemptStatus.ATTEMPT_STATUS_DECLINED);
       case DECLINED_STORED -> result.setStatus(AttemptStatus.ATTEMPT_STATUS_DECLINED_STORED);
       case ACCEPTED ->
-          result.setStatus(AttemptStatus.ATTEMPT_STATUS_ACCEPTED).setReason("accepted").setAcceptedTimeoutMillis(acceptedTimeout.toMillis());
+          result
+              .setStatus(AttemptStatus.ATTEMPT_STATUS_ACCEPTED)
+              .setReason("accepted")
+              .setAcceptedTimeoutMillis(acceptedTimeout.toMillis());
       case NOT_APPLIED ->
           result
               .setStatus(AttemptStatus.ATTEMPT_STATUS_NOT_APPLIED)
@@ -76,7 +83,8 @@ final class AttemptResults {
     if (answer instanceof StatusQueryResult.Completed(StepResult stored)
         && stored.getOutcome() == Outcome.OUTCOME_DECLINED) {
       if (!stored.getResponse().getBody().isEmpty()) {
-        result.setResponse(stored.getResponse().toBuilder().addAllHeaders(decline.getResponse().getHeadersList()));
+        result.setResponse(
+            stored.getResponse().toBuilder().addAllHeaders(decline.getResponse().getHeadersList()));
       }
       return result.clearReason().build();
     }

@@ -1,12 +1,10 @@
 package dev.baton.gateway;
 
-import java.util.Collections;
-import io.netty.channel.EventLoop;
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.baton.core.port.EffectGateway;
@@ -20,9 +18,11 @@ import dev.baton.gateway.limit.RateCoordinatorClient;
 import dev.baton.gateway.limit.ReplyMemory;
 import dev.baton.protocol.ProviderRequest;
 import dev.baton.protocol.ProviderResponse;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +55,10 @@ public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
   /** Throws IllegalArgumentException if a file or class that a provider names cannot be used. */
   public HttpEffectGateway(
       Map<String, ProviderConfig> configs, RateCoordinatorClient coordinatorClient) {
-    this(configs, coordinatorClient, Runtime.getRuntime().maxMemory() / 4,
+    this(
+        configs,
+        coordinatorClient,
+        Runtime.getRuntime().maxMemory() / 4,
         Math.clamp(
             Runtime.getRuntime().availableProcessors() / PROCESSORS_PER_THREAD,
             1,
@@ -65,7 +68,8 @@ public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
   HttpEffectGateway(
       Map<String, ProviderConfig> configs,
       RateCoordinatorClient coordinatorClient,
-      long maxReplyBytes, int threadCount) {
+      long maxReplyBytes,
+      int threadCount) {
     replyMemory = new ReplyMemory(maxReplyBytes);
     eventLoops =
         new MultiThreadIoEventLoopGroup(

@@ -1,7 +1,5 @@
 package dev.baton.gateway;
 
-import dev.baton.gateway.http.SenderGroup;
-import java.util.Optional;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -17,6 +15,7 @@ import dev.baton.gateway.http.ExchangeResult;
 import dev.baton.gateway.http.GrpcStatus;
 import dev.baton.gateway.http.HostResolver;
 import dev.baton.gateway.http.HttpSender;
+import dev.baton.gateway.http.SenderGroup;
 import dev.baton.gateway.limit.ReplyMemory;
 import dev.baton.gateway.spi.Classification;
 import dev.baton.gateway.spi.OutboundRequest;
@@ -35,6 +34,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -99,7 +99,7 @@ final class ProviderClient {
           "oauth2 cannot be combined with a RequestAuthenticator plug-in");
       var tokenSender =
           new HttpSender(
-eventLoops.getFirst(),
+              eventLoops.getFirst(),
               Endpoint.createEndpoint(
                   config.oauth2().tokenUrl(), null, config, HostResolver.SYSTEM));
       senders.add(tokenSender);
@@ -253,7 +253,10 @@ eventLoops.getFirst(),
         };
     AttemptResult.Builder result =
         AttemptResults.createResult(
-            truncated && needsWholeReply ? Classification.UNKNOWN : outcome, call.request(), reply, config.acceptedTimeout())
+            truncated && needsWholeReply ? Classification.UNKNOWN : outcome,
+            call.request(),
+            reply,
+            config.acceptedTimeout())
             .toBuilder();
     boolean canQueryDecline = ReplyClassifier.isDecline(outcome) && config.statusQuery() != null;
     if (truncated && (needsWholeReply || canQueryDecline)) {

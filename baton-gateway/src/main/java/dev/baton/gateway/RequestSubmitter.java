@@ -10,7 +10,6 @@ import dev.baton.gateway.limit.ReplyMemory;
 import dev.baton.gateway.spi.OutboundRequest;
 import dev.baton.gateway.spi.ProviderReply;
 import dev.baton.gateway.spi.RequestAuthenticator;
-import io.netty.channel.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BiConsumer;
@@ -38,8 +37,7 @@ final class RequestSubmitter {
   private final @Nullable RequestAuthenticator authenticator;
   private final CredentialRedactor redactor;
 
-  RequestSubmitter(
-      ProviderConfig config, @Nullable RequestAuthenticator authenticator) {
+  RequestSubmitter(ProviderConfig config, @Nullable RequestAuthenticator authenticator) {
     this.config = config;
     this.authenticator = authenticator;
     redactor = new CredentialRedactor(config);

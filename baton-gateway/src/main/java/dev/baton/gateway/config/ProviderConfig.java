@@ -1,10 +1,10 @@
 package dev.baton.gateway.config;
 
-import dev.baton.protocol.Limits;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.baton.core.port.ReconciliationStrategy;
+import dev.baton.protocol.Limits;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;

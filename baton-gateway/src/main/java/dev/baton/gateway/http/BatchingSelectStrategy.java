@@ -42,14 +42,13 @@ public final class BatchingSelectStrategy implements SelectStrategy {
     iterationStartNanos = clock.getNanos() - intervalNanos;
   }
 
-  public static IoHandlerFactory createIoHandlerFactory() {
-    return createIoHandlerFactory(DEFAULT_MIN_INTERVAL);
+  public static SelectStrategyFactory createFactory(Duration minInterval) {
+    return () -> new BatchingSelectStrategy(minInterval, System::nanoTime, LockSupport::parkNanos);
   }
 
   /** Uses epoll if its native library can be loaded, and otherwise NIO. */
-  public static IoHandlerFactory createIoHandlerFactory(Duration minInterval) {
-    SelectStrategyFactory strategies =
-        () -> new BatchingSelectStrategy(minInterval, System::nanoTime, LockSupport::parkNanos);
+  public static IoHandlerFactory createIoHandlerFactory() {
+    SelectStrategyFactory strategies = createFactory(DEFAULT_MIN_INTERVAL);
     return Epoll.isAvailable()
         ? EpollIoHandler.newFactory(/* maxEvents= */ 0, strategies)
         : NioIoHandler.newFactory(SelectorProvider.provider(), strategies);

@@ -1,10 +1,10 @@
 package dev.baton.gateway.http;
 
-import dev.baton.gateway.config.ProxyConfig;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.gateway.config.ProviderConfig;
 import dev.baton.gateway.config.ProviderTlsConfig;
+import dev.baton.gateway.config.ProxyConfig;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;

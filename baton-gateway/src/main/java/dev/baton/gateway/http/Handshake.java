@@ -1,15 +1,9 @@
 package dev.baton.gateway.http;
 
-import java.net.InetSocketAddress;
-import io.netty.handler.proxy.ProxyConnectionEvent;
-import io.netty.handler.proxy.HttpProxyHandler;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.IoEventLoop;
-import dev.baton.gateway.config.ProxyConfig;
-import com.google.common.net.HostAndPort;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.net.HostAndPort;
+import dev.baton.gateway.config.ProxyConfig;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -17,13 +11,19 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.proxy.HttpProxyHandler;
+import io.netty.handler.proxy.ProxyConnectionEvent;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Promise;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import javax.net.ssl.SSLSession;
 
 /**

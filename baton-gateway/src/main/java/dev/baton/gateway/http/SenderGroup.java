@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 
 /**
  * Spreads the requests to one endpoint over several event loops. Each loop has a sender with an
@@ -41,9 +40,7 @@ public final class SenderGroup {
     for (int index = 0; index < senderCount; index++) {
       int connectionCount = Math.ceilDiv(maxConnectionCount - index, senderCount);
       newSenders.add(
-          new HttpSender(
-              eventLoops.get(index),
-endpoint.withMaxConnectionCount(connectionCount)));
+          new HttpSender(eventLoops.get(index), endpoint.withMaxConnectionCount(connectionCount)));
     }
     senders = ImmutableList.copyOf(newSenders);
     selectedSender = senders.getFirst();
