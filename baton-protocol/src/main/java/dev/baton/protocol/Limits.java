@@ -32,8 +32,5 @@ public final class Limits {
   /** The longest delay that a provider's Retry-After header can cause. */
   public static final Duration MAX_RETRY_AFTER = Duration.ofHours(1);
 
-  /** How long an accepted effect awaits its outcome before it is listed as unresolved. */
-  public static final Duration DEFAULT_ACCEPTED_TIMEOUT = Duration.ofMinutes(10);
-
   private Limits() {}
 }

@@ -8,7 +8,6 @@ import static dev.baton.protocol.Outcome.OUTCOME_DECLINED;
 import static dev.baton.protocol.StepKind.STEP_KIND_QUERY;
 import static dev.baton.protocol.StepState.STEP_STATE_ACCEPTED;
 
-import com.google.common.math.LongMath;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.StateKeys;
@@ -20,7 +19,6 @@ import dev.baton.protocol.GatewayReport;
 import dev.baton.protocol.GrantPermit;
 import dev.baton.protocol.Limits;
 import dev.baton.protocol.OpenStepRecord;
-import dev.baton.protocol.ProviderResponse;
 import dev.baton.protocol.ReportAttempt;
 import dev.baton.protocol.SendPolicy;
 import dev.baton.protocol.SetProviderPaused;
@@ -51,7 +49,6 @@ final class CallApplier {
         || command.getEpoch() != step.getTask().getGroup().getEpoch()
         || command.getAttempt() != step.getRecord().getAttemptCount() + 1
         || !step.allowsAttempt(command.getPolicy(), state.getTimeMillis())
-        || (step.getTask().getProgress().getTerminated() && !state.isApplyingFormat3())
         || state.isProviderPaused(step.getRecord().getProvider())) {
       return CommandResults.STALE;
     }
@@ -71,15 +68,7 @@ final class CallApplier {
       record
           .setPolicy(policy)
           .setUncertainSinceMillis(state.getTimeMillis())
-<<<<<<< HEAD
           .setCalendarOffsetMillis(state.getCalendarOffsetMillis());
-||||||| 866e7f8
-      record.setPolicy(policy).setUncertainSinceMillis(state.getTimeMillis());
-    } else if (record.getUncertainAttemptsCount() == MAX_UNCERTAIN_ATTEMPT_COUNT) {
-=======
-          .setUncertainCalendarOffsetMillis(
-              state.getRecord().getSamples().getCalendarOffsetMillis());
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     } else if (!record.hasPolicy()) {
       record.setPolicy(policy);
     } else if (record.getUncertainAttemptsCount() >= MAX_UNCERTAIN_ATTEMPT_COUNT) {
@@ -173,12 +162,7 @@ final class CallApplier {
     if (isKnownNotApplied && uncertainIndex >= 0) {
       record.removeUncertainAttempts(uncertainIndex);
     }
-    ProviderResponse acceptedResponse = null;
     if (result.getStatus() == ATTEMPT_STATUS_ACCEPTED) {
-      if (!state.isApplyingFormat3()) {
-        acceptedResponse = result.getResponse();
-        startAcceptedTimeout(record, result.getAcceptedTimeoutMillis());
-      }
       record.setState(STEP_STATE_ACCEPTED);
     } else if (result.getStatus() == ATTEMPT_STATUS_DECLINED) {
       record.setHasProvisionalDecline(true);
@@ -203,27 +187,11 @@ final class CallApplier {
     record.setRetryAtMillis(
         state.getTimeMillis()
             + Math.clamp(result.getRetryAfterMillis(), 0, Limits.MAX_RETRY_AFTER.toMillis()));
-<<<<<<< HEAD
     steps.updateCall(
         step,
         record,
         result.getStatus() == ATTEMPT_STATUS_ACCEPTED && !state.isFormat3()
             ? result.getResponse()
             : null);
-||||||| 866e7f8
-    steps.updateCall(step, record);
-=======
-    steps.updateCall(step, record, acceptedResponse);
-  }
-
-  /** The acceptance of a second attempt does not postpone the listing. */
-  private void startAcceptedTimeout(OpenStepRecord.Builder record, long timeoutMillis) {
-    if (record.getState() != STEP_STATE_ACCEPTED) {
-      record.setAcceptedDeadlineMillis(
-          LongMath.saturatedAdd(
-              state.getTimeMillis(),
-              timeoutMillis > 0 ? timeoutMillis : Limits.DEFAULT_ACCEPTED_TIMEOUT.toMillis()));
-    }
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 }

@@ -1,6 +1,5 @@
 package dev.baton.core.apply;
 
-<<<<<<< HEAD
 import dev.baton.core.state.DataLosses;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
@@ -12,7 +11,6 @@ import dev.baton.protocol.DecideDataLoss;
 import dev.baton.protocol.OpenStepRecord;
 import dev.baton.protocol.ShardRecord;
 import dev.baton.protocol.StepKind;
-import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -98,12 +96,7 @@ final class DataLossApplier {
   }
 
   private void updateOpenEffects() {
-    // The events of one task must be appended in the same order on every replica.
-    List<OpenStep> calls =
-        state.getSteps().getCalls().stream()
-            .sorted(Comparator.comparingInt(OpenStep::getIndex))
-            .toList();
-    for (OpenStep step : calls) {
+    for (OpenStep step : state.getSteps().listCalls(call -> true)) {
       OpenStepRecord.Builder record = step.getRecord().toBuilder();
       int lostIndex = record.getUncertainAttemptsList().indexOf(LOST_ATTEMPT);
       if (lostIndex >= 0) {
@@ -133,130 +126,6 @@ final class DataLossApplier {
     if (isScheduledDuringHold && record.hasDueAtMillis() && !state.isBeforeFormat6()) {
       long holdMillis = state.getTimeMillis() - record.getScheduledAtMillis();
       record.setDueAtMillis(record.getDueAtMillis() + holdMillis);
-||||||| 866e7f8
-=======
-import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
-
-import dev.baton.core.state.OpenStep;
-import dev.baton.core.state.ShardState;
-import dev.baton.core.state.Task;
-import dev.baton.protocol.AttemptId;
-import dev.baton.protocol.CommandResult;
-import dev.baton.protocol.DataLoss;
-import dev.baton.protocol.DecideDataLoss;
-import dev.baton.protocol.OpenStepRecord;
-import dev.baton.protocol.ShardRecord;
-import dev.baton.protocol.StepKind;
-import java.util.List;
-
-/**
- * Applies the commands about writes that may be lost. In those writes a surviving task may have
- * sent any of its remaining effects, so each gets one uncertain attempt that no report can clear.
- * The rules for unknown outcomes then decide whether it is sent, queried or listed.
- */
-final class DataLossApplier {
-  private static final AttemptId LOST_ATTEMPT = AttemptId.newBuilder().setPermitTerm(1).build();
-  private static final String ACCEPTED_REASON = "data_loss";
-  private static final String SUSPECTED_REASON = "disks_unconfirmed";
-
-  /** Keeps new owner epochs above those that clients and providers saw in the lost writes. */
-  private static final long SKIPPED_EPOCH_COUNT = 1L << 24;
-
-  private final ShardState state;
-  private final StepTransitions steps;
-
-  DataLossApplier(ShardState state, StepTransitions steps) {
-    this.state = state;
-    this.steps = steps;
-  }
-
-  CommandResult applyLoss(DataLoss loss) {
-    ShardRecord.Builder record = state.editRecord();
-    long oldestInstance =
-        state.getTasks().getLiveTasks().values().stream()
-            .mapToLong(Task::getInstance)
-            .min()
-            .orElse(Long.MAX_VALUE);
-    List<DataLoss> earlierLosses =
-        record.getDataLossesList().stream()
-            .filter(
-                earlier -> !earlier.getAccepted() || earlier.getLastInstance() >= oldestInstance)
-            .toList();
-    record
-        .clearDataLosses()
-        .addAllDataLosses(earlierLosses)
-        .addDataLosses(loss)
-        .setLastEpoch(record.getLastEpoch() + SKIPPED_EPOCH_COUNT);
-    updateOpenEffects();
-    return CommandResults.OK;
-  }
-
-  CommandResult applyDecision(DecideDataLoss decision) {
-    if (!state.isDataLossSuspected()) {
-      return CommandResults.DUPLICATE;
-    }
-    List<DataLoss> losses =
-        state.getRecord().getDataLossesList().stream()
-            .filter(loss -> loss.getAccepted() || decision.getAccepted())
-            .map(loss -> loss.toBuilder().setAccepted(true).build())
-            .toList();
-    state.editRecord().clearDataLosses().addAllDataLosses(losses);
-    updateOpenEffects();
-    return CommandResults.OK;
-  }
-
-  /** Returns whether lost writes may have sent a remaining step of {@code task}. */
-  boolean mayHaveSent(Task task, StepKind kind) {
-    return !listLosses(task, kind).isEmpty();
-  }
-
-  /** Adds the lost attempt to {@code record} and returns true, if it is an effect of a survivor. */
-  boolean addLostAttempt(Task task, OpenStepRecord.Builder record) {
-    List<DataLoss> losses = listLosses(task, record.getKind());
-    if (losses.isEmpty()) {
-      return false;
-    }
-    DataLoss first = losses.getFirst();
-    if (record.getUncertainAttemptsCount() == 0) {
-      record.clearPolicy().clearReason();
-    }
-    if (record.getUncertainAttemptsCount() == 0
-        || first.getTimeMillis() < record.getUncertainSinceMillis()) {
-      record
-          .setUncertainSinceMillis(first.getTimeMillis())
-          .setUncertainCalendarOffsetMillis(first.getCalendarOffsetMillis());
-    }
-    if (record.getReason().isEmpty()) {
-      record.setReason(
-          losses.stream().anyMatch(DataLoss::getAccepted) ? ACCEPTED_REASON : SUSPECTED_REASON);
-    }
-    record.addUncertainAttempts(LOST_ATTEMPT);
-    return true;
-  }
-
-  private List<DataLoss> listLosses(Task task, StepKind kind) {
-    if (state.getRecord().getDataLossesCount() == 0 || kind != STEP_KIND_EFFECT) {
-      return List.of();
-    }
-    return state.getRecord().getDataLossesList().stream()
-        .filter(loss -> task.getInstance() <= loss.getLastInstance())
-        .toList();
-  }
-
-  private void updateOpenEffects() {
-    for (OpenStep step : state.getSteps().listCalls(step -> true)) {
-      OpenStepRecord.Builder record = step.getRecord().toBuilder();
-      int lostIndex = record.getUncertainAttemptsList().indexOf(LOST_ATTEMPT);
-      if (lostIndex >= 0) {
-        record.removeUncertainAttempts(lostIndex);
-      }
-      if (record.getReason().equals(SUSPECTED_REASON)) {
-        record.clearReason();
-      }
-      if (addLostAttempt(step.getTask(), record) || lostIndex >= 0) {
-        steps.updateCall(step, record);
-      }
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     }
   }
 }

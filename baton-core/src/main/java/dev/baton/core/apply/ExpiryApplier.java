@@ -8,7 +8,6 @@ import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.Mutation;
-import dev.baton.core.state.ExpiryQueues;
 import dev.baton.core.state.SearchIndex;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.StateKeys;
@@ -16,30 +15,32 @@ import dev.baton.core.state.StateTransaction;
 import dev.baton.core.state.StoredValues;
 import dev.baton.core.state.Task;
 import dev.baton.protocol.CommandResult;
-<<<<<<< HEAD
-import dev.baton.protocol.EffectSummary;
-||||||| 866e7f8
-=======
 import dev.baton.protocol.DeletePayloads;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.ExpireTasks;
 import dev.baton.protocol.ShardRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiPredicate;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
-/** Removes the history of finished tasks after their retention, and later their IDs. */
+/**
+ * Removes the history of finished tasks after their retention, and later their IDs.
+ *
+ * <p>An ID is remembered as a hash. It keeps its archive key instead in formats 3 to 6, and if the
+ * task has an outcome that a gateway may still contradict, which is removed with the ID.
+ */
 final class ExpiryApplier {
-  private static final int MAX_TASKS_PER_COMMAND = 64;
+  private static final int MAX_RECORDS_PER_QUEUE = 64;
 
-  /** The IDs of one such interval share a record of their queue, and expire together. */
+  /** The hashed IDs of one such interval share a record of their queue, and expire together. */
   private static final long ID_BATCH_MILLIS = 1_000;
 
-  private record RememberedId(ByteString key, long queuedAtMillis) {}
+  private record HashedId(ByteString key, long finishedAtMillis) {}
 
   private final ShardState state;
   private final StateTransaction transaction;
@@ -51,109 +52,15 @@ final class ExpiryApplier {
 
   /** Returns OK if more tasks may be due, and DUPLICATE otherwise. */
   CommandResult applyExpiry(ExpireTasks command) {
-    ShardRecord.Builder record = state.editRecord();
-    state.getOwnership().removeUnusedGroups(record.getLastTerm());
-
+    state.getOwnership().removeUnusedGroups(state.getRecord().getLastTerm());
     // The IDs come first, so an ID outlasts the command that expires its history.
-    Map<ByteString, byte[]> dueIds =
-        takeDueTasks(StateKeys.ID_EXPIRY, record.getIdExpiryCursor(), getIdDelayMillis(command));
-    dueIds.forEach(
-        (queueKey, value) -> {
-          record.setIdExpiryCursor(queueKey);
-          StateKeys.decodeIdExpiry(queueKey, value)
-              .forEach(key -> transaction.deleteValue(Keyspace.INDEX, key));
-        });
-    Map<ByteString, byte[]> dueHistories =
-        takeDueTasks(
-            StateKeys.HISTORY_EXPIRY,
-            record.getHistoryExpiryCursor(),
-            command.getHistoryRetentionMillis());
-    List<RememberedId> rememberedIds = new ArrayList<>();
-    dueHistories.forEach(
-        (queueKey, taskId) -> {
-          record.setHistoryExpiryCursor(queueKey);
-<<<<<<< HEAD
-          expireHistory(requireNonNull(state.getTasks().findTask(taskId)), queueKey);
-        });
-    // The history retention under which these keys were queued is unknown, so none is deducted.
-    long remainingIdRetentionMillis =
-        state.isFormat3()
-            ? Math.max(0, command.getIdRetentionMillis() - command.getHistoryRetentionMillis())
-            : command.getIdRetentionMillis();
-    int idCount =
-        expireIds(
-                takeDueTasks(
-                    StateKeys.ID_EXPIRY, record.getIdExpiryCursor(), remainingIdRetentionMillis),
-                record::setIdExpiryCursor)
-            + expireIds(
-                takeDueTasks(
-                    StateKeys.FINISH_TIME_ID_EXPIRY,
-                    record.getFinishTimeIdExpiryCursor(),
-                    command.getIdRetentionMillis()),
-                record::setFinishTimeIdExpiryCursor);
-    return Math.max(dueHistories.size(), idCount) >= MAX_TASKS_PER_COMMAND
-||||||| 866e7f8
-          expireHistory(requireNonNull(state.getTasks().findTask(taskId)));
-        });
-
-    long remainingIdRetentionMillis =
-        Math.max(0, command.getIdRetentionMillis() - command.getHistoryRetentionMillis());
-    Map<ByteString, String> dueIds =
-        takeDueTasks(StateKeys.ID_EXPIRY, record.getIdExpiryCursor(), remainingIdRetentionMillis);
-    dueIds.forEach(
-        (queueKey, taskId) -> {
-          record.setIdExpiryCursor(queueKey);
-          transaction.deleteValue(Keyspace.INDEX, StateKeys.encodeArchiveKey(taskId));
-        });
-    return Math.max(dueHistories.size(), dueIds.size()) == MAX_TASKS_PER_COMMAND
-=======
-          expireHistory(new String(taskId, UTF_8), queueKey, rememberedIds);
-        });
-    Multimaps.index(rememberedIds, id -> id.queuedAtMillis() / ID_BATCH_MILLIS)
-        .asMap()
-        .values()
-        .forEach(this::queueIds);
-    if (!dueHistories.isEmpty()) {
-      state.prefetchExpiries();
-    }
-    return Math.max(dueHistories.size(), dueIds.size()) == MAX_TASKS_PER_COMMAND
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+    int idRecordCount = expireIds(command);
+    int historyCount = expireHistories(command.getHistoryRetentionMillis());
+    return Math.max(historyCount, idRecordCount) >= MAX_RECORDS_PER_QUEUE
         ? CommandResults.OK
         : CommandResults.DUPLICATE;
   }
 
-  /** Removes the head of a queue, and returns its values by key. */
-  private Map<ByteString, byte[]> takeDueTasks(
-      byte queue, ByteString cursor, long retentionMillis) {
-    Map<ByteString, byte[]> records =
-        ExpiryQueues.readDueRecords(
-            transaction::scanIndex,
-            queue,
-            cursor,
-            state.getTimeMillis() - retentionMillis,
-            MAX_TASKS_PER_COMMAND);
-    records.keySet().forEach(key -> transaction.deleteValue(Keyspace.INDEX, key.toByteArray()));
-    return records;
-  }
-
-<<<<<<< HEAD
-  /** Returns the number of removed IDs. */
-  private int expireIds(Map<ByteString, String> dueIds, Consumer<ByteString> cursorSetter) {
-    dueIds.forEach(
-        (queueKey, taskId) -> {
-          cursorSetter.accept(queueKey);
-          transaction.deleteValue(Keyspace.INDEX, StateKeys.encodeArchiveKey(taskId));
-          if (!state.isFormat3()) {
-            deleteAttachments(StateKeys.decodeExpiryInstance(queueKey), (key, value) -> true);
-          }
-        });
-    return dueIds.size();
-  }
-
-  private void expireHistory(Task task, ByteString queueKey) {
-||||||| 866e7f8
-  private void expireHistory(Task task) {
-=======
   /** The task stays in the history's queue, so that its ID expires at the usual time. */
   CommandResult applyDeletion(DeletePayloads command) {
     Task task = state.getTasks().findTask(command.getTaskId());
@@ -178,122 +85,164 @@ final class ExpiryApplier {
     return CommandResults.OK;
   }
 
-  private void removeHistory(Task task) {
-    transaction.deleteHistory(task);
-    SearchIndex.removeTask(transaction, task);
-    state.getAttachments().deleteAll(task);
-    state.getTasks().expireTask(task);
+  /** Returns the number of records that it has removed from the queues. */
+  private int expireIds(ExpireTasks command) {
+    ShardRecord.Builder record = state.editRecord();
+    long retentionMillis = command.getIdRetentionMillis();
+    // The history retention under which format 3 queued an ID is unknown, so none is deducted.
+    long remainingRetentionMillis =
+        state.isFormat3()
+            ? Math.max(0, retentionMillis - command.getHistoryRetentionMillis())
+            : retentionMillis;
+    return takeDueRecords(
+            StateKeys.ID_EXPIRY,
+            record.getIdExpiryCursor(),
+            record::setIdExpiryCursor,
+            remainingRetentionMillis,
+            this::expireArchivedId)
+        + takeDueRecords(
+            StateKeys.FINISH_TIME_ID_EXPIRY,
+            record.getFinishTimeIdExpiryCursor(),
+            record::setFinishTimeIdExpiryCursor,
+            retentionMillis,
+            this::expireArchivedId)
+        + takeDueRecords(
+            StateKeys.HASHED_ID_EXPIRY,
+            record.getHashedIdExpiryCursor(),
+            record::setHashedIdExpiryCursor,
+            retentionMillis,
+            (queueKey, value) -> deleteValues(StateKeys.decodeIdExpiry(queueKey, value)));
   }
 
-  private void expireHistory(String taskId, ByteString queueKey, List<RememberedId> rememberedIds) {
-    long instance = StateKeys.decodeExpiryInstance(queueKey);
+  private void expireArchivedId(ByteString queueKey, byte[] taskId) {
+    transaction.deleteValue(Keyspace.INDEX, StateKeys.encodeArchiveKey(new String(taskId, UTF_8)));
+    if (!state.isFormat3()) {
+      deleteValues(state.getAttachments().scanKeys(StateKeys.decodeExpiryInstance(queueKey)));
+    }
+  }
+
+  /** Returns the number of records that it has removed from the queue. */
+  private int expireHistories(long retentionMillis) {
+    ShardRecord.Builder record = state.editRecord();
+    List<HashedId> hashedIds = new ArrayList<>();
+    int historyCount =
+        takeDueRecords(
+            StateKeys.HISTORY_EXPIRY,
+            record.getHistoryExpiryCursor(),
+            record::setHistoryExpiryCursor,
+            retentionMillis,
+            (queueKey, taskId) -> expireHistory(new String(taskId, UTF_8), queueKey, hashedIds));
+    Multimaps.index(hashedIds, id -> id.finishedAtMillis() / ID_BATCH_MILLIS)
+        .asMap()
+        .values()
+        .forEach(this::queueHashedIds);
+    if (historyCount > 0) {
+      state.prefetchExpiries();
+    }
+    return historyCount;
+  }
+
+  /**
+   * Removes the head of a queue, passes its records to {@code visitor}, and returns their count.
+   */
+  private int takeDueRecords(
+      byte queue,
+      ByteString cursor,
+      Consumer<ByteString> cursorSetter,
+      long retentionMillis,
+      BiConsumer<ByteString, byte[]> visitor) {
+    Map<ByteString, byte[]> records = new LinkedHashMap<>();
+    byte[] fromKey = StateKeys.computeResumeKey(new byte[] {queue}, cursor);
+    byte[] toKey =
+        StateKeys.encodeExpiryKey(queue, Math.max(0, state.getTimeMillis() - retentionMillis), 0);
+    if (Arrays.compareUnsigned(fromKey, toKey) < 0) {
+      transaction.scanIndex(
+          fromKey,
+          toKey,
+          (key, value) -> {
+            records.put(ByteString.copyFrom(key), value);
+            return records.size() < MAX_RECORDS_PER_QUEUE;
+          });
+    }
+    records.forEach(
+        (key, value) -> {
+          transaction.deleteValue(Keyspace.INDEX, key.toByteArray());
+          cursorSetter.accept(key);
+          visitor.accept(key, value);
+        });
+    return records.size();
+  }
+
+  private void expireHistory(String taskId, ByteString queueKey, List<HashedId> hashedIds) {
     Task task = requireNonNull(state.getTasks().findTask(taskId));
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     if (task.getProgress().getConflictCount() > 0) {
       state.getTasks().queueForExpiry(task, state.getTimeMillis());
       return;
     }
+    long instance = StateKeys.decodeExpiryInstance(queueKey);
+    boolean keepsOutcomes;
     if (task.isExpired()) {
       transaction.deleteValue(Keyspace.INDEX, StateKeys.encodeDeletionKey(instance));
+      keepsOutcomes = !state.getAttachments().scanKeys(instance).isEmpty();
     } else {
-      removeHistory(task);
+      keepsOutcomes = removeHistory(task);
     }
-<<<<<<< HEAD
+    long finishedAtMillis = StateKeys.decodeExpiryTimeMillis(queueKey);
+    if (keepsOutcomes || state.isBeforeFormat7()) {
+      transaction.putValue(
+          Keyspace.INDEX,
+          state.isFormat3()
+              ? StateKeys.encodeExpiryKey(StateKeys.ID_EXPIRY, state.getTimeMillis(), instance)
+              : StateKeys.encodeExpiryKey(
+                  StateKeys.FINISH_TIME_ID_EXPIRY, finishedAtMillis, instance),
+          taskId.getBytes(UTF_8));
+    } else {
+      byte[] key = state.getTasks().rememberId(taskId, task.getHeader().getDigest());
+      hashedIds.add(new HashedId(ByteString.copyFrom(key), finishedAtMillis));
+    }
+  }
+
+  /** Returns whether the task keeps an outcome that a gateway may still contradict. */
+  private boolean removeHistory(Task task) {
+    transaction.deleteHistory(task);
     SearchIndex.removeTask(transaction, task);
-    deleteAttachments(
-        task.getInstance(), (key, value) -> state.isFormat3() || !mayBeContradicted(key, value));
     state.getTasks().expireTask(task);
-    transaction.putValue(
-        Keyspace.INDEX,
-        state.isFormat3()
-            ? StateKeys.encodeExpiryKey(
-                StateKeys.ID_EXPIRY, state.getTimeMillis(), task.getInstance())
-            : StateKeys.encodeExpiryKey(
-                StateKeys.FINISH_TIME_ID_EXPIRY,
-                StateKeys.decodeExpiryTimeMillis(queueKey),
-                task.getInstance()),
-        task.getId().getBytes(UTF_8));
+    List<byte[]> keys = state.getAttachments().listKeys(task);
+    List<byte[]> expiredKeys =
+        keys.stream().filter(key -> state.isFormat3() || !mayBeContradicted(key)).toList();
+    deleteValues(expiredKeys);
+    return expiredKeys.size() < keys.size();
   }
 
   /** Returns whether the attachment is an outcome for which a gateway may still report a result. */
-  private static boolean mayBeContradicted(byte[] key, byte[] value) {
+  private boolean mayBeContradicted(byte[] key) {
     if (!StateKeys.isSavedOutcomeKey(key)) {
       return false;
     }
-    EffectSummary saved = StoredValues.parseValue(EffectSummary.parser(), value);
+    EffectSummary saved =
+        StoredValues.parseValue(
+            EffectSummary.parser(), requireNonNull(transaction.getIndexValue(key)));
     return saved.getIsResolvedExternally()
         && saved.getAttemptCount() > 0
         && saved.getReason().isEmpty();
   }
 
-  private void deleteAttachments(long instance, BiPredicate<byte[], byte[]> filter) {
-    byte[] prefix = StateKeys.encodeAttachmentPrefix(instance);
-    state
-        .getStore()
-        .scan(
-            Keyspace.INDEX,
-            prefix,
-            StateKeys.computePrefixEnd(prefix),
-            (key, value) -> {
-              if (filter.test(key, value)) {
-                transaction.deleteValue(Keyspace.INDEX, key);
-              }
-              return true;
-            });
-||||||| 866e7f8
-    SearchIndex.removeTask(transaction, task);
-    byte[] prefix = StateKeys.encodeAttachmentPrefix(task.getInstance());
-    state
-        .getStore()
-        .scan(
-            Keyspace.INDEX,
-            prefix,
-            StateKeys.computePrefixEnd(prefix),
-            (key, value) -> {
-              transaction.deleteValue(Keyspace.INDEX, key);
-              return true;
-            });
-    state.getTasks().expireTask(task);
-    transaction.putValue(
-        Keyspace.INDEX,
-        StateKeys.encodeExpiryKey(StateKeys.ID_EXPIRY, state.getTimeMillis(), task.getInstance()),
-        task.getId().getBytes(UTF_8));
-=======
-    if (state.isApplyingFormat3()) {
-      transaction.putValue(
-          Keyspace.INDEX,
-          StateKeys.encodeExpiryKey(StateKeys.ID_EXPIRY, state.getTimeMillis(), instance),
-          taskId.getBytes(UTF_8));
-      return;
-    }
-    rememberedIds.add(
-        new RememberedId(
-            ByteString.copyFrom(state.getTasks().rememberId(taskId, task.getHeader().getDigest())),
-            StateKeys.decodeExpiryTime(queueKey)));
-  }
-
   /** Queues {@code ids} under the latest of their times, so that none expires early. */
-  private void queueIds(Collection<RememberedId> ids) {
+  private void queueHashedIds(Collection<HashedId> ids) {
     Mutation queueRecord =
         StateKeys.encodeIdExpiry(
-            List.copyOf(ids).getLast().queuedAtMillis(),
+            List.copyOf(ids).getLast().finishedAtMillis(),
             ids.stream().map(id -> id.key().toByteArray()).toList());
     byte[] key = queueRecord.key();
     transaction.putValue(Keyspace.INDEX, key, requireNonNull(queueRecord.value()));
-    // The cursor may have passed this key: in its millisecond, or at a later key of format 3.
-    if (Arrays.compareUnsigned(key, state.getRecord().getIdExpiryCursor().toByteArray()) <= 0) {
-      state.editRecord().setIdExpiryCursor(ByteString.copyFrom(key, 0, 1 + Long.BYTES));
+    // The keys of one millisecond are ordered by hash, so the cursor may have passed this one.
+    ShardRecord.Builder record = state.editRecord();
+    if (Arrays.compareUnsigned(key, record.getHashedIdExpiryCursor().toByteArray()) <= 0) {
+      record.setHashedIdExpiryCursor(ByteString.copyFrom(key, 0, 1 + Long.BYTES));
     }
   }
 
-  /**
-   * An ID is queued under the time at which its task finished, so its expiry does not depend on the
-   * retention of histories. Format 3 queued it under the time at which the history expired.
-   */
-  private long getIdDelayMillis(ExpireTasks command) {
-    return state.isApplyingFormat3()
-        ? Math.max(0, command.getIdRetentionMillis() - command.getHistoryRetentionMillis())
-        : command.getIdRetentionMillis();
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+  private void deleteValues(List<byte[]> keys) {
+    keys.forEach(key -> transaction.deleteValue(Keyspace.INDEX, key));
   }
 }

@@ -5,6 +5,7 @@ import static dev.baton.protocol.ResultCode.RESULT_CODE_INVALID_TASK_STATE;
 import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
 import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 
+import dev.baton.core.state.DataLosses;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.Task;
@@ -65,8 +66,7 @@ record ResetApplier(ShardState state, StepTransitions steps) {
       return "it has started to compensate";
     }
     // A reset changes the indexes of later effects, and so their keys.
-    if (state.getRecord().getDataLossesList().stream()
-        .anyMatch(loss -> task.getInstance() <= loss.getLastInstance())) {
+    if (!DataLosses.listLosses(state, task, STEP_KIND_EFFECT).isEmpty()) {
       return "any of its effects may have been sent in writes that are lost";
     }
     for (OpenStep step : openSteps) {

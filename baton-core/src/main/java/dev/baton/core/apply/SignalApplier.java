@@ -20,15 +20,9 @@ import dev.baton.protocol.SignalReceived;
 import dev.baton.protocol.SignalTask;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.TaskProgress;
-<<<<<<< HEAD
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-||||||| 866e7f8
-import java.util.Arrays;
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import org.jspecify.annotations.Nullable;
 
 /** Saves signals and hands them, in order of arrival, to the steps that wait for them. */

@@ -23,11 +23,7 @@ public final class StateMachine {
   private final OwnershipApplier ownership;
   private final ExpiryApplier expiry;
   private final DataLossApplier losses;
-<<<<<<< HEAD
   private final RequestDeduplicator requests;
-||||||| 866e7f8
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
   public StateMachine(String clusterName, ShardState state, ApplyObserver observer) {
     this.state = state;
@@ -46,18 +42,10 @@ public final class StateMachine {
 
   public void applyEntry(long index, long term, LogEntry entry) {
     checkState(
-<<<<<<< HEAD
         FormatVersions.isSupported(entry.getFormatVersion()),
-||||||| 866e7f8
-        entry.getFormatVersion() == FormatVersions.LOG_ENTRY,
-=======
-        entry.getFormatVersion() >= FormatVersions.OLDEST_LOG_ENTRY
-            && entry.getFormatVersion() <= FormatVersions.LOG_ENTRY,
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
         "The log entry at index=%s has format_version=%s, which this release cannot apply.",
         index,
         entry.getFormatVersion());
-    state.startEntry(entry);
     ShardRecord.Builder record = state.editRecord();
     long expectedSequence = term == record.getLastTerm() ? record.getLastSequence() + 1 : 1;
     if (entry.getSequence() == expectedSequence) {
@@ -74,9 +62,6 @@ public final class StateMachine {
           .setLastSequence(expectedSequence)
           .setSendLeaseExtensionMillis(entry.getSendLeaseExtensionMillis())
           .setTimeMillis(Math.max(record.getTimeMillis(), entry.getTimeMillis()));
-      if (entry.hasSamples()) {
-        record.setSamples(entry.getSamples());
-      }
       state
           .getTasks()
           .prefetchTasks(Lists.transform(entry.getCommandsList(), StateMachine::getTaskId));

@@ -90,22 +90,12 @@ public final class StepTransitions {
 
   /** Saves {@code record} with the step state that follows from it. */
   void updateCall(OpenStep step, OpenStepRecord.Builder record) {
-<<<<<<< HEAD
     updateCall(step, record, null);
   }
 
   /** {@code acceptance} is the reply with which the provider has accepted the effect, if any. */
   void updateCall(
       OpenStep step, OpenStepRecord.Builder record, @Nullable ProviderResponse acceptance) {
-||||||| 866e7f8
-=======
-    updateCall(step, record, /* acceptedResponse= */ null);
-  }
-
-  /** Also adds {@code acceptedResponse}, the reply that accepted the effect, to the history. */
-  void updateCall(
-      OpenStep step, OpenStepRecord.Builder record, @Nullable ProviderResponse acceptedResponse) {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     if (record.getHasProvisionalDecline() && record.getUncertainAttemptsCount() == 0) {
       byte[] decline =
           state.getTransaction().getIndexValue(StateKeys.encodeProvisionalDeclineKey(step));
@@ -118,23 +108,9 @@ public final class StepTransitions {
     }
     OpenStepRecord previous = step.getRecord();
     record.setState(computeCallState(step, record));
-<<<<<<< HEAD
     if (record.getState() == STEP_STATE_UNRESOLVED
         && previous.getState() != STEP_STATE_UNRESOLVED) {
       record.setListedAtMillis(state.getCalendarMillis(step.getTask()));
-||||||| 866e7f8
-    if (record.getState() == STEP_STATE_UNRESOLVED
-        && previous.getState() != STEP_STATE_UNRESOLVED) {
-      record.setListedAtMillis(state.getTimeMillis());
-=======
-    if (record.getState() == STEP_STATE_ACCEPTED
-        && state.getTimeMillis() >= OpenStep.getAcceptedDeadlineMillis(record)
-        && !state.isApplyingFormat3()) {
-      record.setAcceptedOverdue(true).setReason("accepted_timeout");
-    }
-    if (OpenStep.getVisibleState(record) == STEP_STATE_UNRESOLVED && !step.isUnresolved()) {
-      record.setListedAtMillis(state.getCalendarMillis());
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       if (record.getReason().isEmpty()) {
         record.setReason(
             state.isProviderPaused(record.getProvider())
@@ -143,13 +119,7 @@ public final class StepTransitions {
       }
     }
     state.getSteps().updateStep(step, record.build());
-<<<<<<< HEAD
     recordProgress(step, previous, acceptance);
-||||||| 866e7f8
-    recordProgress(step, previous);
-=======
-    recordProgress(step, previous, acceptedResponse);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     if (!step.hasOpenPermit()) {
       observer.onCallWaiting(step);
     }
@@ -166,30 +136,15 @@ public final class StepTransitions {
   StepResult completeStep(OpenStep step, StepCompleted.Builder completion, long receivedAtMillis) {
     Task task = step.getTask();
     OpenStepRecord record = step.getRecord();
-<<<<<<< HEAD
     ProviderResponse response = completion.getResult().getResponse();
     if (!canSaveReply(task, response)) {
       completion.getResultBuilder().setResponse(omitBody(response));
-||||||| 866e7f8
-    int bodyBytes = completion.getResult().getResponse().getBody().size();
-    if (bodyBytes > 0 && !task.hasHistoryCapacity(bodyBytes)) {
-      completion.getResultBuilder().getResponseBuilder().clearBody().setBodyOmitted(true);
-=======
-    if (!canSaveBody(step, completion.getResult().getResponse())) {
-      completion.getResultBuilder().getResponseBuilder().clearBody().setBodyOmitted(true);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     }
     Outcome outcome = completion.getResult().getOutcome();
     if (record.getKind() == STEP_KIND_EFFECT
         && (outcome != OUTCOME_SUCCEEDED || completion.hasAttribution())) {
       // Apply never reads the history, so this record is what a late report is compared with.
-<<<<<<< HEAD
       // Only a resolution can contradict the provider's own success, and it describes the effect.
-||||||| 866e7f8
-      // Nothing can contradict the provider's own success.
-=======
-      // The provider's own success, the common case, has none. See EffectIdentity.
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       state
           .getAttachments()
           .putValue(
@@ -216,13 +171,15 @@ public final class StepTransitions {
     return completion.getResult();
   }
 
-<<<<<<< HEAD
   /** A reply that task code may need, for example to compensate, can exceed the history limit. */
   boolean canSaveReply(Task task, ProviderResponse response) {
     if (state.isFormat3()) {
       return response.getBody().isEmpty() || task.hasHistoryCapacity(response.getBody().size());
     }
     int replyBytes = response.getBody().size() + response.getContentTypeBytes().size();
+    for (int index = 0; index < response.getHeadersCount(); index++) {
+      replyBytes += response.getHeaders(index).getSerializedSize();
+    }
     int maxBytes =
         task.getHeader().getIgnoresReplies()
             ? Limits.MAX_HISTORY_BYTES
@@ -239,16 +196,7 @@ public final class StepTransitions {
 
   private ProviderResponse omitBody(ProviderResponse response) {
     ProviderResponse.Builder omitted = response.toBuilder().clearBody().setBodyOmitted(true);
-    return (state.isFormat3() ? omitted : omitted.clearContentType()).build();
-||||||| 866e7f8
-=======
-  boolean canSaveBody(OpenStep step, ProviderResponse response) {
-    int bodyBytes = response.getBody().size();
-    return bodyBytes == 0
-        || (state.isApplyingFormat3()
-            ? step.getTask().hasHistoryCapacity(bodyBytes)
-            : step.getTask().hasReplyCapacity(step.getRecord(), bodyBytes));
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+    return (state.isFormat3() ? omitted : omitted.clearContentType().clearHeaders()).build();
   }
 
   void recordCompletion(Task task, StepKind kind, StepCompleted completion, long receivedAtMillis) {
@@ -261,11 +209,6 @@ public final class StepTransitions {
     progress
         .setBlocked(false)
         .setLastResultAtMillis(Math.max(progress.getLastResultAtMillis(), receivedAtMillis));
-    if (kind == STEP_KIND_EFFECT
-        && completion.getResult().getInterruption() == INTERRUPTION_TASK_STOPPING
-        && !state.isApplyingFormat3()) {
-      progress.setHasDroppedEffect(true);
-    }
     state.appendEvent(task, HistoryEvent.newBuilder().setStepCompleted(completion));
     observer.onStepCompleted(task, kind, completion);
   }
@@ -295,20 +238,11 @@ public final class StepTransitions {
   }
 
   private void recordProgress(
-<<<<<<< HEAD
       OpenStep step, OpenStepRecord previous, @Nullable ProviderResponse acceptance) {
-||||||| 866e7f8
-  private void recordProgress(OpenStep step, OpenStepRecord previous) {
-=======
-      OpenStep step, OpenStepRecord previous, @Nullable ProviderResponse acceptedResponse) {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     OpenStepRecord record = step.getRecord();
-    StepState visibleState = OpenStep.getVisibleState(record);
     boolean hasNewDetail =
-        acceptedResponse != null
-            || !record.getReason().equals(previous.getReason())
+        !record.getReason().equals(previous.getReason())
             || record.getLastStatusCode() != previous.getLastStatusCode();
-<<<<<<< HEAD
     Task task = step.getTask();
     // Repeated attempts must leave the history's capacity to the task's steps.
     boolean recordsAttempt =
@@ -329,38 +263,6 @@ public final class StepTransitions {
         event.setResponse(fitToHistory(task, acceptance));
       }
       state.appendEvent(task, HistoryEvent.newBuilder().setEffectProgressed(event));
-||||||| 866e7f8
-    if (record.getState() != previous.getState()
-        || (hasNewDetail && step.getTask().hasHistoryCapacity(0))) {
-      state.appendEvent(
-          step.getTask(),
-          HistoryEvent.newBuilder()
-              .setEffectProgressed(
-                  EffectProgressed.newBuilder()
-                      .setStepIndex(step.getIndex())
-                      .setState(record.getState())
-                      .setAttempt(record.getAttemptCount())
-                      .setReason(record.getReason())
-                      .setStatusCode(record.getLastStatusCode())));
-=======
-    if (visibleState == OpenStep.getVisibleState(previous)
-        && !(hasNewDetail && step.getTask().hasHistoryCapacity(0))) {
-      return;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     }
-    EffectProgressed.Builder event =
-        EffectProgressed.newBuilder()
-            .setStepIndex(step.getIndex())
-            .setState(visibleState)
-            .setAttempt(record.getAttemptCount())
-            .setReason(record.getReason())
-            .setStatusCode(record.getLastStatusCode());
-    if (acceptedResponse != null) {
-      event.setAcceptedResponse(acceptedResponse);
-      if (!canSaveBody(step, acceptedResponse)) {
-        event.getAcceptedResponseBuilder().clearBody().setBodyOmitted(true);
-      }
-    }
-    state.appendEvent(step.getTask(), HistoryEvent.newBuilder().setEffectProgressed(event));
   }
 }

@@ -37,8 +37,6 @@ import java.util.function.Function;
 
 /** Applies the commands that start a task or change its state. */
 final class TaskApplier {
-  private static final String CANNOT_CONTINUE_PREFIX = "The task was stopped and cannot continue: ";
-
   private final ShardState state;
   private final TaskTable tasks;
   private final ApplyObserver observer;
@@ -85,32 +83,20 @@ final class TaskApplier {
             // A copy, because the command shares the memory of its whole entry.
             .setDigest(ByteString.copyFrom(command.getDigest().asReadOnlyByteBuffer()))
             .setStartedAtMillis(state.getCalendarMillis())
-<<<<<<< HEAD
-            .setIgnoresReplies(specification.getIgnoresReplies() && !state.isFormat3())
-||||||| 866e7f8
-            .setStartedAtMillis(state.getTimeMillis())
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
             .setTraceParent(specification.getTraceParent())
             .setInputBytes(specification.getInput().size())
-            .setIgnoresReplies(specification.getIgnoresReplies() && !state.isApplyingFormat3());
+            .setIgnoresReplies(specification.getIgnoresReplies() && !state.isFormat3());
     specification.getLabelsMap().forEach(header::putLabels);
     if (specification.getTimeoutMillis() != 0) {
       header.setTimeoutAtMillis(
           computeDeadlineMillis(state.getTimeMillis(), specification.getTimeoutMillis()));
     }
     Task task = tasks.createTask(header.build(), specification.getTypeVersion());
-<<<<<<< HEAD
     if (!state.isFormat3()) {
       tasks.editProgress(task).setLastResultAtMillis(state.getTimeMillis());
-||||||| 866e7f8
-=======
-    if (!state.isApplyingFormat3()) {
-      tasks
-          .editProgress(task)
-          .setLastResultAtMillis(state.getTimeMillis())
-          .setAttachmentKeySuffixes(ByteString.EMPTY);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+    }
+    if (!state.isBeforeFormat7()) {
+      tasks.editProgress(task).setAttachmentKeySuffixes(ByteString.EMPTY);
     }
     state.appendEvent(task, HistoryEvent.newBuilder().setStarted(specification));
     observer.onTaskStarted(task, specification);
@@ -140,7 +126,6 @@ final class TaskApplier {
    * Applies the state that the task's code has reached. A cancelled task compensates instead if it
    * would complete without one of its effects, or be suspended although it has been retried.
    */
-<<<<<<< HEAD
   void applyReportedState(Task task, TaskUpdate update) {
     StateChanged.Builder change = update.getStateChange().toBuilder().clearAttribution();
     if (isCancelling(task)
@@ -180,7 +165,8 @@ final class TaskApplier {
   private static boolean hasInterruptedEffect(Task task) {
     return task.getProgress().getHasDroppedEffect()
         || task.getOpenSteps().stream()
-            .anyMatch(step -> step.getRecord().getKind() == STEP_KIND_EFFECT);
+            .map(OpenStep::getRecord)
+            .anyMatch(step -> step.getKind() == STEP_KIND_EFFECT && !step.getUninterruptible());
   }
 
   /** The owner replays the task's code up to its last recorded step, and then compensates. */
@@ -195,57 +181,6 @@ final class TaskApplier {
   }
 
   private void changeState(Task task, StateChanged.Builder change, Set<Integer> detachedIndexes) {
-||||||| 866e7f8
-  void changeState(Task task, StateChanged.Builder change) {
-=======
-  void applyReportedState(Task task, StateChanged.Builder change) {
-    boolean isCancelling = isCancelling(task);
-    if (isCancelling && change.getState() == TASK_STATE_COMPLETED && hasInterruptedEffect(task)) {
-      startCompensating(task, "The task was stopped before all its effects were applied.");
-    } else if (isCancelling
-        && change.getState() == TASK_STATE_SUSPENDED
-        && task.getProgress().getRetried()) {
-      startCompensating(task, CANNOT_CONTINUE_PREFIX + change.getReason());
-    } else {
-      changeState(task, change);
-    }
-  }
-
-  /** Ends the execution of a task whose update is refused. A cancelled task does not need it. */
-  void stopAfterRefusal(Task task, String refusal) {
-    if (isCancelling(task)) {
-      startCompensating(task, CANNOT_CONTINUE_PREFIX + refusal);
-    } else {
-      changeState(
-          task, StateChanged.newBuilder().setState(TASK_STATE_SUSPENDED).setReason(refusal));
-      steps.invalidateExecution(task);
-    }
-  }
-
-  /** Returns whether the task is cancelled or has timed out, and does not compensate yet. */
-  private boolean isCancelling(Task task) {
-    return task.getProgress().getCancelRequested()
-        && !task.getProgress().getCompensating()
-        && !state.isApplyingFormat3();
-  }
-
-  /** An open effect counts too, because it is dropped if its attempt does not apply. */
-  private static boolean hasInterruptedEffect(Task task) {
-    return task.getProgress().getHasDroppedEffect()
-        || task.getOpenSteps().stream()
-            .map(OpenStep::getRecord)
-            .anyMatch(step -> step.getKind() == STEP_KIND_EFFECT && !step.getUninterruptible());
-  }
-
-  /** The owner replays the task's code up to its last recorded step, and then compensates. */
-  private void startCompensating(Task task, String reason) {
-    changeState(
-        task, StateChanged.newBuilder().setState(TASK_STATE_COMPENSATING).setReason(reason));
-    steps.invalidateExecution(task);
-  }
-
-  private void changeState(Task task, StateChanged.Builder change) {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     TaskProgress.Builder progress = tasks.editProgress(task);
     if (change.getState() == TASK_STATE_CANCELLED && progress.getTimedOut()) {
       change.setState(TASK_STATE_FAILED).setReason("The task's timeout has passed.");
@@ -262,16 +197,8 @@ final class TaskApplier {
         interruptTask(task, detachedIndexes);
       }
     } else if (task.isFinished()) {
-<<<<<<< HEAD
       progress.setFinishedAtMillis(state.getCalendarMillis(task)).clearQueuedSignals();
       interruptTask(task, Set.of());
-||||||| 866e7f8
-      progress.setFinishedAtMillis(state.getTimeMillis()).clearQueuedSignals();
-      interruptTask(task);
-=======
-      progress.setFinishedAtMillis(state.getCalendarMillis()).clearQueuedSignals();
-      interruptTask(task);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     }
     state.appendEvent(task, HistoryEvent.newBuilder().setStateChanged(change));
     observer.onStateChanged(task);
@@ -319,20 +246,6 @@ final class TaskApplier {
   }
 
   private CommandResult retryTask(Task task, RetryTask command) {
-<<<<<<< HEAD
-    boolean changesVersion =
-        command.getTypeVersion() != 0
-            && command.getTypeVersion() != task.getProgress().getTypeVersion();
-    if (task.isActive() && task.getProgress().getRetried()) {
-      return changesVersion && !state.isFormat3()
-          ? correctVersion(task, command)
-          : CommandResults.DUPLICATE;
-||||||| 866e7f8
-    if (task.isActive() || task.isFinished()) {
-      return task.isActive() && task.getProgress().getRetried()
-          ? CommandResults.DUPLICATE
-          : CommandResults.rejectTaskState("retry", task);
-=======
     if (command.hasReset()) {
       CommandResult result =
           resets.discardSteps(task, command.getReset(), command.getAttribution());
@@ -340,11 +253,13 @@ final class TaskApplier {
         return result;
       }
     }
-    if (task.isActive() || task.isFinished()) {
-      return task.isActive() && task.getProgress().getRetried()
-          ? CommandResults.DUPLICATE
-          : CommandResults.rejectTaskState("retry", task);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+    boolean changesVersion =
+        command.getTypeVersion() != 0
+            && command.getTypeVersion() != task.getProgress().getTypeVersion();
+    if (task.isActive() && task.getProgress().getRetried()) {
+      return changesVersion && !state.isFormat3()
+          ? correctVersion(task, command)
+          : CommandResults.DUPLICATE;
     }
     if (task.isActive() || task.isFinished()) {
       return CommandResults.rejectTaskState("retry", task);
@@ -411,20 +326,11 @@ final class TaskApplier {
     if (!task.isFinished()) {
       return step.getRecord().getCompensation() || step.getRecord().getUninterruptible();
     }
-<<<<<<< HEAD
     // A cancellation or the start of the compensations has already interrupted what it must.
     boolean continuesEffects =
         state.isFormat3()
             ? task.getProgress().getState() == TASK_STATE_COMPLETED
             : !task.getProgress().getTerminated();
     return continuesEffects && step.getRecord().getKind() == STEP_KIND_EFFECT;
-||||||| 866e7f8
-    return task.getProgress().getState() == TASK_STATE_COMPLETED
-        && step.getRecord().getKind() == STEP_KIND_EFFECT;
-=======
-    return step.getRecord().getKind() == STEP_KIND_EFFECT
-        && (task.getProgress().getState() == TASK_STATE_COMPLETED
-            || (step.getRecord().getUninterruptible() && !task.getProgress().getTerminated()));
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 }

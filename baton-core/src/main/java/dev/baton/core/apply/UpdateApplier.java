@@ -81,29 +81,15 @@ final class UpdateApplier {
       return CommandResults.STALE;
     }
     String refusal =
-<<<<<<< HEAD
         command.getIsRefusal() && !state.isFormat3()
             ? update.getStateChange().getReason()
             : findLimitError(task, update);
     if (refusal != null) {
       refuseUpdate(task, command, refusal);
       return CommandResults.buildRejection(RESULT_CODE_LIMIT_EXCEEDED, "%s", refusal);
-||||||| 866e7f8
-    String limitError = findLimitError(task, update);
-    if (limitError != null) {
-      tasks.changeState(
-          task, StateChanged.newBuilder().setState(TASK_STATE_SUSPENDED).setReason(limitError));
-      steps.invalidateExecution(task);
-      return CommandResults.buildRejection(RESULT_CODE_LIMIT_EXCEEDED, "%s", limitError);
-=======
-        command.getRefusal().isEmpty() ? findLimitError(task, update) : command.getRefusal();
-    if (refusal != null) {
-      refuseUpdate(task, update, refusal);
-      return CommandResults.buildRejection(RESULT_CODE_LIMIT_EXCEEDED, "%s", refusal);
     }
     if (update.getLabelsCount() > 0) {
       state.getTasks().putLabels(task, update.getLabelsMap());
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     }
     long timerStartMillis = computeTimerStartMillis(task, update);
     int permitIndex = 0;
@@ -122,13 +108,7 @@ final class UpdateApplier {
       signals.deliverQueuedSignals(task, update.getStepsList());
     }
     if (update.hasStateChange()) {
-<<<<<<< HEAD
       tasks.applyReportedState(task, update);
-||||||| 866e7f8
-      tasks.changeState(task, update.getStateChange().toBuilder().clearAttribution());
-=======
-      tasks.applyReportedState(task, update.getStateChange().toBuilder().clearAttribution());
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     }
     state
         .getTasks()
@@ -152,32 +132,17 @@ final class UpdateApplier {
   }
 
   private @Nullable String findLimitError(Task task, TaskUpdate update) {
-<<<<<<< HEAD
-    boolean usesReserve = usesCompensationReserve(task);
-    int maxStepCount = usesReserve ? Limits.MAX_COMPENSATING_STEP_COUNT : Limits.MAX_STEP_COUNT;
-    if (update.getFirstStepIndex() + update.getStepsCount() > maxStepCount) {
-      return "The task would exceed the limit of " + maxStepCount + " steps.";
-||||||| 866e7f8
-  private static @Nullable String findLimitError(Task task, TaskUpdate update) {
-    if (update.getFirstStepIndex() + update.getStepsCount() > Limits.MAX_STEP_COUNT) {
-      return "The task would exceed the limit of " + Limits.MAX_STEP_COUNT + " steps.";
-=======
     if (update.getLabelsCount() > 0
         && Sets.union(task.getHeader().getLabelsMap().keySet(), update.getLabelsMap().keySet())
                 .size()
             > LabelRules.MAX_LABEL_COUNT) {
       return "The task would exceed the limit of " + LabelRules.MAX_LABEL_COUNT + " labels.";
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     }
-<<<<<<< HEAD
-||||||| 866e7f8
-=======
     boolean usesReserve = usesCompensationReserve(task);
     int maxStepCount = usesReserve ? Limits.MAX_COMPENSATING_STEP_COUNT : Limits.MAX_STEP_COUNT;
     if (update.getFirstStepIndex() + update.getStepsCount() > maxStepCount) {
       return "The task would exceed the limit of " + maxStepCount + " steps.";
     }
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     int maxBytes = usesReserve ? Limits.MAX_COMPENSATING_HISTORY_BYTES : Limits.MAX_HISTORY_BYTES;
     long freeBytes = maxBytes - task.getProgress().getHistoryBytes();
     // The size is computed only near the limit.
@@ -190,7 +155,6 @@ final class UpdateApplier {
   }
 
   private boolean usesCompensationReserve(Task task) {
-<<<<<<< HEAD
     return task.getProgress().getCompensating() && !state.isFormat3();
   }
 
@@ -218,33 +182,6 @@ final class UpdateApplier {
     steps.recordCompletion(
         task,
         step.getKind(),
-||||||| 866e7f8
-=======
-    return task.getProgress().getCompensating() && !state.isApplyingFormat3();
-  }
-
-  /** A refused compensation completes as not applied, so that the remaining ones can run. */
-  private void refuseUpdate(Task task, TaskUpdate update, String refusal) {
-    if (!usesCompensationReserve(task)
-        || update.getStepsCount() != 1
-        || !update.getSteps(0).getCompensation()
-        || update.getSteps(0).getKind() == STEP_KIND_LOCAL
-        || update.getFirstStepIndex() >= Limits.MAX_COMPENSATING_STEP_COUNT) {
-      tasks.stopAfterRefusal(task, refusal);
-      return;
-    }
-    int stepIndex = update.getFirstStepIndex();
-    StepDefinition definition = update.getSteps(0).toBuilder().clearRequest().build();
-    state.getTasks().editProgress(task).setStepCount(stepIndex + 1);
-    state.appendEvent(
-        task,
-        HistoryEvent.newBuilder()
-            .setStepScheduled(
-                StepScheduled.newBuilder().setStepIndex(stepIndex).setDefinition(definition)));
-    steps.recordCompletion(
-        task,
-        definition.getKind(),
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
         StepCompleted.newBuilder()
             .setStepIndex(stepIndex)
             .setResult(StepResult.newBuilder().setOutcome(OUTCOME_NOT_APPLIED).setRefusal(refusal))
@@ -264,22 +201,10 @@ final class UpdateApplier {
             && update.hasBlockedAtCompletedCount()
             && task.getCompletedStepCount() == task.getProgress().getStepCount();
     long lastResultAtMillis = task.getProgress().getLastResultAtMillis();
-<<<<<<< HEAD
     // A start in format 3 has its log time in the header instead.
-||||||| 866e7f8
-=======
-    // In format 3 the start is a log time, and does not count as a result.
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     long runnableAtMillis =
-<<<<<<< HEAD
         state.isFormat3() || lastResultAtMillis == 0
-            ? Math.max(task.getHeader().getStartedAtMillis(), lastResultAtMillis)
-||||||| 866e7f8
-        Math.max(task.getHeader().getStartedAtMillis(), task.getProgress().getLastResultAtMillis());
-=======
-        state.isApplyingFormat3() || lastResultAtMillis == 0
             ? Math.max(task.getStartedAtMillis(), lastResultAtMillis)
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
             : lastResultAtMillis;
     return isOnlySleeping
         ? Math.min(state.getTimeMillis(), runnableAtMillis + MAX_SLEEP_START_DELAY_MILLIS)
@@ -331,12 +256,7 @@ final class UpdateApplier {
   }
 
   private static boolean isInterrupted(Task task, StepDefinition definition) {
-<<<<<<< HEAD
-    return task.isStopping() && !definition.getCompensation();
-||||||| 866e7f8
-=======
     return task.isStopping() && !definition.getCompensation() && !definition.getUninterruptible();
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   private void openStep(
@@ -359,12 +279,7 @@ final class UpdateApplier {
       record.setDueAtMillis(
           TaskApplier.computeDeadlineMillis(timerStartMillis, definition.getDurationMillis()));
     }
-<<<<<<< HEAD
     boolean mayHaveApplied = false;
-||||||| 866e7f8
-=======
-    boolean mayHaveApplied = losses.addLostAttempt(task, record);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     if (OpenStep.isCallKind(definition.getKind())) {
       record
           .setName(definition.getName())
@@ -373,12 +288,7 @@ final class UpdateApplier {
           .setScheduledSequence(sequence)
           .setCalendarOffsetMillis(state.getCalendarOffsetMillis())
           .setRequestBytes(InputBodies.computeRestoredBytes(definition.getRequest()));
-<<<<<<< HEAD
       mayHaveApplied = losses.addLostAttempt(task, record);
-||||||| 866e7f8
-      if (permit != null && !state.isProviderPaused(record.getProvider())) {
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       if (permit != null && !mayHaveApplied && !state.isProviderPaused(record.getProvider())) {
         calls.openAttempt(record, permit);
       }

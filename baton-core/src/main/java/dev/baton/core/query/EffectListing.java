@@ -12,8 +12,6 @@ import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.ListEffects;
 import dev.baton.protocol.QueryResult;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 
 /**
  * One page of a shard's unresolved effects, from the heap, or conflicted effects, from the store.
@@ -36,22 +34,6 @@ final class EffectListing {
         }
       }
     }
-  }
-
-  /** Counts the saved conflicts by provider. */
-  static Map<String, Long> countConflicts(StateReader store) {
-    Map<String, Long> counts = new HashMap<>();
-    byte[] prefix = StateKeys.encodeConflictPrefix();
-    store.scan(
-        Keyspace.INDEX,
-        prefix,
-        StateKeys.computePrefixEnd(prefix),
-        (key, value) -> {
-          counts.merge(
-              StoredValues.parseValue(EffectSummary.parser(), value).getProvider(), 1L, Long::sum);
-          return true;
-        });
-    return counts;
   }
 
   QueryResult readPage() {

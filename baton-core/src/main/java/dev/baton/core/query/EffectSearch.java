@@ -18,21 +18,12 @@ import dev.baton.protocol.EffectPage;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.FindEffects;
 import dev.baton.protocol.HistoryEvent;
-<<<<<<< HEAD
 import dev.baton.protocol.ProviderResponse;
-||||||| 866e7f8
-=======
-import dev.baton.protocol.ProviderRequest;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.StepCompleted;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.StepScheduled;
-<<<<<<< HEAD
-||||||| 866e7f8
-=======
 import java.util.ArrayList;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,13 +46,8 @@ final class EffectSearch {
   private record OpenEffect(EffectSummary summary, HistoryReader history, int scheduledSequence) {}
 
   private final StateReader store;
-<<<<<<< HEAD
-  private final boolean needsHistory;
-||||||| 866e7f8
-=======
   private final FindEffects query;
   private final List<OpenEffect> openEffects = new ArrayList<>();
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
   private final SetMultimap<Integer, String> missingKeysBySlot = LinkedHashMultimap.create();
   private final ListMultimap<Integer, Candidate> candidatesBySlot = ArrayListMultimap.create();
@@ -69,12 +55,7 @@ final class EffectSearch {
 
   EffectSearch(ShardState state, FindEffects query) {
     store = state.getStore();
-<<<<<<< HEAD
-    needsHistory = query.getIncludeRequestContentType();
-||||||| 866e7f8
-=======
     this.query = query;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
     query.getEffectKeysList().stream()
         .filter(EffectKeys::isWellFormed)
@@ -104,20 +85,12 @@ final class EffectSearch {
             .values()) {
       var candidate = new Candidate(task.buildStepId(0), new HistoryReader(state, task));
       for (OpenStep step : task.getOpenSteps()) {
-<<<<<<< HEAD
-        if (!needsHistory && missingKeys.remove(step.getRecord().getEffectKey())) {
-          effects.addEffects(step.buildSummary());
-||||||| 866e7f8
-        if (missingKeys.remove(step.getRecord().getEffectKey())) {
-          effects.addEffects(step.buildSummary());
-=======
         if (missingKeys.remove(step.getRecord().getEffectKey())) {
           openEffects.add(
               new OpenEffect(
                   step.buildSummary(),
                   candidate.history(),
                   step.getRecord().getScheduledSequence()));
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
         }
       }
       candidatesBySlot.put(slot, candidate);
@@ -127,8 +100,7 @@ final class EffectSearch {
   private void addOpenEffect(OpenEffect effect) {
     EffectSummary.Builder summary = effect.summary().toBuilder();
     if (query.getIncludeRequestContentType()) {
-      int sequence = effect.scheduledSequence();
-      HistoryEvent event = effect.history().readEvents(sequence, sequence + 1).getFirst();
+      HistoryEvent event = effect.history().omitPayloads().readEvent(effect.scheduledSequence());
       summary.setRequestContentType(
           event.getStepScheduled().getDefinition().getRequest().getContentType());
     }
@@ -146,15 +118,18 @@ final class EffectSearch {
         (key, value) -> candidates.add(new Candidate(store, Task.parseArchivedTask(value))));
     // An expired task has no events, and the first event is no step.
     for (Candidate task :
-<<<<<<< HEAD
-        Iterables.filter(candidates, candidate -> candidate.history().getEventCount() > 1)) {
+        Iterables.filter(
+            candidates,
+            candidate -> !missingKeys.isEmpty() && candidate.history().getEventCount() > 1)) {
       searchHistory(task, missingKeys);
     }
   }
 
+  /** Reads no payload other than the replies of the effects that it finds. */
   private void searchHistory(Candidate task, Set<String> missingKeys) {
     Map<Integer, EffectSummary.Builder> effectsByStepIndex = new HashMap<>();
-    for (HistoryEvent event : task.history().readEvents(1, task.history().getEventCount())) {
+    for (HistoryEvent event :
+        task.history().omitPayloads().readEvents(1, task.history().getEventCount())) {
       StepScheduled step = event.getStepScheduled();
       if (missingKeys.remove(step.getEffectKey())) {
         effectsByStepIndex.put(
@@ -167,9 +142,10 @@ final class EffectSearch {
                 .setRequestContentType(step.getDefinition().getRequest().getContentType())
                 .setProvider(step.getDefinition().getRequest().getProvider()));
       }
-      StepCompleted completion = event.getStepCompleted();
-      EffectSummary.Builder effect = effectsByStepIndex.get(completion.getStepIndex());
+      EffectSummary.Builder effect =
+          effectsByStepIndex.get(event.getStepCompleted().getStepIndex());
       if (event.hasStepCompleted() && effect != null) {
+        StepCompleted completion = task.history().readEvent(event.getSequence()).getStepCompleted();
         ProviderResponse response = completion.getResult().getResponse();
         effect
             .setSavedOutcome(completion.getResult().getOutcome())
@@ -182,63 +158,6 @@ final class EffectSearch {
       if (event.hasEffectConflicted() && conflicted != null) {
         conflicted.setListedConflict(readListedConflict(conflicted.getStep()));
       }
-||||||| 866e7f8
-        Iterables.filter(candidates, candidate -> candidate.history().getEventCount() > 1)) {
-      for (HistoryEvent event : task.history().readEvents(1, task.history().getEventCount())) {
-        StepScheduled step = event.getStepScheduled();
-        if (missingKeys.remove(step.getEffectKey())) {
-          effects.addEffects(
-              EffectSummary.newBuilder()
-                  .setEffectKey(step.getEffectKey())
-                  .setStep(task.firstStep().toBuilder().setStepIndex(step.getStepIndex()))
-                  .setProvider(step.getDefinition().getRequest().getProvider()));
-        }
-      }
-=======
-        Iterables.filter(
-            candidates,
-            candidate -> !missingKeys.isEmpty() && candidate.history().getEventCount() > 1)) {
-      Map<Integer, EffectSummary.Builder> incompleteMatches = new HashMap<>();
-      task.history()
-          .scanEvents(
-              1,
-              event -> {
-                if (missingKeys.remove(event.getStepScheduled().getEffectKey())) {
-                  StepScheduled step = event.getStepScheduled();
-                  incompleteMatches.put(step.getStepIndex(), addMatch(task, step));
-                } else if (event.hasStepCompleted()) {
-                  StepCompleted completion = event.getStepCompleted();
-                  EffectSummary.Builder match = incompleteMatches.remove(completion.getStepIndex());
-                  if (match != null) {
-                    setCompletion(match, completion);
-                  }
-                }
-                return !missingKeys.isEmpty() || !incompleteMatches.isEmpty();
-              });
-    }
-  }
-
-  private EffectSummary.Builder addMatch(Candidate task, StepScheduled step) {
-    ProviderRequest request = step.getDefinition().getRequest();
-    return effects
-        .addEffectsBuilder()
-        .setEffectKey(step.getEffectKey())
-        .setStep(task.firstStep().toBuilder().setStepIndex(step.getStepIndex()))
-        .setStepName(step.getDefinition().getName())
-        .setProvider(request.getProvider())
-        .setRequestContentType(request.getContentType());
-  }
-
-  private void setCompletion(EffectSummary.Builder effect, StepCompleted completion) {
-    effect.setAttemptCount(completion.getAttemptCount()).setCompletion(completion);
-    if (completion.getResult().getResponse().getBody().size() > query.getMaxBodyBytes()) {
-      effect
-          .getCompletionBuilder()
-          .getResultBuilder()
-          .getResponseBuilder()
-          .clearBody()
-          .setBodyOmitted(true);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     }
   }
 

@@ -6,12 +6,7 @@ import static dev.baton.protocol.ResultCode.RESULT_CODE_UNSPECIFIED;
 import static dev.baton.protocol.TaskState.TASK_STATE_COMPENSATION_FAILED;
 import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 
-<<<<<<< HEAD
-import com.google.common.collect.EnumMultiset;
-||||||| 866e7f8
-=======
 import com.google.common.collect.Maps;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import com.google.common.collect.Multiset;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.StateReader;
@@ -23,16 +18,9 @@ import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.ResultCode;
 import dev.baton.protocol.ShardSummary;
-<<<<<<< HEAD
-import dev.baton.protocol.TaskState;
-import java.util.function.Supplier;
-||||||| 866e7f8
-import java.util.function.Supplier;
-=======
 import dev.baton.protocol.TaskTypeCount;
 import java.util.List;
 import java.util.Map;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
 /** Splits a query into what it reads from the heap, now, and from the store, later. */
 public final class QueryPlanner {
@@ -43,7 +31,10 @@ public final class QueryPlanner {
     // The frequent queries read unsaved changes from the heap.
     boolean listsUnresolvedEffects =
         query.hasListEffects() && !query.getListEffects().getConflicted();
-    if (!query.hasGetTask() && !query.hasGetSummary() && !listsUnresolvedEffects) {
+    if (!query.hasGetTask()
+        && !query.hasFindStart()
+        && !query.hasGetSummary()
+        && !listsUnresolvedEffects) {
       state.saveChanges();
     }
     return prepareRead(state, query);
@@ -52,28 +43,14 @@ public final class QueryPlanner {
   private static PreparedQuery prepareRead(ShardState state, Query query) {
     return switch (query.getKindCase()) {
       case GET_TASK -> TaskReader.prepareSnapshot(state, query.getGetTask());
-<<<<<<< HEAD
-      case FIND_EFFECTS -> new EffectSearch(state, query.getFindEffects())::readEffects;
-      case LIST_TASKS -> new TaskListing(state, query.getListTasks())::readPage;
-      case LIST_EFFECTS -> new EffectListing(state, query.getListEffects())::readPage;
-      case FIND_START -> TaskReader.prepareStartLookup(state, query.getFindStart());
-      case GET_SUMMARY -> prepareSummary(state);
-      case GET_MEMBERSHIP -> () -> readMembership(state.getStore());
-||||||| 866e7f8
-      case FIND_EFFECTS -> new EffectSearch(state, query.getFindEffects())::readEffects;
-      case LIST_TASKS -> new TaskListing(state, query.getListTasks())::readPage;
-      case LIST_EFFECTS -> new EffectListing(state, query.getListEffects())::readPage;
-      case GET_SUMMARY -> prepareSummary(state);
-      case GET_MEMBERSHIP -> () -> readMembership(state.getStore());
-=======
       case FIND_EFFECTS ->
           createStoreRead(new EffectSearch(state, query.getFindEffects())::readEffects);
       case LIST_TASKS -> createStoreRead(new TaskListing(state, query.getListTasks())::readPage);
       case LIST_EFFECTS ->
           createStoreRead(new EffectListing(state, query.getListEffects())::readPage);
+      case FIND_START -> TaskReader.prepareStartLookup(state, query.getFindStart());
       case GET_SUMMARY -> wrapResult(startResult().setSummary(buildSummary(state)).build());
       case GET_MEMBERSHIP -> createStoreRead(() -> readMembership(state.getStore()));
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       case KIND_NOT_SET ->
           wrapResult(
               buildFailure(
@@ -92,21 +69,15 @@ public final class QueryPlanner {
   public static ShardSummary buildSummary(ShardState state) {
     return ShardSummary.newBuilder()
         .setLiveTaskCount(state.getTasks().getLiveTaskCount())
-<<<<<<< HEAD
-        .putAllUnresolvedCountsByProvider(state.getSteps().countUnresolvedEffectsByProvider())
-        .setDataLossSuspected(state.isDataLossSuspected())
-        .setLossDecisionSupported(
-            state.getRecord().getFormatVersion() >= FormatVersions.DATA_LOSS_LOG_ENTRY)
-||||||| 866e7f8
-        .putAllUnresolvedCountsByProvider(state.getSteps().countUnresolvedEffectsByProvider())
-=======
         .setSuspendedTaskCount(state.getTasks().getHaltedTaskCount(TASK_STATE_SUSPENDED))
         .setCompensationFailedTaskCount(
             state.getTasks().getHaltedTaskCount(TASK_STATE_COMPENSATION_FAILED))
         .addAllTasksWithoutWorker(countTasksWithoutWorker(state))
         .putAllUnresolvedCountsByProvider(countNames(state.getSteps().getUnresolvedProviders()))
         .putAllConflictedCountsByProvider(countNames(state.getConflicts().getProviders()))
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+        .setDataLossSuspected(state.isDataLossSuspected())
+        .setLossDecisionSupported(
+            state.getRecord().getFormatVersion() >= FormatVersions.DATA_LOSS_LOG_ENTRY)
         .putAllPausedProviders(state.getRecord().getPausedProvidersMap())
         .build();
   }
@@ -132,30 +103,7 @@ public final class QueryPlanner {
     return startResult().setMembership(StoredValues.parseMembership(value)).build();
   }
 
-<<<<<<< HEAD
-  private static Supplier<QueryResult> prepareSummary(ShardState state) {
-    ShardSummary.Builder summary = buildSummary(state).toBuilder();
-    Multiset<TaskState> taskStates = EnumMultiset.create(TaskState.class);
-    state
-        .getTasks()
-        .getLiveTasks()
-        .values()
-        .forEach(task -> taskStates.add(task.getProgress().getState()));
-    summary
-        .setSuspendedTaskCount(taskStates.count(TaskState.TASK_STATE_SUSPENDED))
-        .setCompensationFailedTaskCount(taskStates.count(TaskState.TASK_STATE_COMPENSATION_FAILED));
-    StateReader store = state.getStore();
-    return () ->
-        startResult()
-            .setSummary(
-                summary.putAllConflictedCountsByProvider(EffectListing.countConflicts(store)))
-            .build();
-||||||| 866e7f8
-  private static Supplier<QueryResult> prepareSummary(ShardState state) {
-    return startResult().setSummary(buildSummary(state))::build;
-=======
-  private static PreparedQuery wrapResult(QueryResult result) {
+  static PreparedQuery wrapResult(QueryResult result) {
     return new PreparedQuery(() -> result, /* isInline= */ true);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 }

@@ -67,6 +67,7 @@ public final class ResetPlanner {
       }
       case STEP_COMPLETED -> addCompletion(event.getStepCompleted());
       case STEPS_DISCARDED -> addReset(event.getStepsDiscarded());
+      case EFFECT_CONFLICTED -> addConflict(event.getEffectConflicted().getStepIndex());
       default -> {}
     }
   }
@@ -119,6 +120,15 @@ public final class ResetPlanner {
       refusalsByIndex.put(
           completion.getStepIndex(),
           "step \"%s\" consumed a signal, and discard_signals is not set".formatted(step.name()));
+    }
+  }
+
+  /** An operator or a webhook can report a success for an effect that has had no attempt. */
+  private void addConflict(int stepIndex) {
+    Step step = stepsByIndex.get(stepIndex);
+    if (step != null) {
+      refusalsByIndex.put(
+          stepIndex, "effect \"%s\" has had a conflicting outcome".formatted(step.name()));
     }
   }
 

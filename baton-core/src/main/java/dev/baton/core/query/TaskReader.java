@@ -8,7 +8,6 @@ import dev.baton.core.state.DataLosses;
 import dev.baton.core.state.HistoryReader;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
-import dev.baton.core.state.StateKeys;
 import dev.baton.core.state.Task;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.GetTask;
@@ -17,13 +16,8 @@ import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.StartTask;
 import dev.baton.protocol.TaskSnapshot;
 import java.util.List;
-<<<<<<< HEAD
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-||||||| 866e7f8
-import java.util.function.Supplier;
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
 /** Reads single tasks. */
 final class TaskReader {
@@ -33,85 +27,40 @@ final class TaskReader {
     StateReader store = state.getStore();
     Task heapTask = state.getTasks().findTaskOnHeap(query.getTaskId());
     if (heapTask != null) {
-<<<<<<< HEAD
-      return captureTask(store, heapTask, listUnresolvedEffects(state, heapTask), query);
-||||||| 866e7f8
-      return captureTask(store, heapTask, query);
-=======
-      return captureTask(heapTask, new HistoryReader(state, heapTask), query);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+      return captureTask(
+          heapTask,
+          new HistoryReader(state, heapTask),
+          query.getOmitUnresolvedEffects() ? List.of() : listUnresolvedEffects(state, heapTask),
+          query);
     }
-<<<<<<< HEAD
-    Supplier<@Nullable Task> lookup = prepareLookup(state, query.getTaskId());
-    return () -> {
-      Task task = lookup.get();
-      return task == null || task.isExpired()
-          ? rejectUnknownTask(query.getTaskId())
-          : captureTask(store, task, /* unresolvedEffects= */ List.of(), query).get();
-    };
-||||||| 866e7f8
-    var archiveRead =
-        state.getTransaction().prepareIndexRead(StateKeys.encodeArchiveKey(query.getTaskId()));
-    return () -> {
-      byte[] value = archiveRead.get();
-      Task task = value == null ? null : Task.parseArchivedTask(value);
-      return task == null || task.isExpired()
-          ? rejectUnknownTask(query.getTaskId())
-          : captureTask(store, task, query).get();
-    };
-=======
-    var archiveRead =
-        state.getTransaction().prepareIndexRead(StateKeys.encodeArchiveKey(query.getTaskId()));
+    Supplier<@Nullable Task> taskRead = state.getTasks().prepareStoredTaskRead(query.getTaskId());
     return PreparedQuery.createStoreRead(
         () -> {
-          byte[] value = archiveRead.get();
-          Task task = value == null ? null : Task.parseArchivedTask(value);
+          Task task = taskRead.get();
           return task == null || task.isExpired()
               ? rejectUnknownTask(query.getTaskId())
-              : captureTask(task, new HistoryReader(store, task), query).readResult();
+              : captureTask(
+                      task,
+                      new HistoryReader(store, task),
+                      /* unresolvedEffects= */ List.of(),
+                      query)
+                  .readResult();
         });
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
-<<<<<<< HEAD
-  static Supplier<QueryResult> prepareStartLookup(ShardState state, StartTask start) {
-    Supplier<@Nullable Task> lookup = prepareLookup(state, start.getTaskId());
-    return () -> {
-      Task task = lookup.get();
-      return task != null && task.getHeader().getDigest().equals(start.getDigest())
-          ? QueryPlanner.startResult().build()
-          : rejectUnknownTask(start.getTaskId());
-    };
-  }
-
-  /** Of a task on the heap, another thread may read only the header. */
-  private static Supplier<@Nullable Task> prepareLookup(ShardState state, String taskId) {
-    Task heapTask = state.getTasks().findTaskOnHeap(taskId);
+  static PreparedQuery prepareStartLookup(ShardState state, StartTask start) {
+    Task heapTask = state.getTasks().findTaskOnHeap(start.getTaskId());
     if (heapTask != null) {
-      return () -> heapTask;
-||||||| 866e7f8
-  private static Supplier<QueryResult> captureTask(StateReader store, Task task, GetTask query) {
-    TaskSnapshot.Builder snapshot = TaskSnapshot.newBuilder().setSummary(task.buildSummary());
-    for (OpenStep step : task.getOpenSteps()) {
-      if (step.getRecord().getState() == STEP_STATE_UNRESOLVED) {
-        snapshot.addUnresolvedEffects(step.buildSummary());
-      }
-=======
-  private static PreparedQuery captureTask(Task task, HistoryReader fullHistory, GetTask query) {
-    TaskSnapshot.Builder snapshot = TaskSnapshot.newBuilder().setSummary(task.buildSummary());
-    for (OpenStep step :
-        query.getOmitUnresolvedEffects() ? List.<OpenStep>of() : task.getOpenSteps()) {
-      if (step.isUnresolved()) {
-        snapshot.addUnresolvedEffects(step.buildSummary());
-      }
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+      return QueryPlanner.wrapResult(matchStart(heapTask, start));
     }
-<<<<<<< HEAD
-    var archiveRead = state.getTransaction().prepareIndexRead(StateKeys.encodeArchiveKey(taskId));
-    return () -> {
-      byte[] value = archiveRead.get();
-      return value == null ? null : Task.parseArchivedTask(value);
-    };
+    Supplier<@Nullable Task> taskRead = state.getTasks().prepareStoredTaskRead(start.getTaskId());
+    return PreparedQuery.createStoreRead(() -> matchStart(taskRead.get(), start));
+  }
+
+  private static QueryResult matchStart(@Nullable Task task, StartTask start) {
+    return task != null && task.hasDigest(start.getDigest())
+        ? QueryPlanner.startResult().build()
+        : rejectUnknownTask(start.getTaskId());
   }
 
   private static List<EffectSummary> listUnresolvedEffects(ShardState state, Task task) {
@@ -121,20 +70,15 @@ final class TaskReader {
         .toList();
   }
 
-  private static Supplier<QueryResult> captureTask(
-      StateReader store, Task task, List<EffectSummary> unresolvedEffects, GetTask query) {
+  private static PreparedQuery captureTask(
+      Task task, HistoryReader fullHistory, List<EffectSummary> unresolvedEffects, GetTask query) {
     TaskSnapshot.Builder snapshot =
         TaskSnapshot.newBuilder()
             .setSummary(task.buildSummary())
             .setOpenStepCount(task.getOpenSteps().size())
             .addAllUnresolvedEffects(unresolvedEffects);
-    var history = new HistoryReader(store, task);
-||||||| 866e7f8
-    var history = new HistoryReader(store, task);
-=======
     HistoryReader history = query.getOmitPayloads() ? fullHistory.omitPayloads() : fullHistory;
     boolean restoresBodies = !query.getOmitInputBodies() && !query.getOmitPayloads();
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     long firstSequence = Integer.toUnsignedLong(query.getFirstSequence());
     int maxEventCount = query.getMaxEventCount() > 0 ? query.getMaxEventCount() : Integer.MAX_VALUE;
     long endSequence = Math.min(history.getEventCount(), firstSequence + maxEventCount);

@@ -62,8 +62,11 @@ public final class AttachmentTable {
     }
   }
 
-  /** Deletes the records of a task that expires. */
-  public void deleteAll(Task task) {
+  /** Returns the keys of the records of a task that has not expired. */
+  public List<byte[]> listKeys(Task task) {
+    if (!task.progress.hasAttachmentKeySuffixes()) {
+      return scanKeys(task.getInstance());
+    }
     byte[] prefix = StateKeys.encodeAttachmentPrefix(task.getInstance());
     List<byte[]> keys = new ArrayList<>();
     ByteString suffixes = task.progress.getAttachmentKeySuffixes();
@@ -72,11 +75,16 @@ public final class AttachmentTable {
           Bytes.concat(
               prefix, suffixes.substring(offset, offset + KEY_SUFFIX_BYTES).toByteArray()));
     }
-    if (!task.progress.hasAttachmentKeySuffixes()) {
-      transaction.scanIndex(
-          prefix, StateKeys.computePrefixEnd(prefix), (key, value) -> keys.add(key));
-    }
-    keys.forEach(key -> transaction.deleteValue(Keyspace.INDEX, key));
+    return keys;
+  }
+
+  /** Like {@link #listKeys}, but always reads the store. The task may have expired. */
+  public List<byte[]> scanKeys(long instance) {
+    byte[] prefix = StateKeys.encodeAttachmentPrefix(instance);
+    List<byte[]> keys = new ArrayList<>();
+    transaction.scanIndex(
+        prefix, StateKeys.computePrefixEnd(prefix), (key, value) -> keys.add(key));
+    return keys;
   }
 
   public SignalMatch matchSignal(Task task, SignalTask signal) {

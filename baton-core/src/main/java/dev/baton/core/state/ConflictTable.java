@@ -3,7 +3,6 @@ package dev.baton.core.state;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
-import com.google.protobuf.ByteString;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.StateReader;
 import dev.baton.protocol.EffectSummary;
@@ -32,11 +31,7 @@ public final class ConflictTable {
   /** Returns false if {@code effect} replaces an entry for the same step. */
   public boolean putConflict(EffectSummary effect) {
     boolean isNew = !removeConflict(effect.getStep());
-    byte[] key = encodeKey(effect.getStep());
-    transaction.putValue(
-        Keyspace.INDEX,
-        key,
-        effect.toBuilder().setCursor(ByteString.copyFrom(key)).build().toByteArray());
+    transaction.putValue(Keyspace.INDEX, encodeKey(effect.getStep()), effect.toByteArray());
     providers.add(effect.getProvider());
     return isNew;
   }

@@ -9,12 +9,8 @@ import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.ShardRecord;
 import java.nio.ByteBuffer;
 import java.util.OptionalLong;
-<<<<<<< HEAD
-import java.util.concurrent.atomic.AtomicReference;
-||||||| 866e7f8
-=======
 import java.util.PrimitiveIterator;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -84,26 +80,7 @@ public final class HistoryCatalog {
         gapEnds.hasNext(); ) {
       long gapEnd = gapEnds.nextLong();
       if (gapStart < gapEnd) {
-<<<<<<< HEAD
         scanEvents(reader, gapStart, gapEnd, visitor);
-||||||| 866e7f8
-        reader.scan(
-            Keyspace.HISTORY,
-            StateKeys.encodeEventKey(gapStart, 0),
-            StateKeys.encodeEventKey(gapEnd, 0),
-            (key, value) -> {
-              visitor.accept(key);
-              return true;
-            });
-=======
-        reader.scanEventKeys(
-            StateKeys.encodeEventKey(gapStart, 0),
-            StateKeys.encodeEventKey(gapEnd, 0),
-            key -> {
-              visitor.accept(key);
-              return true;
-            });
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       }
       gapStart = gapEnd + 1;
     }
@@ -151,10 +128,6 @@ public final class HistoryCatalog {
 
   public static long getCursorMillis(byte[] cursor) {
     return ByteBuffer.wrap(cursor).getLong(1);
-<<<<<<< HEAD
-||||||| 866e7f8
-    return getCursorAt(ByteBuffer.wrap(cursor).getLong(1));
-=======
   }
 
   /** Returns the time of the first history after {@code cursor}, or {@link Long#MAX_VALUE}. */
@@ -174,7 +147,6 @@ public final class HistoryCatalog {
   public static boolean isRetained(StateReader reader, FinishedHistory history) {
     byte[] value = reader.get(Keyspace.INDEX, StateKeys.encodeArchiveKey(history.taskId()));
     return value != null && Task.parseArchivedTask(value).getInstance() == history.instance();
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   /**
@@ -232,11 +204,10 @@ public final class HistoryCatalog {
 
   private static void scanEvents(
       StateReader reader, long firstInstance, long endInstance, Consumer<byte[]> visitor) {
-    reader.scan(
-        Keyspace.HISTORY,
+    reader.scanEventKeys(
         StateKeys.encodeEventKey(firstInstance, 0),
         StateKeys.encodeEventKey(endInstance, 0),
-        (key, value) -> {
+        key -> {
           visitor.accept(key);
           return true;
         });

@@ -96,14 +96,6 @@ public final class HistoryReader {
     return new HistoryReader(store, instance, eventCount, tail, /* includePayloads= */ false);
   }
 
-  /** Reuses the input that {@code previous} has read, if that is of the same task. */
-  public HistoryReader(StateReader store, Task task, @Nullable HistoryReader previous) {
-    this(store, task);
-    if (previous != null && previous.instance == instance) {
-      input = previous.input;
-    }
-  }
-
   public int getEventCount() {
     return eventCount;
   }
@@ -121,6 +113,10 @@ public final class HistoryReader {
       sizeBytes += requireNonNull(tail).getEventBytes(sequence - savedEventCount);
     }
     return sizeBytes <= MAX_SHORT_READ_BYTES;
+  }
+
+  public HistoryEvent readEvent(int sequence) {
+    return readEvents(sequence, sequence + 1).getFirst();
   }
 
   /** Returns the events in [{@code firstSequence}, {@code endSequence}), as they are journaled. */
@@ -156,11 +152,6 @@ public final class HistoryReader {
     List<ByteString> events = new ArrayList<>(endSequence - firstSequence);
     scanValues(firstSequence, endSequence, events::add);
     return events;
-  }
-
-  /** Passes the events from {@code firstSequence} on to {@code visitor} until it returns false. */
-  public void scanEvents(int firstSequence, Predicate<HistoryEvent> visitor) {
-    scanValues(firstSequence, getEventCount(), value -> visitor.test(parseEvent(value)));
   }
 
   private void scanValues(int firstSequence, int endSequence, Predicate<ByteString> visitor) {
@@ -213,37 +204,13 @@ public final class HistoryReader {
         .build();
   }
 
-<<<<<<< HEAD
-  /** The body is a copy, so that a call that waits in the gateway does not retain the input. */
-  public ProviderRequest readRequest(OpenStep step) {
-||||||| 866e7f8
-  public ProviderRequest readRequest(OpenStep step) {
-=======
   /** Returns the step as it is journaled, possibly with a range in place of its request's body. */
   public StepDefinition readDefinition(OpenStep step) {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
-    int sequence = step.getRecord().getScheduledSequence();
-<<<<<<< HEAD
-    ProviderRequest request =
-        restoreBody(readEvents(sequence, sequence + 1).getFirst())
-            .getStepScheduled()
-            .getDefinition()
-            .getRequest();
-    return request.toBuilder()
-        .setBody(ByteString.copyFrom(request.getBody().asReadOnlyByteBuffer()))
-        .build();
-||||||| 866e7f8
-    return restoreBody(readEvents(sequence, sequence + 1).getFirst())
-        .getStepScheduled()
-        .getDefinition()
-        .getRequest();
-=======
-    return readEvents(sequence, sequence + 1).getFirst().getStepScheduled().getDefinition();
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+    return readEvent(step.getRecord().getScheduledSequence()).getStepScheduled().getDefinition();
   }
 
   public ByteString readInput() {
-    return input != null ? input : readEvents(0, 1).getFirst().getStarted().getInput();
+    return input != null ? input : readEvent(0).getStarted().getInput();
   }
 
   private HistoryEvent parseEvent(ByteString value) {

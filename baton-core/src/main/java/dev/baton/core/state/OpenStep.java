@@ -15,18 +15,14 @@ import static dev.baton.protocol.StepState.STEP_STATE_UNRESOLVED;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.AttemptId;
-import dev.baton.protocol.EffectIdentity;
 import dev.baton.protocol.EffectSummary;
-import dev.baton.protocol.Limits;
 import dev.baton.protocol.OpenStepRecord;
-import dev.baton.protocol.OpenStepRecordOrBuilder;
 import dev.baton.protocol.Outcome;
 import dev.baton.protocol.ReportAttempt;
 import dev.baton.protocol.SendPolicy;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepResult;
-import dev.baton.protocol.StepState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,14 +31,8 @@ public final class OpenStep extends IntrusiveSet.Element {
   /** How long a call may wait or be retried before it is listed as unresolved. */
   private static final long LISTING_DELAY_MILLIS = 60_000;
 
-<<<<<<< HEAD
   /** How long an effect may wait for the outcome that its provider has announced. */
   private static final long ACCEPTED_LISTING_DELAY_MILLIS = 600_000;
-||||||| 866e7f8
-=======
-  private static final long DEFAULT_ACCEPTED_TIMEOUT_MILLIS =
-      Limits.DEFAULT_ACCEPTED_TIMEOUT.toMillis();
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
   private final Task task;
   private final int index;
@@ -95,7 +85,6 @@ public final class OpenStep extends IntrusiveSet.Element {
     return record.getUncertainAttemptsCount() > 0;
   }
 
-<<<<<<< HEAD
   /** Returns whether the step is in the listing of unresolved effects. */
   public boolean isListed() {
     return isListed;
@@ -115,28 +104,10 @@ public final class OpenStep extends IntrusiveSet.Element {
     return record.getState() == STEP_STATE_ACCEPTED
         ? record.getUncertainSinceMillis() + ACCEPTED_LISTING_DELAY_MILLIS
         : Long.MAX_VALUE;
-||||||| 866e7f8
-=======
-  /** Returns whether the effect is listed as unresolved. */
-  public boolean isUnresolved() {
-    return getVisibleState(record) == STEP_STATE_UNRESOLVED;
-  }
-
-  /** Returns the state that listings and events show. */
-  public static StepState getVisibleState(OpenStepRecordOrBuilder record) {
-    return record.getAcceptedOverdue() ? STEP_STATE_UNRESOLVED : record.getState();
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   public long getListingDeadlineMillis() {
     return record.getScheduledAtMillis() + LISTING_DELAY_MILLIS;
-  }
-
-  /** Returns when an accepted effect without an outcome is listed as unresolved. */
-  public static long getAcceptedDeadlineMillis(OpenStepRecordOrBuilder record) {
-    return record.getAcceptedDeadlineMillis() != 0
-        ? record.getAcceptedDeadlineMillis()
-        : record.getScheduledAtMillis() + DEFAULT_ACCEPTED_TIMEOUT_MILLIS;
   }
 
   /**
@@ -149,32 +120,10 @@ public final class OpenStep extends IntrusiveSet.Element {
     }
     long windowMillis =
         Math.min(policy.getResendWindowMillis(), getFirstPolicy(policy).getResendWindowMillis());
-<<<<<<< HEAD
     boolean isDeduplicated =
         windowMillis > 0
             && policy.getEndpointFingerprint() == getFirstPolicy(policy).getEndpointFingerprint();
     return isDeduplicated ? record.getUncertainSinceMillis() + windowMillis : 0;
-||||||| 866e7f8
-        Math.min(policy.getResendWindowMillis(), record.getPolicy().getResendWindowMillis());
-    boolean isDeduplicated =
-        windowMillis > 0
-            && policy.getEndpointFingerprint() == record.getPolicy().getEndpointFingerprint();
-    return isDeduplicated ? record.getUncertainSinceMillis() + windowMillis : 0;
-=======
-    return windowMillis > 0 && hasEndpoint(policy)
-        ? record.getUncertainSinceMillis() + windowMillis
-        : 0;
-  }
-
-  /** Returns whether the uncertain attempts went to the endpoint of {@code policy}. */
-  public boolean hasEndpoint(SendPolicy policy) {
-    return policy.getEndpointFingerprint() == getFirstPolicy(policy).getEndpointFingerprint();
-  }
-
-  /** An attempt that was lost with the log is taken to have had the current policy. */
-  private SendPolicy getFirstPolicy(SendPolicy currentPolicy) {
-    return record.hasPolicy() ? record.getPolicy() : currentPolicy;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   /** An attempt that was lost with the log is taken to have had the current policy. */
@@ -208,7 +157,6 @@ public final class OpenStep extends IntrusiveSet.Element {
             .build();
   }
 
-<<<<<<< HEAD
   /** Returns the step's entry in a listing, without regard to {@link DataLosses}. */
   EffectSummary buildListingEntry() {
     if (record.getState() == STEP_STATE_UNRESOLVED) {
@@ -218,15 +166,6 @@ public final class OpenStep extends IntrusiveSet.Element {
     return buildSummary().toBuilder()
         .setReason(record.getState() == STEP_STATE_ACCEPTED ? "outcome_overdue" : reason)
         .setListedAtMillis(getOverdueMillis() + record.getCalendarOffsetMillis())
-||||||| 866e7f8
-=======
-  public EffectIdentity buildIdentity() {
-    return EffectIdentity.newBuilder()
-        .setStepName(record.getName())
-        .setProvider(record.getProvider())
-        .setEffectKey(record.getEffectKey())
-        .setAttemptCount(record.getAttemptCount())
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
         .build();
   }
 
@@ -255,9 +194,6 @@ public final class OpenStep extends IntrusiveSet.Element {
   /** Returns when the step next needs a timer, or {@link Long#MAX_VALUE} for never. */
   public long getTimerMillis() {
     long dueAtMillis = record.hasDueAtMillis() ? record.getDueAtMillis() : Long.MAX_VALUE;
-    if (getVisibleState(record) == STEP_STATE_ACCEPTED) {
-      return Math.min(dueAtMillis, getAcceptedDeadlineMillis(record));
-    }
     boolean awaitsListing =
         record.getKind() == STEP_KIND_EFFECT
             && !hasOpenPermit()

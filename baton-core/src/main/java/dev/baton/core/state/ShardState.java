@@ -11,7 +11,6 @@ import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.GroupRecord;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.InputBodies;
-import dev.baton.protocol.LogEntry;
 import dev.baton.protocol.OpenStepRecord;
 import dev.baton.protocol.ShardRecord;
 import dev.baton.protocol.ShardRecordOrBuilder;
@@ -43,14 +42,7 @@ public final class ShardState {
   private final ConflictTable conflicts;
   private final AttachmentTable attachments;
   private final ShardRecord.Builder record =
-<<<<<<< HEAD
       ShardRecord.newBuilder().setFormatVersion(FormatVersions.OLDEST_LOG_ENTRY);
-||||||| 866e7f8
-      ShardRecord.newBuilder().setFormatVersion(FormatVersions.STORED_STATE);
-=======
-      ShardRecord.newBuilder().setFormatVersion(FormatVersions.STORED_STATE);
-  private int entryFormatVersion = FormatVersions.LOG_ENTRY;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   private long unsavedIndex;
   private long savedAtMillis;
 
@@ -122,7 +114,6 @@ public final class ShardState {
     return record;
   }
 
-<<<<<<< HEAD
   /** Returns whether the current entry must be applied by the rules of format 3. */
   public boolean isFormat3() {
     return record.getFormatVersion() == 3;
@@ -136,6 +127,11 @@ public final class ShardState {
   /** Returns whether the current entry must be applied by the rules of formats 3 to 5. */
   public boolean isBeforeFormat6() {
     return record.getFormatVersion() < 6;
+  }
+
+  /** Returns whether the current entry must be applied by the rules of formats 3 to 6. */
+  public boolean isBeforeFormat7() {
+    return record.getFormatVersion() < 7;
   }
 
   /** Returns calendar time, which is shown to users and drives no timer, minus log time. */
@@ -156,22 +152,6 @@ public final class ShardState {
   }
 
   /** Returns the log time of the latest applied entry. */
-||||||| 866e7f8
-  /** Returns the time of the latest applied entry. */
-=======
-  /** Returns the time that users see for the latest applied entry. It can jump either way. */
-  public long getCalendarMillis() {
-    return getTimeMillis() + record.getSamples().getCalendarOffsetMillis();
-  }
-
-  /** Returns whether an operator has to say if the disks are current. */
-  public boolean isDataLossSuspected() {
-    return record.getDataLossesCount() > 0
-        && !record.getDataLossesList().stream().allMatch(DataLoss::getAccepted);
-  }
-
-  /** Returns the log time of the latest applied entry, in which durations are measured. */
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   public long getTimeMillis() {
     return record.getTimeMillis();
   }
@@ -198,24 +178,12 @@ public final class ShardState {
   public int appendEvent(Task task, HistoryEvent.Builder event) {
     TaskProgress.Builder progress = tasks.editProgress(task);
     int sequence = progress.getEventCount();
-<<<<<<< HEAD
     long calendarMillis = getCalendarMillis(task);
     progress.setCalendarOffsetMillis(calendarMillis - getTimeMillis());
-    byte[] value =
-||||||| 866e7f8
-    byte[] value =
-=======
     HistoryEvent value =
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
         event
             .setSequence(sequence)
-<<<<<<< HEAD
             .setTimeMillis(calendarMillis)
-||||||| 866e7f8
-            .setTimeMillis(getTimeMillis())
-=======
-            .setTimeMillis(getCalendarMillis())
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
             .setOwnerEpoch(task.group.getEpoch())
             .build();
     // Reads restore a body that is stored as a range, so it counts toward the history's limit.
@@ -225,18 +193,6 @@ public final class ShardState {
     progress.setEventCount(sequence + 1).setHistoryBytes(progress.getHistoryBytes() + eventBytes);
     events.addEvent(task, value);
     return sequence;
-  }
-
-  public void startEntry(LogEntry entry) {
-    entryFormatVersion = entry.getFormatVersion();
-  }
-
-  /**
-   * Returns whether the current entry has format 3. Replicas replay a log from different snapshots,
-   * so an entry must always be applied by the rules of the release that wrote it.
-   */
-  public boolean isApplyingFormat3() {
-    return entryFormatVersion == 3;
   }
 
   /** Ends the entry at {@code appliedIndex}, and saves the changes if enough have accumulated. */
@@ -285,21 +241,12 @@ public final class ShardState {
 
     private void loadShardRecord(ShardRecord stored) {
       checkState(
-<<<<<<< HEAD
           FormatVersions.isSupported(stored.getFormatVersion()),
           "The stored state has format_version=%s, expected %s to %s. Run the release that wrote it.",
-||||||| 866e7f8
-          stored.getFormatVersion() == FormatVersions.STORED_STATE,
-          "The stored state has format_version=%s, expected %s. Run the release that wrote it.",
-=======
-          stored.getFormatVersion() >= FormatVersions.OLDEST_STORED_STATE
-              && stored.getFormatVersion() <= FormatVersions.STORED_STATE,
-          "The stored state has format_version=%s, expected %s. Run the release that wrote it.",
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
           stored.getFormatVersion(),
           FormatVersions.OLDEST_LOG_ENTRY,
           FormatVersions.STORED_STATE);
-      record.mergeFrom(stored).setFormatVersion(FormatVersions.STORED_STATE);
+      record.mergeFrom(stored);
     }
 
     private void loadProgress(TaskProgress progress) {

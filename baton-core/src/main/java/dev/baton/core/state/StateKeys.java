@@ -22,14 +22,14 @@ public final class StateKeys {
   /** The tag of format 3's queue of retained IDs, by the time at which their history expired. */
   public static final byte ID_EXPIRY = 'X';
 
-<<<<<<< HEAD
-  /** The tag of the queue of retained IDs, by their time in {@link #HISTORY_EXPIRY}. */
+  /** The tag of the queue of archived IDs, by their time in {@link #HISTORY_EXPIRY}. */
   public static final byte FINISH_TIME_ID_EXPIRY = 'Y';
-||||||| 866e7f8
-=======
+
+  /** The same for the keys of {@link #encodeRememberedIdKey}, with several in each record. */
+  public static final byte HASHED_ID_EXPIRY = 'Z';
+
   /** The tag of the tasks in {@link #HISTORY_EXPIRY} whose history an operator has deleted. */
   static final byte DELETION = 'R';
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
   // Keyspace.LIVE. A load depends on this order: groups, the shard, and then each task's parts.
   static final byte GROUP = 'G';
@@ -104,12 +104,12 @@ public final class StateKeys {
   }
 
   /**
-   * The record in {@link #ID_EXPIRY} for keys of {@link #encodeRememberedIdKey}. Its key ends with
-   * the first hash, and its value holds the others.
+   * The record in {@link #HASHED_ID_EXPIRY} for keys of {@link #encodeRememberedIdKey}. Its key
+   * ends with the first hash, and its value holds the others.
    */
   public static Mutation encodeIdExpiry(long timeMillis, List<byte[]> rememberedIdKeys) {
     byte[] key =
-        startKey(ID_EXPIRY, timeMillis, ID_HASH_BYTES)
+        startKey(HASHED_ID_EXPIRY, timeMillis, ID_HASH_BYTES)
             .put(rememberedIdKeys.getFirst(), 1, ID_HASH_BYTES)
             .array();
     ByteBuffer value = ByteBuffer.allocate((rememberedIdKeys.size() - 1) * ID_HASH_BYTES);
@@ -117,13 +117,9 @@ public final class StateKeys {
     return new Mutation(Keyspace.INDEX, key, value.array());
   }
 
-  /** Returns the keys that expire with a record of {@link #ID_EXPIRY}. */
+  /** Returns the keys that expire with a record of {@link #HASHED_ID_EXPIRY}. */
   public static List<byte[]> decodeIdExpiry(ByteString key, byte[] value) {
     ByteString firstHash = key.substring(1 + Long.BYTES);
-    if (firstHash.size() != ID_HASH_BYTES) {
-      // Format 3 queued the ID itself.
-      return List.of(encodeArchiveKey(new String(value, UTF_8)));
-    }
     ByteBuffer hashes = ByteBuffer.wrap(Bytes.concat(firstHash.toByteArray(), value));
     List<byte[]> idKeys = new ArrayList<>();
     while (hashes.hasRemaining()) {
@@ -167,11 +163,6 @@ public final class StateKeys {
     return startKey(ATTACHMENT, instance, 0).array();
   }
 
-  /** The prefix of the signal and effect records of all tasks. */
-  public static byte[] encodeAttachmentTag() {
-    return new byte[] {ATTACHMENT};
-  }
-
   /**
    * Returns whether the record with {@code indexKey} holds a payload, which must not outlast it.
    */
@@ -209,15 +200,6 @@ public final class StateKeys {
     return startKey(queue, timeMillis, Long.BYTES).putLong(instance).array();
   }
 
-<<<<<<< HEAD
-  public static long decodeExpiryTimeMillis(ByteString expiryKey) {
-    return ByteBuffer.wrap(expiryKey.toByteArray()).getLong(1);
-  }
-
-  public static long decodeExpiryInstance(ByteString expiryKey) {
-    return ByteBuffer.wrap(expiryKey.toByteArray()).getLong(1 + Long.BYTES);
-||||||| 866e7f8
-=======
   public static byte[] encodeDeletionKey(long instance) {
     return startKey(DELETION, instance, 0).array();
   }
@@ -226,9 +208,8 @@ public final class StateKeys {
     return expiryKey.substring(1 + Long.BYTES).asReadOnlyByteBuffer().getLong();
   }
 
-  public static long decodeExpiryTime(ByteString expiryKey) {
+  public static long decodeExpiryTimeMillis(ByteString expiryKey) {
     return expiryKey.substring(1).asReadOnlyByteBuffer().getLong();
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   /** Returns the lowest key above {@code key}. */

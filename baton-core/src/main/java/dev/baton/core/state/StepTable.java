@@ -1,5 +1,7 @@
 package dev.baton.core.state;
 
+import static dev.baton.protocol.StepState.STEP_STATE_UNRESOLVED;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
@@ -9,24 +11,12 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-<<<<<<< HEAD
-import java.util.Map;
-||||||| 866e7f8
-import java.util.Map;
-=======
 import java.util.List;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
-<<<<<<< HEAD
 import java.util.TreeSet;
-import java.util.stream.Collectors;
-||||||| 866e7f8
-import java.util.stream.Collectors;
-=======
 import java.util.function.Predicate;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
 /** The open steps of a shard, with the indexes of calls and unresolved effects. */
 public final class StepTable {
@@ -83,15 +73,15 @@ public final class StepTable {
   }
 
   public void updateStep(OpenStep step, OpenStepRecord record) {
-    setListed(step, false);
+    setIndexed(step, false);
     step.record = record;
-    setListed(step, true);
+    setIndexed(step, true);
     setTimer(step, step.getTimerMillis());
     markUnsaved(step);
   }
 
   public void removeStep(OpenStep step) {
-    setListed(step, false);
+    setIndexed(step, false);
     setTimer(step, Long.MAX_VALUE);
     calls.remove(step);
     Task task = step.getTask();
@@ -123,7 +113,7 @@ public final class StepTable {
     if (step.isCall()) {
       calls.add(step);
     }
-    setListed(step, true);
+    setIndexed(step, true);
     setTimer(step, step.getTimerMillis());
     return step;
   }
@@ -134,7 +124,12 @@ public final class StepTable {
       timers.removeTimer(step.timer);
       step.timer = null;
     }
-<<<<<<< HEAD
+    if (step.timer == null && dueAtMillis != Long.MAX_VALUE) {
+      step.timer = timers.addTimer(dueAtMillis, step.getTask(), step.getIndex());
+    }
+  }
+
+  private void setIndexed(OpenStep step, boolean isIndexed) {
     if (step.isListed || step.record.getState() == STEP_STATE_UNRESOLVED) {
       setListed(step, isIndexed);
     } else if (step.getOverdueMillis() != Long.MAX_VALUE) {
@@ -143,21 +138,7 @@ public final class StepTable {
       } else {
         stepsByOverdueTime.remove(step);
       }
-||||||| 866e7f8
-    if (step.record.getState() != STEP_STATE_UNRESOLVED) {
-      return;
-=======
-    if (step.timer == null && dueAtMillis != Long.MAX_VALUE) {
-      step.timer = timers.addTimer(dueAtMillis, step.getTask(), step.getIndex());
     }
-  }
-
-  private void setListed(OpenStep step, boolean isListed) {
-    if (!step.isUnresolved()) {
-      return;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
-    }
-<<<<<<< HEAD
   }
 
   /** Lists the steps that are overdue at {@code nowMillis}. It changes nothing that is stored. */
@@ -170,10 +151,6 @@ public final class StepTable {
 
   private void setListed(OpenStep step, boolean isListed) {
     step.isListed = isListed;
-||||||| 866e7f8
-    if (isIndexed) {
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     if (isListed) {
       unresolvedEffects.put(step.encodeListingKey(), step);
       unresolvedProviders.add(step.record.getProvider());

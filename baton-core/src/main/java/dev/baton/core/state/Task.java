@@ -1,6 +1,5 @@
 package dev.baton.core.state;
 
-import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
 import static dev.baton.protocol.TaskState.TASK_STATE_CANCELLED;
 import static dev.baton.protocol.TaskState.TASK_STATE_COMPENSATING;
 import static dev.baton.protocol.TaskState.TASK_STATE_COMPLETED;
@@ -13,7 +12,6 @@ import dev.baton.protocol.ArchivedTask;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.GroupRecord;
 import dev.baton.protocol.Limits;
-import dev.baton.protocol.OpenStepRecord;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.TaskHeader;
 import dev.baton.protocol.TaskProgress;
@@ -56,9 +54,6 @@ public final class Task extends IntrusiveSet.Element {
   int countedHistoryBytes;
 
   boolean isArchived;
-
-  /** This task's part of {@link TaskTable#getLiveHistoryBytes}. */
-  long countedHistoryBytes;
 
   boolean isChangedByCommand;
   boolean isUnsaved;
@@ -196,9 +191,15 @@ public final class Task extends IntrusiveSet.Element {
         || progress.getState() == TASK_STATE_COMPENSATING;
   }
 
-  /** Returns whether only compensations and local steps may still be scheduled. */
+  /** Returns whether only compensations, local and uninterruptible steps may still be scheduled. */
   public boolean isStopping() {
     return progress.getCancelRequested() || progress.getCompensating();
+  }
+
+  /** Returns whether no client has cancelled the task. It may have timed out. */
+  public boolean isNeverCancelled() {
+    return !progress.getCancelRequested()
+        || (progress.getTimedOut() && !progress.getCancelledAfterTimeout());
   }
 
   /** Returns the log time at which the task times out, or {@link Long#MAX_VALUE} for never. */
@@ -210,24 +211,6 @@ public final class Task extends IntrusiveSet.Element {
 
   public boolean hasHistoryCapacity(long additionalBytes) {
     return progress.getHistoryBytes() + additionalBytes <= Limits.MAX_HISTORY_BYTES;
-  }
-
-  /**
-   * Returns whether the reply to {@code call} is saved with its body, which a compensation may
-   * need.
-   *
-   * <p>Invariant: a body that the code can read is omitted only once the history is over its limit,
-   * when the task can schedule no further effect.
-   */
-  public boolean hasReplyCapacity(OpenStepRecord call, long bodyBytes) {
-    if (header.getIgnoresReplies() || call.getCompensation()) {
-      return hasHistoryCapacity(bodyBytes);
-    }
-    int reserveBytes =
-        call.getKind() == STEP_KIND_EFFECT
-            ? Limits.EFFECT_REPLY_RESERVE_BYTES
-            : Limits.MAX_PAYLOAD_BYTES;
-    return hasHistoryCapacity(bodyBytes - reserveBytes);
   }
 
   public StepId buildStepId(int stepIndex) {

@@ -35,7 +35,7 @@ public final class TaskFilters {
     return switch (action) {
       case TASK_ACTION_UNSPECIFIED -> true;
       case TASK_ACTION_RETRY -> !task.isFinished() && !task.isActive();
-      case TASK_ACTION_CANCEL -> !task.isFinished() && !task.getProgress().getCancelRequested();
+      case TASK_ACTION_CANCEL -> !task.isFinished() && task.isNeverCancelled();
       case TASK_ACTION_TERMINATE -> !task.isFinished();
       case UNRECOGNIZED -> false;
     };

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,11 +52,7 @@ public final class TaskTable {
   private final StateTransaction transaction;
   private final OwnershipTable ownership;
   private final TimerQueue timers;
-<<<<<<< HEAD
-||||||| 866e7f8
-=======
   private final EventBuffer events;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   private long liveHistoryBytes;
 
   @SuppressWarnings("unused") // See TaskIndex.prefetchTasks.
@@ -70,10 +67,6 @@ public final class TaskTable {
     this.ownership = ownership;
     this.timers = timers;
     this.events = events;
-  }
-
-  public long getLiveHistoryBytes() {
-    return liveHistoryBytes;
   }
 
   public int getLiveTaskCount() {
@@ -161,15 +154,22 @@ public final class TaskTable {
   /** Returns the live, archived or expired task with this ID. */
   public @Nullable Task findTask(String taskId) {
     Task task = findTaskOnHeap(taskId);
-    if (task != null) {
-      return task;
-    }
-    byte[] value = transaction.getIndexValue(StateKeys.encodeArchiveKey(taskId));
-    if (value != null) {
-      return Task.parseArchivedTask(value);
-    }
-    byte[] digest = transaction.getIndexValue(StateKeys.encodeRememberedIdKey(taskId));
-    return digest == null ? null : Task.createExpiredTask(ByteString.copyFrom(digest));
+    return task != null ? task : prepareStoredTaskRead(taskId).get();
+  }
+
+  /** Returns a read, for any thread, of an archived or expired task that is not on the heap. */
+  public Supplier<@Nullable Task> prepareStoredTaskRead(String taskId) {
+    var archiveRead = transaction.prepareIndexRead(StateKeys.encodeArchiveKey(taskId));
+    var digestRead = transaction.prepareIndexRead(StateKeys.encodeRememberedIdKey(taskId));
+    return () -> {
+      // An expiry moves the ID from the first key to the second, so this order cannot miss it.
+      byte[] value = archiveRead.get();
+      if (value != null) {
+        return Task.parseArchivedTask(value);
+      }
+      byte[] digest = digestRead.get();
+      return digest == null ? null : Task.createExpiredTask(ByteString.copyFrom(digest));
+    };
   }
 
   /** Returns the live or archived task with this ID, unless it has expired. */
@@ -273,28 +273,13 @@ public final class TaskTable {
     unsortedTasks.add(task);
     task.group.taskCount++;
     updateRunnableIndex(task);
-<<<<<<< HEAD
-    countHistoryBytes(task);
-    if (task.getPendingTimeoutMillis() != Long.MAX_VALUE) {
-      timers.setScheduled(buildTimeoutTimer(task), true);
-||||||| 866e7f8
-    if (header.getTimeoutAtMillis() != 0 && !task.isStopping() && !task.isFinished()) {
-      timers.setScheduled(buildTimeoutTimer(task), true);
-=======
     updateHaltedIndex(task);
     countHistoryBytes(task);
-    if (header.getTimeoutAtMillis() != 0 && !task.isStopping() && !task.isFinished()) {
+    if (task.getPendingTimeoutMillis() != Long.MAX_VALUE) {
       task.timeoutTimer =
-          timers.addTimer(header.getTimeoutAtMillis(), task, TimerQueue.TASK_TIMEOUT_INDEX);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+          timers.addTimer(task.getPendingTimeoutMillis(), task, TimerQueue.TASK_TIMEOUT_INDEX);
     }
     return task;
-  }
-
-  private void countHistoryBytes(Task task) {
-    long historyBytes = task.isArchived ? 0 : task.progress.getHistoryBytes();
-    liveHistoryBytes += historyBytes - task.countedHistoryBytes;
-    task.countedHistoryBytes = historyBytes;
   }
 
   private void archiveTask(Task task, long nowMillis) {
