@@ -34,10 +34,7 @@ final class AttemptResults {
    * an error page can echo the request and its credentials.
    */
   static AttemptResult createResult(
-      Classification classification,
-      ProviderRequest request,
-      ProviderReply reply,
-      Duration acceptedTimeout) {
+      Classification classification, ProviderRequest request, ProviderReply reply) {
     ProviderResponse response =
         classification == Classification.NOT_APPLIED || classification == Classification.UNKNOWN
             ? ProviderResponse.newBuilder().setStatusCode(reply.statusCode()).build()
@@ -51,10 +48,7 @@ final class AttemptResults {
       case DECLINED -> result.setStatus(AttemptStatus.ATTEMPT_STATUS_DECLINED);
       case DECLINED_STORED -> result.setStatus(AttemptStatus.ATTEMPT_STATUS_DECLINED_STORED);
       case ACCEPTED ->
-          result
-              .setStatus(AttemptStatus.ATTEMPT_STATUS_ACCEPTED)
-              .setReason("accepted")
-              .setAcceptedTimeoutMillis(acceptedTimeout.toMillis());
+          result.setStatus(AttemptStatus.ATTEMPT_STATUS_ACCEPTED).setReason("accepted");
       case NOT_APPLIED ->
           result
               .setStatus(AttemptStatus.ATTEMPT_STATUS_NOT_APPLIED)

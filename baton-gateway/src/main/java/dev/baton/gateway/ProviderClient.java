@@ -253,10 +253,7 @@ final class ProviderClient {
         };
     AttemptResult.Builder result =
         AttemptResults.createResult(
-            truncated && needsWholeReply ? Classification.UNKNOWN : outcome,
-            call.request(),
-            reply,
-            config.acceptedTimeout())
+            truncated && needsWholeReply ? Classification.UNKNOWN : outcome, call.request(), reply)
             .toBuilder();
     boolean canQueryDecline = ReplyClassifier.isDecline(outcome) && config.statusQuery() != null;
     if (truncated && (needsWholeReply || canQueryDecline)) {

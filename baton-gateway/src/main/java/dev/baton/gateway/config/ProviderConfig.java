@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.baton.core.port.ReconciliationStrategy;
-import dev.baton.protocol.Limits;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -25,7 +24,6 @@ public record ProviderConfig(
     Duration requestTimeout,
     Duration connectTimeout,
     Duration idleTimeout,
-    Duration acceptedTimeout,
     Map<String, String> headers,
     @Nullable ProviderTlsConfig tls,
     @Nullable ProxyConfig proxy,
@@ -47,7 +45,6 @@ public record ProviderConfig(
     // Shorter than the keep-alive timeout of common servers (2 s and up), because a request that
     // crosses the server's close of an idle connection has an unknown outcome.
     idleTimeout = requireNonNullElse(idleTimeout, Duration.ofSeconds(1));
-    acceptedTimeout = requireNonNullElse(acceptedTimeout, Limits.DEFAULT_ACCEPTED_TIMEOUT);
     headers = ConfigChecks.copyMap("headers", headers);
     idempotencyKey = requireNonNullElse(idempotencyKey, IdempotencyKeyConfig.DEFAULT);
     reconciliationStrategy =
@@ -70,7 +67,6 @@ public record ProviderConfig(
     ConfigChecks.checkTimeout("request_timeout", requestTimeout);
     ConfigChecks.checkTimeout("connect_timeout", connectTimeout);
     ConfigChecks.checkTimeout("idle_timeout", idleTimeout);
-    ConfigChecks.checkTimeout("accepted_timeout", acceptedTimeout);
     ConfigChecks.checkPositive("max_calls_per_second", maxCallsPerSecond);
     ConfigChecks.checkPositive("max_concurrent_calls_per_server", maxConcurrentCallsPerServer);
     ConfigChecks.checkPositive("max_connections_per_server", maxConnectionsPerServer);
