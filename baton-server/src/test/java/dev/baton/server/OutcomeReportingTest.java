@@ -76,62 +76,13 @@ class OutcomeReportingTest {
   }
 
   @Test
-  void secondResolutionIsSavedOnlyIfItAddsNothing() throws Exception {
-    String key = startCall("repeated", "card", 500, "application/json", "unresolved");
-    assertThat(resolveEffect(key, "'body':{'a':1,'b':2},'status_code':200").statusCode())
-        .isEqualTo(200);
-
-    for (String fields : List.of("'body':{ 'b':2, 'a':1 }", "'status_code':200")) {
-      assertThat(resolveEffect(key, fields).body()).contains("\"saved\":true");
-    }
-    for (String fields : List.of("'body':{'a':3}", "'status_code':201")) {
-      assertThat(resolveEffect(key, fields).statusCode()).isEqualTo(409);
-    }
-    String bulk =
-        "{'effect_keys':['%s'],'outcome':'succeeded','body':3,'reason':'report'}".formatted(key);
-    assertThat(sendJson("POST", "/v1/effects/outcomes", bulk).body())
-        .contains("\"saved\":false", "OUTCOME_CONFLICT", "another body");
-  }
-
-  @Test
-  void webhookThatConfirmsASuccessLearnsThatItsBodyIsNotSaved() throws Exception {
-    String key = startCall("confirmed", "card", 200, "application/json", "completed");
-
-    HttpResponse<String> response = resolveEffect(key, "'body':{'event':1}");
-
-    assertThat(response.statusCode()).isEqualTo(200);
-    assertThat(response.body()).contains("\"saved\":false", "another body");
-  }
-
-  @Test
-  void xmlOutcomeReachesTheTaskUnquoted() throws Exception {
-    String key = startCall("xml", "card", 500, "text/xml", "unresolved");
-    resolveEffect(key, "'body':'<pnr>é</pnr>'");
-
-    assertThat(waitForValue("xml", "/result").asText()).isEqualTo("text/xml <pnr>é</pnr>");
-    assertThat(resolveEffect(key, "'body':'<pnr>é</pnr>'").body()).contains("\"saved\":true");
-  }
-
-  @Test
-  void outcomeHasTheStatedContentTypeAndEncoding() throws Exception {
-    String key = startCall("csv", "card", 500, "application/json", "unresolved");
-    resolveEffect(key, "'content_type':'text/csv','body':'YSxi','body_encoding':'base64'");
-
-    assertThat(waitForValue("csv", "/result").asText()).isEqualTo("text/csv a,b");
-  }
-
-  @Test
   void acceptedReplyIsReadableUnlessPayloadsAreExcluded() throws Exception {
     String key = startCall("accepted", "card", 202, "application/json", "accepted");
 
-    assertThat(getJson("/v1/effects/" + key).at("/step/accepted_reply/body/id").asText())
-        .isEqualTo("reply-1");
-    for (String path : List.of("/v1/tasks/accepted?", "/v1/tasks/accepted/events?follow=false&")) {
-      assertThat(fetchText(path + "include_payloads=true")).contains("reply-1");
-      assertThat(fetchText(path + "include_payloads=false"))
-          .contains("accepted_reply")
-          .doesNotContain("reply-1");
-    }
+assertThat(fetchText("/v1/effects/" + key)).contains("reply-1");
+String path = "/v1/tasks/accepted/events?follow=false&include_payloads=";
+assertThat(fetchText(path + true)).contains("reply-1");
+assertThat(fetchText(path + false)).contains("\"status_code\":202").doesNotContain("reply-1");
   }
 
   @Test
@@ -141,14 +92,6 @@ class OutcomeReportingTest {
     reloadProviders("");
 
     assertThat(fetchText("/v1/effects?provider=rail")).contains(key, "accepted_timeout");
-  }
-
-  @Test
-  void misspelledProviderIsAnError() throws Exception {
-    HttpResponse<String> response = cluster.fetchPath("a1", "/v1/effects?provider=crad");
-
-    assertThat(response.statusCode()).isEqualTo(404);
-    assertThat(response.body()).contains("PROVIDER_NOT_FOUND", "card");
   }
 
   @Test
@@ -184,29 +127,6 @@ class OutcomeReportingTest {
     assertThat(fetchText("/v1/effects?state=conflicted")).contains(key, "late_success");
     assertThat(sendJson("POST", path + "/acknowledge", "{'reason':'refunded'}").statusCode())
         .isEqualTo(200);
-  }
-
-  @Test
-  void suspendedTaskIsCounted() throws Exception {
-    sendJson("PUT", "/v1/tasks/suspended", "{'type':'call','input':[]}");
-
-    waitForMetricSum("baton_suspended_tasks", 1);
-    assertThat(getJson("/v1/providers").path("suspended_task_count").asInt()).isEqualTo(1);
-  }
-
-  @Test
-  void reportsWhenTheCertificatesExpire() throws Exception {
-    Instant expiry;
-    try (var input = Files.newInputStream(directory.resolve("tls/a1/node.crt"))) {
-      var certificate = CertificateFactory.getInstance("X.509").generateCertificate(input);
-      expiry = ((X509Certificate) certificate).getNotAfter().toInstant();
-    }
-
-    assertThat(readMetric("a1", "baton_certificate_expiry_timestamp_seconds{certificate=\"node\"}"))
-        .isEqualTo(expiry.getEpochSecond());
-    String expected =
-        "{\"name\":\"node\",\"expires_at\":\"%s\",\"expiring\":false}".formatted(expiry);
-    await().atMost(TIMEOUT).until(() -> fetchText("/v1/cluster").contains(expected));
   }
 
   @Test

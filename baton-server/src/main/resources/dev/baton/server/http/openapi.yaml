@@ -452,42 +452,6 @@ paths:
           description: The change is saved. Replicas move in the background.
           content: {application/json: {schema: {$ref: "#/components/schemas/MembershipChange"}}}
         default: {$ref: "#/components/responses/Problem"}
-<<<<<<< HEAD
-||||||| 866e7f8
-=======
-  /v1/cluster/regions/{name}/evacuate:
-    post:
-      operationId: evacuateLeaders
-      tags: [cluster]
-      summary: Moves all leaders out of a region, which keeps its replicas.
-      x-roles: [operator]
-      parameters:
-        - $ref: "#/components/parameters/Name"
-      requestBody:
-        required: true
-        content: {application/json: {schema: {$ref: "#/components/schemas/OperatorRequest"}}}
-      responses:
-        "202":
-          description: The change is saved. Leaders move in the background.
-          content: {application/json: {schema: {$ref: "#/components/schemas/MembershipChange"}}}
-        default: {$ref: "#/components/responses/Problem"}
-  /v1/cluster/regions/{name}/restore:
-    post:
-      operationId: restoreLeaders
-      tags: [cluster]
-      summary: Lets an evacuated region lead again.
-      x-roles: [operator]
-      parameters:
-        - $ref: "#/components/parameters/Name"
-      requestBody:
-        required: true
-        content: {application/json: {schema: {$ref: "#/components/schemas/OperatorRequest"}}}
-      responses:
-        "202":
-          description: The change is saved. Leaders move in the background.
-          content: {application/json: {schema: {$ref: "#/components/schemas/MembershipChange"}}}
-        default: {$ref: "#/components/responses/Problem"}
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   /v1/cluster/accept-data-loss:
     post:
       operationId: acceptDataLoss
@@ -543,13 +507,7 @@ paths:
       operationId: getMetrics
       tags: [cluster]
       summary: Returns this server's metrics.
-<<<<<<< HEAD
-      x-roles: [metrics, viewer, operator]
-||||||| 866e7f8
-      x-roles: [viewer, operator]
-=======
       x-roles: [metrics, observer, viewer, operator]
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       responses:
         "200":
           description: The Prometheus text format.
@@ -689,9 +647,7 @@ components:
       properties:
         outcome: {$ref: "#/components/schemas/Outcome"}
         status_code: {type: integer, minimum: 100, maximum: 599}
-        content_type: {type: string}
-        body: {description: "Any JSON value, or a string for a reply that is not JSON.", nullable: true}
-        body_encoding: {$ref: "#/components/schemas/BodyEncoding"}
+        body: {description: Any JSON value., nullable: true}
         reason: {type: string}
     BulkOutcomeRequest:
       type: object
@@ -700,9 +656,7 @@ components:
         effect_keys: {type: array, items: {type: string}, minItems: 1, maxItems: 500}
         outcome: {$ref: "#/components/schemas/Outcome"}
         status_code: {type: integer, minimum: 100, maximum: 599}
-        content_type: {type: string}
-        body: {description: "Any JSON value, or a string for a reply that is not JSON.", nullable: true}
-        body_encoding: {$ref: "#/components/schemas/BodyEncoding"}
+        body: {description: Any JSON value., nullable: true}
         reason: {type: string}
     TaskReference:
       type: object
@@ -769,17 +723,7 @@ components:
         conflicted: {type: boolean}
         discarded: {type: boolean}
         resolved_by: {$ref: "#/components/schemas/Attribution"}
-        accepted_reply: {$ref: "#/components/schemas/AcceptedReply"}
         result: {$ref: "#/components/schemas/StepResult"}
-    AcceptedReply:
-      type: object
-      properties:
-        status_code: {type: integer}
-        content_type: {type: string}
-        body: {description: Any JSON value., nullable: true}
-        body_encoding: {$ref: "#/components/schemas/BodyEncoding"}
-        body_omitted: {type: boolean}
-        headers: {type: object, additionalProperties: {type: string}, description: The reply headers that the request named.}
     StepResult:
       type: object
       required: [outcome]
@@ -802,6 +746,8 @@ components:
         time: {type: string, format: date-time}
         owner_epoch: {type: integer, format: int64}
         step_index: {type: integer}
+        first_step_index: {type: integer, description: The first step that a reset discarded.}
+        end_step_index: {type: integer, description: The index after the last step that a reset discarded.}
         type: {type: string}
         labels: {type: object, additionalProperties: {type: string}}
         timeout_ms: {type: integer, format: int64}
@@ -904,18 +850,13 @@ components:
         live_task_count: {type: integer, format: int64}
         suspended_task_count: {type: integer, format: int64}
         compensation_failed_task_count: {type: integer, format: int64}
-<<<<<<< HEAD
         unconfirmed_shard_count: {type: integer, format: int64}
-||||||| 866e7f8
-=======
         tasks_without_worker:
           type: array
           description: The tasks that are ready to run while no worker offers their type and version.
           items: {$ref: "#/components/schemas/TaskTypeCount"}
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
         incomplete: {type: boolean}
         unreachable_shards: {type: array, items: {type: integer}}
-<<<<<<< HEAD
     DecidedShards:
       type: object
       required: [shards, incomplete, unreachable_shards]
@@ -923,8 +864,6 @@ components:
         shards: {type: array, items: {type: integer}}
         incomplete: {type: boolean, description: Some shards did not answer. Repeat the request.}
         unreachable_shards: {type: array, items: {type: integer}}
-||||||| 866e7f8
-=======
     TaskTypeCount:
       type: object
       required: [type, task_count]
@@ -938,7 +877,6 @@ components:
       properties:
         name: {type: string}
         roles: {type: array, items: {type: string}}
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     PauseResult:
       type: object
       required: [name, paused]
@@ -955,7 +893,6 @@ components:
         shards: {type: array, items: {$ref: "#/components/schemas/Shard"}}
         workers: {type: array, items: {$ref: "#/components/schemas/Worker"}}
         membership_version: {type: integer, format: int64}
-        format_version: {type: integer, description: The format version that the servers write.}
         rebalancing: {type: boolean}
         moves: {type: array, items: {$ref: "#/components/schemas/ReplicaMove"}}
     ReplicaMove:
@@ -986,42 +923,20 @@ components:
         region: {type: string}
         address: {type: string}
         version: {type: string, nullable: true, description: The server's release. Null if it is not reachable.}
-        format_version: {type: integer, description: The newest format version that it supports. 0 if it is not reachable.}
         state: {type: string, enum: [active, draining, removing]}
         reachable: {type: boolean}
         ready: {type: boolean}
         draining: {type: boolean}
-        slow_cause: {type: string, nullable: true, description: Why the server is slower than those of the other regions.}
-        leaders_evacuated: {type: boolean, description: An operator has moved the leaders out of its region.}
         replica_count: {type: integer}
         leader_count: {type: integer}
         unreachable_providers: {type: array, items: {type: string}}
-<<<<<<< HEAD
         configured_region: {type: string, description: Present if the server's own configuration names another region.}
         incomplete_replica_count: {type: integer, description: The replicas that lack the state or a finished history. Absent if the server has not reported it.}
         certificate_expiries:
           type: object
           description: When the certificates `node`, `authority` and `provider:NAME` expire.
           additionalProperties: {type: string, format: date-time}
-||||||| 866e7f8
-=======
-        lost_shards: {type: array, items: {type: integer}}
-        unconfirmed_shards: {type: array, items: {type: integer}}
-        certificates: {type: array, items: {$ref: "#/components/schemas/Certificate"}}
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
         calls: {$ref: "#/components/schemas/CallCounters"}
-    DecidedShards:
-      type: object
-      required: [shards]
-      properties:
-        shards: {type: array, items: {type: integer}}
-    Certificate:
-      type: object
-      required: [name, expires_at, expiring]
-      properties:
-        name: {type: string, description: "node, authority or provider:NAME"}
-        expires_at: {type: string, format: date-time}
-        expiring: {type: boolean, description: Fewer than 30 days remain.}
     CallCounters:
       type: object
       properties:
@@ -1058,8 +973,7 @@ components:
       type: object
       required: [status]
       properties:
-        status: {type: string, enum: [ok, slow]}
-        slow_cause: {type: string}
+        status: {type: string}
     Problem:
       type: object
       required: [status, code, detail]

@@ -17,8 +17,6 @@ import java.util.Map;
 
 /** The states of {@link FakeCluster} that only the console's tests need. */
 final class ConsoleSamples {
-  static final String SLOW_CAUSE = "log writes take 300 ms";
-
   private ConsoleSamples() {}
 
   /** Returns the task of {@link Samples#createTask} with a third step, which waits for a signal. */
@@ -42,7 +40,7 @@ final class ConsoleSamples {
 
   static ShardSummary createSummaryWithHaltedTasks() {
     return ShardSummary.newBuilder()
-        .setSuspendedTaskCount(20)
+        .setDataLossSuspected(true).setSuspendedTaskCount(20)
         .setCompensationFailedTaskCount(2)
         .putConflictedCountsByProvider("card", 1)
         .addTasksWithoutWorker(createTypeCount("refund", 0, 4))
@@ -50,19 +48,13 @@ final class ConsoleSamples {
         .build();
   }
 
-  static ClusterStatus createHealthyStatus() {
-    return createStatus(
-        createNode("a", null, false, List.of(), List.of()),
-        createNode("b", null, false, List.of(), List.of()),
-        createNode("c", null, false, List.of(), List.of()));
-  }
+static ClusterStatus createHealthyStatus() {
+return createStatus(createNode("a", 0, Map.of()), createNode("b", 0, Map.of()), createNode("c", 0, Map.of()));
+}
 
-  static ClusterStatus createDegradedStatus() {
-    return createStatus(
-        createNode("a", SLOW_CAUSE, false, List.of(), List.of()),
-        createNode("b", null, true, List.of(), List.of()),
-        createNode("c", null, false, List.of(11, 2), List.of(5)));
-  }
+static ClusterStatus createDegradedStatus() {
+return createStatus(createNode("a", 0, Map.of()), createNode("b", 0, Map.of("node", 1_000L)), createNode("c", 2, Map.of()));
+}
 
   private static TaskTypeCount createTypeCount(String name, int version, int taskCount) {
     return TaskTypeCount.newBuilder()
@@ -77,30 +69,8 @@ final class ConsoleSamples {
         base.observerName(), List.of(nodes), base.shards(), base.workers(), base.membership());
   }
 
-  private static NodeInfo createNode(
-      String region,
-      String slowCause,
-      boolean leadersEvacuated,
-      List<Integer> lostShards,
-      List<Integer> unconfirmedShards) {
-    return new NodeInfo(
-        region + "1",
-        region,
-        "127.0.0.1:" + Map.of("a", 7100, "b", 7200, "c", 7300).get(region),
-        "0.2.0",
-        /* formatVersion= */ 4,
-        MemberState.MEMBER_STATE_ACTIVE,
-        /* reachable= */ true,
-        /* ready= */ true,
-        /* draining= */ false,
-        slowCause,
-        leadersEvacuated,
-        /* replicaCount= */ 1,
-        /* leaderCount= */ 0,
-        List.of(),
-        lostShards,
-        unconfirmedShards,
-        Map.of(),
-        CallCounters.getDefaultInstance());
-  }
+private static NodeInfo createNode(String region, int incompleteReplicaCount, Map<String, Long> certificateExpiriesMillis) {
+return new NodeInfo(region + "1", region, "127.0.0.1:" + Map.of("a", 7100, "b", 7200, "c", 7300).get(region),
+MemberState.MEMBER_STATE_ACTIVE, /* reachable= */ true, /* ready= */ true, /* draining= */ false, /* replicaCount= */ 1, /* leaderCount= */ 0, List.of(), CallCounters.getDefaultInstance(), region, incompleteReplicaCount, certificateExpiriesMillis, "0.2.0");
+}
 }

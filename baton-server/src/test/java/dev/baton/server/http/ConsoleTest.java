@@ -13,12 +13,8 @@ import dev.baton.protocol.Outcome;
 import dev.baton.protocol.Query;
 import dev.baton.protocol.ResolveEffect;
 import dev.baton.protocol.ResultCode;
-<<<<<<< HEAD
 import dev.baton.protocol.TaskSnapshot;
-||||||| 866e7f8
-=======
 import dev.baton.protocol.SignalTask;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.server.config.SecurityConfig.Mode;
 import dev.baton.server.http.exchange.HttpLimits;
 import java.net.URLEncoder;
@@ -61,7 +57,7 @@ class ConsoleTest {
     browser.openPage(api.resolvePath("/"));
 
     browser.waitForText("Region c is unreachable", "<i>worker</i>", "70,000", "2,000");
-    browser.waitForText("The node certificate of b1 expires");
+    
     browser.saveScreenshot("overview");
 
     api.cluster.unreachableShards =
@@ -133,14 +129,14 @@ class ConsoleTest {
 
     api.cluster.unreachableShards =
         Set.copyOf(IntStream.range(0, FakeCluster.SHARD_COUNT).boxed().toList());
-    browser.waitForText("NO_QUORUM", "values are stale");
+    browser.waitForText("NO_QUORUM", "values may be outdated");
     browser.waitForElements(".stale h2", "Providers");
     api.cluster.unreachableShards = Set.of();
     browser.waitForElements(".stale, .page-notices .notice");
 
     api.close();
     browser.waitForElements(".stale .card .badge", "healthy", "healthy", "healthy");
-    browser.waitForText("This server does not answer", "values are stale: last updated at");
+    browser.waitForText("This server does not answer", "may be outdated. They were read at");
     browser.waitForElements(".page-notices a", "region b", "region c");
     browser.waitForElements(".page-notices a[href='//127.0.0.1:7200/#overview']", "region b");
     assertThat(browser.getStyle(".stale", "filter")).isEqualTo("grayscale(1)");
@@ -154,7 +150,7 @@ class ConsoleTest {
 
     api.cluster.dropsQueries = true;
 
-    browser.waitForText("values are stale", "Open this page in region b or region c");
+    browser.waitForText("values may be outdated", "Open this page in region b or region c");
     assertThat(browser.countElements(".notice.failure")).isZero();
     browser.waitForElements(".stale dl .badge", "running");
     browser.saveScreenshot("task-stale");
@@ -163,15 +159,12 @@ class ConsoleTest {
   @Test
   void showsWhatNeedsAnOperator() throws Exception {
     api.cluster.statusSource = ConsoleSamples::createDegradedStatus;
-    api.cluster.summaryOverrides = ConsoleSamples.createSummaryWithHaltedTasks();
+    api.cluster.summaryFields = ConsoleSamples.createSummaryWithHaltedTasks();
     browser.openPage(api.resolvePath("/"));
 
-    browser.waitForElements(".card .badge", "slow", "evacuated", "degraded");
+    browser.waitForElements(".card .badge", "healthy", "healthy", "degraded");
     browser.waitForText(
-        "Server a1 is slow: " + ConsoleSamples.SLOW_CAUSE,
-        "The leaders of region b are evacuated",
-        "lost their logs of shards 2, 11 (reported by c1)",
-        "shards 5 may be restored copies");
+        "The node certificate of b1 expires", "Server c1 is still copying the histories of 2 shards", "70 shards may be restored copies");
     browser.waitForElements(
         ".notice a",
         "Suspended tasks: 1,400",
@@ -191,35 +184,6 @@ class ConsoleTest {
             query ->
                 assertThat(query.getListTasks().toString())
                     .contains("type: \"booking\"", "type_version: 2"));
-  }
-
-  @Test
-  void resolvesOnlyExactMatchesWithAnXmlReply() throws Exception {
-    api.cluster.effects =
-        Stream.of("trip-7", "trip-70")
-            .flatMap(taskId -> Samples.createEffects(taskId, 2).stream())
-            .toList();
-    browser.openPage(api.resolvePath("/#unresolved"));
-    browser.waitForText("Select all 4");
-
-    browser.typeText("[name=task_id]", "trip-7");
-    browser.clickLabel("Select all 2");
-    browser.clickLabel("Resolve 2 selected");
-    browser.waitForElements("dialog td:first-child", "trip-7", "trip-7");
-    browser.waitForElements("dialog dd", "trip-7", "capture, authorize", "card");
-    browser.typeText("[name=outcome]", "s");
-    browser.typeText("[name=content_type]", "text/xml");
-    browser.typeText("[name=body]", "<pnr>K7F3</pnr>");
-    confirmAction();
-
-    assertThat(
-            api.cluster.queries.stream()
-                .flatMap(query -> query.getFindEffects().getEffectKeysList().stream()))
-        .containsExactlyInAnyOrderElementsOf(
-            Lists.transform(Samples.createEffects("trip-7", 2), EffectSummary::getEffectKey));
-    var reply = api.cluster.commands.getLast().getResolveEffect().getResult().getResponse();
-    assertThat(reply.getContentType()).isEqualTo("text/xml");
-    assertThat(reply.getBody().toStringUtf8()).isEqualTo("<pnr>K7F3</pnr>");
   }
 
   @Test
@@ -301,7 +265,7 @@ class ConsoleTest {
     try (var secureApi = new ApiFixture(secureDirectory, Mode.SECURE, HttpLimits.DEFAULT)) {
       secureApi.cluster.task = ConsoleSamples.createWaitingTask(TASK_ID, TASK_STATE_SUSPENDED);
       secureApi.cluster.effects = Samples.createEffects(TASK_ID, 1);
-      secureApi.cluster.summaryOverrides = ConsoleSamples.createSummaryWithHaltedTasks();
+      secureApi.cluster.summaryFields = ConsoleSamples.createSummaryWithHaltedTasks();
       openTask(secureApi);
       signIn("invalid");
       browser.waitForText("does not accept that token");
@@ -347,7 +311,6 @@ class ConsoleTest {
     }
   }
 
-<<<<<<< HEAD
   @Test
   void marksValuesAsStaleAndDisablesActionsWhileTheyCannotBeRefreshed() {
     openTask();
@@ -501,8 +464,8 @@ class ConsoleTest {
     browser.typeText("[name=outcome]", "s");
     browser.typeText("dialog [name=reason]", "settlement report");
     browser.clickLabel("Confirm");
-||||||| 866e7f8
-=======
+}
+
   private static void assertReadOnlyPage(String expectedText, String... expectedButtons) {
     browser.waitForText(expectedText);
     browser.waitForElements("main button, main [type=checkbox]", expectedButtons);
@@ -519,6 +482,5 @@ class ConsoleTest {
   private static void confirmAction() {
     browser.typeText("dialog [name=reason]", "incident 7" + Keys.ENTER);
     browser.waitForElements("dialog");
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 }

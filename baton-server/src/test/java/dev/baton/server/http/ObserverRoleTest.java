@@ -1,5 +1,9 @@
 package dev.baton.server.http;
 
+import dev.baton.protocol.EffectSummary;
+import dev.baton.protocol.Outcome;
+import dev.baton.protocol.ShardSummary;
+import dev.baton.protocol.Attribution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.TextFormat;
@@ -25,11 +29,13 @@ class ObserverRoleTest {
       events { sequence: 2 step_completed { result { outcome: OUTCOME_SUCCEEDED value: '"SECRET"' } } }
       events { sequence: 3 step_scheduled { step_index: 1 effect_key: "bbbbbbbbbbbbbbbbbbbb"
         definition { name: "capture" kind: STEP_KIND_EFFECT request { provider: "card" method: "POST"
-          path: "/cards/SECRET" content_type: "text/SECRET" body: "SECRET" } } } }
+          path: "/cards/SECRET" content_type: "text/SECRET" body: "SECRET"
+          headers { name: "SECRET" value: "SECRET" } } } } }
       events { sequence: 4 effect_progressed { step_index: 1 state: STEP_STATE_ACCEPTED
-        accepted_response { status_code: 202 body: "SECRET" } } }
+        status_code: 202 response { body: "SECRET" headers { name: "SECRET" value: "SECRET" } } } }
       events { sequence: 5 step_completed { step_index: 1 attribution { actor: "ana" reason: "SECRET" }
-        result { outcome: OUTCOME_DECLINED response { status_code: 402 body: "SECRET" } } } }
+        result { outcome: OUTCOME_DECLINED refusal: "SECRET"
+          response { status_code: 402 body: "SECRET" headers { name: "SECRET" value: "SECRET" } } } } }
       events { sequence: 6 effect_conflicted { step_index: 1 response { body: "SECRET" } } }
       events { sequence: 7 cancel_requested { attribution { actor: "shop" reason: "SECRET" } } }
       events { sequence: 8 state_changed { state: TASK_STATE_SUSPENDED reason: "SECRET"
@@ -59,14 +65,32 @@ class ObserverRoleTest {
         assertThat(readPath("viewer", path)).as(path).contains("SECRET");
         assertThat(readPath("observer", path))
             .as(path)
-            .doesNotContain("SECRET")
+            .doesNotContain("SECRET", "headers")
             .contains("capture", "declined", "402", "ana", Samples.CAPTURE_KEY);
       }
     }
   }
 
   @Test
-  void listsTheSameTasksEffectsAndProvidersAsAViewer() throws Exception {
+void seesTheKindOfAConflictAlsoAfterItsTaskHasExpired() throws Exception {
+String path = "/v1/effects/" + Samples.CAPTURE_KEY;
+api.cluster.foundEffectFields = EffectSummary.newBuilder().setListedConflict("late_success").build();
+assertThat(readPath("observer", path)).contains("\"conflict\":\"late_success\"");
+
+api.cluster.expiredConflict = EffectSummary.newBuilder().setEffectKey(Samples.CAPTURE_KEY).setReason("late_decline").setSavedOutcome(Outcome.OUTCOME_SUCCEEDED).setRequestContentType("text/SECRET").build();
+assertThat(readPath("observer", path)).contains("\"conflict\":\"late_decline\"").doesNotContain("SECRET");
+}
+
+@Test
+void seesWhoPausedAProviderButNotWhy() throws Exception {
+api.cluster.summaryFields = ShardSummary.newBuilder().putPausedProviders("card", Attribution.newBuilder().setActor("ana").setReason("SECRET").build()).build();
+
+assertThat(readPath("viewer", "/v1/providers")).contains("SECRET");
+assertThat(readPath("observer", "/v1/providers")).contains("ana").doesNotContain("SECRET");
+}
+
+@Test
+void listsTheSameTasksEffectsAndProvidersAsAViewer() throws Exception {
     api.cluster.effects = Samples.createEffects("trip", 300);
 
     for (String path : List.of("/v1/tasks", "/v1/effects?page_size=100", "/v1/providers")) {

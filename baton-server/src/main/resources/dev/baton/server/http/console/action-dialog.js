@@ -15,17 +15,9 @@ export function openActionDialog({ fields, ...options }) {
 }
 
 /**
-<<<<<<< HEAD
- * Asks for the reason of an operator action and for `fields`, and calls
- * `submit(values, reportProgress)`. The view is reloaded after any attempt. The dialog closes
- * with its view, but never while the result of a submission is open.
-||||||| 866e7f8
- * Asks for the reason of an operator action and for `fields`, and calls
- * `submit(values, reportProgress)`. The view is reloaded after any attempt.
-=======
  * Shows `fields`, and calls `submit(values, reportProgress)` on confirmation. The view is reloaded
- * after any attempt.
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+ * after any attempt. The dialog closes with its view, but never while the result of a submission
+ * is open.
  */
 export function openDialog({ title, description, fields, submit }) {
   const statusArea = createElement("div");

@@ -17,14 +17,8 @@ export function encodePath(strings, ...values) {
 }
 
 export async function getJson(path, query = {}) {
-<<<<<<< HEAD
   const parameters = new URLSearchParams(Object.entries(query).filter(([, value]) => value !== ""));
-  return parseJson(await sendRequest("GET", `${path}?${parameters}`));
-||||||| 866e7f8
-  return parseJson(await sendRequest("GET", `${path}?${new URLSearchParams(query)}`));
-=======
-  return parseJson((await sendRequest("GET", `${path}?${new URLSearchParams(query)}`)).text);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+  return parseJson((await sendRequest("GET", `${path}?${parameters}`)).text);
 }
 
 export async function postJson(path, body) {
@@ -58,33 +52,17 @@ export function parseJson(text) {
 async function sendRequest(method, path, body) {
   const headers = getToken() ? { Authorization: `Bearer ${getToken()}` } : {};
   const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS);
-<<<<<<< HEAD
   const reportLostReply = (cause) => {
     const advice =
       method === "GET"
         ? "Open the console of another region."
         : "The change may have been saved. Check its state, here or in another region.";
-    throw new Error(`This server does not answer. ${advice}`, { cause });
+    const error = new Error(`This server does not answer. ${advice}`, { cause });
+    throw Object.assign(error, { isUnavailable: true });
   };
   const response = await fetch(path, { method, headers, body, signal }).catch(reportLostReply);
-||||||| 866e7f8
-  const response = await fetch(path, { method, headers, body, signal }).catch((cause) => {
-    throw new Error("This server does not answer. Open the console of another region.", { cause });
-  });
-=======
-  const throwUnavailable = (cause) => {
-    throw Object.assign(new Error("This server does not answer.", { cause }), { isUnavailable: true });
-  };
-  const response = await fetch(path, { method, headers, body, signal }).catch(throwUnavailable);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   if (response.ok) {
-<<<<<<< HEAD
-    return response.text().catch(reportLostReply);
-||||||| 866e7f8
-    return response.text();
-=======
-    return { status: response.status, text: await response.text().catch(throwUnavailable) };
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+    return { status: response.status, text: await response.text().catch(reportLostReply) };
   }
   if (response.status === 401) {
     dispatchEvent(new Event("unauthenticated"));

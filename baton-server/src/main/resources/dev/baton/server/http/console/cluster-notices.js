@@ -2,6 +2,9 @@
 
 import { createLink, createNotice, formatCount } from "./dom.js";
 
+/** The same as in the alert BatonCertificateExpiring. */
+const CERTIFICATE_WARNING_MILLIS = 30 * 24 * 60 * 60 * 1000;
+
 /** `cluster` is the document of /v1/cluster. */
 export function renderClusterNotices(cluster) {
   const regions = [...Map.groupBy(cluster.nodes, (node) => node.region)];
@@ -11,18 +14,15 @@ export function renderClusterNotices(cluster) {
       .filter(([, nodes]) => nodes.every((node) => !node.reachable))
       .map(([name]) => `Region ${name} is unreachable from server ${cluster.observer}.`),
     leaderlessCount > 0 && `${leaderlessCount} of ${cluster.shards.length} shards have no leader.`,
-    ...describeDataLoss(cluster.nodes),
     cluster.workers.length === 0 && "No worker is connected, so no task can make progress.",
     ...cluster.nodes.flatMap(describeExpiringCertificates),
   ];
-  const warnings = [
-    ...cluster.nodes
-      .filter((node) => node.slow_cause)
-      .map((node) => `Server ${node.name} is slow: ${node.slow_cause}.`),
-    ...regions
-      .filter(([, nodes]) => nodes.some((node) => node.leaders_evacuated))
-      .map(([name]) => `The leaders of region ${name} are evacuated until "baton cluster restore-leaders".`),
-  ];
+  const warnings = cluster.nodes
+    .filter((node) => node.incomplete_replica_count > 0)
+    .map(
+      (node) =>
+        `Server ${node.name} is still copying the histories of ${node.incomplete_replica_count} shards.`,
+    );
   return [
     failures.filter(Boolean).map((text) => createNotice("failure", text)),
     warnings.map((text) => createNotice("warning", text)),
@@ -35,6 +35,13 @@ export function renderTaskNotices(counts) {
     count > 0 &&
     createNotice("warning", createLink(`${label}: ${formatCount(count)}`, viewName, parameters));
   return [
+    counts.unconfirmed_shard_count > 0 &&
+      createNotice(
+        "failure",
+        `Data may be lost: ${counts.unconfirmed_shard_count} shards may be restored copies, and hold ` +
+          'the calls that are unsafe to repeat. If no disk was restored, run "baton cluster ' +
+          'confirm-disks". Otherwise run "baton cluster accept-data-loss".',
+      ),
     createCountNotice("Suspended tasks", counts.suspended_task_count, "tasks", {
       state: "suspended",
     }),
@@ -57,26 +64,8 @@ export function renderTaskNotices(counts) {
   ];
 }
 
-function describeDataLoss(nodes) {
-  const formatShards = (fieldName) =>
-    [...new Set(nodes.flatMap((node) => node[fieldName]))].sort((a, b) => a - b).join(", ");
-  const lostShards = formatShards("lost_shards");
-  const unconfirmedShards = formatShards("unconfirmed_shards");
-  const lostNames = nodes.filter((node) => node.lost_shards.length > 0).map((node) => node.name);
-  return [
-    lostShards &&
-      `Data may be lost: two servers have lost their logs of shards ${lostShards} ` +
-        `(reported by ${lostNames.join(", ")}). ` +
-        'Put a current disk back, or run "baton cluster accept-data-loss".',
-    unconfirmedShards &&
-      `Data may be lost: shards ${unconfirmedShards} may be restored copies, and hold the calls ` +
-        'that are unsafe to repeat. If no disk was restored, run "baton cluster confirm-disks". ' +
-        'Otherwise run "baton cluster accept-data-loss".',
-  ];
-}
-
 function describeExpiringCertificates(node) {
-  return node.certificates
-    .filter((certificate) => certificate.expiring)
-    .map(({ name, expires_at }) => `The ${name} certificate of ${node.name} expires at ${expires_at}.`);
+  return Object.entries(node.certificate_expiries ?? {})
+    .filter(([, expiry]) => Date.parse(expiry) < Date.now() + CERTIFICATE_WARNING_MILLIS)
+    .map(([name, expiry]) => `The ${name} certificate of ${node.name} expires at ${expiry}.`);
 }

@@ -11,8 +11,6 @@ const STATES_BY_TONE = {
     "not_applied",
     "degraded",
     "draining",
-    "slow",
-    "evacuated",
     "not_ready",
     "paused",
     "partially_paused",

@@ -58,24 +58,13 @@ export function showEffectList(page, state, parameters) {
     } while (isLoading && page.isOpen);
     isRefresh = true;
   };
-  page.pollTask(loadEffects, [list.element]);
+  page.pollTask([list.element], loadEffects);
 }
 
 class EffectList {
   #state;
   #effects = [];
-<<<<<<< HEAD
   #parameters;
-||||||| 866e7f8
-  #unreachableShards = [];
-  #hasMore = true;
-  #filters = {};
-=======
-  #unreachableShards = [];
-  #listedAtMillis = Date.now();
-  #hasMore = true;
-  #filters = {};
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   #selectedKeys = new Set();
   #table;
   #actionArea = createElement("div");
@@ -94,13 +83,7 @@ class EffectList {
       const value = this.#getFilter(name);
       return createField(
         label,
-<<<<<<< HEAD
         createElement("input", { name, value, type: "search", placeholder: "contains", oninput }),
-||||||| 866e7f8
-        createElement("input", { name, type: "search", placeholder: "contains", oninput }),
-=======
-        createElement("input", { name, type: "search", placeholder: "exact value", oninput }),
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       );
     });
     const reloadButton = createButton("Reload", () => location.reload());
@@ -120,17 +103,8 @@ class EffectList {
       : `Loading, ${formatCount(this.#effects.length)} so far…`;
     updateChildren(
       this.#noticeArea,
-<<<<<<< HEAD
       createIncompleteNotice(unreachableShards),
       hasMore && createNotice("neutral", loadedText),
-||||||| 866e7f8
-      createIncompleteNotice(this.#unreachableShards),
-      this.#hasMore && createNotice("neutral", loadedText),
-=======
-      createIncompleteNotice(this.#unreachableShards),
-      this.#hasMore && createNotice("neutral", loadedText),
-      createElement("p", { className: "muted" }, "Listed at ", createTime(this.#listedAtMillis)),
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     );
     if (isChanged) {
       this.#renderRows();
@@ -153,7 +127,7 @@ class EffectList {
   #findMatches() {
     const filters = Object.keys(FILTER_LABELS).map((name) => [name, this.#getFilter(name)]);
     return this.#effects.filter((effect) =>
-      filters.every(([name, text]) => text === "" || effect[name] === text),
+      filters.every(([name, text]) => effect[name].includes(text)),
     );
   }
 
@@ -178,27 +152,13 @@ class EffectList {
       this.#selectedKeys = new Set(effects.map((effect) => effect.effect_key));
       this.#renderRows();
     };
-<<<<<<< HEAD
     const selected = this.#findSelected();
     const disabled = selected.length === 0;
-||||||| 866e7f8
-    const keys = [...this.#selectedKeys];
-    const disabled = keys.length === 0;
-=======
-    const selection = matches.filter((effect) => this.#selectedKeys.has(effect.effect_key));
-    const disabled = selection.length === 0;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     this.#actionArea.replaceChildren(
       createToolbar(
         createButton(`Select all ${formatCount(matches.length)}`, () => selectEffects(matches)),
         createButton("Select none", () => selectEffects([]), { disabled }),
-<<<<<<< HEAD
         createResolveButton(`Resolve ${formatCount(selected.length)} selected`, selected, {
-||||||| 866e7f8
-        createResolveButton(`Resolve ${formatCount(keys.length)} selected`, keys, {
-=======
-        createResolveButton(`Resolve ${formatCount(selection.length)} selected`, selection, {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
           className: "primary",
           disabled,
         }),
@@ -224,13 +184,9 @@ class EffectList {
       return {
         ...sharedColumns,
         "Saved outcome": (effect) => createBadge(effect.saved_outcome),
-<<<<<<< HEAD
-        Actions: (effect) => createAcknowledgeButton(effect.effect_key, effect.reason),
-||||||| 866e7f8
-        Actions: (effect) => createAcknowledgeButton(effect.effect_key),
-=======
-        ...(mayAcknowledgeConflicts() && { Actions: createAcknowledgeButton }),
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+        ...(mayAcknowledgeConflicts() && {
+          Actions: (effect) => createAcknowledgeButton(effect, effect.reason),
+        }),
       };
     }
     if (!mayResolveEffects()) {
@@ -239,13 +195,7 @@ class EffectList {
     return {
       "": (effect) => effect.effect_key && this.#createCheckbox(effect.effect_key),
       ...sharedColumns,
-<<<<<<< HEAD
       Actions: (effect) => effect.effect_key && createResolveButton("Resolve", [effect]),
-||||||| 866e7f8
-      Actions: (effect) => createResolveButton("Resolve", [effect.effect_key]),
-=======
-      Actions: (effect) => createResolveButton("Resolve", [effect]),
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     };
   }
 

@@ -41,29 +41,6 @@ export function showOverview(page) {
 
   // The two requests are polled separately, because only the second needs a quorum.
   let previousNodes = [];
-<<<<<<< HEAD
-  const updateCluster = async () => {
-    const cluster = await getJson("v1/cluster");
-    updateChildren(summary, renderSummary(cluster));
-    updateChildren(members, renderWorkers(cluster), renderServers(cluster));
-    const { callsPerSecond, meanDelayMillis } = computeRates(previousNodes, cluster.nodes);
-    previousNodes = cluster.nodes;
-    charts.calls.addSample(callsPerSecond);
-    charts.delay.addSample(meanDelayMillis);
-  };
-  const updateProviders = async () => {
-||||||| 866e7f8
-  page.pollTask(async () => {
-    const cluster = await getJson("v1/cluster");
-    updateChildren(summary, renderSummary(cluster));
-    updateChildren(members, renderWorkers(cluster), renderServers(cluster));
-    const { callsPerSecond, meanDelayMillis } = computeRates(previousNodes, cluster.nodes);
-    previousNodes = cluster.nodes;
-    charts.calls.addSample(callsPerSecond);
-    charts.delay.addSample(meanDelayMillis);
-  });
-  page.pollTask(async () => {
-=======
   page.pollTask([summary, regions, members, charts.calls.element, charts.delay.element], async () => {
     let nodes = [];
     try {
@@ -81,7 +58,6 @@ export function showOverview(page) {
     }
   });
   page.pollTask([taskNotices, providers, charts.unresolved.element, charts.tasks.element], async () => {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     let listing;
     try {
       listing = await getJson("v1/providers");
@@ -93,9 +69,7 @@ export function showOverview(page) {
       charts.unresolved.addSample(isComplete ? sumBy(listing.providers, countUnresolved) : null);
       charts.tasks.addSample(isComplete ? listing.live_task_count : null);
     }
-  };
-  page.pollTask(updateCluster, [summary, members]);
-  page.pollTask(updateProviders, [providers]);
+  });
 }
 
 /** Uses the servers that answered both times and did not restart in between. */
@@ -138,16 +112,9 @@ function getRegionState(nodes) {
   if (nodes.every((node) => !node.reachable)) {
     return "unreachable";
   }
-  const isServing = (node) =>
-    node.ready &&
-    [node.unreachable_providers, node.lost_shards, node.unconfirmed_shards].flat().length === 0;
-  if (!nodes.every(isServing)) {
-    return "degraded";
-  }
-  if (nodes.some((node) => node.slow_cause)) {
-    return "slow";
-  }
-  return nodes.some((node) => node.leaders_evacuated) ? "evacuated" : "healthy";
+  const isHealthy = (node) =>
+    node.ready && node.unreachable_providers.length === 0 && !node.incomplete_replica_count;
+  return nodes.every(isHealthy) ? "healthy" : "degraded";
 }
 
 function getNodeState(node) {
@@ -197,6 +164,7 @@ function renderWorkers(cluster) {
   const columns = {
     Worker: (worker) => worker.name,
     Region: (worker) => worker.region,
+    Release: (worker) => worker.version,
     "Task types": (worker) =>
       worker.task_types.map((type) => `${type.name} v${type.version}`).join(", "),
     "Connected to": (worker) => worker.nodes.join(", "),
@@ -209,11 +177,8 @@ function renderServers(cluster) {
   const columns = {
     Server: (node) => [node.name, node.name === cluster.observer && " (this server)"],
     Region: (node) => node.region,
-    State: (node) => [
-      createBadge(getNodeState(node)),
-      node.leaders_evacuated && [" ", createBadge("evacuated")],
-      node.slow_cause && [" ", createBadge("slow"), ` ${node.slow_cause}`],
-    ],
+    State: (node) => createBadge(getNodeState(node)),
+    Release: (node) => node.version,
     Console: (node) => createConsoleLink(node.address, node),
     "Leads shards": (node) =>
       shardsByLeader

@@ -1,10 +1,5 @@
 import { createElement, createNotice, createTime, updateChildren } from "./dom.js";
-<<<<<<< HEAD
-||||||| 866e7f8
-import { createElement, createNotice, updateChildren } from "./dom.js";
-=======
 import { renderRegionLinks } from "./session.js";
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
 const POLL_INTERVAL_MILLIS = 2_000;
 const MAX_POLL_INTERVAL_MILLIS = 30_000;
@@ -16,17 +11,10 @@ const STALE_AFTER_PENDING_MILLIS = 3_000;
 export class Page {
   #noticeArea = createElement("div", { className: "page-notices" });
   #errorsByTask = new Map();
-<<<<<<< HEAD
-  #updateTimesByTask = new Map();
-  #root = createElement("div", {}, this.#errorArea);
-||||||| 866e7f8
-  #root = createElement("div", {}, this.#errorArea);
-=======
 
   /** The time of the last success of each polled task whose elements are stale. */
   #staleTimesByTask = new Map();
   #root = createElement("div", {}, this.#noticeArea);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
   constructor(container) {
     container.replaceChildren(this.#root);
@@ -40,67 +28,30 @@ export class Page {
     this.#root.append(...elements);
   }
 
-<<<<<<< HEAD
-  /**
-   * Shows the error of `task` until the same task has succeeded. Meanwhile the `elements` that it
-   * renders are marked as stale and accept no input.
-   */
-  async runTask(task, elements = []) {
-||||||| 866e7f8
-  /** Shows the error of `task` until the same task has succeeded. */
-  async runTask(task) {
-=======
   /** Shows the error of `task` until the same task has succeeded. Returns whether it has. */
   async runTask(task) {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     try {
       await task();
       this.#errorsByTask.delete(task);
-      this.#updateTimesByTask.set(task, Date.now());
     } catch (error) {
       this.#errorsByTask.set(task, error);
     }
-<<<<<<< HEAD
-    for (const element of elements) {
-      element.inert = element.classList.toggle("stale", this.#errorsByTask.has(task));
-    }
-    const messages = [...new Set(this.#errorsByTask.values())];
-    const staleTimes = [...this.#errorsByTask.keys()].flatMap(
-      (failedTask) => this.#updateTimesByTask.get(failedTask) ?? [],
-    );
-    updateChildren(
-      this.#errorArea,
-      messages.map((message) => createNotice("failure", message)),
-      staleTimes.length > 0 &&
-        createNotice(
-          "warning",
-          "The values below may be outdated. They were read at ",
-          createTime(new Date(Math.min(...staleTimes)).toISOString()),
-        ),
-    );
-||||||| 866e7f8
-    const messages = [...new Set(this.#errorsByTask.values())];
-    updateChildren(
-      this.#errorArea,
-      messages.map((message) => createNotice("failure", message)),
-    );
-=======
     this.#renderNotices();
     return !this.#errorsByTask.has(task);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
-<<<<<<< HEAD
-  /** Repeats a slow task, such as loading a large backlog, less often. */
-  async pollTask(task, elements) {
-||||||| 866e7f8
-  async pollTask(task) {
-=======
-  /** Repeats `task`, which updates `elements`. They are marked stale while it fails or is late. */
+  /**
+   * Repeats `task`, which updates `elements`. They are marked as stale while it fails or is late,
+   * and accept no input while it fails. A slow task, such as loading a backlog, runs less often.
+   */
   async pollTask(elements, task) {
     let updatedAtMillis;
+    let durationMillis = 0;
     const setStale = (isStale) => {
-      elements.forEach((element) => element.classList.toggle("stale", isStale));
+      for (const element of elements) {
+        element.classList.toggle("stale", isStale);
+        element.inert = this.#errorsByTask.has(task);
+      }
       if (isStale && updatedAtMillis) {
         this.#staleTimesByTask.set(task, updatedAtMillis);
       } else {
@@ -108,29 +59,22 @@ export class Page {
       }
       this.#renderNotices();
     };
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     while (this.isOpen) {
-<<<<<<< HEAD
       const startMillis = performance.now();
-      await this.runTask(task, elements);
-      const intervalMillis = Math.min(
-        Math.max(POLL_INTERVAL_MILLIS, 4 * (performance.now() - startMillis)),
-        MAX_POLL_INTERVAL_MILLIS,
-      );
-      await new Promise((resolve) => setTimeout(resolve, intervalMillis));
-||||||| 866e7f8
-      await this.runTask(task);
-      await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MILLIS));
-=======
-      const timer = updatedAtMillis && setTimeout(setStale, STALE_AFTER_PENDING_MILLIS, true);
+      const lateAfterMillis = STALE_AFTER_PENDING_MILLIS + 2 * durationMillis;
+      const timer = updatedAtMillis && setTimeout(setStale, lateAfterMillis, true);
       const hasSucceeded = await this.runTask(task);
       clearTimeout(timer);
+      durationMillis = performance.now() - startMillis;
       if (hasSucceeded) {
         updatedAtMillis = Date.now();
       }
       setStale(!hasSucceeded);
-      await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MILLIS));
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+      const intervalMillis = Math.min(
+        Math.max(POLL_INTERVAL_MILLIS, 4 * durationMillis),
+        MAX_POLL_INTERVAL_MILLIS,
+      );
+      await new Promise((resolve) => setTimeout(resolve, intervalMillis));
     }
   }
 
@@ -139,7 +83,7 @@ export class Page {
     const messages = [...new Set(errors.map((error) => error.message))];
     const staleTimes = [...this.#staleTimesByTask.values()];
     const staleText = staleTimes.length > 0 && [
-      "The gray values are stale: last updated at ",
+      "The gray values may be outdated. They were read at ",
       createTime(Math.min(...staleTimes)),
       ".",
     ];

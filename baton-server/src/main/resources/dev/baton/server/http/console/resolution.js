@@ -2,34 +2,13 @@
 
 import { openActionDialog } from "./action-dialog.js";
 import { encodePath, parseJson, postJson } from "./api.js";
-import {
-  createButton,
-  createElement,
-  createField,
-  createProperties,
-  createSelect,
-  formatCount,
-} from "./dom.js";
+import { createButton, createElement, createField, createSelect, formatCount } from "./dom.js";
 import { createPreviewTable } from "./paged-table.js";
 import { isPermitted } from "./session.js";
 
 const MAX_KEYS_PER_REQUEST = 500;
 const MAX_BODY_BYTES_PER_REQUEST = 2 ** 21;
-<<<<<<< HEAD
 const MAX_NAMED_COUNT = 10;
-const OUTCOME_LABELS = {
-  "": "Select…",
-  succeeded: "succeeded: the provider applied it",
-  declined: "declined: the provider refused it",
-  not_applied: "not_applied: it did not and will not take effect",
-||||||| 866e7f8
-const OUTCOME_LABELS = {
-  "": "Select…",
-  succeeded: "succeeded: the provider applied it",
-  declined: "declined: the provider refused it",
-  not_applied: "not_applied: it did not and will not take effect",
-=======
-const MAX_SUMMARY_VALUE_COUNT = 5;
 const OUTCOME_LABELS = new Map([
   ["", "Select…"],
   ["succeeded", "succeeded: the provider applied it"],
@@ -41,73 +20,37 @@ const PREVIEW_COLUMNS = {
   Step: (effect) => effect.step_name,
   Provider: (effect) => effect.provider,
   "Effect key": (effect) => createElement("code", {}, effect.effect_key),
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 };
 
-<<<<<<< HEAD
-/** Returns a task's step in the form of a listed effect. */
-export const describeStep = (taskId, step) => ({ ...step, task_id: taskId, step_name: step.name });
-
-export function createResolveButton(label, effects, properties) {
-  return createButton(label, () => openResolveDialog(effects), properties);
-||||||| 866e7f8
-export function createResolveButton(label, effectKeys, properties) {
-  return createButton(label, () => openResolveDialog(effectKeys), properties);
-=======
 export const mayResolveEffects = () => isPermitted("resolveEffects");
 export const mayAcknowledgeConflicts = () => isPermitted("acknowledgeConflict");
 
 /** Returns the effect of `step` with the fields that /v1/effects gives it. */
 export function convertStepToEffect(taskId, { name, provider, effect_key }) {
   return { task_id: taskId, step_name: name, provider, effect_key };
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 }
 
-<<<<<<< HEAD
-/** `conflict` is the reason that the page shows. The server refuses to remove another one. */
-export function createAcknowledgeButton(effectKey, conflict) {
-  return createButton("Acknowledge", () =>
-||||||| 866e7f8
-export function createAcknowledgeButton(effectKey) {
-  return createButton("Acknowledge", () =>
-=======
 export function createResolveButton(label, effects, properties) {
   return mayResolveEffects() && createButton(label, () => openResolveDialog(effects), properties);
 }
 
-export function createAcknowledgeButton(effect) {
+/** `conflict` is the reason that the page shows. The server refuses to remove another one. */
+export function createAcknowledgeButton(effect, conflict) {
   const effectKey = effect.effect_key;
   const onclick = () =>
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     openActionDialog({
       title: `Acknowledge the ${conflict ?? "conflict"} of ${effectKey}`,
       description:
         "The provider's result contradicts the saved outcome: it applied this effect " +
-<<<<<<< HEAD
         "(late_success), accepted it (late_acceptance) or declined it (late_decline). Correct " +
         "that at the provider first. Acknowledging only removes the effect from the list.",
+      fields: createPreviewTable("Effects to acknowledge", [effect], PREVIEW_COLUMNS),
       submit: (values) =>
         postJson(encodePath`v1/effects/${effectKey}/acknowledge`, { ...values, conflict }),
-    }),
-  );
-||||||| 866e7f8
-        "(late_success) or declined it (late_decline). Correct that at the provider first. " +
-        "Acknowledging only removes the effect from the list.",
-      submit: (values) => postJson(encodePath`v1/effects/${effectKey}/acknowledge`, values),
-    }),
-  );
-=======
-        "(late_success), accepted it (late_accepted) or declined it (late_decline). " +
-        "Correct that at the provider first. " +
-        "Acknowledging only removes the effect from the list.",
-      fields: createPreviewTable("Effects to acknowledge", [effect], PREVIEW_COLUMNS),
-      submit: (values) => postJson(encodePath`v1/effects/${effectKey}/acknowledge`, values),
     });
   return mayAcknowledgeConflicts() && createButton("Acknowledge", onclick);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 }
 
-<<<<<<< HEAD
 function truncateList(texts) {
   const omittedCount = texts.length - MAX_NAMED_COUNT;
   return omittedCount > 0
@@ -123,23 +66,6 @@ function renderSelection(effects) {
   });
   const items = truncateList(lines).map((line) => createElement("li", {}, line));
   return createElement("ul", {}, items);
-||||||| 866e7f8
-function openResolveDialog(effectKeys) {
-=======
-/** Shows whether a selection is wider than intended, which one page of it cannot. */
-function renderSelectionSummary(effects) {
-  const formatDistinct = (fieldName) => {
-    const values = [...new Set(effects.map((effect) => effect[fieldName]))];
-    const omittedCount = values.length - MAX_SUMMARY_VALUE_COUNT;
-    const suffix = omittedCount > 0 ? ` and ${formatCount(omittedCount)} more` : "";
-    return values.slice(0, MAX_SUMMARY_VALUE_COUNT).join(", ") + suffix;
-  };
-  return createProperties({
-    Tasks: formatDistinct("task_id"),
-    Steps: formatDistinct("step_name"),
-    Providers: formatDistinct("provider"),
-  });
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 }
 
 function openResolveDialog(effects) {
@@ -158,22 +84,13 @@ function openResolveDialog(effects) {
       "Look up each effect key in the provider's records first. The task continues with this " +
       "outcome at once, and it cannot be changed.",
     fields: [
-<<<<<<< HEAD
-      renderSelection(effects),
-||||||| 866e7f8
-=======
-      effects.length > 1 && renderSelectionSummary(effects),
+      effects.length > 1 && renderSelection(effects),
       createPreviewTable("Effects to resolve", effects, PREVIEW_COLUMNS),
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       createField("Outcome", createSelect({ name: "outcome", required: true }, OUTCOME_LABELS)),
       createField("Status code (optional)", statusCodeInput),
       createField(
-        "Content type, if the reply is not JSON",
-        createElement("input", { name: "content_type", placeholder: "text/xml" }),
-      ),
-      createField(
-        "Reply body, if the task uses it",
-        createElement("textarea", { name: "body", rows: 2 }),
+        "Reply body as JSON, if the task uses it",
+        createElement("textarea", { name: "body", rows: 4 }),
       ),
     ],
     submit: (values, reportProgress) => resolveEffects(effectKeys, values, reportProgress),
@@ -181,13 +98,10 @@ function openResolveDialog(effects) {
 }
 
 async function resolveEffects(effectKeys, values, reportProgress) {
-  const contentType = values.content_type.trim();
-  const isJson = contentType === "" || /^[^;]*[/+]json\s*(;|$)/i.test(contentType);
   const request = {
     ...values,
     status_code: values.status_code ? Number(values.status_code) : null,
-    content_type: contentType,
-    body: isJson ? parseJson(values.body.trim() || "null") : values.body || null,
+    body: parseJson(values.body.trim() || "null"),
   };
   // The server's limit applies to the copies of the body for all keys together.
   const bodyBytes = new Blob([JSON.stringify(request.body)]).size;

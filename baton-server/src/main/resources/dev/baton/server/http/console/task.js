@@ -12,78 +12,11 @@ import {
 } from "./dom.js";
 import { createEffectLink } from "./effect.js";
 import { PagedTable } from "./paged-table.js";
-<<<<<<< HEAD
-import { createResolveButton, describeStep } from "./resolution.js";
-import { formatLabels } from "./task-list.js";
-||||||| 866e7f8
-import { createResolveButton } from "./resolution.js";
-import { formatLabels } from "./task-list.js";
-=======
 import { convertStepToEffect, createResolveButton } from "./resolution.js";
 import { createActionButtons } from "./task-actions.js";
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import { Timeline, formatRequest, renderResult, renderStepState } from "./timeline.js";
 
 const STEPS_PER_PAGE = 100;
-<<<<<<< HEAD
-const ACTIONS = [
-  {
-    label: "Cancel",
-    states: ["running", "suspended"],
-    description: "The task stops, waits for its open effects, and runs its compensations.",
-  },
-  {
-    label: "Retry",
-    states: ["suspended", "compensation_failed"],
-    description: "The task's code runs again. Completed steps are not repeated.",
-  },
-  {
-    label: "Terminate",
-    states: ["running", "suspended", "compensating", "compensation_failed"],
-    description: "The task fails at once. Its compensations do not run.",
-  },
-];
-const createStepColumns = (taskId) => ({
-  Step: (step) => step.name,
-  Action: formatRequest,
-  State: renderStepState,
-  Outcome: (step) =>
-    step.state === "unresolved" && step.effect_key
-      ? createResolveButton("Resolve", [describeStep(taskId, step)])
-      : renderResult(step.result),
-  Attempts: (step) => step.attempt_count,
-  "Effect key": (step) => step.effect_key && createEffectLink(step.effect_key),
-});
-||||||| 866e7f8
-const ACTIONS = [
-  {
-    label: "Cancel",
-    states: ["running", "suspended"],
-    description: "The task stops, waits for its open effects, and runs its compensations.",
-  },
-  {
-    label: "Retry",
-    states: ["suspended", "compensation_failed"],
-    description: "The task's code runs again. Completed steps are not repeated.",
-  },
-  {
-    label: "Terminate",
-    states: ["running", "suspended", "compensating", "compensation_failed"],
-    description: "The task fails at once. Its compensations do not run.",
-  },
-];
-const STEP_COLUMNS = {
-  Step: (step) => step.name,
-  Action: formatRequest,
-  State: renderStepState,
-  Outcome: (step) =>
-    step.state === "unresolved"
-      ? createResolveButton("Resolve", [step.effect_key])
-      : renderResult(step.result),
-  Attempts: (step) => step.attempt_count,
-  "Effect key": (step) => step.effect_key && createEffectLink(step.effect_key),
-};
-=======
 
 function createStepColumns(taskId) {
   return {
@@ -91,14 +24,13 @@ function createStepColumns(taskId) {
     Action: formatRequest,
     State: renderStepState,
     Outcome: (step) =>
-      step.state === "unresolved"
+      step.state === "unresolved" && step.effect_key
         ? createResolveButton("Resolve", [convertStepToEffect(taskId, step)])
         : renderResult(step.result),
     Attempts: (step) => step.attempt_count,
     "Effect key": (step) => step.effect_key && createEffectLink(step.effect_key),
   };
 }
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
 export function showTask(page, { id }) {
   const summary = createElement("div");
@@ -113,25 +45,14 @@ export function showTask(page, { id }) {
   });
   page.append(createElement("h1", {}, `Task ${id}`), summary, steps.element, timeline.element);
   let events = [];
-<<<<<<< HEAD
-  const updateTask = async () => {
-    const task = await getJson(encodePath`v1/tasks/${id}`, { include_payloads: false });
-    updateChildren(summary, renderSummary(task));
-||||||| 866e7f8
-  page.pollTask(async () => {
-    const task = await getJson(encodePath`v1/tasks/${id}`, { include_payloads: false });
-    updateChildren(summary, renderSummary(task));
-=======
   let task;
   page.pollTask([summary, steps.element, timeline.element], async () => {
     task = await getJson(encodePath`v1/tasks/${id}`, { include_payloads: false });
     updateChildren(summary, renderSummary(task, createActionButtons(() => task)));
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     steps.setRows(task.steps);
     events = events.concat(await getEvents(id, events.length, { include_payloads: false }));
     timeline.setEvents(events);
-  };
-  page.pollTask(updateTask, [summary, steps.element, timeline.element]);
+  });
 }
 
 function renderSummary(task, actionButtons) {

@@ -10,7 +10,7 @@ const PAYLOAD_LABELS = {
   started: () => "input",
   step_scheduled: (event) => event.provider && "request",
   step_completed: () => "result",
-  effect_progressed: (event) => event.accepted_reply && "reply",
+  effect_progressed: (event) => event.state === "accepted" && "reply",
   state_changed: (event) => event.state === "completed" && "result",
   effect_conflicted: (event) => !event.acknowledged && "reply",
 };
@@ -124,7 +124,7 @@ export class Timeline {
 }
 
 function formatPayload(event) {
-  const payloads = event.result ?? event.accepted_reply ?? event;
+  const payloads = event.result ??  event;
   const fieldName = PAYLOAD_FIELDS.find((name) => name in payloads);
   return fieldName ? JSON.stringify(payloads[fieldName], null, 2) : "Empty.";
 }

@@ -26,7 +26,7 @@ class ShardClientTest implements ShardRouter {
   private final List<Consumer<QueryResult>> callbacks = new ArrayList<>();
 
   @Test
-  void boundsTheHistoriesThatWaitForABusyEventLoop() {
+  void boundsTheResultsThatWaitForABusyEventLoop() {
     var result = QueryResult.newBuilder().setCode(ResultCode.RESULT_CODE_OK);
     result
         .getTaskBuilder()
@@ -39,7 +39,7 @@ class ShardClientTest implements ShardRouter {
       Promise<Long> deliveredCount = Promise.promise();
       vertx.runOnContext(
           _ -> {
-            var reads = Stream.generate(() -> client.readTask("trip")).limit(200).toList();
+            var reads = Stream.generate(() -> client.submitQuery(0, Query.newBuilder())).limit(200).toList();
             CompletableFuture.runAsync(
                     () -> callbacks.forEach(callback -> callback.accept(result.build())),
                     Thread::startVirtualThread)

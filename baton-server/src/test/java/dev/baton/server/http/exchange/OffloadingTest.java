@@ -22,7 +22,7 @@ class OffloadingTest {
       vertx.runOnContext(
           _ ->
               Future.all(
-                      Stream.generate(() -> Offloading.processBytes(1 << 20, Thread::currentThread))
+                      Stream.generate(() -> Offloading.processBody(1 << 20, Thread::currentThread))
                           .limit(40)
                           .toList())
                   .map(results -> results.<Thread>list())
