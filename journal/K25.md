@@ -32,5 +32,5 @@ read threads each held a history before a budget applied, whatever the heap's si
 **Test.** `ClusterRouterTest.retainsNoResultWhileAnotherAttemptIsUnanswered` and `LocalShardsTest`. In one run each on 2 cores, the most heap
 in use after a full collection was 471 MiB before the fix and 341 MiB with it.
 
-**Cost.** Fewer concurrent reads and history loads on a server with many cores and a heap under 4.5 GiB. A history is still read whole, so a heap
-must have room for two of the largest beside its budgets.
+**Cost.** Fewer concurrent reads and history loads on a server with many cores and a heap under 4.5 GiB. The HTTP API has since come to
+[read histories in pages](history-memory.md).

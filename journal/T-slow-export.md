@@ -8,7 +8,7 @@ MB/s with one too.
 **Cause.** After 20 s `FailoverHttpClient` starts a competing download although the first is progressing. A server closes a reply after 30 s, and each
 attempt starts at byte 0.
 
-**Fix.** None was tried. A longer deferral would only raise the limit from 20 to 30 s, because the second limit protects the server from slow readers.
-An export in pages would be a new interface.
+**Fix.** Only of the second cause: an export is now [written in pages](history-memory.md) of about 1 MiB, and the 30 s apply to each page. The client's
+competing download remains.
 
 **Test.** `BatonClientTest.doesNotFailOverWhileAReplyBodyIsArrivingWithinTheRetryTimeout` is expected to fail. It shows the first cause.

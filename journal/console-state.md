@@ -1,4 +1,4 @@
-Not shipped: this describes the code of commit 86bc872. The fixes that were taken from it have their own files, named by bug ID.
+This ships, merged with the console of 0.1.0: values whose refresh has failed also accept no input, and a poll is late only after 3 s plus twice its previous duration, because a large effect list takes longer than 3 s to load. The observations are from commit 86bc872.
 
 # What the console knows, and what it offers
 

@@ -1,4 +1,4 @@
-Not shipped: this describes the code of commit 86bc872. The fixes that were taken from it have their own files, named by bug ID.
+This ships. The HTTP API also keeps the fixes of [K25](K25.md) and [N30](N30.md): its threads for large documents are limited by the heap, and results other than history pages count toward a budget while they wait for an event loop. The figures were measured on commit 86bc872.
 
 # Every read of a history has a limit in bytes
 

@@ -1,4 +1,4 @@
-Not shipped: this describes the code of commit 86bc872. The fixes that were taken from it have their own files, named by bug ID.
+This ships, on Java NIO and with the start throttle of 0.1.0. The figures were measured on commit 86bc872.
 
 # Wake-ups and system calls of an HTTP request
 

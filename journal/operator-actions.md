@@ -1,4 +1,4 @@
-Not shipped: this describes the code of commit 86bc872. The fixes that were taken from it have their own files, named by bug ID.
+This ships. Unlike in commit 86bc872, on which the figures were measured, a bulk retry and a reset carry the request ID of `Baton-Request-Id`, and plan histories are never compacted.
 
 # Bulk actions, reset and personal data
 

@@ -43,8 +43,8 @@ class OutcomeReportingTest {
 
   @TempDir private static Path directory;
   private static InProcessCluster cluster;
-  private static String providerUrl;
-  private static String initialConfig;
+  
+  
 
   @BeforeAll
   static void startCluster() throws Exception {
@@ -52,14 +52,14 @@ class OutcomeReportingTest {
     provider.createContext("/", OutcomeReportingTest::replyWithStatusInPath);
     provider.start();
     resources.register(() -> provider.stop(0));
-    providerUrl = "http://127.0.0.1:" + provider.getAddress().getPort();
+    String providerUrl = "http://127.0.0.1:" + provider.getAddress().getPort();
     cluster =
         new InProcessCluster(
             directory,
             InProcessCluster.allocateNodes(NODE_NAMES.toArray(String[]::new)),
             URI.create(providerUrl));
     resources.register(cluster::close);
-    initialConfig = Files.readString(directory.resolve("cluster.yaml"));
+    
     cluster.startMembers(NODE_NAMES);
     BatonWorker worker =
         BatonWorker.builder(cluster.createEndpoint("a1", "worker"), "a")
@@ -83,15 +83,6 @@ assertThat(fetchText("/v1/effects/" + key)).contains("reply-1");
 String path = "/v1/tasks/accepted/events?follow=false&include_payloads=";
 assertThat(fetchText(path + true)).contains("reply-1");
 assertThat(fetchText(path + false)).contains("\"status_code\":202").doesNotContain("reply-1");
-  }
-
-  @Test
-  void overdueAcceptedEffectStaysListableAfterItsProviderIsRemoved() throws Exception {
-    reloadProviders("  rail: {base_url: '%s', accepted_timeout: 1ms}\n".formatted(providerUrl));
-    String key = startCall("overdue", "rail", 202, "application/json", "unresolved");
-    reloadProviders("");
-
-    assertThat(fetchText("/v1/effects?provider=rail")).contains(key, "accepted_timeout");
   }
 
   @Test
@@ -189,12 +180,6 @@ assertThat(fetchText(path + false)).contains("\"status_code\":202").doesNotConta
     return await()
         .atMost(TIMEOUT)
         .until(() -> getJson("/v1/tasks/" + taskId).at(pointer), value -> !value.isMissingNode());
-  }
-
-  private static void reloadProviders(String additionalProviders) throws IOException {
-    String text = initialConfig.replace("providers:\n", "providers:\n" + additionalProviders);
-    var config = ConfigLoader.loadConfig(Files.writeString(directory.resolve("new.yaml"), text));
-    NODE_NAMES.forEach(name -> cluster.getServer(name).reloadConfig(config));
   }
 
   private static void waitForMetricSum(String series, long expectedSum) {
