@@ -28,7 +28,6 @@ class ArchitectureTest {
         List.of(
             "protocol",
             "core",
-            "raft",
             "transport",
             "storage",
             "replica",
@@ -44,19 +43,17 @@ class ArchitectureTest {
         .mayNotAccessAnyLayer()
         .whereLayer("core")
         .mayOnlyAccessLayers("protocol")
-        .whereLayer("raft")
-        .mayNotAccessAnyLayer()
         .whereLayer("transport")
         .mayOnlyAccessLayers("protocol")
         .whereLayer("storage")
-        .mayOnlyAccessLayers("raft", "core", "protocol")
+        .mayOnlyAccessLayers("core", "protocol")
         .whereLayer("replica")
-        .mayOnlyAccessLayers("storage", "transport", "raft", "core", "protocol")
+        .mayOnlyAccessLayers("storage", "transport", "core", "protocol")
         .whereLayer("gateway")
         .mayOnlyAccessLayers("core", "protocol")
         .whereLayer("server")
         .mayOnlyAccessLayers(
-            "replica", "storage", "transport", "raft", "gateway", "core", "protocol")
+            "replica", "storage", "transport", "gateway", "core", "protocol")
         .whereLayer("sdk")
         .mayOnlyAccessLayers("protocol")
         .whereLayer("harness")
@@ -65,10 +62,10 @@ class ArchitectureTest {
   }
 
   @Test
-  void coreAndRaftUseNoSocketsOrFiles() {
+  void coreUsesNoSocketsOrFiles() {
     noClasses()
         .that()
-        .resideInAnyPackage("dev.baton.core..", "dev.baton.raft..")
+        .resideInAPackage("dev.baton.core..")
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage("java.io..", "java.net..", "java.nio.file..", "java.nio.channels..")
@@ -76,10 +73,10 @@ class ArchitectureTest {
   }
 
   @Test
-  void coreAndRaftUseNoThreadsClocksOrUnseededRandomness() {
+  void coreUsesNoThreadsClocksOrUnseededRandomness() {
     noClasses()
         .that()
-        .resideInAnyPackage("dev.baton.core..", "dev.baton.raft..")
+        .resideInAPackage("dev.baton.core..")
         .should()
         .dependOnClassesThat(
             JavaClass.Predicates.belongToAnyOf(

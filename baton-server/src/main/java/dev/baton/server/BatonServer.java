@@ -90,6 +90,7 @@ public final class BatonServer implements Closeable {
   private final HttpEffectGateway gateway;
   private final LeaderMetrics leaderMetrics;
   private final WorkerEndpoint workers;
+  private final Journal journal;
   private final NodeMonitor monitor;
   private final ServerSecurity security;
   private final HttpApi api;
@@ -151,7 +152,7 @@ public final class BatonServer implements Closeable {
     resources.register(gateway::close);
     workers = new WorkerEndpoint(node.name(), shards);
 
-    Journal journal = Journal.open(createJournalOptions(options), transport);
+    journal = Journal.open(createJournalOptions(options), transport);
     resources.register(journal::close);
     monitor =
         new NodeMonitor(
@@ -160,7 +161,7 @@ public final class BatonServer implements Closeable {
             directory,
             exchange,
             new DelaySampler(shards, leaderMetrics.getCommitLatency()),
-            createStatusSupplier(journal),
+            createStatusSupplier(),
             membership::findClusterConflict);
     metrics
         .getRegistry()
@@ -261,6 +262,11 @@ public final class BatonServer implements Closeable {
     return shards;
   }
 
+  @VisibleForTesting
+  Journal getJournal() {
+    return journal;
+  }
+
   // Each has its own thread, because most block. They must stop before the router's timeouts do.
   private void startMembershipTasks(
       MembershipClient client, LocalShards.ReplicaDependencies dependencies) {
@@ -325,7 +331,7 @@ public final class BatonServer implements Closeable {
             leaderMetrics));
   }
 
-  private Supplier<NodeStatus> createStatusSupplier(Journal journal) {
+  private Supplier<NodeStatus> createStatusSupplier() {
     // Sampled, because every change of the status is sent to every server.
     Supplier<CallCounters> callCounters =
         Suppliers.memoizeWithExpiration(
@@ -341,7 +347,7 @@ public final class BatonServer implements Closeable {
             .addAllRespondingProviders(gateway.getRespondingProviders().stream().sorted().toList())
             .setRegion(node.region())
             .setAddress(node.address().toString())
-            .setIncompleteReplicaCount(countIncompleteReplicas(journal))
+            .setIncompleteReplicaCount(countIncompleteReplicas())
             .putAllCertificateExpiriesMillis(
                 Maps.transformValues(security.getCertificateExpiries(), Instant::toEpochMilli))
             .setSlowDisk(journal.isDiskSlow())
@@ -349,7 +355,7 @@ public final class BatonServer implements Closeable {
             .build();
   }
 
-  private int countIncompleteReplicas(Journal journal) {
+  private int countIncompleteReplicas() {
     Placement placement = membership.getPlacement();
     return (int)
         placement.listShards(node.name()).stream()

@@ -6,7 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.github.luben.zstd.ZstdInputStream;
 import com.google.common.io.MoreFiles;
-import dev.baton.replica.ReplicaHostOptions;
+import dev.baton.replica.JournalOptions;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -27,7 +27,7 @@ class IdleErasureTest extends DataFixtureTestBase {
   @Test
   void erasesExpiredPayloadsAndRetainsThoseOfLiveTask() throws Exception {
     startServers(
-        ReplicaHostOptions.DEFAULT_SNAPSHOT_INTERVAL_BYTES, /* retention= */ Duration.ofSeconds(1));
+        JournalOptions.DEFAULT_SNAPSHOT_INTERVAL_BYTES, /* retention= */ Duration.ofSeconds(1));
     startTaskWithQueuedSignal("live");
     startTaskWithQueuedSignal("expired");
     sendRequest("PUT", "/v1/tasks/expired/signals/approved", "\"secret-expired-approval\"");
@@ -74,7 +74,7 @@ class IdleErasureTest extends DataFixtureTestBase {
   }
 
   private void runErasurePasses() {
-    NODE_NAMES.forEach(nodeName -> cluster.getServer(nodeName).getReplicaHost().runErasurePass());
+    NODE_NAMES.forEach(nodeName -> cluster.getServer(nodeName).getJournal().runErasurePass());
   }
 
   private Set<String> findSecrets(String nodeName) throws IOException {

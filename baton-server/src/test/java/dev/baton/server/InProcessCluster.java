@@ -5,8 +5,6 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
 import dev.baton.harness.system.LoopbackPorts;
-import dev.baton.protocol.FormatRange;
-import dev.baton.protocol.FormatVersions;
 import dev.baton.sdk.ClusterEndpoint;
 import dev.baton.server.config.ClusterConfig;
 import dev.baton.server.config.ConfigLoader;
@@ -25,6 +23,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Real servers with TLS and tokens in this process, on loopback ports. */
 final class InProcessCluster implements AutoCloseable {
@@ -82,31 +81,17 @@ final class InProcessCluster implements AutoCloseable {
     startServer(nodeName, config);
   }
 
-  void startServer(String nodeName, FormatRange formats) throws IOException {
-    startServer(nodeName, config, formats);
-  }
-
   void startServer(String nodeName, ClusterConfig serverConfig) throws IOException {
-    startServer(nodeName, serverConfig, FormatVersions.CLUSTER);
+    startServer(nodeName, serverConfig, /* listenAddress= */ null);
   }
 
-  private void startServer(String nodeName, ClusterConfig serverConfig, FormatRange formats)
+  void startServer(
+      String nodeName, ClusterConfig serverConfig, @Nullable HostAndPort listenAddress)
       throws IOException {
     var options =
         new ServerOptions(
-            nodeName, getDataDirectory(nodeName), directory.resolve("markers"), false);
-    servers.put(nodeName, BatonServer.start(serverConfig, options, formats));
-  }
-
-  void startServer(String nodeName, HostAndPort listenAddress) throws IOException {
-    var options =
-        new ServerOptions(
-            nodeName,
-            getDataDirectory(nodeName),
-            directory.resolve("markers"),
-            false,
-            listenAddress);
-    servers.put(nodeName, BatonServer.start(config, options));
+            nodeName, getDataDirectory(nodeName), directory.resolve("markers"), false, listenAddress);
+    servers.put(nodeName, BatonServer.start(serverConfig, options));
   }
 
   ClusterConfig getConfig() {

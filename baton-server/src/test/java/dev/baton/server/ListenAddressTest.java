@@ -17,7 +17,7 @@ class ListenAddressTest extends ServerTestBase {
     int advertisedPort = nodes.getFirst().address().getPort();
     HostAndPort listenAddress = nodes.getLast().address();
 
-    cluster.startServer("a1", listenAddress);
+    cluster.startServer("a1", cluster.getConfig(), listenAddress);
 
     assertThat(List.of(listenAddress.getPort(), listenAddress.getPort() + 1))
         .noneMatch(LoopbackPorts::isPortFree);

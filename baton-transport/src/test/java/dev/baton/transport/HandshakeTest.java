@@ -8,6 +8,7 @@ import dev.baton.protocol.PeerHello;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -28,7 +29,10 @@ class HandshakeTest {
     return Stream.of(
         arguments(createHello().setClusterName("other"), "cluster_name=other, expected test"),
         arguments(createHello().setShardCount(8), "shard_count=8, expected 4"),
-        arguments(createHello().setFormatVersion(99), "format_version=99, expected 3"),
+        arguments(createHello().setFormatVersion(99), "format_version=99, expected 4"),
+        arguments(
+            createHello().setFormatVersion(3),
+            "format_version=3, expected 4; these two releases cannot run in one cluster"),
         arguments(createHello().setTargetName("b"), "target node=b, expected a"),
         arguments(createHello().setSenderName("x"), "sender node=x"));
   }
@@ -52,6 +56,23 @@ class HandshakeTest {
 
     assertThat(channel.outboundMessages()).isEmpty();
     assertThat(channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void addsRemedyToRefusalByRelease010() {
+    assertThat(Handshake.describeRefusal("format_version=4, expected 3"))
+        .startsWith("it refused this server's format_version=4, expected 3; these two releases")
+        .endsWith("CHANGELOG.md");
+  }
+
+  @Test
+  void addsNoRemedyToOtherRefusals() {
+    String formatMismatch =
+        Handshake.findMismatch(CONFIG, Set.of("b"), createHello().setFormatVersion(3).build());
+
+    assertThat(List.of(formatMismatch, "shard_count=8, expected 4"))
+        .allSatisfy(
+            mismatch -> assertThat(Handshake.describeRefusal(mismatch)).isEqualTo("it refused this server's " + mismatch));
   }
 
   private static PeerHello.Builder createHello() {

@@ -329,6 +329,31 @@ class HandoverPlannerTest {
   }
 
   @Test
+  void returnsNoShardWhileWorkersWarmUp() {
+    startBalancedCluster();
+    failForSeconds("c1", 10);
+    liveNodes.get("c1").setWarmingUp(true);
+
+    runForSeconds(60);
+    assertThat(listLeaderCounts()).containsExactly(12, 12, 0);
+
+    liveNodes.get("c1").setWarmingUp(false);
+    runForSeconds(15);
+    assertThat(listLeaderCounts()).containsOnly(8);
+  }
+
+  @Test
+  void drainsToServerWhoseWorkersWarmUp() {
+    startBalancedCluster();
+    liveNodes.values().forEach(status -> status.setWarmingUp(true));
+    liveNodes.get("a1").setDraining(true).setReady(false);
+
+    runForSeconds(10);
+
+    assertThat(listShards("a1")).isEmpty();
+  }
+
+  @Test
   void balancesOnlyWhileMajorityOfDisksIsFast() {
     startCluster(1, "a");
     liveNodes.get("a1").setSlowDisk(true);

@@ -30,18 +30,6 @@ class NodeStatusExchangeTest {
     assertThat(exchange.getStatus("a1")).isEqualTo(status);
   }
 
-  @Test
-  void assumesThatDrainingServerOfPreviousReleaseAwaitsResults() {
-    var exchange = new NodeStatusExchange(new LoopbackTransport(), () -> 0);
-    NodeStatus.Builder status = NodeStatus.newBuilder().setDraining(true);
-
-    exchange.publishStatus(List.of("a1"), status.build());
-    exchange.publishStatus(List.of("b1"), status.setRegion("b").build());
-
-    assertThat(exchange.getStatus("a1").getAwaitingResults()).isTrue();
-    assertThat(exchange.getStatus("b1").getAwaitingResults()).isFalse();
-  }
-
   private static final class LoopbackTransport implements PeerTransport {
     private Handler handler;
 

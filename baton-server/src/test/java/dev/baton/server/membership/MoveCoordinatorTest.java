@@ -10,14 +10,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class MoveCoordinatorTest {
   @ParameterizedTest
-  @CsvSource({"a, 2", "'', 2", "b, 0"})
+  @CsvSource({"a, 2", "b, 0"})
   void rebuildsReplicasUnlessTargetReportsAnotherRegion(String region, int expectedMoveCount) {
     assertThat(countMoves(region, /* targetFormat= */ 3, /* requiredFormat= */ 3))
         .isEqualTo(expectedMoveCount);
   }
 
   @ParameterizedTest
-  @CsvSource({"'', 3, 5, 0", "a, 4, 5, 0", "a, 4, 4, 2", "a, 5, 4, 2", "a, 5, 5, 2"})
+  @CsvSource({"a, 3, 5, 0", "a, 4, 5, 0", "a, 4, 4, 2", "a, 5, 4, 2", "a, 5, 5, 2"})
   void rebuildsReplicasOnlyOnTargetThatAppliesTheirFormat(
       String region, int targetFormat, int requiredFormat, int expectedMoveCount) {
     assertThat(countMoves(region, targetFormat, requiredFormat)).isEqualTo(expectedMoveCount);

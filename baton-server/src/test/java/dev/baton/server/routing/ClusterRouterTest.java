@@ -19,16 +19,9 @@ import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.ResultCode;
 import dev.baton.protocol.SignalTask;
 import dev.baton.protocol.StartTask;
-<<<<<<< HEAD
 import dev.baton.transport.Lane;
 import dev.baton.transport.PeerTransport;
 import dev.baton.transport.PeerUnreachableException;
-||||||| 866e7f8
-=======
-import dev.baton.transport.PeerTransport;
-import dev.baton.transport.PeerUnreachableException;
-import dev.baton.transport.TrafficClass;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
@@ -315,7 +308,7 @@ class ClusterRouterTest {
     @Override
     public CompletableFuture<ByteString> sendRequest(
         String nodeName,
-        TrafficClass trafficClass,
+        Lane lane,
         int orderingKey,
         int serviceId,
         ByteString request,

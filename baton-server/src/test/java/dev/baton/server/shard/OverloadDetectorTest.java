@@ -17,14 +17,6 @@ class OverloadDetectorTest {
   }
 
   @Test
-  void refusesOtherRequestsOnlyWhenTheyWouldTimeOutInTheQueue() {
-    detector.recordUsage(new ResourceUsage(0.9, 1_000, DISK_BYTES), 0);
-
-    assertThat(detector.findFullQueueCause(Duration.ofSeconds(1))).isNull();
-    assertThat(detector.findFullQueueCause(Duration.ofSeconds(3))).contains("lags by 3000 ms");
-  }
-
-  @Test
   void refusesStartsUntilDiskSpaceIsFreed() {
     detector.recordUsage(new ResourceUsage(0.1, 1_000, DISK_BYTES), 0);
     assertThat(detector.findOverloadCause(Duration.ZERO)).contains("free_bytes=1000");
@@ -48,21 +40,9 @@ class OverloadDetectorTest {
   }
 
   @Test
-<<<<<<< HEAD
   void reservesDiskSpaceForLiveTasks() {
     detector.recordUsage(new ResourceUsage(0.1, 6L << 30, DISK_BYTES), 3L << 30);
 
     assertThat(detector.findOverloadCause(Duration.ZERO)).contains("minimum " + (8L << 30));
-||||||| 866e7f8
-=======
-  void reservesDiskSpaceForTheRestOfTheLiveTasks() {
-    var usage = new ResourceUsage(0.1, 9L << 30, DISK_BYTES);
-
-    detector.recordUsage(usage, 8L << 30);
-    assertThat(detector.findOverloadCause(Duration.ZERO)).contains("minimum " + (10L << 30));
-
-    detector.recordUsage(usage, 6L << 30);
-    assertThat(detector.findOverloadCause(Duration.ZERO)).isNull();
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 }

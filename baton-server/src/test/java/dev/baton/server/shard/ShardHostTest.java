@@ -6,6 +6,7 @@ import com.google.common.reflect.Reflection;
 import dev.baton.core.Shard;
 import dev.baton.core.port.Election;
 import dev.baton.core.port.MinimumCommitLatency;
+import dev.baton.core.port.PeerSampler;
 import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.port.ShardMetrics;
 import dev.baton.core.port.ShardSettings;
@@ -14,6 +15,7 @@ import dev.baton.protocol.FormatVersions;
 import dev.baton.replica.Replica;
 import dev.baton.replica.ReplicaListener;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -68,8 +70,18 @@ class ShardHostTest {
         new ShardSettings("test", 0, "a", Duration.ofDays(1), Duration.ofDays(1)),
         new ShardEnvironment(
             System::nanoTime,
-            List::of,
-            FormatVersions.CLUSTER::newest,
+            InstantSource.system(),
+            new PeerSampler() {
+              @Override
+              public List<PeerSampler.ClockSample> getClockSamples() {
+                return List.of();
+              }
+
+              @Override
+              public int getCommonEntryFormat() {
+                return FormatVersions.LOG_ENTRY;
+              }
+            },
             /* gateway= */ null,
             /* router= */ null,
             executor,

@@ -35,12 +35,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-<<<<<<< HEAD
-import org.junit.jupiter.params.provider.ValueSource;
-||||||| 866e7f8
-=======
 import org.junit.jupiter.params.provider.CsvSource;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WorkerEndpointTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -152,7 +148,7 @@ class WorkerEndpointTest {
 
     sendMessage(connectWorker(), WorkerMessage.newBuilder().setHello(hello));
 
-    assertSessionEnds("format_version=99, expected 3");
+    assertSessionEnds("format_version=99, expected 3 to 4");
   }
 
   @Test
