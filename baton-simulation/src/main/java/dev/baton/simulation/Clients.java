@@ -1,5 +1,7 @@
 package dev.baton.simulation;
 
+import java.util.HexFormat;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_TASK_NOT_FOUND;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_DUPLICATE;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_INVALID_TASK_STATE;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_OK;
@@ -29,6 +31,8 @@ import java.util.function.Predicate;
 
 /** Starts, signals, cancels and reads tasks through random servers, and checks the replies. */
 final class Clients {
+  static final String CUSTOMER_LABEL = "customer";
+
   private static final int RETRY_INTERVAL_MILLIS = 200;
 
   private final List<String> taskIds = new ArrayList<>();
@@ -60,7 +64,10 @@ final class Clients {
   }
 
   void startTask() {
-    String taskId = "task-" + Long.toHexString(scheduler.drawLong());
+    String taskId = 
+        (cluster.isUpgraded() ? "task-" : TaskProgram.OLD_TASK_PREFIX)
+            + HexFormat.of().toHexDigits(scheduler.drawLong());
+    String payload = TaskProgram.buildPayload(taskId);
     taskIds.add(taskId);
     submitUntilAcknowledged(
         0,
@@ -69,7 +76,7 @@ final class Clients {
                 StartTask.newBuilder()
                     .setTaskId(taskId)
                     .setSpecification(
-                        TaskSpecification.newBuilder().setType(ModelWorker.TASK_TYPE.getName()))),
+                        TaskSpecification.newBuilder().setType(ModelWorker.TASK_TYPE.getName()).setInput(ByteString.copyFromUtf8(payload)).putLabels(CUSTOMER_LABEL, payload))),
         taskId,
         HistoryEvent::hasStarted);
     submitUntilAcknowledged(
@@ -79,7 +86,7 @@ final class Clients {
                 SignalTask.newBuilder()
                     .setTaskId(taskId)
                     .setName(TaskProgram.SIGNAL_NAME)
-                    .setValue(ByteString.copyFromUtf8(taskId))),
+                    .setValue(ByteString.copyFromUtf8(payload))),
         taskId,
         HistoryEvent::hasSignalReceived);
     if (scheduler.drawBoolean(0.05)) {
@@ -118,8 +125,9 @@ final class Clients {
 
   private void checkStatus(String taskId, TaskSnapshot earlier, TaskSnapshot later) {
     Invariant.MONOTONIC_READS.check(
-        later.getSummary().getOwnerEpoch() >= earlier.getSummary().getOwnerEpoch()
-            && Collections.indexOfSubList(later.getEventsList(), earlier.getEventsList()) == 0,
+        (!later.hasSummary() && cluster.committedLog.isDeleted(taskId))
+            || (later.getSummary().getOwnerEpoch() >= earlier.getSummary().getOwnerEpoch()
+                && Collections.indexOfSubList(later.getEventsList(), earlier.getEventsList()) == 0),
         "%s was read after %s",
         later,
         earlier);
@@ -147,7 +155,9 @@ final class Clients {
     long isolationEndMillis = cluster.network.getIsolationEndMillis(server.region);
     Consumer<CommandResult> callback =
         result -> {
-          if (result.getCode() == RESULT_CODE_INVALID_TASK_STATE) {
+          if (result.getCode() == RESULT_CODE_INVALID_TASK_STATE
+              || (result.getCode() == RESULT_CODE_TASK_NOT_FOUND
+                  && cluster.committedLog.isDeleted(taskId))) {
             unacknowledgedCommands.remove(command);
           } else if (result.getCode() == RESULT_CODE_OK
               || result.getCode() == RESULT_CODE_DUPLICATE) {

@@ -1,5 +1,7 @@
 package dev.baton.simulation;
 
+import dev.baton.protocol.FormatVersions;
+import dev.baton.protocol.LogEntry;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -28,9 +30,11 @@ final class Cluster {
   /** With wrong clocks, keys never expire, because at-most-once assumes that retention is kept. */
   final boolean hasClockFaults;
 
-  /** Until this time leaders write the oldest entry format, as during a rolling upgrade. */
+  /** Until this time entries have {@link #oldEntryFormat}, and nothing uses a later feature. */
   final long upgradeMillis;
 
+  final int oldEntryFormat;
+  int sampleCount;
   Duration historyRetention = ID_RETENTION;
 
   Cluster(long seed, Simulation.Mode mode) {
@@ -39,6 +43,9 @@ final class Cluster {
     network = new Network(scheduler);
     hasClockFaults = scheduler.drawBoolean(0.5);
     upgradeMillis = seed % 4 == 0 ? 10_000 : 0;
+    oldEntryFormat =
+        scheduler.drawInt(
+            FormatVersions.OLDEST_LOG_ENTRY, FormatVersions.OLDEST_WRITTEN_LOG_ENTRY - 1);
     for (SimulatedProvider.Kind kind : SimulatedProvider.Kind.values()) {
       providers.put(kind.name(), new SimulatedProvider(scheduler, kind, !hasClockFaults));
     }
@@ -57,6 +64,19 @@ final class Cluster {
       }
     }
     machines.forEach(Machine::startServer);
+  }
+
+  boolean isUpgraded() {
+    return scheduler.getMillis() >= upgradeMillis;
+  }
+
+  /** Before the upgrade, returns {@code entry} as a leader of an earlier release wrote it. */
+  LogEntry convertEntry(LogEntry entry) {
+    if (isUpgraded()) {
+      return entry;
+    }
+    LogEntry.Builder converted = entry.toBuilder().setFormatVersion(oldEntryFormat);
+    return (oldEntryFormat == 3 ? converted.clearClockOffsets() : converted).build();
   }
 
   SimulatedProvider getProvider(String name) {

@@ -1,5 +1,8 @@
 package dev.baton.simulation;
 
+import dev.baton.protocol.Query;
+import dev.baton.protocol.QueryResult;
+import dev.baton.protocol.Messages;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.EnumMultiset;
@@ -37,6 +40,8 @@ final class CommittedLog {
   private final Deque<Command> unappliedCommands = new ArrayDeque<>();
   private final Multiset<Command.KindCase> appliedKinds =
       EnumMultiset.create(Command.KindCase.class);
+  private final Map<String, TaskSnapshot> snapshotsBeforeDeletion = new HashMap<>();
+  private final Set<String> deletedTaskIds = new HashSet<>();
   private final StateMachine stateMachine =
       new StateMachine(
           Cluster.NAME,
@@ -44,14 +49,8 @@ final class CommittedLog {
           new ApplyObserver() {
             @Override
             public void onCommandApplied(CommandResult result) {
-              Command command = unappliedCommands.remove();
-              if (CommandResults.isOk(result)) {
-                appliedKinds.add(command.getKindCase());
-              }
-              if (command.hasUpdateTask() && CommandResults.isOk(result)) {
-                ExecutionId execution = command.getUpdateTask().getUpdate().getExecution();
-                checkEpoch(execution.getTaskId(), execution.getEpoch());
-              }
+              checkCommand(unappliedCommands.remove(), result);
+              saveTaskBeforeDeletion();
             }
           });
 
@@ -75,8 +74,19 @@ final class CommittedLog {
     return ImmutableMultiset.copyOf(appliedKinds);
   }
 
+  QueryResult executeQuery(Query query) {
+    return QueryPlanner.prepareQuery(state, query).readResult();
+  }
+
+  /** Returns a task whose payloads are deleted as it was directly before the deletion. */
   TaskSnapshot readTask(String taskId) {
-    return QueryPlanner.prepareQuery(state, Clients.buildStatusQuery(taskId)).get().getTask();
+    return isDeleted(taskId)
+        ? requireNonNull(snapshotsBeforeDeletion.get(taskId))
+        : executeQuery(Clients.buildStatusQuery(taskId)).getTask();
+  }
+
+  boolean isDeleted(String taskId) {
+    return deletedTaskIds.contains(taskId);
   }
 
   void recordElection(long term) {
@@ -98,12 +108,36 @@ final class CommittedLog {
                     step ->
                         step.getEffectKey().equals(effectKey)
                             && !step.getCompensation()
+                            && !step.getUninterruptible()
                             && step.getAttemptCount() == 1);
     Invariant.NO_CALL_AFTER_STOP.check(
         !isCancelled && !task.getProgress().getTerminated(),
         "task=%s sent effect_key=%s",
         taskId,
         effectKey);
+  }
+
+  private void checkCommand(Command command, CommandResult result) {
+    ExecutionId execution = command.getUpdateTask().getUpdate().getExecution();
+    Invariant.SAMPLE_ISOLATION.check(
+        !command.hasUpdateTask() || !Messages.isSample(execution), "%s was committed", command);
+    if (!CommandResults.isOk(result)) {
+      return;
+    }
+    appliedKinds.add(command.getKindCase());
+    if (command.hasUpdateTask()) {
+      checkEpoch(execution.getTaskId(), execution.getEpoch());
+    } else if (command.hasDeletePayloads()) {
+      deletedTaskIds.add(command.getDeletePayloads().getTaskId());
+    }
+  }
+
+  private void saveTaskBeforeDeletion() {
+    Command next = unappliedCommands.peek();
+    if (next != null && next.hasDeletePayloads()) {
+      String taskId = next.getDeletePayloads().getTaskId();
+      snapshotsBeforeDeletion.put(taskId, readTask(taskId));
+    }
   }
 
   private void checkClockOffset(long term) {
@@ -127,6 +161,7 @@ final class CommittedLog {
     if (entry.payload() != null) {
       checkClockOffset(entry.term());
       unappliedCommands.addAll(entry.payload().getCommandsList());
+      saveTaskBeforeDeletion();
       stateMachine.applyEntry(index, entry.term(), entry.payload());
       state.saveChanges();
     }

@@ -1,5 +1,12 @@
 package dev.baton.simulation;
 
+import dev.baton.protocol.ListTasks;
+import dev.baton.protocol.Query;
+import dev.baton.protocol.QueryResult;
+import dev.baton.protocol.TaskSummary;
+import java.util.function.BiConsumer;
+import com.google.common.collect.Lists;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static dev.baton.protocol.TaskState.TASK_STATE_CANCELLED;
 
 import com.google.common.hash.Hasher;
@@ -23,39 +30,50 @@ import java.util.Map;
 final class FinalStateChecker {
   private FinalStateChecker() {}
 
-  static void checkHistory(Cluster cluster, String taskId) {
-    TaskSnapshot snapshot = cluster.committedLog.readTask(taskId);
-    List<StepDefinition> steps = new ArrayList<>();
-    Map<Integer, StepResult> results = new HashMap<>();
-    for (HistoryEvent event : snapshot.getEventsList()) {
-      if (event.hasStepScheduled()) {
-        steps.add(event.getStepScheduled().getDefinition());
-      } else if (event.hasStepCompleted()) {
-        StepCompleted completion = event.getStepCompleted();
-        Invariant.MONOTONIC_READS.check(
-            results.put(completion.getStepIndex(), completion.getResult()) == null,
-            "a step completed twice in %s",
-            snapshot);
-        checkOutcome(
-            cluster,
-            steps.get(completion.getStepIndex()),
-            completion.getResult().getOutcome(),
-            snapshot);
-      }
+  static void checkLabels(CommittedLog log, String taskId) {
+    TaskSnapshot snapshot = log.readTask(taskId);
+    Map<String, String> expectedLabels = new HashMap<>();
+    expectedLabels.put(Clients.CUSTOMER_LABEL, TaskProgram.buildPayload(taskId));
+    List<String> stepNames =
+        snapshot.getEventsList().stream()
+            .filter(HistoryEvent::hasStepScheduled)
+            .map(event -> event.getStepScheduled().getDefinition().getName())
+            .toList();
+    if (!TaskProgram.isOldTask(taskId) && !stepNames.isEmpty()) {
+      expectedLabels.put(TaskProgram.STEP_LABEL, stepNames.getLast());
     }
-    boolean isCancelledBeforeFirstStep =
-        steps.isEmpty() && snapshot.getSummary().getState() == TASK_STATE_CANCELLED;
-    TaskProgram.Evaluation evaluation = new TaskProgram(taskId).evaluate(results);
-    boolean isTerminatedPrefix =
-        snapshot.getEventsList().stream().anyMatch(Clients::isTermination)
-            && Collections.indexOfSubList(evaluation.steps(), steps) == 0;
-    Invariant.REPLAYABLE_HISTORY.check(
-        isCancelledBeforeFirstStep
-            || isTerminatedPrefix
-            || evaluation.equals(
-                new TaskProgram.Evaluation(steps, snapshot.getSummary().getState())),
-        "the saved results do not lead to the saved steps of %s",
+    Invariant.CURRENT_LABELS.check(
+        snapshot.getSummary().getLabelsMap().equals(expectedLabels),
+        "expected labels=%s in %s",
+        expectedLabels,
         snapshot);
+    for (String stepName : stepNames) {
+      boolean isExpected =
+          stepName.equals(expectedLabels.get(TaskProgram.STEP_LABEL)) && !log.isDeleted(taskId);
+      Invariant.CURRENT_LABELS.check(
+          listTaskIds(log, stepName).contains(taskId) == isExpected,
+          "the listing of step=%s must %s task=%s",
+          stepName,
+          isExpected ? "contain" : "omit",
+          taskId);
+    }
+  }
+
+  /** Each task of {@code taskIds} that is not retained must have left no payload. */
+  static void checkErasure(CommittedLog log, List<String> taskIds) {
+    StringBuilder content = new StringBuilder();
+    scanStore(
+        log.getStore(),
+        (key, value) ->
+            content.append(new String(key, ISO_8859_1)).append(new String(value, ISO_8859_1)));
+    for (String taskId : taskIds) {
+      boolean isRetained = log.getState().getTasks().findRetainedTask(taskId) != null;
+      Invariant.PAYLOAD_ERASURE.check(
+          (content.indexOf(TaskProgram.buildPayload(taskId)) >= 0) == isRetained,
+          "the store contradicts is_retained=%b of task=%s",
+          isRetained,
+          taskId);
+    }
   }
 
   static void checkReplicas(Cluster cluster) {
@@ -70,32 +88,27 @@ final class FinalStateChecker {
 
   static long computeDigest(StateStore store) {
     Hasher hasher = Hashing.murmur3_128().newHasher();
+    scanStore(store, (key, value) -> hasher.putBytes(key).putBytes(value));
+    return hasher.hash().asLong();
+  }
+
+  private static void scanStore(StateStore store, BiConsumer<byte[], byte[]> visitor) {
     for (Keyspace keyspace : Keyspace.values()) {
       store.scan(
           keyspace,
           new byte[0],
           new byte[] {-1},
           (key, value) -> {
-            hasher.putBytes(key).putBytes(value);
+            visitor.accept(key, value);
             return true;
           });
     }
-    return hasher.hash().asLong();
   }
 
-  private static void checkOutcome(
-      Cluster cluster, StepDefinition step, Outcome savedOutcome, TaskSnapshot snapshot) {
-    if (step.hasRequest()) {
-      ProviderRequest request = step.getRequest();
-      Outcome expectedOutcome =
-          cluster.getProvider(request.getProvider()).getOutcome(request.getPath());
-      Invariant.TRUE_OUTCOME.check(
-          savedOutcome == expectedOutcome,
-          "path=%s has outcome=%s, expected %s, in %s",
-          request.getPath(),
-          savedOutcome,
-          expectedOutcome,
-          snapshot);
-    }
+  private static List<String> listTaskIds(CommittedLog log, String stepName) {
+    ListTasks.Builder listing = ListTasks.newBuilder().setLimit(1_000);
+    listing.getFilterBuilder().putLabels(TaskProgram.STEP_LABEL, stepName);
+    QueryResult result = log.executeQuery(Query.newBuilder().setListTasks(listing).build());
+    return Lists.transform(result.getTasks().getTasksList(), TaskSummary::getTaskId);
   }
 }

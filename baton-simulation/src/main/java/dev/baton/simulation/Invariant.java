@@ -9,7 +9,7 @@ enum Invariant {
   DURABLE_ACKNOWLEDGEMENT,
   /** P2: a step takes effect at its provider at most once, under any key. */
   AT_MOST_ONCE,
-  /** P2: a saved outcome is what happened at the provider. */
+  /** P2: a saved outcome is what happened at the provider, or in the local step. */
   TRUE_OUTCOME,
   /** P3: no send is admitted and no update applied under a superseded epoch. */
   FENCING,
@@ -25,8 +25,24 @@ enum Invariant {
   NO_EARLY_TIMER,
   /** A task's ID outlives its history, whatever the history retention becomes. */
   ID_RETENTION,
-  /** A terminated task sends nothing, and a cancelled one only compensations and resends. */
+  /** A terminated task sends nothing, and a cancelled one only compensations, uninterruptible effects and resends. */
   NO_CALL_AFTER_STOP,
+  /** A terminated task has failed, and its state and steps stay as they are. */
+  TERMINATION,
+  /** A suspended task schedules no step until it is retried. */
+  SUSPENSION,
+  /** A reset discards no effect with an attempt, and no local step that needs its compensation. */
+  SAFE_RESET,
+  /** An action with a condition applies only to a task that matches it at that moment. */
+  CONDITIONAL_ACTION,
+  /** Only a termination interrupts an uninterruptible step of a task that awaits it. */
+  UNINTERRUPTIBLE_STEP,
+  /** A task has the labels of its latest update, and exactly those find it. */
+  CURRENT_LABELS,
+  /** No payload or label of a deleted or expired task stays in the store. */
+  PAYLOAD_ERASURE,
+  /** Only a worker that asks for samples gets them, and no update of one reaches the log. */
+  SAMPLE_ISOLATION,
   /** Every saved request follows from the saved results before it. */
   REPLAYABLE_HISTORY,
   /** Replicas that have applied the same entries have the same store. */

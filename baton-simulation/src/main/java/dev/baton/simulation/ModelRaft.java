@@ -37,7 +37,7 @@ final class ModelRaft implements ReplicatedLog {
   private final CommittedLog committedLog;
   private final Disk disk;
   private final int id;
-  private final boolean hasClockFaults;
+  private final Cluster cluster;
   private Role role = Role.FOLLOWER;
   private int committedIndex;
   private int appliedIndex;
@@ -47,12 +47,12 @@ final class ModelRaft implements ReplicatedLog {
   private long lastForeignEntryNanos;
 
   ModelRaft(Cluster cluster, ServerProcess process, Disk disk) {
+    this.cluster = cluster;
     this.process = process;
     this.scheduler = cluster.scheduler;
     this.committedLog = cluster.committedLog;
     this.disk = disk;
     id = process.id;
-    hasClockFaults = cluster.hasClockFaults;
     committedIndex = (int) disk.flushedState.getAppliedIndex();
     appliedIndex = committedIndex;
     lastForeignEntryNanos = process.getNanos();
@@ -62,11 +62,11 @@ final class ModelRaft implements ReplicatedLog {
 
   @Override
   public void propose(long term, LogEntry entry) {
-    if (!hasClockFaults) {
+    if (!cluster.hasClockFaults) {
       committedLog.recordClockOffset(term, entry.getTimeMillis() - scheduler.getMillis());
     }
     if (role == Role.LEADER && term == disk.term) {
-      appendAsLeader(entry, disk.getVoters());
+      appendAsLeader(cluster.convertEntry(entry), disk.getVoters());
     }
   }
 

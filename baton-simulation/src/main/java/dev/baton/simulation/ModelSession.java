@@ -1,5 +1,8 @@
 package dev.baton.simulation;
 
+import java.util.BitSet;
+import dev.baton.protocol.DiscardedSteps;
+import org.jspecify.annotations.Nullable;
 import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 
 import com.google.common.collect.HashMultiset;
@@ -44,6 +47,7 @@ final class ModelSession implements WorkerSession {
         Hello.newBuilder()
             .setWorkerName("worker-" + worker.region)
             .setRegion(String.valueOf(worker.region))
+            .setReplaysSamples(cluster.isUpgraded() && cluster.scheduler.drawBoolean(0.8))
             .addTaskTypes(ModelWorker.TASK_TYPE)
             .build();
     toWorker = new Channel(server.region, worker.region, worker.thread);
@@ -56,8 +60,17 @@ final class ModelSession implements WorkerSession {
   }
 
   @Override
+  public @Nullable Runnable tryReserveLoad(long historyBytes) {
+    return cluster.scheduler.drawBoolean(0.2) ? null : () -> {};
+  }
+
+  @Override
   public void sendMessage(ServerMessage message) {
     if (message.hasNotification()) {
+      Invariant.SAMPLE_ISOLATION.check(
+          hello.getReplaysSamples() || !Messages.isSample(message.getNotification().getExecution()),
+          "a worker without replays_samples received %s",
+          message);
       toWorker.send(() -> handleNotification(message.getNotification()));
     } else if (message.hasHistory()) {
       toWorker.send(() -> handleHistory(message.getHistory()));
@@ -115,8 +128,15 @@ final class ModelSession implements WorkerSession {
       return;
     }
     Execution execution = executions.computeIfAbsent(history.getExecution(), Execution::new);
-    for (ByteString serializedEvent : history.getEventsList()) {
-      HistoryEvent event = Messages.parseWithoutCopy(HistoryEvent.parser(), serializedEvent);
+    if (Messages.isSample(history.getExecution())) {
+      // A sample runs like any execution, so the server must ignore the updates that it sends.
+      cluster.sampleCount++;
+    }
+    List<HistoryEvent> events = Messages.parseEvents(history);
+    if (!execution.isLoaded) {
+      execution.discardedIndexes = DiscardedSteps.findStepIndexes(events);
+    }
+    for (HistoryEvent event : events) {
       if (event.hasStepScheduled() && !execution.isLoaded) {
         execution.scheduledCount++;
       } else if (event.hasStepCompleted()) {
@@ -131,6 +151,7 @@ final class ModelSession implements WorkerSession {
     private final Map<Integer, StepResult> results = new HashMap<>();
     private final ExecutionId id;
     private final TaskProgram program;
+    private BitSet discardedIndexes = new BitSet();
     private int scheduledCount;
     private boolean isLoaded;
     private boolean hasSentUpdate;
@@ -157,12 +178,17 @@ final class ModelSession implements WorkerSession {
                 .setStateChange(StateChanged.newBuilder().setState(TASK_STATE_SUSPENDED)));
         return;
       }
-      TaskProgram.Evaluation evaluation = program.evaluate(results);
+      TaskProgram.Evaluation evaluation = program.evaluate(results, discardedIndexes);
       List<StepDefinition> steps = evaluation.steps();
-      while (scheduledCount < steps.size()) {
-        TaskUpdate.Builder update = TaskUpdate.newBuilder().addSteps(steps.get(scheduledCount));
+      for (int position = scheduledCount - discardedIndexes.cardinality();
+          position < steps.size();
+          position++) {
+        TaskUpdate.Builder update = TaskUpdate.newBuilder().addSteps(steps.get(position));
+        if (!TaskProgram.isOldTask(id.getTaskId())) {
+          update.putLabels(TaskProgram.STEP_LABEL, steps.get(position).getName());
+        }
         sendUpdate(
-            scheduledCount + 1 == steps.size()
+            position + 1 == steps.size()
                 ? update.setBlockedAtCompletedCount(results.size())
                 : update);
       }

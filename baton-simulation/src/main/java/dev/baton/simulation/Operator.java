@@ -1,5 +1,17 @@
 package dev.baton.simulation;
 
+import dev.baton.protocol.Attribution;
+import dev.baton.protocol.CancelRequested;
+import dev.baton.protocol.DeletePayloads;
+import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.ResetPlan;
+import dev.baton.protocol.TaskFilter;
+import dev.baton.protocol.TaskSnapshot;
+import dev.baton.protocol.TaskState;
+import dev.baton.protocol.TaskSummary;
+import dev.baton.core.query.ResetPlanner;
+import static dev.baton.protocol.TaskAction.TASK_ACTION_CANCEL;
+import static dev.baton.protocol.TaskAction.TASK_ACTION_TERMINATE;
 import static dev.baton.protocol.Outcome.OUTCOME_NOT_APPLIED;
 import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 
@@ -61,7 +73,53 @@ final class Operator {
     setProviderPaused(cluster.scheduler.drawElement(List.copyOf(cluster.providers.keySet())), true);
   }
 
-  /** Resumes the providers, and retries tasks, sometimes on a version that no worker offers. */
+  /** Returns the reason of an action that may apply only in {@code state} after {@code stepName}. */
+  static String describeCondition(TaskState state, String stepName) {
+    return "state=" + state + " step=" + stepName;
+  }
+
+  /** Stops a task that a listing has shown, as a bulk action does, unless it has changed since. */
+  void stopTaskConditionally(String taskId) {
+    TaskSummary task = cluster.committedLog.readTask(taskId).getSummary();
+    String stepName = task.getLabelsMap().get(TaskProgram.STEP_LABEL);
+    if (stepName == null) {
+      return;
+    }
+    TaskFilter.Builder condition =
+        TaskFilter.newBuilder()
+            .setState(task.getState())
+            .putLabels(TaskProgram.STEP_LABEL, stepName);
+    Attribution.Builder attribution =
+        Attribution.newBuilder().setReason(describeCondition(task.getState(), stepName));
+    Command.Builder command = Command.newBuilder();
+    if (cluster.scheduler.drawBoolean(0.7)) {
+      command
+          .getCancelTaskBuilder()
+          .setTaskId(taskId)
+          .setCondition(condition.setAction(TASK_ACTION_CANCEL))
+          .setRequest(CancelRequested.newBuilder().setAttribution(attribution));
+    } else {
+      command
+          .getTerminateTaskBuilder()
+          .setTaskId(taskId)
+          .setCondition(condition.setAction(TASK_ACTION_TERMINATE))
+          .setAttribution(attribution);
+    }
+    cluster.scheduler.schedule(cluster.scheduler.drawInt(0, 300), () -> submitCommand(command));
+  }
+
+  /** Also for a task that is live, so that the deletion races with its end. */
+  void deletePayloads(String taskId) {
+    if (cluster.isUpgraded()) {
+      submitCommand(
+          Command.newBuilder().setDeletePayloads(DeletePayloads.newBuilder().setTaskId(taskId)));
+    }
+  }
+
+  /**
+   * Resumes the providers, and retries tasks, sometimes with a reset or on a version that no worker
+   * offers.
+   */
   void resumeWork() {
     ShardState state = cluster.committedLog.getState();
     state
@@ -73,13 +131,41 @@ final class Operator {
     for (Task task : state.getTasks().getLiveTasks().values()) {
       if (task.getProgress().getState() == TASK_STATE_SUSPENDED
           || (task.isActive() && task.getProgress().getTypeVersion() == missingVersion)) {
-        int version = cluster.scheduler.drawElement(List.of(0, missingVersion - 1, missingVersion));
+        RetryTask.Builder retry = RetryTask.newBuilder().setTaskId(task.getId());
+        // Format 3 renews the epoch of every target group, which a leader no longer expects.
+        if (cluster.isUpgraded() || cluster.oldEntryFormat > 3) {
+          retry.setTypeVersion(
+              cluster.scheduler.drawElement(List.of(0, missingVersion - 1, missingVersion)));
+        }
+        if (cluster.isUpgraded() && cluster.scheduler.drawBoolean(0.7)) {
+          addReset(retry);
+        }
         submitCommand(
-            Command.newBuilder()
-                .setRetryTask(
-                    RetryTask.newBuilder().setTaskId(task.getId()).setTypeVersion(version))
-                .setRequestId(cluster.scheduler.drawLong()));
+            Command.newBuilder().setRetryTask(retry).setRequestId(cluster.scheduler.drawLong()));
       }
+    }
+  }
+
+  /** Tries one of the last steps. The plan races with permits and outcomes on its way to the log. */
+  private void addReset(RetryTask.Builder retry) {
+    TaskSnapshot task = cluster.committedLog.readTask(retry.getTaskId());
+    List<String> stepNames =
+        task.getEventsList().reversed().stream()
+            .filter(HistoryEvent::hasStepScheduled)
+            .map(event -> event.getStepScheduled().getDefinition().getName())
+            .limit(3)
+            .toList();
+    if (stepNames.isEmpty()) {
+      return;
+    }
+    var planner =
+        new ResetPlanner(
+            cluster.scheduler.drawElement(stepNames),
+            /* discardsSignals= */ false,
+            retry.getAttribution());
+    task.getEventsList().forEach(planner::addEvent);
+    if (planner.planReset(task.getSummary()) instanceof ResetPlanner.Planned(ResetPlan plan)) {
+      retry.setReset(plan);
     }
   }
 
@@ -109,6 +195,6 @@ final class Operator {
   }
 
   private static String buildPath(EffectSummary effect) {
-    return TaskProgram.buildPath(effect.getStep().getTaskId(), effect.getStep().getStepIndex());
+    return TaskProgram.buildPath(effect.getStep().getTaskId(), effect.getStepName());
   }
 }

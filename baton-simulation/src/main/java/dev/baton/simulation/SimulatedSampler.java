@@ -25,11 +25,4 @@ record SimulatedSampler(Cluster cluster, int localRegion) implements PeerSampler
     }
     return samples;
   }
-
-  @Override
-  public int getCommonEntryFormat() {
-    return cluster.scheduler.getMillis() < cluster.upgradeMillis
-        ? FormatVersions.OLDEST_LOG_ENTRY
-        : FormatVersions.LOG_ENTRY;
-  }
 }

@@ -1,5 +1,7 @@
 package dev.baton.simulation;
 
+import dev.baton.protocol.HistoryEvent;
+import java.util.function.Predicate;
 import static dev.baton.protocol.StepState.STEP_STATE_UNRESOLVED;
 
 import com.google.common.base.Ascii;
@@ -41,6 +43,9 @@ public final class Simulation {
       int moveCount,
       int effectCount,
       ImmutableMultiset<Command.KindCase> appliedKinds,
+      long resetCount,
+      long conditionalCancellationCount,
+      int sampleCount,
       long expiredHistoryCount,
       long maxClockErrorMillis,
       long stateDigest) {}
@@ -81,12 +86,16 @@ public final class Simulation {
             .flatMap(Optional::stream)
             .toList();
     System.out.printf(
-        "%d seeds passed: %d events, %d elections, %d replica moves, %d effects%n",
+        "%d seeds passed: %d events, %d elections, %d replica moves, %d effects, %d resets, %d conditional cancellations, %d deletions, %d samples%n",
         summaries.size(),
         summaries.stream().mapToLong(Summary::eventCount).sum(),
         summaries.stream().mapToLong(Summary::electionCount).sum(),
         summaries.stream().mapToLong(Summary::moveCount).sum(),
-        summaries.stream().mapToLong(Summary::effectCount).sum());
+        summaries.stream().mapToLong(Summary::effectCount).sum(),
+        summaries.stream().mapToLong(Summary::resetCount).sum(),
+        summaries.stream().mapToLong(Summary::conditionalCancellationCount).sum(),
+        summaries.stream().mapToLong(summary -> summary.appliedKinds().count(Command.KindCase.DELETE_PAYLOADS)).sum(),
+        summaries.stream().mapToLong(Summary::sampleCount).sum());
     if (failureCount.get() > 0) {
       System.err.printf("%d seeds failed%n", failureCount.get());
       System.exit(1);
@@ -126,19 +135,30 @@ public final class Simulation {
           operator.resolveListedEffects();
         });
     waitUntil(this::areReplicasCurrent, () -> {});
-    clients.getTaskIds().forEach(taskId -> FinalStateChecker.checkHistory(cluster, taskId));
+    for (String taskId : clients.getTaskIds()) {
+      HistoryChecker.checkHistory(cluster, taskId);
+      FinalStateChecker.checkLabels(cluster.committedLog, taskId);
+    }
+    long resetCount = countEvents(HistoryEvent::hasStepsDiscarded);
+    long conditionalCancellationCount =
+        countEvents(event -> event.getCancelRequested().hasAttribution());
     FinalStateChecker.checkReplicas(cluster);
     if (scheduler.drawBoolean(0.2)) {
       runExpiryPhase();
     }
+    FinalStateChecker.checkErasure(cluster.committedLog, clients.getTaskIds());
     return new Summary(
         scheduler.getEventCount(),
         cluster.committedLog.getElectionCount(),
         cluster.mover.getMoveCount(),
         cluster.providers.values().stream().mapToInt(SimulatedProvider::getApplicationCount).sum(),
         cluster.committedLog.getAppliedKinds(),
+        resetCount,
+        conditionalCancellationCount,
+        cluster.sampleCount,
         clients.getTaskIds().stream()
             .filter(taskId -> state.getTasks().findRetainedTask(taskId) == null)
+            .filter(taskId -> !cluster.committedLog.isDeleted(taskId))
             .count(),
         cluster.machines.stream().mapToLong(Machine::getClockErrorMillis).max().orElse(0),
         FinalStateChecker.computeDigest(cluster.committedLog.getStore()));
@@ -148,10 +168,14 @@ public final class Simulation {
     FaultInjector faults = new FaultInjector(cluster);
     cluster.network.setFaultProbability(scheduler.drawElement(List.of(0.0, 0.02, 0.15)));
     double faultProbability = scheduler.drawElement(List.of(0.03, 0.08, 0.2));
+    // Only a shard with many live tasks sends samples.
+    double startProbability = scheduler.drawBoolean(0.15) ? 0.3 : 0.1;
     clients.startTask();
     while (scheduler.getMillis() < FAULT_PHASE_MILLIS) {
       scheduleWithinStep(faultProbability, faults::injectFault);
-      scheduleWithinStep(0.1, clients::startTask);
+      scheduleWithinStep(startProbability, clients::startTask);
+      scheduleWithinStep(0.03, () -> operator.stopTaskConditionally(drawTaskId()));
+      scheduleWithinStep(0.1, () -> operator.deletePayloads(drawTaskId()));
       scheduleWithinStep(0.3, operator::sendWebhook);
       scheduleWithinStep(0.03, operator::pauseProvider);
       scheduleWithinStep(0.3, operator::resumeWork);
@@ -183,6 +207,17 @@ public final class Simulation {
     }
     waitUntil(this::areReplicasCurrent, () -> {});
     FinalStateChecker.checkReplicas(cluster);
+  }
+
+  private String drawTaskId() {
+    return scheduler.drawElement(clients.getTaskIds());
+  }
+
+  private long countEvents(Predicate<HistoryEvent> filter) {
+    return clients.getTaskIds().stream()
+        .flatMap(taskId -> cluster.committedLog.readTask(taskId).getEventsList().stream())
+        .filter(filter)
+        .count();
   }
 
   private void restartServers(Duration historyRetention) {

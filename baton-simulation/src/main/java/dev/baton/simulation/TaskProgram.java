@@ -1,5 +1,8 @@
 package dev.baton.simulation;
 
+import java.util.BitSet;
+import java.util.HashMap;
+import com.google.protobuf.ByteString;
 import static dev.baton.protocol.Interruption.INTERRUPTION_TASK_STOPPING;
 import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
 import static dev.baton.protocol.StepKind.STEP_KIND_LOCAL;
@@ -26,10 +29,19 @@ import org.jspecify.annotations.Nullable;
 final class TaskProgram {
   static final String SIGNAL_NAME = "confirmed";
 
+  /** Set to the name of each step, in the update that schedules it. */
+  static final String STEP_LABEL = "step";
+
+  /** Starts the ID of a task that uses no feature of entry format 7. */
+  static final String OLD_TASK_PREFIX = "old-";
+
   private static final int STAGE_COUNT = 5;
 
   private final String taskId;
   private final List<List<StepDefinition>> stages = new ArrayList<>();
+
+  /** The steps that follow an interrupted stage, one at a time. */
+  private final List<StepDefinition> stopSteps = new ArrayList<>();
 
   /** The steps that the known results lead to, and the final state if they lead to the end. */
   record Evaluation(List<StepDefinition> steps, @Nullable TaskState finalState) {}
@@ -52,23 +64,45 @@ final class TaskProgram {
       } while (random.nextInt(4) == 0);
       stages.add(stage);
     }
+    stopSteps.add(buildEffect(SimulatedProvider.Kind.PLAIN).setCompensation(true).build());
+    if (!isOldTask(taskId) && random.nextBoolean()) {
+      stopSteps.add(buildEffect(SimulatedProvider.Kind.PLAIN).setUninterruptible(true).build());
+    }
   }
 
-  static String buildPath(String taskId, int stepIndex) {
-    return "/" + taskId + "/" + stepIndex;
+  static boolean isOldTask(String taskId) {
+    return taskId.startsWith(OLD_TASK_PREFIX);
+  }
+
+  /** Returns the text that all payloads of the task contain, and nothing else does. */
+  static String buildPayload(String taskId) {
+    return "payload-of-" + taskId;
+  }
+
+  /** A step that runs again after a reset has another index, but the same position and path. */
+  static String buildPath(String taskId, String stepName) {
+    return "/" + taskId + "/" + stepName.substring(0, stepName.indexOf(':'));
   }
 
   static String parseTaskId(String path) {
     return path.substring(1, path.lastIndexOf('/'));
   }
 
-  Evaluation evaluate(Map<Integer, StepResult> results) {
+  /** The program sees only the steps that are not discarded, at consecutive positions. */
+  Evaluation evaluate(Map<Integer, StepResult> resultsByIndex, BitSet discardedIndexes) {
+    Map<Integer, StepResult> results = new HashMap<>();
+    resultsByIndex.forEach(
+        (index, result) -> {
+          if (!discardedIndexes.get(index)) {
+            results.put(index - discardedIndexes.get(0, index).cardinality(), result);
+          }
+        });
     List<StepDefinition> steps = new ArrayList<>();
     int resultHash = 0;
     for (List<StepDefinition> stage : stages) {
       int firstIndex = steps.size();
       for (StepDefinition template : stage) {
-        steps.add(completeTemplate(template.toBuilder(), steps.size(), resultHash));
+        steps.add(completeTemplate(template, steps.size(), resultHash));
       }
       boolean isStopping = false;
       for (int index = firstIndex; index < steps.size(); index++) {
@@ -80,39 +114,47 @@ final class TaskProgram {
         isStopping |= result.getInterruption() == INTERRUPTION_TASK_STOPPING;
       }
       if (isStopping) {
-        steps.add(
-            completeTemplate(
-                buildEffect(SimulatedProvider.Kind.PLAIN).setCompensation(true),
-                steps.size(),
-                resultHash));
-        return new Evaluation(
-            steps, results.containsKey(steps.size() - 1) ? TASK_STATE_CANCELLED : null);
+        for (StepDefinition template : stopSteps) {
+          steps.add(completeTemplate(template, steps.size(), resultHash));
+          if (!results.containsKey(steps.size() - 1)) {
+            return new Evaluation(steps, null);
+          }
+        }
+        return new Evaluation(steps, TASK_STATE_CANCELLED);
       }
     }
     return new Evaluation(steps, TASK_STATE_COMPLETED);
   }
 
-  private StepDefinition completeTemplate(
-      StepDefinition.Builder step, int stepIndex, int resultHash) {
+  private StepDefinition completeTemplate(StepDefinition template, int position, int resultHash) {
+    StepDefinition.Builder step = template.toBuilder().setName(position + ":" + resultHash);
     if (step.hasRequest()) {
-      step.getRequestBuilder().setPath(buildPath(taskId, stepIndex));
+      step.getRequestBuilder()
+          .setPath(buildPath(taskId, step.getName()))
+          .setBody(ByteString.copyFromUtf8(buildPayload(taskId)));
     }
-    return step.setName(stepIndex + "-" + resultHash).build();
+    return step.build();
   }
 
-  private static StepDefinition drawStep(SplittableRandom random) {
+  private StepDefinition drawStep(SplittableRandom random) {
     SimulatedProvider.Kind[] kinds = SimulatedProvider.Kind.values();
     StepDefinition.Builder effect = buildEffect(kinds[random.nextInt(kinds.length)]);
-    return switch (random.nextInt(10)) {
-      case 0 -> StepDefinition.newBuilder().setKind(STEP_KIND_LOCAL).build();
-      case 1, 2 ->
-          StepDefinition.newBuilder()
-              .setKind(STEP_KIND_SLEEP)
-              .setDurationMillis(random.nextInt(1_000))
-              .build();
-      case 3 -> effect.setDurationMillis(random.nextInt(2_000)).build();
-      default -> effect.build();
-    };
+    StepDefinition.Builder step =
+        switch (random.nextInt(10)) {
+          case 0 -> StepDefinition.newBuilder().setKind(STEP_KIND_LOCAL);
+          case 1, 2 ->
+              StepDefinition.newBuilder()
+                  .setKind(STEP_KIND_SLEEP)
+                  .setDurationMillis(random.nextInt(1_000));
+          case 3 -> effect.setDurationMillis(random.nextInt(2_000));
+          default -> effect;
+        };
+    if (isOldTask(taskId)) {
+      return step.build();
+    }
+    return step.getKind() == STEP_KIND_LOCAL
+        ? step.setLocalFailure(random.nextBoolean()).setCompensable(random.nextBoolean()).build()
+        : step.setUninterruptible(random.nextInt(8) == 0).build();
   }
 
   private static StepDefinition.Builder buildEffect(SimulatedProvider.Kind provider) {

@@ -23,10 +23,17 @@ class SimulationTest {
         .isGreaterThan(50 * SEED_COUNT);
     assertThat(summaries.stream().filter(summary -> summary.expiredHistoryCount() > 0).count())
         .isBetween(SEED_COUNT / 10L, SEED_COUNT / 2L);
+    assertThat(summaries.stream().mapToLong(Simulation.Summary::resetCount).sum())
+        .isGreaterThan(SEED_COUNT / 10);
+    assertThat(summaries.stream().mapToLong(Simulation.Summary::conditionalCancellationCount).sum())
+        .isGreaterThan(SEED_COUNT / 10);
+    assertThat(summaries.stream().mapToLong(Simulation.Summary::sampleCount).sum())
+        .isGreaterThan(SEED_COUNT / 10);
     for (Command.KindCase kind :
         List.of(
             Command.KindCase.RETRY_TASK,
             Command.KindCase.TERMINATE_TASK,
+            Command.KindCase.DELETE_PAYLOADS,
             Command.KindCase.SET_PROVIDER_PAUSED)) {
       assertThat(
               summaries.stream().filter(summary -> summary.appliedKinds().contains(kind)).count())
