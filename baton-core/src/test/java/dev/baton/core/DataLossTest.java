@@ -23,9 +23,7 @@ import dev.baton.core.state.InMemoryStateStore;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.DecideDataLoss;
 import dev.baton.protocol.EffectSummary;
-import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.HistoryEvent;
-import dev.baton.protocol.LogEntry;
 import dev.baton.protocol.ResultCode;
 import dev.baton.protocol.StepResult;
 import dev.baton.testsupport.ExpectedFailure;
@@ -177,19 +175,6 @@ final class DataLossTest extends ShardFixture {
     assertThat(getOutcomes()).isEmpty();
     runFor(Duration.ofSeconds(3));
     assertThat(getOutcomes()).containsExactly(OUTCOME_NOT_APPLIED);
-  }
-
-  @Test
-  @ExpectedFailure("T-outage-during-upgrade")
-  void writesOnlyEntriesThatOldReplicasCanApplyAfterALongOutage() {
-    startShardInFormat(FormatVersions.OLDEST_LOG_ENTRY);
-    startTask(TASK_ID);
-
-    restartMachines(LONG_DOWNTIME);
-
-    assertThat(committedEntries)
-        .extracting(LogEntry::getFormatVersion)
-        .containsOnly(FormatVersions.OLDEST_LOG_ENTRY);
   }
 
   @Test

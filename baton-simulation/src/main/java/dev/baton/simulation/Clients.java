@@ -1,10 +1,9 @@
 package dev.baton.simulation;
 
-import java.util.HexFormat;
-import static dev.baton.protocol.ResultCode.RESULT_CODE_TASK_NOT_FOUND;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_DUPLICATE;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_INVALID_TASK_STATE;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_OK;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_TASK_NOT_FOUND;
 import static dev.baton.protocol.TaskState.TASK_STATE_FAILED;
 
 import com.google.protobuf.ByteString;
@@ -23,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -64,7 +64,7 @@ final class Clients {
   }
 
   void startTask() {
-    String taskId = 
+    String taskId =
         (cluster.isUpgraded() ? "task-" : TaskProgram.OLD_TASK_PREFIX)
             + HexFormat.of().toHexDigits(scheduler.drawLong());
     String payload = TaskProgram.buildPayload(taskId);
@@ -76,7 +76,10 @@ final class Clients {
                 StartTask.newBuilder()
                     .setTaskId(taskId)
                     .setSpecification(
-                        TaskSpecification.newBuilder().setType(ModelWorker.TASK_TYPE.getName()).setInput(ByteString.copyFromUtf8(payload)).putLabels(CUSTOMER_LABEL, payload))),
+                        TaskSpecification.newBuilder()
+                            .setType(ModelWorker.TASK_TYPE.getName())
+                            .setInput(ByteString.copyFromUtf8(payload))
+                            .putLabels(CUSTOMER_LABEL, payload))),
         taskId,
         HistoryEvent::hasStarted);
     submitUntilAcknowledged(

@@ -1,9 +1,9 @@
 package dev.baton.simulation;
 
-import dev.baton.protocol.FormatVersions;
-import dev.baton.protocol.LogEntry;
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.protocol.FormatVersions;
+import dev.baton.protocol.LogEntry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -1,8 +1,5 @@
 package dev.baton.simulation;
 
-import dev.baton.protocol.Query;
-import dev.baton.protocol.QueryResult;
-import dev.baton.protocol.Messages;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.EnumMultiset;
@@ -19,6 +16,9 @@ import dev.baton.core.state.Task;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.ExecutionId;
+import dev.baton.protocol.Messages;
+import dev.baton.protocol.Query;
+import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.TaskSnapshot;
 import dev.baton.simulation.Disk.RaftEntry;
 import java.util.ArrayDeque;

@@ -1,30 +1,22 @@
 package dev.baton.simulation;
 
-import dev.baton.protocol.ListTasks;
-import dev.baton.protocol.Query;
-import dev.baton.protocol.QueryResult;
-import dev.baton.protocol.TaskSummary;
-import java.util.function.BiConsumer;
-import com.google.common.collect.Lists;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static dev.baton.protocol.TaskState.TASK_STATE_CANCELLED;
 
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.StateStore;
 import dev.baton.protocol.HistoryEvent;
-import dev.baton.protocol.Outcome;
-import dev.baton.protocol.ProviderRequest;
-import dev.baton.protocol.StepCompleted;
-import dev.baton.protocol.StepDefinition;
-import dev.baton.protocol.StepResult;
+import dev.baton.protocol.ListTasks;
+import dev.baton.protocol.Query;
+import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.TaskSnapshot;
-import java.util.ArrayList;
-import java.util.Collections;
+import dev.baton.protocol.TaskSummary;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 
 /** Checks the state that remains when every task has finished. */
 final class FinalStateChecker {

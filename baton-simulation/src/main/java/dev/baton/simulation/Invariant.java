@@ -25,7 +25,10 @@ enum Invariant {
   NO_EARLY_TIMER,
   /** A task's ID outlives its history, whatever the history retention becomes. */
   ID_RETENTION,
-  /** A terminated task sends nothing, and a cancelled one only compensations, uninterruptible effects and resends. */
+  /**
+   * A terminated task sends nothing, and a cancelled one only compensations, uninterruptible
+   * effects and resends.
+   */
   NO_CALL_AFTER_STOP,
   /** A terminated task has failed, and its state and steps stay as they are. */
   TERMINATION,

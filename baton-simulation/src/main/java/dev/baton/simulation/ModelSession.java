@@ -1,14 +1,11 @@
 package dev.baton.simulation;
 
-import java.util.BitSet;
-import dev.baton.protocol.DiscardedSteps;
-import org.jspecify.annotations.Nullable;
 import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import com.google.protobuf.ByteString;
 import dev.baton.core.port.WorkerSession;
+import dev.baton.protocol.DiscardedSteps;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.Hello;
 import dev.baton.protocol.HistoryEvent;
@@ -22,9 +19,11 @@ import dev.baton.protocol.TaskHistory;
 import dev.baton.protocol.TaskNotification;
 import dev.baton.protocol.TaskUpdate;
 import dev.baton.protocol.WorkerMessage;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A worker's connection to a server, and the worker's side of the protocol. After its lease has

@@ -1,32 +1,32 @@
 package dev.baton.simulation;
 
-import dev.baton.protocol.Attribution;
-import dev.baton.protocol.CancelRequested;
-import dev.baton.protocol.DeletePayloads;
-import dev.baton.protocol.HistoryEvent;
-import dev.baton.protocol.ResetPlan;
-import dev.baton.protocol.TaskFilter;
-import dev.baton.protocol.TaskSnapshot;
-import dev.baton.protocol.TaskState;
-import dev.baton.protocol.TaskSummary;
-import dev.baton.core.query.ResetPlanner;
+import static dev.baton.protocol.Outcome.OUTCOME_NOT_APPLIED;
 import static dev.baton.protocol.TaskAction.TASK_ACTION_CANCEL;
 import static dev.baton.protocol.TaskAction.TASK_ACTION_TERMINATE;
-import static dev.baton.protocol.Outcome.OUTCOME_NOT_APPLIED;
 import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 
+import dev.baton.core.query.ResetPlanner;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.Task;
+import dev.baton.protocol.Attribution;
+import dev.baton.protocol.CancelRequested;
 import dev.baton.protocol.Command;
+import dev.baton.protocol.DeletePayloads;
 import dev.baton.protocol.EffectSummary;
+import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.ListEffects;
 import dev.baton.protocol.Outcome;
 import dev.baton.protocol.Query;
+import dev.baton.protocol.ResetPlan;
 import dev.baton.protocol.ResolveEffect;
 import dev.baton.protocol.RetryTask;
 import dev.baton.protocol.SetProviderPaused;
 import dev.baton.protocol.StepResult;
+import dev.baton.protocol.TaskFilter;
+import dev.baton.protocol.TaskSnapshot;
+import dev.baton.protocol.TaskState;
+import dev.baton.protocol.TaskSummary;
 import java.util.List;
 
 /** Acts as a webhook or an operator. Its outcomes are what really happened at the provider. */
@@ -73,7 +73,9 @@ final class Operator {
     setProviderPaused(cluster.scheduler.drawElement(List.copyOf(cluster.providers.keySet())), true);
   }
 
-  /** Returns the reason of an action that may apply only in {@code state} after {@code stepName}. */
+  /**
+   * Returns the reason of an action that may apply only in {@code state} after {@code stepName}.
+   */
   static String describeCondition(TaskState state, String stepName) {
     return "state=" + state + " step=" + stepName;
   }
@@ -146,7 +148,9 @@ final class Operator {
     }
   }
 
-  /** Tries one of the last steps. The plan races with permits and outcomes on its way to the log. */
+  /**
+   * Tries one of the last steps. The plan races with permits and outcomes on its way to the log.
+   */
   private void addReset(RetryTask.Builder retry) {
     TaskSnapshot task = cluster.committedLog.readTask(retry.getTaskId());
     List<String> stepNames =

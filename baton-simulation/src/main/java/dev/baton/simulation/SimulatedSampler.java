@@ -1,7 +1,6 @@
 package dev.baton.simulation;
 
 import dev.baton.core.port.PeerSampler;
-import dev.baton.protocol.FormatVersions;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,7 +1,5 @@
 package dev.baton.simulation;
 
-import dev.baton.protocol.HistoryEvent;
-import java.util.function.Predicate;
 import static dev.baton.protocol.StepState.STEP_STATE_UNRESOLVED;
 
 import com.google.common.base.Ascii;
@@ -12,11 +10,13 @@ import dev.baton.core.state.ShardState;
 import dev.baton.core.state.Task;
 import dev.baton.core.state.TaskTable;
 import dev.baton.protocol.Command;
+import dev.baton.protocol.HistoryEvent;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /**
@@ -94,7 +94,9 @@ public final class Simulation {
         summaries.stream().mapToLong(Summary::effectCount).sum(),
         summaries.stream().mapToLong(Summary::resetCount).sum(),
         summaries.stream().mapToLong(Summary::conditionalCancellationCount).sum(),
-        summaries.stream().mapToLong(summary -> summary.appliedKinds().count(Command.KindCase.DELETE_PAYLOADS)).sum(),
+        summaries.stream()
+            .mapToLong(summary -> summary.appliedKinds().count(Command.KindCase.DELETE_PAYLOADS))
+            .sum(),
         summaries.stream().mapToLong(Summary::sampleCount).sum());
     if (failureCount.get() > 0) {
       System.err.printf("%d seeds failed%n", failureCount.get());

@@ -1,8 +1,5 @@
 package dev.baton.simulation;
 
-import java.util.BitSet;
-import java.util.HashMap;
-import com.google.protobuf.ByteString;
 import static dev.baton.protocol.Interruption.INTERRUPTION_TASK_STOPPING;
 import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
 import static dev.baton.protocol.StepKind.STEP_KIND_LOCAL;
@@ -11,11 +8,14 @@ import static dev.baton.protocol.StepKind.STEP_KIND_SLEEP;
 import static dev.baton.protocol.TaskState.TASK_STATE_CANCELLED;
 import static dev.baton.protocol.TaskState.TASK_STATE_COMPLETED;
 
+import com.google.protobuf.ByteString;
 import dev.baton.protocol.ProviderRequest;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepResult;
 import dev.baton.protocol.TaskState;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;

@@ -5,16 +5,13 @@ package dev.baton.core.leader;
  *
  * @param value in the unit of {@code signal}
  */
-public record Load(Signal signal, long value) {
+record Load(Signal signal, long value) {
   /** Each has the value at which no start is admitted. */
-  public enum Signal {
+  enum Signal {
     /** The commit latency in excess of its minimum. It includes the queue of the shard's thread. */
     COMMIT_DELAY("commits are delayed by %d ms", 500),
     /** The limit is longer than the backlog of an ordinary takeover. */
-    WORKER_DELAY("the workers delay tasks of this type by %d ms", 3_000),
-    BODY_BACKLOG(
-        "requests have arrived on this connection faster than their bodies for %d ms", 500),
-    REFUSED_STARTS("the leaders refuse %d%% of them", 100);
+    WORKER_DELAY("the workers delay tasks of this type by %d ms", 3_000);
 
     private final String causeFormat;
     private final long limit;
@@ -26,7 +23,7 @@ public record Load(Signal signal, long value) {
   }
 
   /** Returns the load that is closer to its limit. */
-  public static Load selectHigher(Load first, Load second) {
+  static Load selectHigher(Load first, Load second) {
     return first.getRatio() >= second.getRatio() ? first : second;
   }
 
@@ -34,7 +31,7 @@ public record Load(Signal signal, long value) {
     return (double) value / signal.limit;
   }
 
-  public String describeCause() {
+  String describeCause() {
     return signal.causeFormat.formatted(value);
   }
 }
