@@ -15,6 +15,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +25,11 @@ final class DataDirectory implements Closeable {
   private static final int FORMAT_VERSION = 6;
   private static final String FORMAT_VERSION_KEY = "format_version";
   private static final String FORMAT_VERSION_WITHOUT_BOUNDS = "4";
+
+  /** Each store migrates its own contents in the background. */
+  private static final Set<String> MIGRATED_FORMAT_VERSIONS =
+      Set.of(FORMAT_VERSION_WITHOUT_BOUNDS, "5");
+
   private static final String IDENTITY_FILE_NAME = "identity.properties";
   private static final String CONFIRMATION_FILE_NAME = "disk-confirmed";
   private static final String LOG_DIRECTORY_NAME = "log";
@@ -122,11 +128,14 @@ final class DataDirectory implements Closeable {
       throws IOException {
     if (Files.exists(file)) {
       verifyProperties(file, expected);
-      if (!needsMigration(readProperties(file))) {
+      String formatVersion = readProperties(file).getProperty(FORMAT_VERSION_KEY);
+      if (!MIGRATED_FORMAT_VERSIONS.contains(formatVersion)) {
         return;
       }
-      try (var store = new FileSegmentStore(getLogDirectory())) {
-        LogBounds.writeEmptyBounds(store);
+      if (FORMAT_VERSION_WITHOUT_BOUNDS.equals(formatVersion)) {
+        try (var store = new FileSegmentStore(getLogDirectory())) {
+          LogBounds.writeEmptyBounds(store);
+        }
       }
     }
     var properties = new Properties();
@@ -144,10 +153,6 @@ final class DataDirectory implements Closeable {
     FileOperations.syncDirectory(requireNonNull(file.toAbsolutePath().getParent()));
   }
 
-  private static boolean needsMigration(Properties properties) {
-    return FORMAT_VERSION_WITHOUT_BOUNDS.equals(properties.getProperty(FORMAT_VERSION_KEY));
-  }
-
   private static Properties readProperties(Path file) throws IOException {
     var properties = new Properties();
     try (var reader = Files.newBufferedReader(file)) {
@@ -160,7 +165,7 @@ final class DataDirectory implements Closeable {
 
   private static void verifyProperties(Path file, Map<String, String> expected) throws IOException {
     Properties properties = readProperties(file);
-    if (needsMigration(properties)) {
+    if (MIGRATED_FORMAT_VERSIONS.contains(properties.getProperty(FORMAT_VERSION_KEY, ""))) {
       properties.setProperty(FORMAT_VERSION_KEY, Integer.toString(FORMAT_VERSION));
     }
     for (Map.Entry<String, String> entry : expected.entrySet()) {

@@ -17,6 +17,7 @@ import dev.baton.storage.log.Marker;
 import dev.baton.storage.log.SegmentStore;
 import dev.baton.storage.log.SharedLog;
 import dev.baton.storage.log.SnapshotPolicy;
+import dev.baton.storage.store.RocksStateStore;
 import dev.baton.storage.store.StoreResources;
 import dev.baton.transport.PeerTransport;
 import dev.baton.transport.PeriodicTasks;
@@ -34,6 +35,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
@@ -46,7 +48,9 @@ public final class Journal implements AutoCloseable {
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(250);
   private static final Duration BOUNDS_SYNC_INTERVAL = Duration.ofSeconds(1);
   private static final Duration SEGMENT_VERIFICATION_INTERVAL = Duration.ofSeconds(30);
-  private static final Duration LOG_EXPIRY_INTERVAL = Duration.ofMinutes(10);
+  private static final Duration STORE_MAINTENANCE_INTERVAL = Duration.ofMillis(100);
+  private static final Duration COMPRESSION_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration LABEL_ERASURE_INTERVAL = Duration.ofMinutes(30);
   private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
   private static final long MIN_SEGMENT_BYTES = 64L << 10;
   private static final long MAX_SEGMENT_BYTES = 32L << 20;
@@ -68,6 +72,7 @@ public final class Journal implements AutoCloseable {
   private final SharedLog sharedLog;
   private final StoreResources storeResources;
   private final RpcDispatcher dispatcher;
+  private final PayloadEraser eraser;
 
   private final ExecutorService blockingExecutor;
   private final Semaphore downloadPermits = new Semaphore(MAX_DOWNLOAD_COUNT, true);
@@ -86,8 +91,6 @@ public final class Journal implements AutoCloseable {
   private final Map<Integer, SupervisedReplica> replicas = new ConcurrentHashMap<>();
   private long lastTickMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   private long deletablePosition;
-  private long lastRotationPosition;
-  private volatile long expiredPosition;
 
   private Journal(
       JournalOptions options,
@@ -124,6 +127,7 @@ public final class Journal implements AutoCloseable {
         Executors.newCachedThreadPool(
             Thread.ofPlatform().name("journal-io-", 0).daemon().factory());
     resources.register(blockingExecutor::close);
+    eraser = new PayloadEraser(sharedLog, replicas.values());
     dispatcher = new RpcDispatcher(transport);
     resources
         .register(new PeriodicTasks("journal-tick"))
@@ -137,7 +141,27 @@ public final class Journal implements AutoCloseable {
     scheduleFileTask(fileTasks, BOUNDS_SYNC_INTERVAL, sharedLog::syncBounds);
     scheduleFileTask(
         fileTasks, SEGMENT_VERIFICATION_INTERVAL, sharedLog.getRepairer()::verifyNextSegment);
-    scheduleFileTask(fileTasks, LOG_EXPIRY_INTERVAL, this::expireLog);
+    scheduleStoreTasks();
+  }
+
+  /** Each has a thread of its own, because each can take longer than the others' intervals. */
+  private void scheduleStoreTasks() {
+    resources
+        .register(new PeriodicTasks("store-maintenance"))
+        .scheduleTask(
+            STORE_MAINTENANCE_INTERVAL, () -> runOnStores(RocksStateStore::runMaintenance));
+    resources
+        .register(new PeriodicTasks("history-compressor"))
+        .scheduleTask(COMPRESSION_INTERVAL, () -> runOnStores(RocksStateStore::compressNextFile));
+    resources
+        .register(new PeriodicTasks("payload-eraser"))
+        .scheduleDelayedTask(PayloadEraser.INTERVAL, PayloadEraser.INTERVAL, eraser::runPass);
+    resources
+        .register(new PeriodicTasks("label-eraser"))
+        .scheduleDelayedTask(
+            PayloadEraser.INTERVAL,
+            LABEL_ERASURE_INTERVAL,
+            () -> runOnStores(RocksStateStore::eraseDeletedLabels));
   }
 
   /**
@@ -270,6 +294,12 @@ public final class Journal implements AutoCloseable {
     return shards;
   }
 
+  /** Acts as if another {@link PayloadEraser#INTERVAL} had passed. */
+  @VisibleForTesting
+  public void runErasurePass() {
+    eraser.runPass();
+  }
+
   /** Returns whether the last write and sync of the log took over 500 ms. */
   public boolean isDiskSlow() {
     return sharedLog.isLastWriteSlow();
@@ -301,7 +331,7 @@ public final class Journal implements AutoCloseable {
             options.shardCount(),
             sharedLog.getUncompressedPosition());
     for (SupervisedReplica replica : replicas.values()) {
-      replica.runMaintenance(policy, expiredPosition);
+      replica.runMaintenance(policy, eraser.getExpiredPosition());
     }
   }
 
@@ -312,16 +342,13 @@ public final class Journal implements AutoCloseable {
     new EntryRelocator(sharedLog, options.snapshotIntervalBytes()).relocateEntries();
   }
 
-  /**
-   * Makes the shards release the entries that preceded the previous call. A log that hardly grows
-   * would otherwise retain the payloads of expired tasks.
-   */
   @VisibleForTesting
-  synchronized void expireLog() throws IOException {
-    expiredPosition = lastRotationPosition;
-    // Recovery has just started a segment.
-    lastRotationPosition =
-        lastRotationPosition == 0 ? sharedLog.getSyncedPosition() : sharedLog.rotateSegment();
+  void expireLog() throws IOException {
+    eraser.expireLog();
+  }
+
+  private void runOnStores(Consumer<RocksStateStore> action) {
+    replicas.values().forEach(replica -> replica.getStoreDirectory().runIfOpen(action));
   }
 
   private static void scheduleFileTask(PeriodicTasks tasks, Duration interval, FileTask task) {

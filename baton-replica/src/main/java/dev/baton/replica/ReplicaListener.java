@@ -17,7 +17,10 @@ public interface ReplicaListener {
 
   void onEntryCommitted(long index, long term, LogEntry entry);
 
-  /** The listener must write all delivered entries to the store before it returns. */
+  /**
+   * Precedes a snapshot, or a peer's copy of the state. The listener must write all delivered
+   * entries to the store before it returns.
+   */
   void onSnapshotRequested();
 
   /** This replica leads, and all entries of earlier terms have been delivered. */

@@ -30,6 +30,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,6 +44,7 @@ final class SupervisedReplica implements Replica, ReplicaStatus {
   private static final Logger logger = LoggerFactory.getLogger(SupervisedReplica.class);
   private static final Duration MIN_RESTART_DELAY = Duration.ofMillis(250);
   private static final Duration MAX_RESTART_DELAY = Duration.ofSeconds(4);
+  private static final Duration SAVE_TIMEOUT = Duration.ofSeconds(1);
 
   private final ReplicaContext context;
   private final StoreDirectory storeDirectory;
@@ -68,8 +70,8 @@ final class SupervisedReplica implements Replica, ReplicaStatus {
     this.downloadPermits = downloadPermits;
     storeDirectory =
         new StoreDirectory(shardDirectory, storeResources, failure -> stopReason.complete(failure));
-    exporter = new CheckpointExporter(context.log(), storeDirectory, this::hasState);
-
+    exporter =
+        new CheckpointExporter(context.log(), storeDirectory, this::hasState, this::saveState);
     recovery = new ReplicaRecovery(context, storeDirectory, assignment, this::isClosed);
     retention = new LogRetention(context);
     termStartRecorder = new TermStartRecorder(context.log(), context.blockingExecutor());
@@ -100,6 +102,14 @@ final class SupervisedReplica implements Replica, ReplicaStatus {
 
   void acceptDataLoss() {
     recovery.acceptDataLoss();
+  }
+
+  StoreDirectory getStoreDirectory() {
+    return storeDirectory;
+  }
+
+  LogRetention getRetention() {
+    return retention;
   }
 
   void requestClose() {
@@ -283,7 +293,7 @@ final class SupervisedReplica implements Replica, ReplicaStatus {
       hasRecentHistories = true;
       backfill.copyMissingHistories();
       hasCompleteCopy = true;
-      return nodeStopReason.join();
+      return backfill.getRepair().repairUntilStopped(nodeStopReason);
     } finally {
       hasRecentHistories = false;
       hasCompleteCopy = false;
@@ -323,6 +333,18 @@ final class SupervisedReplica implements Replica, ReplicaStatus {
     // Read first, because the snapshot can advance past the store once the node has stopped.
     long snapshotIndex = context.log().getSnapshot().getIndex();
     return hasRecentHistories ? OptionalLong.of(snapshotIndex) : OptionalLong.empty();
+  }
+
+  @Override
+  public void saveState() {
+    RaftNode node = runningNode;
+    if (node != null && node.hasState()) {
+      // After a failure or a timeout, the peer copies the earlier state.
+      node.saveState()
+          .orTimeout(SAVE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+          .exceptionally(_ -> null)
+          .join();
+    }
   }
 
   @Override

@@ -22,7 +22,14 @@ public final class PeriodicTasks implements Closeable {
   }
 
   public void scheduleTask(Duration interval, Runnable task) {
-    var _ = scheduler.scheduleWithFixedDelay(guardTask(task), 0, interval.toMillis(), MILLISECONDS);
+    scheduleDelayedTask(Duration.ZERO, interval, task);
+  }
+
+  /** Runs {@code task} for the first time after {@code initialDelay}. */
+  public void scheduleDelayedTask(Duration initialDelay, Duration interval, Runnable task) {
+    var _ =
+        scheduler.scheduleWithFixedDelay(
+            guardTask(task), initialDelay.toMillis(), interval.toMillis(), MILLISECONDS);
   }
 
   /** A scheduler cancels a task that throws, for example after a failed thread creation. */

@@ -29,6 +29,7 @@ import dev.baton.storage.log.RecordType;
 import dev.baton.storage.log.ShardLog;
 import dev.baton.storage.store.StoreDirectory;
 import dev.baton.storage.store.StoreView;
+import dev.baton.storage.store.UnreadableHistoryException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -169,7 +170,9 @@ public final class CatchUpService {
     var response = ReadLogResponse.newBuilder();
     Map<Long, EntryLocation> locations;
     var target = new LogPosition(request.getTargetTerm(), request.getTargetIndex());
-
+    if (log.getEarliestPosition().index() > request.getMaxPreviousIndex()) {
+      replica.saveState();
+    }
     synchronized (log) {
       checkState(log.coversPosition(target), "The log no longer holds %s", target);
       LogPosition earliest = log.getEarliestPosition();
@@ -242,23 +245,24 @@ public final class CatchUpService {
 
   private static CopiedHistory readHistory(StoreView view, HistoryReference reference) {
     var page = CopiedHistory.newBuilder().setFirstSequence(reference.getFirstSequence());
-    long maxBytes = reference.hasFirstSequence() ? MAX_RESPONSE_BYTES : Long.MAX_VALUE;
     var sizeBytes = new AtomicLong();
-    view.scan(
-        Keyspace.HISTORY,
-        StateKeys.encodeEventKey(reference.getInstance(), reference.getFirstSequence()),
-        StateKeys.encodeEventKey(reference.getInstance(), reference.getEventCount()),
-        (key, event) -> {
-          int sequence = page.getFirstSequence() + page.getEventsCount();
-          if (!Arrays.equals(key, StateKeys.encodeEventKey(reference.getInstance(), sequence))) {
-            return false;
-          }
-          page.addEvents(UnsafeByteOperations.unsafeWrap(event));
-          return sizeBytes.addAndGet(event.length) < maxBytes;
-        });
-    return reference.hasFirstSequence() || page.getEventsCount() == reference.getEventCount()
-        ? page.build()
-        : CopiedHistory.getDefaultInstance();
+    try {
+      view.scan(
+          Keyspace.HISTORY,
+          StateKeys.encodeEventKey(reference.getInstance(), reference.getFirstSequence()),
+          StateKeys.encodeEventKey(reference.getInstance(), reference.getEndSequence()),
+          (key, event) -> {
+            int sequence = page.getFirstSequence() + page.getEventsCount();
+            if (!Arrays.equals(key, StateKeys.encodeEventKey(reference.getInstance(), sequence))) {
+              return false;
+            }
+            page.addEvents(UnsafeByteOperations.unsafeWrap(event));
+            return sizeBytes.addAndGet(event.length) < MAX_RESPONSE_BYTES;
+          });
+    } catch (UnreadableHistoryException _) {
+      // The page ends before the damaged chunk, which another peer can supply.
+    }
+    return page.build();
   }
 
   private <Q extends Message, R extends Message> void setHandler(

@@ -16,7 +16,6 @@ import dev.baton.replica.format.ReadChunkResponse;
 import dev.baton.replica.raft.ReplicaContext;
 import dev.baton.replica.rpc.RpcMethod;
 import dev.baton.storage.log.ShardLog;
-import dev.baton.storage.store.KeyRange;
 import dev.baton.storage.store.RocksStateStore;
 import dev.baton.storage.store.StoreDirectory;
 import dev.baton.storage.store.StoreView;
@@ -157,7 +156,7 @@ public final class CheckpointDownloader {
    * whose task instances have been used again.
    */
   private void startImport(RocksStateStore store, CheckpointManifest manifest) {
-    var deletedRanges = new ArrayList<>(KeyRange.listStateRanges());
+    boolean deletesHistories = false;
     var deletions = new ArrayList<Mutation>();
     byte[] cursor = HistoryCatalog.getCursorAt(0);
     byte[] unfinishedCursor = store.getBackfillCursor();
@@ -165,7 +164,7 @@ public final class CheckpointDownloader {
       cursor = requireNonNull(unfinishedCursor);
     } else if (manifest.getLastFinishUnknown()
         || store.get(Keyspace.INDEX, lastFinishKey.toByteArray()) == null) {
-      deletedRanges.add(KeyRange.forAllHistories());
+      deletesHistories = true;
     } else {
       HistoryCatalog.scanUnfinishedEvents(
           store, key -> deletions.add(new Mutation(Keyspace.HISTORY, key, null)));
@@ -175,7 +174,7 @@ public final class CheckpointDownloader {
       }
     }
     store.startImport(
-        deletedRanges,
+        deletesHistories,
         deletions,
         cursor,
         HistoryCatalog.getCursorAt(manifest.getFirstEntryTimeMillis()));

@@ -32,12 +32,15 @@ public final class CheckpointExporter {
   private final ShardLog log;
   private final StoreDirectory storeDirectory;
   private final BooleanSupplier hasState;
+  private final Runnable stateSaver;
   private final Map<Long, CheckpointReader> readersById = new ConcurrentHashMap<>();
 
-  public CheckpointExporter(ShardLog log, StoreDirectory storeDirectory, BooleanSupplier hasState) {
+  public CheckpointExporter(
+      ShardLog log, StoreDirectory storeDirectory, BooleanSupplier hasState, Runnable stateSaver) {
     this.log = log;
     this.storeDirectory = storeDirectory;
     this.hasState = hasState;
+    this.stateSaver = stateSaver;
   }
 
   /** Closes the checkpoints whose receivers have stopped reading. */
@@ -52,6 +55,7 @@ public final class CheckpointExporter {
 
   CheckpointManifest openCheckpoint(OpenCheckpointRequest request) throws IOException {
     checkState(hasState.getAsBoolean(), "The replica of shard=%s has no state", log.getShard());
+    stateSaver.run();
     long firstEntryTimeMillis = readFirstEntryTimeMillis();
     // Read before the view is opened, so that the view is at or after the snapshot.
     SnapshotDescriptor snapshot = log.getSnapshot();

@@ -8,7 +8,10 @@ import dev.baton.replica.raft.RaftNode;
 import dev.baton.replica.raft.ReplicaContext;
 import dev.baton.storage.log.ShardLog;
 import dev.baton.storage.log.SnapshotPolicy;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,10 +28,20 @@ public final class LogRetention {
   private static final int QUERIES_PER_SNAPSHOT_INTERVAL = 8;
   private static final long MAX_QUERY_INTERVAL_NANOS = SECONDS.toNanos(5);
 
+  private static final int RETAINED_PASS_COUNT = 3;
+
   private final ReplicaContext context;
   private final ShardLog log;
   private final Map<String, PositionResponse> answersByPeer = new ConcurrentHashMap<>();
   private final Set<String> queriedPeerNames = ConcurrentHashMap.newKeySet();
+
+  /**
+   * The last index of the log at the latest calls of {@link #expireEntries}, oldest first. A
+   * position would not show an entry's age, because an entry can be relocated.
+   */
+  private final Deque<Long> passIndexes;
+
+  private volatile long expiredIndex;
   private volatile boolean suspended;
   private long lastQueryPosition;
   private long lastQueryNanos = System.nanoTime();
@@ -36,6 +49,17 @@ public final class LogRetention {
   public LogRetention(ReplicaContext context) {
     this.context = context;
     this.log = context.log();
+    // The age of the recovered entries is unknown.
+    passIndexes = new ArrayDeque<>(Collections.nCopies(RETAINED_PASS_COUNT, log.getLastIndex()));
+  }
+
+  /**
+   * Stops retaining for a lagging peer the entries that the log held three calls ago, because their
+   * payloads may have been deleted.
+   */
+  public synchronized void expireEntries() {
+    expiredIndex = passIndexes.removeFirst();
+    passIndexes.addLast(log.getLastIndex());
   }
 
   /**
@@ -89,6 +113,7 @@ public final class LogRetention {
 
   private boolean canCatchUpFromLog(long lastPeerIndex, SnapshotPolicy policy) {
     return lastPeerIndex + 1 >= log.getFirstIndex()
+        && lastPeerIndex >= expiredIndex
         && !policy.exceedsRetentionLimit(log, lastPeerIndex + 1);
   }
 

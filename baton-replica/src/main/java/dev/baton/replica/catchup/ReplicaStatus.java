@@ -29,4 +29,10 @@ public interface ReplicaStatus {
 
   /** Returns whether the disk holds writes that were given up, which no peer may copy. */
   boolean isDiskRefused();
+
+  /**
+   * Brings the store up to the applied entries, so that a peer copies a recent state. Blocks, and
+   * returns early if the shard's executor is too busy.
+   */
+  void saveState();
 }

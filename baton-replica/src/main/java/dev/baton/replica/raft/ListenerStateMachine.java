@@ -92,8 +92,7 @@ final class ListenerStateMachine extends StateMachineAdapter {
     while (!tryResumeDelivery(index)) {
       index = replayEntries(index + 1);
     }
-    deliverEvent(this::saveListenerState);
-    awaitDelivery().join();
+    saveState().join();
     // Invariant: the store's files hold the entries of the snapshots that the witness has saved.
     store.flush();
     loadedStore = store;
@@ -101,6 +100,20 @@ final class ListenerStateMachine extends StateMachineAdapter {
 
   boolean hasState() {
     return loadedStore != null;
+  }
+
+  /** Completes once the listener has written the delivered entries to the store. */
+  CompletableFuture<Void> saveState() {
+    deliverEvent(this::saveListenerState);
+    return awaitDelivery();
+  }
+
+  /** Uses the time until an entry commits to read from the disk what its apply needs. */
+  void prefetchEntry(ByteBuffer payload) {
+    RocksStateStore store = loadedStore;
+    if (store != null) {
+      store.prefetchEntry(() -> parseEntry(payload));
+    }
   }
 
   /** Makes the delivered entries durable, and returns the applied index that a store needs. */
@@ -194,9 +207,8 @@ final class ListenerStateMachine extends StateMachineAdapter {
 
   @Override
   public void onSnapshotSave(SnapshotWriter writer, Closure done) {
-    deliverEvent(this::saveListenerState);
     var _ =
-        awaitDelivery()
+        saveState()
             .whenComplete(
                 (_, failure) ->
                     done.run(

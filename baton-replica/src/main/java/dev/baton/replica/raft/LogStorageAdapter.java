@@ -17,11 +17,20 @@ import dev.baton.storage.log.ShardLog;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the library's entries in the {@link ShardLog}. */
-record LogStorageAdapter(ShardLog log, StorageGuard guard, EntryPrefetcher prefetcher)
+/**
+ * Keeps the library's entries in the {@link ShardLog}.
+ *
+ * @param appendListener receives the payload of each data entry before it is written
+ */
+record LogStorageAdapter(
+    ShardLog log,
+    StorageGuard guard,
+    EntryPrefetcher prefetcher,
+    Consumer<ByteBuffer> appendListener)
     implements LogStorage {
   // The library adds the snapshot's configuration itself.
   @Override
@@ -89,6 +98,11 @@ record LogStorageAdapter(ShardLog log, StorageGuard guard, EntryPrefetcher prefe
 
   @Override
   public int appendEntries(List<LogEntry> entries) {
+    for (LogEntry entry : entries) {
+      if (entry.getType() == EntryType.ENTRY_TYPE_DATA) {
+        appendListener.accept(entry.getData().slice());
+      }
+    }
     List<LogRecord> records = entries.stream().map(this::createRecord).toList();
     return guard.runOperation(() -> log.appendEntries(records)) ? entries.size() : 0;
   }

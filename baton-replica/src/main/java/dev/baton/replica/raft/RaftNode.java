@@ -127,7 +127,8 @@ public final class RaftNode implements Replica {
             new LogStorageAdapter(
                 context.log(),
                 storageGuard,
-                new EntryPrefetcher(context.log(), storageGuard, context.blockingExecutor())),
+                new EntryPrefetcher(context.log(), storageGuard, context.blockingExecutor()),
+                stateMachine::prefetchEntry),
             new MetaStorageAdapter(context.log(), storageGuard, pendingVotes),
             new SnapshotStorageAdapter(context.log(), stateMachine, storageGuard));
     var options = new LibraryOptions(node, context, stateMachine, storage);
@@ -232,6 +233,11 @@ public final class RaftNode implements Replica {
     } catch (IllegalStateException _) {
       return 0;
     }
+  }
+
+  /** Completes once the listener has written the entries that it has applied to the store. */
+  public CompletableFuture<Void> saveState() {
+    return stateMachine.saveState();
   }
 
   /** Saves a snapshot in the background. */

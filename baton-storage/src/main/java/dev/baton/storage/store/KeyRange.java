@@ -8,18 +8,13 @@ import java.util.stream.Stream;
 
 /** The keys in [{@code fromKey}, {@code toKey}) of one keyspace. */
 public record KeyRange(Keyspace keyspace, ByteString fromKey, ByteString toKey) {
-  // Every key outside the history starts with an ASCII tag.
-  private static final ByteString END_KEY = ByteString.copyFrom(new byte[] {(byte) 0xff});
+  private static final ByteString END_KEY = ByteString.copyFrom(Database.END_KEY);
 
   /** Returns the ranges that apply reads: everything but the history. */
   public static List<KeyRange> listStateRanges() {
     return Stream.of(Keyspace.LIVE, Keyspace.INDEX)
         .map(keyspace -> new KeyRange(keyspace, ByteString.EMPTY, END_KEY))
         .toList();
-  }
-
-  public static KeyRange forAllHistories() {
-    return new KeyRange(Keyspace.HISTORY, ByteString.EMPTY, END_KEY);
   }
 
   public static KeyRange forHistory(long instance) {

@@ -32,10 +32,32 @@ public final class StoreDirectory {
     return openStore;
   }
 
-  /** Returns whether the store is open and holds the history of every finished task. */
+  /** Runs {@code action} unless the store is closed or has failed. Any thread may call this. */
+  public void runIfOpen(Consumer<RocksStateStore> action) {
+    RocksStateStore openStore = store;
+    if (openStore != null && !failed) {
+      try {
+        action.accept(openStore);
+      } catch (StoreException _) {
+        // The failure handler has received it.
+      } catch (IllegalStateException e) {
+        if (openStore.equals(store)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /**
+   * Returns whether the store is open, holds the history of every finished task, and knows of no
+   * damaged one.
+   */
   public boolean hasCompleteHistory() {
     RocksStateStore openStore = store;
-    return openStore != null && !failed && openStore.getBackfillCursor() == null;
+    return openStore != null
+        && !failed
+        && openStore.getBackfillCursor() == null
+        && openStore.listDamagedChunks().isEmpty();
   }
 
   /** Opens the store unless it is open and healthy. A corrupt one is replaced by an empty one. */

@@ -1,11 +1,12 @@
 package dev.baton.storage.store;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
-/** A RocksDB operation failed. */
+/** An operation on the database or the history files failed. */
 public final class StoreException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
@@ -28,7 +29,13 @@ public final class StoreException extends RuntimeException {
             };
   }
 
-  /** Returns whether the files are damaged, as opposed to a condition such as a full disk. */
+  /** A history file's damage is no failure of the store. See {@link DamagedChunk}. */
+  StoreException(Path directory, IOException cause) {
+    super("The state store in %s failed: %s".formatted(directory, cause), cause);
+    corruption = false;
+  }
+
+  /** Returns whether the database is damaged, as opposed to a condition such as a full disk. */
   public boolean isCorruption() {
     return corruption;
   }

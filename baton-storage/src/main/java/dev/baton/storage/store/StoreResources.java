@@ -1,9 +1,6 @@
 package dev.baton.storage.store;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.collect.Iterators;
-import dev.baton.core.port.Keyspace;
 import dev.baton.storage.file.FileOperations;
 import java.io.Closeable;
 import java.io.IOException;
@@ -13,6 +10,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
@@ -20,6 +21,7 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
@@ -29,6 +31,7 @@ import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
+import org.rocksdb.StringAppendOperator;
 import org.rocksdb.VectorMemTableConfig;
 import org.rocksdb.WriteBufferManager;
 import org.rocksdb.WriteOptions;
@@ -38,10 +41,11 @@ public final class StoreResources implements Closeable {
   private static final long BLOCK_CACHE_BYTES = 256L << 20;
   private static final long TOTAL_WRITE_BUFFER_BYTES = 1L << 30;
   private static final long WRITE_BUFFER_BYTES = 32L << 20;
-  private static final int MIN_BLOB_BYTES = 256;
-  // Less lets garbage grow to half of the store, and more rewrites payloads that expire soon. See
-  // journal/disk-use.md.
-  private static final double COLLECTED_BLOB_FILE_RATIO_PER_FLUSH = 1.0 / 32;
+
+  /** Each waits for the disk most of the time. */
+  private static final int PREFETCH_THREAD_COUNT = 4;
+
+  private static final int MAX_QUEUED_PREFETCH_COUNT = 256;
 
   static {
     loadNativeLibrary();
@@ -53,6 +57,15 @@ public final class StoreResources implements Closeable {
   private final Cache blockCache = register(new LRUCache(BLOCK_CACHE_BYTES));
   final WriteOptions writeOptions = register(new WriteOptions()).setDisableWAL(true);
   final DBOptions databaseOptions = createDatabaseOptions();
+  final ExecutorService prefetchExecutor =
+      new ThreadPoolExecutor(
+          PREFETCH_THREAD_COUNT,
+          PREFETCH_THREAD_COUNT,
+          0,
+          TimeUnit.SECONDS,
+          new ArrayBlockingQueue<>(MAX_QUEUED_PREFETCH_COUNT),
+          Thread.ofPlatform().name("store-prefetch-", 0).daemon().factory(),
+          new ThreadPoolExecutor.DiscardOldestPolicy());
 
   /**
    * Equally loaded shards with one compaction trigger would all compact, and free the space of
@@ -61,13 +74,14 @@ public final class StoreResources implements Closeable {
   private final Iterator<List<ColumnFamilyDescriptor>> columnFamilyVariants =
       Iterators.cycle(Stream.of(3, 4, 5).map(this::createColumnFamilies).toList());
 
-  /** Returns the default column family, which holds the applied index, then each keyspace's. */
+  /** Returns a descriptor for each {@link Family}, in order. */
   synchronized List<ColumnFamilyDescriptor> selectColumnFamilies() {
     return columnFamilyVariants.next();
   }
 
   @Override
   public void close() {
+    prefetchExecutor.close();
     nativeObjects.reversed().forEach(AbstractNativeReference::close);
   }
 
@@ -101,7 +115,7 @@ public final class StoreResources implements Closeable {
         // Equally loaded shards flush and compact at the same time, and must not take every core.
         .setMaxBackgroundJobs(
             Math.clamp(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 3), 2, 8))
-        // With any limit, lookups in a larger store reopen files and read their filters again.
+        // One descriptor for each 64 MiB. With any limit, lookups in a larger store reopen files.
         .setMaxOpenFiles(-1)
         .setMaxFileOpeningThreads(1)
         .setTableCacheNumshardbits(2)
@@ -116,45 +130,36 @@ public final class StoreResources implements Closeable {
   }
 
   private List<ColumnFamilyDescriptor> createColumnFamilies(int compactionTriggerFileCount) {
-    List<ColumnFamilyDescriptor> families = new ArrayList<>();
-    families.add(
-        new ColumnFamilyDescriptor(
-            RocksDB.DEFAULT_COLUMN_FAMILY, createFamilyOptions(createTableConfig())));
-    for (Keyspace keyspace : Keyspace.values()) {
-      families.add(
-          new ColumnFamilyDescriptor(
-              keyspace.name().getBytes(UTF_8),
-              createKeyspaceOptions(keyspace, compactionTriggerFileCount)));
-    }
-    families.forEach(
-        family ->
-            family.getOptions().setLevel0FileNumCompactionTrigger(compactionTriggerFileCount));
-    return families;
+    return Stream.of(Family.values())
+        .map(
+            family ->
+                new ColumnFamilyDescriptor(
+                    family.encodeName(),
+                    selectFamilyOptions(family)
+                        .setLevel0FileNumCompactionTrigger(compactionTriggerFileCount)))
+        .toList();
   }
 
-  private ColumnFamilyOptions createKeyspaceOptions(
-      Keyspace keyspace, int compactionTriggerFileCount) {
-    return switch (keyspace) {
+  private ColumnFamilyOptions selectFamilyOptions(Family family) {
+    return switch (family) {
+      case DEFAULT, HISTORY, INDEX_PAYLOADS -> createFamilyOptions(createTableConfig());
       // Never read while it is written, so its write buffer is sorted only once, at the flush.
       case LIVE ->
           createFamilyOptions(createTableConfig()).setMemTableConfig(new VectorMemTableConfig());
-      // The filters outgrow the cache. Unless they are partitioned, each miss reads a whole file's
-      // filter.
       case INDEX ->
-          createFamilyOptions(
-                  createTableConfig()
-                      .setFilterPolicy(register(new BloomFilter()))
-                      .setIndexType(IndexType.kTwoLevelIndexSearch)
-                      .setPartitionFilters(true))
+          createFamilyOptions(createFilteredTableConfig())
+              .setCompressionType(CompressionType.LZ4_COMPRESSION)
+              .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
+              .setBottommostCompressionOptions(
+                  register(new CompressionOptions()).setLevel(1).setEnabled(true))
               .setMemtableWholeKeyFiltering(true)
               .setMemtablePrefixBloomSizeRatio(0.002);
-      // Payloads go to blob files, so that compaction rewrites only their keys.
-      case HISTORY ->
-          createFamilyOptions(createTableConfig())
-              .setEnableBlobFiles(true)
-              .setMinBlobSize(MIN_BLOB_BYTES)
-              .setBlobGarbageCollectionAgeCutoff(
-                  COLLECTED_BLOB_FILE_RATIO_PER_FLUSH * compactionTriggerFileCount);
+      // Each flush spans the oldest and the newest tasks, so it overlaps the whole base level.
+      case CHUNKS ->
+          createFamilyOptions(createFilteredTableConfig())
+              .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
+              .setMergeOperator(register(new StringAppendOperator("")))
+              .setMaxBytesForLevelBase(WRITE_BUFFER_BYTES);
     };
   }
 
@@ -164,6 +169,15 @@ public final class StoreResources implements Closeable {
         .setMaxWriteBufferNumber(3)
         .setCompressionType(CompressionType.NO_COMPRESSION)
         .setTableFormatConfig(tableConfig);
+  }
+
+  // The filters outgrow the cache. Unless they are partitioned, each miss reads a whole file's
+  // filter.
+  private BlockBasedTableConfig createFilteredTableConfig() {
+    return createTableConfig()
+        .setFilterPolicy(register(new BloomFilter()))
+        .setIndexType(IndexType.kTwoLevelIndexSearch)
+        .setPartitionFilters(true);
   }
 
   private BlockBasedTableConfig createTableConfig() {

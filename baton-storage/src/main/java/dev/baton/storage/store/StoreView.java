@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.StateReader;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Snapshot;
 
@@ -25,13 +26,18 @@ public final class StoreView implements StateReader, AutoCloseable {
 
   @Override
   public synchronized byte @Nullable [] get(Keyspace keyspace, byte[] key) {
-    return store.getValue(getOpenSnapshot(), store.getHandle(keyspace), key);
+    return store.getValue(getOpenSnapshot(), keyspace, key);
   }
 
   @Override
   public synchronized void scan(
       Keyspace keyspace, byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
     store.scanValues(getOpenSnapshot(), keyspace, fromKey, toKey, visitor);
+  }
+
+  @Override
+  public synchronized void scanEventKeys(byte[] fromKey, byte[] toKey, Predicate<byte[]> visitor) {
+    store.scanEventKeys(getOpenSnapshot(), fromKey, toKey, visitor);
   }
 
   @Override
