@@ -163,6 +163,11 @@ public final class StateKeys {
     return startKey(ATTACHMENT, instance, 0).array();
   }
 
+  /** The prefix of the signal and effect records of all tasks. */
+  public static byte[] encodeAttachmentTag() {
+    return new byte[] {ATTACHMENT};
+  }
+
   /**
    * Returns whether the record with {@code indexKey} holds a payload, which must not outlast it.
    */

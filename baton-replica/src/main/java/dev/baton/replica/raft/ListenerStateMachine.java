@@ -109,10 +109,10 @@ final class ListenerStateMachine extends StateMachineAdapter {
   }
 
   /** Uses the time until an entry commits to read from the disk what its apply needs. */
-  void prefetchEntry(ByteBuffer payload) {
+  void prefetchEntry(ByteString payload) {
     RocksStateStore store = loadedStore;
     if (store != null) {
-      store.prefetchEntry(() -> parseEntry(payload));
+      store.prefetchEntry(() -> EntryCompression.decodeEntry(payload));
     }
   }
 

@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.google.common.base.Suppliers;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.storage.format.VoterConfiguration;
 import dev.baton.storage.log.EntryLocation;
@@ -30,7 +31,7 @@ record LogStorageAdapter(
     ShardLog log,
     StorageGuard guard,
     EntryPrefetcher prefetcher,
-    Consumer<ByteBuffer> appendListener)
+    Consumer<ByteString> appendListener)
     implements LogStorage {
   // The library adds the snapshot's configuration itself.
   @Override
@@ -98,12 +99,12 @@ record LogStorageAdapter(
 
   @Override
   public int appendEntries(List<LogEntry> entries) {
-    for (LogEntry entry : entries) {
-      if (entry.getType() == EntryType.ENTRY_TYPE_DATA) {
-        appendListener.accept(entry.getData().slice());
+    List<LogRecord> records = entries.stream().map(this::createRecord).toList();
+    for (LogRecord record : records) {
+      if (record.type() == RecordType.DATA) {
+        appendListener.accept(record.payload());
       }
     }
-    List<LogRecord> records = entries.stream().map(this::createRecord).toList();
     return guard.runOperation(() -> log.appendEntries(records)) ? entries.size() : 0;
   }
 
