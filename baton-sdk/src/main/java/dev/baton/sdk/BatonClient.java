@@ -5,12 +5,8 @@ import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.protocol.PathTemplate;
-<<<<<<< HEAD
-import dev.baton.protocol.json.InvalidJsonException;
-||||||| 866e7f8
-=======
 import dev.baton.protocol.TraceParents;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+import dev.baton.protocol.json.InvalidJsonException;
 import dev.baton.protocol.json.JsonCodec;
 import dev.baton.sdk.runtime.Payloads;
 import java.net.HttpURLConnection;
@@ -83,22 +79,16 @@ public final class BatonClient implements AutoCloseable {
     if (options.typeVersion() != 0) {
       body.put("type_version", options.typeVersion());
     }
-<<<<<<< HEAD
+    String traceParent = options.traceParent();
     HttpResponse<byte[]> reply =
-        httpClient.sendRequest("PUT", createTaskPath(taskId), JsonCodec.ENVELOPE.writeValue(body));
+        httpClient.sendRequest(
+            "PUT",
+            createTaskPath(taskId),
+            traceParent == null ? Map.of() : Map.of(TraceParents.HEADER_NAME, traceParent),
+            JsonCodec.ENVELOPE.writeValue(body));
     return reply.statusCode() == HttpURLConnection.HTTP_CREATED || Map.of().equals(options.labels())
         ? LabelStatus.SAVED
         : parseLabelStatus(reply.body());
-||||||| 866e7f8
-    httpClient.sendRequest("PUT", createTaskPath(taskId), JsonCodec.ENVELOPE.writeValue(body));
-=======
-    String traceParent = options.traceParent();
-    httpClient.sendRequest(
-        "PUT",
-        createTaskPath(taskId),
-        traceParent == null ? Map.of() : Map.of(TraceParents.HEADER_NAME, traceParent),
-        JsonCodec.ENVELOPE.writeValue(body));
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   /** Saves the task's only signal of this name. */

@@ -32,27 +32,15 @@ public final class EffectRequest<T> implements StepRequest {
   private final ProviderRequest request;
   private final Class<T> replyType;
   private final @Nullable Duration timeout;
-<<<<<<< HEAD
-  private final @Nullable Function<? super T, @Nullable EffectRequest<?>> compensation;
-||||||| 866e7f8
-  private final @Nullable Function<? super T, EffectRequest<?>> compensation;
-=======
   private final @Nullable Function<? super T, ? extends @Nullable StepRequest> compensation;
   private final List<String> supersededStepNames;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
   private EffectRequest(
       ProviderRequest request,
       Class<T> replyType,
       @Nullable Duration timeout,
-<<<<<<< HEAD
-      @Nullable Function<? super T, @Nullable EffectRequest<?>> compensation) {
-||||||| 866e7f8
-      @Nullable Function<? super T, EffectRequest<?>> compensation) {
-=======
       @Nullable Function<? super T, ? extends @Nullable StepRequest> compensation,
       List<String> supersededStepNames) {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     Payloads.checkSize(request.getBody());
     this.request = request;
     this.replyType = replyType;
@@ -146,25 +134,11 @@ public final class EffectRequest<T> implements StepRequest {
   }
 
   /**
-<<<<<<< HEAD
-   * Declares the effect that reverses this one. If this one succeeds and the task then fails, is
-||||||| 866e7f8
-   * Declares the effect that reverses this one. If this one succeeds and the task then fails, is
-   * cancelled or times out, {@code compensation} is called with the reply.
-=======
    * Declares the step that reverses this effect. If it succeeds and the task then fails, is
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
    * cancelled or times out, {@code compensation} is called with the reply. It returns null if there
    * is nothing to reverse.
    */
   public EffectRequest<T> withCompensation(
-<<<<<<< HEAD
-      Function<? super T, @Nullable EffectRequest<?>> compensation) {
-    return new EffectRequest<>(request, replyType, timeout, compensation);
-||||||| 866e7f8
-  public EffectRequest<T> withCompensation(Function<? super T, EffectRequest<?>> compensation) {
-    return new EffectRequest<>(request, replyType, timeout, compensation);
-=======
       Function<? super T, ? extends @Nullable StepRequest> compensation) {
     return new EffectRequest<>(request, replyType, timeout, compensation, supersededStepNames);
   }
@@ -185,7 +159,6 @@ public final class EffectRequest<T> implements StepRequest {
 
   public List<String> getSupersededStepNames() {
     return supersededStepNames;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   public ProviderRequest getProviderRequest() {
@@ -200,13 +173,7 @@ public final class EffectRequest<T> implements StepRequest {
     return timeout;
   }
 
-<<<<<<< HEAD
-  public @Nullable Function<? super T, @Nullable EffectRequest<?>> getCompensation() {
-||||||| 866e7f8
-  public @Nullable Function<? super T, EffectRequest<?>> getCompensation() {
-=======
   public @Nullable Function<? super T, ? extends @Nullable StepRequest> getCompensation() {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     return compensation;
   }
 

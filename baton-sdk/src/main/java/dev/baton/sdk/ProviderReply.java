@@ -22,6 +22,11 @@ public record ProviderReply(
     ByteString body,
     boolean bodyOmitted,
     Map<String, String> headers) {
+  /** Creates a reply without headers. */
+  public ProviderReply(int statusCode, String contentType, ByteString body, boolean bodyOmitted) {
+    this(statusCode, contentType, body, bodyOmitted, Map.of());
+  }
+
   /**
    * Returns the first value of a header that the request named with {@link
    * EffectRequest#withReplyHeader}. It is absent if it exceeded 4 KiB, or if the outcome came from

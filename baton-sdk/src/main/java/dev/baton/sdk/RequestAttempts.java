@@ -3,12 +3,12 @@ package dev.baton.sdk;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import com.google.common.collect.Comparators;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import dev.baton.sdk.failover.FailoverPolicy;
 import dev.baton.sdk.failover.FailoverRequest;
 import dev.baton.sdk.failover.ReplyKind;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -26,7 +26,6 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.jspecify.annotations.Nullable;
@@ -36,257 +35,168 @@ final class RequestAttempts implements AutoCloseable {
   private static final int TOO_MANY_REQUESTS = 429;
   private static final Set<Integer> UNAVAILABLE_STATUS_CODES = Set.of(502, 503, 504);
 
+  /** A larger body can take longer to upload than a server takes to answer. */
+  private static final int MAX_SMALL_BODY_BYTES = 64 << 10;
+
   private final HttpClient httpClient;
-<<<<<<< HEAD
-  private final Duration stallTimeout;
-  private final Map<URI, CompletableFuture<HttpResponse<byte[]>>> openAttemptsByServer =
-||||||| 866e7f8
-  private final Map<URI, CompletableFuture<HttpResponse<byte[]>>> openAttemptsByServer =
-=======
-  private final List<URI> serverUrls;
+  private final ClusterEndpoint endpoint;
   private final HttpRequest.Builder request;
   private final String path;
-  private final Map<Integer, CompletableFuture<HttpResponse<byte[]>>> openAttemptsByServer =
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
-      new HashMap<>();
-  private final BlockingQueue<Integer> finishedServers = new LinkedBlockingQueue<>();
-  private final Map<Integer, Long> progressNanosByServer = new ConcurrentHashMap<>();
+  private final Duration stallTimeout;
+  private final Map<Integer, Attempt> openAttemptsByServer = new HashMap<>();
+
+  /** The attempts that have finished, or whose server has passed a readiness check. */
+  private final BlockingQueue<Attempt> changedAttempts = new LinkedBlockingQueue<>();
 
   /** A server's refusal does not replace the failure of an attempt that may have been saved. */
   private final Map<URI, String> failuresByServer = new LinkedHashMap<>();
-<<<<<<< HEAD
-  private final Set<URI> serversWithProgress = ConcurrentHashMap.newKeySet();
-  private final Map<URI, Long> lastReadNanosByServer = new ConcurrentHashMap<>();
-  private final Map<URI, RetryAfter> retryAftersByServer = new HashMap<>();
 
-  private record RetryAfter(Duration delay, long receivedAtNanos) {}
-||||||| 866e7f8
-  private final Set<URI> serversWithProgress = ConcurrentHashMap.newKeySet();
-  private Duration retryAfter = Duration.ZERO;
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+  private final class Attempt {
+    final int serverIndex;
+    final CompletableFuture<HttpResponse<byte[]>> response;
 
-<<<<<<< HEAD
-  /** A reply that repeating the request would not change. */
-  record DefiniteReply(URI serverUrl, HttpResponse<byte[]> response) {}
+    /** When a part of the reply last arrived, or the server passed a readiness check. */
+    volatile @Nullable Long progressNanos;
 
-  RequestAttempts(HttpClient httpClient, Duration stallTimeout) {
-||||||| 866e7f8
-  /** A reply that repeating the request would not change. */
-  record DefiniteReply(URI serverUrl, HttpResponse<byte[]> response) {}
+    Attempt(int serverIndex) {
+      this.serverIndex = serverIndex;
+      response = httpClient.sendAsync(buildRequest(serverIndex), head -> createBodySubscriber());
+    }
 
-  RequestAttempts(HttpClient httpClient) {
-=======
+    private BodySubscriber<byte[]> createBodySubscriber() {
+      List<byte[]> chunks = new ArrayList<>();
+      progressNanos = System.nanoTime();
+      return BodySubscribers.mapping(
+          BodySubscribers.ofByteArrayConsumer(
+              chunk -> {
+                chunk.ifPresent(chunks::add);
+                progressNanos = System.nanoTime();
+              }),
+          unused -> Bytes.concat(chunks.toArray(byte[][]::new)));
+    }
+  }
+
+  /** An attempt whose reply body stalls for {@code stallTimeout} is cancelled. */
   RequestAttempts(
-      HttpClient httpClient, List<URI> serverUrls, HttpRequest.Builder request, String path) {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+      HttpClient httpClient,
+      ClusterEndpoint endpoint,
+      HttpRequest.Builder request,
+      String path,
+      Duration stallTimeout) {
     this.httpClient = httpClient;
-<<<<<<< HEAD
-    this.stallTimeout = stallTimeout;
-||||||| 866e7f8
-=======
-    this.serverUrls = serverUrls;
+    this.endpoint = endpoint;
     this.request = request;
     this.path = path;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+    this.stallTimeout = stallTimeout;
   }
 
-<<<<<<< HEAD
-  /** Cancels an open attempt whose reply body has stalled, so that a later call replaces it. */
-  void startAttemptUnlessOpen(URI serverUrl, HttpRequest request) {
-    var openAttempt = openAttemptsByServer.get(serverUrl);
-    if (openAttempt != null) {
-      // A request's own timeout ends with the head of its reply.
-      Long readAtNanos = lastReadNanosByServer.get(serverUrl);
-      if (readAtNanos != null && System.nanoTime() - readAtNanos > stallTimeout.toNanos()) {
-        openAttempt.cancel(true);
-      }
-    } else {
-      lastReadNanosByServer.remove(serverUrl);
-      serversWithProgress.remove(serverUrl);
-      var response = httpClient.sendAsync(request, responseInfo -> createBodySubscriber(serverUrl));
-      openAttemptsByServer.put(serverUrl, response);
-      failuresByServer.putIfAbsent(serverUrl, "no reply");
-      var unused = response.whenComplete((reply, failure) -> finishedServers.add(serverUrl));
-    }
-  }
-
-  /**
-   * Returns null after {@code timeout}, or once the attempt at {@code awaitedServer} has failed.
-   */
-  @Nullable DefiniteReply awaitReply(Duration timeout, @Nullable URI awaitedServer)
-      throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    for (URI serverUrl;
-        (serverUrl = finishedServers.poll(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS))
-            != null; ) {
-      try {
-        HttpResponse<byte[]> response =
-            requireNonNull(openAttemptsByServer.remove(serverUrl)).get();
-        if (!RETRYABLE_STATUS_CODES.contains(response.statusCode())) {
-          return new DefiniteReply(serverUrl, response);
-        }
-        failuresByServer.put(serverUrl, BatonException.parseProblem(response).getCode());
-        Duration delay =
-            response
-                .headers()
-                .firstValue("Retry-After")
-                .map(Longs::tryParse)
-                .map(Duration::ofSeconds)
-                .orElse(Duration.ZERO);
-        retryAftersByServer.put(serverUrl, new RetryAfter(delay, System.nanoTime()));
-      } catch (ExecutionException e) {
-        failuresByServer.put(serverUrl, String.valueOf(e.getCause()));
-      } catch (CancellationException e) {
-        failuresByServer.put(serverUrl, "incomplete reply");
-      }
-      if (serverUrl.equals(awaitedServer)) {
-        break;
-||||||| 866e7f8
-  void startAttemptUnlessOpen(URI serverUrl, HttpRequest request) {
-    if (!openAttemptsByServer.containsKey(serverUrl)) {
-      serversWithProgress.remove(serverUrl);
-      var response = httpClient.sendAsync(request, responseInfo -> createBodySubscriber(serverUrl));
-      openAttemptsByServer.put(serverUrl, response);
-      failuresByServer.putIfAbsent(serverUrl, "no reply");
-      var unused = response.whenComplete((reply, failure) -> finishedServers.add(serverUrl));
-    }
-  }
-
-  /**
-   * Returns null after {@code timeout}, or once the attempt at {@code awaitedServer} has failed.
-   */
-  @Nullable DefiniteReply awaitReply(Duration timeout, @Nullable URI awaitedServer)
-      throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    for (URI serverUrl;
-        (serverUrl = finishedServers.poll(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS))
-            != null; ) {
-      try {
-        HttpResponse<byte[]> response =
-            requireNonNull(openAttemptsByServer.remove(serverUrl)).get();
-        if (!RETRYABLE_STATUS_CODES.contains(response.statusCode())) {
-          return new DefiniteReply(serverUrl, response);
-        }
-        failuresByServer.put(serverUrl, BatonException.parseProblem(response).getCode());
-        retryAfter =
-            response
-                .headers()
-                .firstValue("Retry-After")
-                .map(Longs::tryParse)
-                .map(Duration::ofSeconds)
-                .orElse(retryAfter);
-      } catch (ExecutionException e) {
-        failuresByServer.put(serverUrl, String.valueOf(e.getCause()));
-      }
-      if (serverUrl.equals(awaitedServer)) {
-        break;
-=======
   /** Returns a reply that a repetition would not change, or null if no server gave one. */
-  @Nullable HttpResponse<byte[]> awaitDefiniteReply(
-      FailoverPolicy policy, boolean isWrite, Duration retryTimeout) throws InterruptedException {
+  @Nullable HttpResponse<byte[]> awaitDefiniteReply(FailoverPolicy policy, Duration retryTimeout)
+      throws InterruptedException {
+    FailoverRequest<Optional<HttpResponse<byte[]>>> failover = createFailover(policy, retryTimeout);
+    while (failover.advance(System.nanoTime())) {
+      Attempt attempt =
+          changedAttempts.poll(failover.getWakeUpNanos() - System.nanoTime(), NANOSECONDS);
+      openAttemptsByServer.values().forEach(open -> checkProgress(failover, open));
+      if (attempt != null
+          && attempt.response.isDone()
+          && openAttemptsByServer.remove(attempt.serverIndex, attempt)) {
+        finishAttempt(failover, attempt);
+      }
+    }
+    return failover.hasDefiniteReply() ? requireNonNull(failover.getResult()).orElseThrow() : null;
+  }
+
+  String describeFailures() {
+    Map<URI, String> failures = new LinkedHashMap<>(failuresByServer);
+    openAttemptsByServer.keySet().forEach(index -> failures.put(getServerUrl(index), "no reply"));
+    return failures.toString();
+  }
+
+  @Override
+  public void close() {
+    openAttemptsByServer.values().forEach(attempt -> attempt.response.cancel(true));
+  }
+
+  private <R> FailoverRequest<R> createFailover(FailoverPolicy policy, Duration retryTimeout) {
     long startNanos = System.nanoTime();
     FailoverRequest.RetryRule retryRule =
         backoff ->
             retryTimeout.minusNanos(System.nanoTime() - startNanos).compareTo(backoff) > 0
                 ? backoff
                 : null;
+    HttpRequest sample = buildRequest(0);
     var failover =
-        new FailoverRequest<Optional<HttpResponse<byte[]>>>(
-            policy, isWrite, retryRule, this::startAttempt, startNanos);
-    while (failover.advance(System.nanoTime())) {
-      Integer serverIndex =
-          finishedServers.poll(failover.getWakeUpNanos() - System.nanoTime(), NANOSECONDS);
-      progressNanosByServer.forEach(failover::recordProgress);
-      if (serverIndex != null) {
-        finishAttempt(failover, serverIndex);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
-      }
+        new FailoverRequest<R>(
+            policy, !sample.method().equals("GET"), retryRule, this::startAttempt, startNanos);
+    if (sample.bodyPublisher().stream()
+        .anyMatch(body -> body.contentLength() > MAX_SMALL_BODY_BYTES)) {
+      failover.markLargeUpload(
+          serverIndex -> {
+            if (retryRule.findBackoff(Duration.ZERO) != null) {
+              startReadinessCheck(requireNonNull(openAttemptsByServer.get(serverIndex)));
+            }
+          });
     }
-<<<<<<< HEAD
-    return null;
+    return failover;
   }
 
-  /** Sends {@code probe} on another connection. A 200 reply counts as the attempt's progress. */
-  void startProbe(URI serverUrl, HttpRequest probe) {
+  private URI getServerUrl(int serverIndex) {
+    return endpoint.getServerUrls().get(serverIndex);
+  }
+
+  private HttpRequest buildRequest(int serverIndex) {
+    return request.uri(URI.create(getServerUrl(serverIndex) + path)).build();
+  }
+
+  private void startAttempt(int serverIndex) {
+    var attempt = new Attempt(serverIndex);
+    openAttemptsByServer.put(serverIndex, attempt);
+    var unused = attempt.response.whenComplete((reply, failure) -> changedAttempts.add(attempt));
+  }
+
+  /** Reads {@code /readyz} on another connection. A 200 reply counts as the attempt's progress. */
+  private void startReadinessCheck(Attempt attempt) {
+    HttpRequest.Builder check =
+        HttpRequest.newBuilder(URI.create(getServerUrl(attempt.serverIndex) + "/readyz"))
+            .timeout(FailoverRequest.FAILOVER_DELAY);
+    endpoint.getHeaders().forEach(check::header);
     var unused =
         httpClient
-            .sendAsync(probe, HttpResponse.BodyHandlers.discarding())
+            .sendAsync(check.build(), HttpResponse.BodyHandlers.discarding())
             .thenAccept(
                 response -> {
-                  if (response.statusCode() == 200) {
-                    serversWithProgress.add(serverUrl);
+                  if (response.statusCode() == HttpURLConnection.HTTP_OK) {
+                    attempt.progressNanos = System.nanoTime();
+                    changedAttempts.add(attempt);
                   }
                 });
   }
 
-  boolean isOpen(URI serverUrl) {
-    return openAttemptsByServer.containsKey(serverUrl);
-  }
-
-  /**
-   * Returns whether the attempt is open, and body bytes or a probe's 200 reply have arrived since
-   * the previous call.
-   */
-  boolean pollProgress(URI serverUrl) {
-    return serversWithProgress.remove(serverUrl) && isOpen(serverUrl);
-  }
-
-  /** Returns what remains of the delay that {@code serverUrl} has requested, or zero. */
-  Duration getRetryAfter(URI serverUrl) {
-    RetryAfter retryAfter = retryAftersByServer.get(serverUrl);
-    if (retryAfter == null) {
-      return Duration.ZERO;
+  private void checkProgress(FailoverRequest<?> failover, Attempt attempt) {
+    Long progressNanos = attempt.progressNanos;
+    if (progressNanos == null) {
+      return;
     }
-    Duration elapsed = Duration.ofNanos(System.nanoTime() - retryAfter.receivedAtNanos());
-    return Comparators.max(retryAfter.delay(), elapsed).minus(elapsed);
-||||||| 866e7f8
-    return null;
-  }
-
-  /** Returns whether the attempt is open and has received body bytes since the previous call. */
-  boolean pollProgress(URI serverUrl) {
-    return serversWithProgress.remove(serverUrl) && openAttemptsByServer.containsKey(serverUrl);
-  }
-
-  /** Returns the delay that a server has last requested, or zero. */
-  Duration getRetryAfter() {
-    return retryAfter;
-=======
-    return failover.hasDefiniteReply() ? requireNonNull(failover.getResult()).orElseThrow() : null;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
-  }
-
-  String describeFailures() {
-    Map<URI, String> failures = new LinkedHashMap<>(failuresByServer);
-    openAttemptsByServer.keySet().forEach(index -> failures.put(serverUrls.get(index), "no reply"));
-    return failures.toString();
-  }
-
-  @Override
-  public void close() {
-    openAttemptsByServer.values().forEach(response -> response.cancel(true));
-  }
-
-  private void startAttempt(int serverIndex) {
-    var response =
-        httpClient.sendAsync(
-            request.uri(URI.create(serverUrls.get(serverIndex) + path)).build(),
-            responseInfo -> createBodySubscriber(serverIndex));
-    openAttemptsByServer.put(serverIndex, response);
-    var unused = response.whenComplete((reply, failure) -> finishedServers.add(serverIndex));
+    failover.recordProgress(attempt.serverIndex, progressNanos);
+    // A request's own timeout ends with the head of its reply.
+    if (System.nanoTime() - progressNanos > stallTimeout.toNanos()) {
+      attempt.response.cancel(true);
+    }
   }
 
   private void finishAttempt(
-      FailoverRequest<Optional<HttpResponse<byte[]>>> failover, int serverIndex)
+      FailoverRequest<Optional<HttpResponse<byte[]>>> failover, Attempt attempt)
       throws InterruptedException {
-    progressNanosByServer.remove(serverIndex);
-    URI serverUrl = serverUrls.get(serverIndex);
+    int serverIndex = attempt.serverIndex;
+    URI serverUrl = getServerUrl(serverIndex);
     HttpResponse<byte[]> response;
     try {
-      response = requireNonNull(openAttemptsByServer.remove(serverIndex)).get();
-    } catch (ExecutionException e) {
-      failuresByServer.put(serverUrl, String.valueOf(e.getCause()));
+      response = attempt.response.get();
+    } catch (ExecutionException | CancellationException e) {
+      failuresByServer.put(
+          serverUrl,
+          e instanceof CancellationException ? "incomplete reply" : String.valueOf(e.getCause()));
       failover.recordReply(serverIndex, ReplyKind.UNKNOWN, Optional.empty(), System.nanoTime());
       return;
     }
@@ -296,13 +206,13 @@ final class RequestAttempts implements AutoCloseable {
     } else if (!kind.isDefinite()) {
       failuresByServer.putIfAbsent(serverUrl, BatonException.parseProblem(response).getCode());
     }
+    failover.recordReply(serverIndex, kind, Optional.of(response), System.nanoTime());
     response
         .headers()
         .firstValue("Retry-After")
         .map(Longs::tryParse)
         .map(Duration::ofSeconds)
-        .ifPresent(failover::deferRetry);
-    failover.recordReply(serverIndex, kind, Optional.of(response), System.nanoTime());
+        .ifPresent(delay -> failover.deferRetry(serverIndex, delay, System.nanoTime()));
   }
 
   private static ReplyKind classifyResponse(HttpResponse<byte[]> response) {
@@ -315,24 +225,5 @@ final class RequestAttempts implements AutoCloseable {
           : ReplyKind.UNKNOWN;
     }
     return response.statusCode() / 100 == 2 ? ReplyKind.SUCCESS : ReplyKind.REJECTION;
-  }
-
-  private BodySubscriber<byte[]> createBodySubscriber(int serverIndex) {
-    List<byte[]> chunks = new ArrayList<>();
-    lastReadNanosByServer.put(serverUrl, System.nanoTime());
-    return BodySubscribers.mapping(
-        BodySubscribers.ofByteArrayConsumer(
-            chunk -> {
-              chunk.ifPresent(chunks::add);
-<<<<<<< HEAD
-              lastReadNanosByServer.put(serverUrl, System.nanoTime());
-              serversWithProgress.add(serverUrl);
-||||||| 866e7f8
-              serversWithProgress.add(serverUrl);
-=======
-              progressNanosByServer.put(serverIndex, System.nanoTime());
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
-            }),
-        unused -> Bytes.concat(chunks.toArray(byte[][]::new)));
   }
 }

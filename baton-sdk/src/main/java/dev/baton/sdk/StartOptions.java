@@ -19,12 +19,17 @@ public record StartOptions(
     @Nullable Duration timeout,
     int typeVersion,
     @Nullable String traceParent) {
-  public static final StartOptions DEFAULT = new StartOptions(Map.of(), null, 0, null);
+  public static final StartOptions DEFAULT = new StartOptions(Map.of(), null, 0);
 
   public StartOptions {
     checkArgument(
         traceParent == null || TraceParents.isValid(traceParent),
         "traceParent must be 00-TRACE_ID-PARENT_ID-FLAGS in lower-case hex, with non-zero IDs");
+  }
+
+  /** Creates options without a {@code traceParent}. */
+  public StartOptions(Map<String, String> labels, @Nullable Duration timeout, int typeVersion) {
+    this(labels, timeout, typeVersion, null);
   }
 
   public StartOptions withLabels(Map<String, String> labels) {

@@ -18,15 +18,8 @@ public interface StepFuture<T> {
 
   /**
    * Lets the task fail or be cancelled without this effect's outcome, as suits an email. An unknown
-<<<<<<< HEAD
    * outcome stays listed. It has no effect on an effect with a compensation, which is awaited
    * before any compensation runs.
-||||||| 866e7f8
-   * outcome stays listed. An effect with a compensation is still awaited before that is decided.
-=======
-   * outcome stays listed. An effect with a compensation is still awaited before that is decided. A
-   * cancelled task does not complete without this effect: it compensates instead.
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
    */
   void detach();
 }

@@ -50,9 +50,9 @@ public interface TaskContext {
 
   /**
    * Runs {@code code} once all earlier results are committed, and saves its result. The code may
-   * run again if the result was not saved. It must not use this context. A checked exception is
-   * retried under {@link RetryPolicy#DEFAULT}. The last one, or an unchecked one, suspends the
-   * task.
+   * run again if the result was not saved. It must not use this context. If it throws, the task is
+   * suspended. For retries, a failure that the task handles, or a compensation, pass a {@link
+   * LocalStep}.
    */
   @CanIgnoreReturnValue
   <T> T runLocalStep(String stepName, Class<T> resultType, Callable<T> code);

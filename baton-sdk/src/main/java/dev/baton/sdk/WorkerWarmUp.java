@@ -85,25 +85,7 @@ final class WorkerWarmUp {
     hasRun = true;
     runPlan();
     // Unlike a plan, other tasks also map JSON to their own types.
-<<<<<<< HEAD
     JsonCodec.TYPED_VALUE.readValue(SPECIFICATION.getInput(), PlanTask.Result.class);
-    if (Runtime.getRuntime().availableProcessors() >= MIN_COMPILATION_CORE_COUNT) {
-      Thread.ofPlatform()
-          .daemon()
-          .name("baton-warm-up")
-          .start(() -> runSamples(COMPILATION_RUN_COUNT));
-    }
-||||||| 866e7f8
-    JsonCodec.PAYLOAD.readValue(SPECIFICATION.getInput(), PlanTask.Result.class);
-    if (Runtime.getRuntime().availableProcessors() >= MIN_COMPILATION_CORE_COUNT) {
-      Thread.ofPlatform()
-          .daemon()
-          .name("baton-warm-up")
-          .start(() -> runSamples(COMPILATION_RUN_COUNT));
-    }
-=======
-    JsonCodec.PAYLOAD.readValue(SPECIFICATION.getInput(), PlanTask.Result.class);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   static void runPlan() {

@@ -1,9 +1,11 @@
 package dev.baton.sdk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.net.URI;
+import dev.baton.sdk.failover.FailoverPolicy;
 import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -12,26 +14,25 @@ class RequestAttemptsTest extends ServerFixture {
   @Test
   void replacesAnAttemptWhoseReplyBodyHasStalled() throws InterruptedException {
     var requestCount = new AtomicInteger();
-    URI url =
-        URI.create(
-            startServer(
-                request -> {
-                  if (requestCount.incrementAndGet() == 1) {
-                    request.response().setChunked(true).write("{");
-                  } else {
-                    request.response().end("{}");
-                  }
-                }));
-    RequestAttempts.DefiniteReply reply = null;
+    String url =
+        startServer(
+            request -> {
+              if (requestCount.incrementAndGet() == 1) {
+                request.response().setChunked(true).write("{");
+              } else {
+                request.response().end("{}");
+              }
+            });
+    var endpoint = ClusterEndpoint.of(url);
+    var policy = new FailoverPolicy(1, System.nanoTime());
+    Duration stallTimeout = Duration.ofMillis(200);
 
-    try (var client = ClusterEndpoint.of(url.toString()).createHttpClientBuilder().build();
-        var attempts = new RequestAttempts(client, /* stallTimeout= */ Duration.ofMillis(200))) {
-      while (reply == null) {
-        attempts.startAttemptUnlessOpen(url, HttpRequest.newBuilder(url).build());
-        reply = attempts.awaitReply(Duration.ofMillis(50), url);
-      }
+    try (var client = endpoint.createHttpClientBuilder().build();
+        var attempts =
+            new RequestAttempts(client, endpoint, HttpRequest.newBuilder(), "/", stallTimeout)) {
+      assertThat(attempts.awaitDefiniteReply(policy, Duration.ofMinutes(1)))
+          .extracting(HttpResponse::body)
+          .isEqualTo("{}".getBytes(UTF_8));
     }
-
-    assertThat(reply.response().body()).asString().isEqualTo("{}");
   }
 }

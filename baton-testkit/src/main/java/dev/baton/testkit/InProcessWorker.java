@@ -22,20 +22,11 @@ final class InProcessWorker implements WorkerSession, AutoCloseable {
   static final String REGION = "test";
 
   private static final long POLL_INTERVAL_NANOS = 20_000;
-<<<<<<< HEAD
   private static final RuntimeSettings SETTINGS =
       new RuntimeSettings(
           /* cacheLimitBytes= */ 0,
           RuntimeSettings.DEFAULT.codeTimeout(),
           /* deploymentTimeout= */ Duration.ZERO);
-||||||| 866e7f8
-  private static final RuntimeSettings SETTINGS =
-      new RuntimeSettings(
-          RuntimeSettings.DEFAULT.cacheLimitBytes(),
-          RuntimeSettings.DEFAULT.codeTimeout(),
-          /* deploymentTimeout= */ Duration.ZERO);
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
   private final Queue<WorkerMessage> sentMessages = new ConcurrentLinkedQueue<>();
   private final TaskRuntime runtime;
@@ -43,14 +34,7 @@ final class InProcessWorker implements WorkerSession, AutoCloseable {
   private final Hello hello;
 
   InProcessWorker(String name, TaskRegistry registry, InstantSource clock) {
-    runtime =
-        new TaskRuntime(
-            registry,
-            clock,
-            new RuntimeSettings(
-                RuntimeSettings.DEFAULT.cacheLimitBytes(),
-                RuntimeSettings.DEFAULT.codeTimeout(),
-                /* deploymentTimeout= */ Duration.ZERO));
+    runtime = new TaskRuntime(registry, clock, SETTINGS);
     session = runtime.openSession(sentMessages::add);
     hello = runtime.createHello(name, REGION);
   }

@@ -3,17 +3,14 @@ package dev.baton.testkit;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.baton.core.Shard;
-import dev.baton.core.port.DiskProof;
 import dev.baton.core.port.Election;
 import dev.baton.core.port.MinimumCommitLatency;
-import dev.baton.core.port.ReplicaSample;
 import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.port.ShardMetrics;
 import dev.baton.core.port.ShardSettings;
 import dev.baton.core.state.InMemoryStateStore;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
-import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.GetTask;
 import dev.baton.protocol.LogEntry;
 import dev.baton.protocol.Query;
@@ -53,17 +50,8 @@ final class SimulatedShard implements AutoCloseable {
                 "test", 0, InProcessWorker.REGION, StepRules.MAX_DURATION, StepRules.MAX_DURATION),
             new ShardEnvironment(
                 () -> TimeUnit.MILLISECONDS.toNanos(clock.getElapsedMillis()),
-<<<<<<< HEAD
                 clock,
                 List::of,
-||||||| 866e7f8
-                clock,
-=======
-                () ->
-                    List.of(
-                        new ReplicaSample("test", clock.millis(), clock.millis(), DiskProof.NONE)),
-                FormatVersions.CLUSTER::newest,
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
                 gateway,
                 (shardIndex, command, callback) -> {
                   throw new IllegalStateException("The only leader never forwards a command");

@@ -96,17 +96,11 @@ final class StubGateway implements EffectGateway {
 
   @Override
   public boolean tryQueryStatus(
-<<<<<<< HEAD
       String provider,
       String taskId,
       String effectKey,
       SendPermit permit,
       Consumer<StatusQueryResult> callback) {
-||||||| 866e7f8
-      String provider, String effectKey, Consumer<StatusQueryResult> callback) {
-=======
-      String provider, String taskId, String effectKey, Consumer<StatusQueryResult> callback) {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     StubReply stored = requireNonNull(providersByName.get(provider)).findStoredReply(effectKey);
     callback.accept(
         stored == null

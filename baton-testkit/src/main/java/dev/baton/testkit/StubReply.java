@@ -4,16 +4,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-<<<<<<< HEAD
-import com.google.protobuf.ByteString;
-||||||| 866e7f8
-=======
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.AttemptStatus;
 import dev.baton.protocol.Header;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.protocol.Outcome;
 import dev.baton.protocol.ProviderRequest;
 import dev.baton.protocol.ProviderResponse;
@@ -26,15 +21,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
-<<<<<<< HEAD
  * How a stubbed provider answers one call. A body is mapped to JSON, unless it is a {@code byte[]},
  * a {@link ByteString} or a whole {@link ProviderReply}. Those reach the task unchanged.
-||||||| 866e7f8
-/** How a stubbed provider answers one call. */
-=======
- * How a stubbed provider answers one call. A body is mapped to JSON, unless it is a {@code byte[]}
- * or a {@link ByteString}, or has a content type. Those reach the task unchanged.
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
  */
 public final class StubReply {
   private static final Duration DEFAULT_LATENCY = Duration.ofMillis(100);
@@ -62,28 +50,15 @@ public final class StubReply {
   }
 
   public static StubReply succeedWith(Object body) {
-<<<<<<< HEAD
     return createReply(
-        Outcome.OUTCOME_SUCCEEDED,
+        AttemptStatus.ATTEMPT_STATUS_SUCCEEDED,
         body instanceof ProviderReply reply ? reply.statusCode() : 200,
         body);
   }
 
   /** Replies with {@code text}, such as XML, in UTF-8. */
   public static StubReply succeedWith(String contentType, String text) {
-    return succeedWith(
-        new ProviderReply(
-            200, contentType, ByteString.copyFromUtf8(text), /* bodyOmitted= */ false));
-||||||| 866e7f8
-    return createReply(Outcome.OUTCOME_SUCCEEDED, 200, body);
-=======
-    return createReply(AttemptStatus.ATTEMPT_STATUS_SUCCEEDED, 200, body);
-  }
-
-  /** Replies with {@code text}, such as XML, in UTF-8. */
-  public static StubReply succeedWith(String contentType, String text) {
     return succeedWith(text.getBytes(UTF_8)).withContentType(contentType);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   public static StubReply declineWith(int statusCode, Object body) {
@@ -123,9 +98,7 @@ public final class StubReply {
 
   /** As in a cluster, the task sees the header only if its request has named it. */
   public StubReply withHeader(String name, String value) {
-    return withResponse(
-        response.toBuilder()
-            .addHeaders(Header.newBuilder().setName(Ascii.toLowerCase(name)).setValue(value)));
+    return withResponse(response.toBuilder().addHeaders(createHeader(name, value)));
   }
 
   /** The default is 100 ms of simulated time. */
@@ -188,22 +161,6 @@ public final class StubReply {
     return webhook;
   }
 
-<<<<<<< HEAD
-  private static StubReply createReply(Outcome outcome, int statusCode, Object body) {
-    var response = createResponse(body).setStatusCode(statusCode);
-    return new StubReply(
-        StepResult.newBuilder().setOutcome(outcome).setResponse(response).build(),
-        DEFAULT_LATENCY,
-        false);
-||||||| 866e7f8
-  private static StubReply createReply(Outcome outcome, int statusCode, Object body) {
-    var response =
-        ProviderResponse.newBuilder().setStatusCode(statusCode).setBody(Payloads.encodeValue(body));
-    return new StubReply(
-        StepResult.newBuilder().setOutcome(outcome).setResponse(response).build(),
-        DEFAULT_LATENCY,
-        false);
-=======
   /** Returns the reply to a repeat of the call, which is delivered and causes no second webhook. */
   StubReply toStoredReply() {
     return new StubReply(status, response, latency, false, null);
@@ -214,16 +171,12 @@ public final class StubReply {
   }
 
   private static StubReply createReply(AttemptStatus status, int statusCode, Object body) {
-    var response = ProviderResponse.newBuilder().setStatusCode(statusCode);
-    if ((body instanceof byte[] array ? ByteString.copyFrom(array) : body)
-        instanceof ByteString bytes) {
-      Payloads.checkSize(bytes);
-      response.setContentType("application/octet-stream").setBody(bytes);
-    } else {
-      response.setBody(Payloads.encodeValue(body));
-    }
-    return new StubReply(status, response.build(), DEFAULT_LATENCY, false, null);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+    ProviderResponse response = createResponse(body).setStatusCode(statusCode).build();
+    return new StubReply(status, response, DEFAULT_LATENCY, false, null);
+  }
+
+  private static Header createHeader(String name, String value) {
+    return Header.newBuilder().setName(Ascii.toLowerCase(name)).setValue(value).build();
   }
 
   private static ProviderResponse.Builder createResponse(Object body) {
@@ -235,7 +188,11 @@ public final class StubReply {
           response
               .setContentType(reply.contentType())
               .setBody(reply.body())
-              .setBodyOmitted(reply.bodyOmitted());
+              .setBodyOmitted(reply.bodyOmitted())
+              .addAllHeaders(
+                  reply.headers().entrySet().stream()
+                      .map(header -> createHeader(header.getKey(), header.getValue()))
+                      .toList());
       case null, default -> response.setBody(Payloads.encodeValue(body));
     };
   }

@@ -75,12 +75,6 @@ abstract class EnvironmentFixture {
     return environment.startTask("task-1", "test", "input");
   }
 
-  TestTask startPlan(String json) {
-    environment.deployTaskType(Plan.TASK_TYPE, PlanTask.VERSION, JsonPayload.class, new PlanTask());
-    return environment.startTask(
-        "task-1", Plan.TASK_TYPE, new JsonPayload(ByteString.copyFromUtf8(json)));
-  }
-
   List<String> listAppliedEffects() {
     return environment.getAppliedEffects().stream().map(StubCall::getRequestLine).toList();
   }

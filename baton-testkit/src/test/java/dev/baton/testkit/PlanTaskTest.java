@@ -14,17 +14,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class PlanTaskTest extends EnvironmentFixture {
-<<<<<<< HEAD
-
-||||||| 866e7f8
-  private TestTask startPlan(String json) {
-    environment.deployTaskType(Plan.TASK_TYPE, PlanTask.VERSION, JsonPayload.class, new PlanTask());
-    return environment.startTask(
-        "task-1", Plan.TASK_TYPE, new JsonPayload(ByteString.copyFromUtf8(json)));
-  }
-
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   private String getLastBody() {
     return provider.getReceivedCalls().getLast().request().getBody().toStringUtf8();
   }
@@ -154,7 +143,6 @@ class PlanTaskTest extends EnvironmentFixture {
   }
 
   @Test
-<<<<<<< HEAD
   void parallelStageWaitsForAllItsStepsAfterADecline() {
     provider.stubReply("POST /capture", DECLINE).stubReply("POST /room", StubReply.refuseWith(429));
     TestTask task =
@@ -192,8 +180,9 @@ class PlanTaskTest extends EnvironmentFixture {
     assertThat(task.awaitStop()).isEqualTo(TASK_STATE_FAILED);
     assertThat(task.getReason()).contains("pay");
     assertThat(listAppliedEffects()).containsExactly("POST /seat", "POST /room");
-||||||| 866e7f8
-=======
+  }
+
+  @Test
   void continuesPastACompensationWhoseValueIsMissing() {
     provider.stubReply("POST /capture", DECLINE);
     TestTask task =
@@ -211,6 +200,5 @@ class PlanTaskTest extends EnvironmentFixture {
     assertThat(task.awaitStop()).isEqualTo(TASK_STATE_COMPENSATION_FAILED);
     assertThat(task.getReason()).contains("\"room\" has no value at \"/absent\"");
     assertThat(listAppliedEffects()).containsExactly("POST /seat", "POST /room", "DELETE /seat-1");
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 }

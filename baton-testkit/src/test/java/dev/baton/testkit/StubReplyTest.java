@@ -1,19 +1,32 @@
 package dev.baton.testkit;
 
-<<<<<<< HEAD
+import static dev.baton.protocol.TaskState.TASK_STATE_COMPLETED;
+import static dev.baton.protocol.TaskState.TASK_STATE_FAILED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.baton.sdk.EffectDeclinedException;
 import dev.baton.sdk.EffectRequest;
 import dev.baton.sdk.ProviderReply;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StubReplyTest extends EnvironmentFixture {
   private static final ByteString XML = ByteString.copyFromUtf8("<ticket name=\"Zoë\"/>");
+  private static final EffectRequest<ProviderReply> RAW_REQUEST =
+      EffectRequest.of("POST", "shop", "/seat", ProviderReply.class);
+
+  private final List<ProviderReply> replies = new CopyOnWriteArrayList<>();
 
   record Example(StubReply stub, ProviderReply expectedReply) {}
 
@@ -28,6 +41,9 @@ class StubReplyTest extends EnvironmentFixture {
             new ProviderReply(200, "text/xml", XML, false)),
         new Example(
             StubReply.declineWith(500, xmlReply), new ProviderReply(500, "text/xml", XML, false)),
+        new Example(
+            StubReply.declineWith(500, "text/xml", XML.toStringUtf8()),
+            new ProviderReply(500, "text/xml", XML, false)),
         new Example(StubReply.succeedWith(xmlReply), xmlReply));
   }
 
@@ -49,47 +65,6 @@ class StubReplyTest extends EnvironmentFixture {
         .awaitStop();
 
     assertThat(reply).hasValue(example.expectedReply());
-||||||| 866e7f8
-=======
-import static dev.baton.protocol.TaskState.TASK_STATE_COMPLETED;
-import static dev.baton.protocol.TaskState.TASK_STATE_FAILED;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import dev.baton.sdk.EffectDeclinedException;
-import dev.baton.sdk.EffectRequest;
-import dev.baton.sdk.ProviderReply;
-import java.time.Duration;
-import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CopyOnWriteArrayList;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
-
-class StubReplyTest extends EnvironmentFixture {
-
-  private static final String XML = "<Hold id=\"h1\">é</Hold>";
-  private static final EffectRequest<ProviderReply> RAW_REQUEST =
-      EffectRequest.of("POST", "shop", "/seat", ProviderReply.class);
-
-  private final List<ProviderReply> replies = new CopyOnWriteArrayList<>();
-
-  @Test
-  void passesXmlThroughUnchanged() {
-    ProviderReply reply = receiveReply(RAW_REQUEST, StubReply.succeedWith("text/xml", XML));
-
-    assertThat(reply.body().toStringUtf8()).isEqualTo(XML);
-    assertThat(reply.contentType()).isEqualTo("text/xml");
-  }
-
-  @Test
-  void passesBytesThroughUnchanged() {
-    byte[] bytes = {0, -1, -128, '"'};
-
-    assertThat(receiveReply(RAW_REQUEST, StubReply.declineWith(400, bytes)).body().toByteArray())
-        .isEqualTo(bytes);
   }
 
   @Test
@@ -181,6 +156,5 @@ class StubReplyTest extends EnvironmentFixture {
             })
         .awaitStop();
     return replies.getLast();
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 }

@@ -28,20 +28,10 @@ final class SocketSession implements WebSocket.Listener, AutoCloseable {
   private static final Duration WELCOME_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration IDLE_CHECK_INTERVAL = Duration.ofMillis(300);
 
-<<<<<<< HEAD
-  /** Under load, the messages of one interval share a frame and a system call. */
-  private static final Duration MIN_FRAME_INTERVAL = Duration.ofMillis(1);
-
   /** Each fragment renews the lease, which a large frame would outlast on a slow link. */
   private static final int MAX_FRAGMENT_BYTES = 64 << 10;
 
   private final AtomicBoolean hasUnreportedInput = new AtomicBoolean();
-||||||| 866e7f8
-  /** Under load, the messages of one interval share a frame and a system call. */
-  private static final Duration MIN_FRAME_INTERVAL = Duration.ofMillis(1);
-
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   private final Outbox outbox = new Outbox();
   private final SessionProbe probe = new SessionProbe(outbox::wakeWriter);
   private final RuntimeSession runtimeSession;
@@ -60,33 +50,17 @@ final class SocketSession implements WebSocket.Listener, AutoCloseable {
   /** Writes frames until the connection ends, and returns the cause. */
   String runWriter(WebSocket socket) throws ExecutionException, InterruptedException {
     while (isAlive()) {
-<<<<<<< HEAD
-      WorkerFrame frame = outbox.takeFrame(IDLE_CHECK_INTERVAL);
+      byte[] frame = outbox.takeFrame(IDLE_CHECK_INTERVAL);
       ByteBuffer ping = probe.takePing();
       if (ping != null) {
         awaitWrite(socket.sendPing(ping));
       }
       boolean isHeartbeatDue = hasUnreportedInput.getAndSet(false);
-      if (frame.getMessagesCount() > 0) {
-        writeFragments(socket, frame.toByteArray());
-        if (!Outbox.isFull(frame)) {
-          Thread.sleep(MIN_FRAME_INTERVAL);
-        }
+      if (frame.length > 0) {
+        writeFragments(socket, frame);
       } else if (isHeartbeatDue) {
         // Renews the lease while the server's pings are queued behind other input.
         awaitWrite(socket.sendPong(ByteBuffer.allocate(0)));
-||||||| 866e7f8
-      WorkerFrame frame = outbox.takeFrame(IDLE_CHECK_INTERVAL);
-      if (frame.getMessagesCount() > 0) {
-        awaitWrite(socket.sendBinary(ByteBuffer.wrap(frame.toByteArray()), true));
-        if (!Outbox.isFull(frame)) {
-          Thread.sleep(MIN_FRAME_INTERVAL);
-        }
-=======
-      byte[] frame = outbox.takeFrame(IDLE_CHECK_INTERVAL);
-      if (frame.length > 0) {
-        awaitWrite(socket.sendBinary(ByteBuffer.wrap(frame), true));
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       }
     }
     return requireNonNull(closeCause);

@@ -26,7 +26,10 @@ public final class FailoverRequest<R> {
   public static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(20);
 
   /** Needs no budget. A server without a quorum answers within 2 seconds. */
-  static final long FAILOVER_DELAY_NANOS = MILLISECONDS.toNanos(2_500);
+  public static final Duration FAILOVER_DELAY = Duration.ofMillis(2_500);
+
+  /** The time without progress after which the server of a large upload is checked. */
+  private static final Duration READINESS_CHECK_DELAY = Duration.ofSeconds(1);
 
   private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(500);
 
@@ -43,15 +46,20 @@ public final class FailoverRequest<R> {
     boolean isLate;
     boolean hasProgress;
 
+    /** A readiness check was sent since {@link #progressNanos}. */
+    boolean isChecked;
+
     OpenAttempt(long sentNanos) {
       this.sentNanos = sentNanos;
       progressNanos = sentNanos;
     }
 
     long getFailoverNanos() {
-      return progressNanos + FAILOVER_DELAY_NANOS;
+      return progressNanos + FAILOVER_DELAY.toNanos();
     }
   }
+
+  private record RetryAfter(long delayNanos, long receivedAtNanos) {}
 
   private final FailoverPolicy policy;
   private final boolean isWrite;
@@ -60,10 +68,11 @@ public final class FailoverRequest<R> {
   private final List<Integer> serverOrder;
   private final boolean isProbe;
   private final Map<Integer, OpenAttempt> openAttemptsByServer = new HashMap<>();
+  private final Map<Integer, RetryAfter> retryAftersByServer = new HashMap<>();
+  private @Nullable IntConsumer readinessCheckSender;
   private int turnCount;
   private @Nullable OpenAttempt awaitedAttempt;
   private boolean isBackoffDue;
-  private long minBackoffNanos;
   private long wakeUpNanos;
   private boolean isAbandoned;
   private @Nullable ReplyKind resultKind;
@@ -84,6 +93,15 @@ public final class FailoverRequest<R> {
     serverOrder = order.serverIndexes();
     isProbe = order.isProbe();
     wakeUpNanos = nowNanos;
+  }
+
+  /**
+   * Disables hedging, because a second upload would compete with the first. Socket buffers hide an
+   * upload's progress, so {@code readinessCheckSender} is called with its server's index, and the
+   * caller records a ready server as progress.
+   */
+  public void markLargeUpload(IntConsumer readinessCheckSender) {
+    this.readinessCheckSender = readinessCheckSender;
   }
 
   /** Sends the attempts that are due. Returns false once the request has ended. */
@@ -127,7 +145,7 @@ public final class FailoverRequest<R> {
     }
     if (kind == ReplyKind.OVERLOADED) {
       policy.recordOverload(nowNanos);
-      deferRetry(Duration.ofNanos(FailoverPolicy.OVERLOAD_BACKOFF_NANOS));
+      deferRetry(serverIndex, Duration.ofNanos(FailoverPolicy.OVERLOAD_BACKOFF_NANOS), nowNanos);
     }
     if (resultKind == null || kind.takesPrecedenceOver(resultKind)) {
       resultKind = kind;
@@ -135,17 +153,21 @@ public final class FailoverRequest<R> {
     }
   }
 
-  /** Applies a reply's Retry-After header to the next round. */
-  public void deferRetry(Duration retryAfter) {
-    minBackoffNanos = Math.max(minBackoffNanos, NANOSECONDS.convert(retryAfter));
+  /** Skips the server for {@code retryAfter}. Must follow {@link #recordReply} for that reply. */
+  public void deferRetry(int serverIndex, Duration retryAfter, long nowNanos) {
+    long delayNanos = Math.max(0, NANOSECONDS.convert(retryAfter));
+    retryAftersByServer.put(serverIndex, new RetryAfter(delayNanos, nowNanos));
   }
 
-  /** Records that a reply's body is arriving, with which a second download would compete. */
-  public void recordProgress(int serverIndex, long nowNanos) {
+  /** Defers the failover, since another transfer would compete with one that is progressing. */
+  public void recordProgress(int serverIndex, long progressNanos) {
     OpenAttempt attempt = openAttemptsByServer.get(serverIndex);
-    if (attempt != null && nowNanos - attempt.sentNanos < ATTEMPT_TIMEOUT.toNanos()) {
+    if (attempt != null
+        && progressNanos - attempt.progressNanos > 0
+        && progressNanos - attempt.sentNanos < ATTEMPT_TIMEOUT.toNanos()) {
       attempt.hasProgress = true;
-      attempt.progressNanos = nowNanos;
+      attempt.isChecked = false;
+      attempt.progressNanos = progressNanos;
     }
   }
 
@@ -167,7 +189,7 @@ public final class FailoverRequest<R> {
 
   private void startTurn(long nowNanos) {
     int serverIndex = serverOrder.get(turnCount++ % serverOrder.size());
-    if (openAttemptsByServer.containsKey(serverIndex)) {
+    if (!canSendAttempt(serverIndex, nowNanos)) {
       endTurn(nowNanos);
     } else {
       awaitedAttempt = new OpenAttempt(nowNanos);
@@ -182,21 +204,54 @@ public final class FailoverRequest<R> {
     wakeUpNanos = nowNanos;
   }
 
+  private boolean canSendAttempt(int serverIndex, long nowNanos) {
+    return !openAttemptsByServer.containsKey(serverIndex)
+        && getRetryAfterNanos(serverIndex, nowNanos) == 0;
+  }
+
+  /** Returns what remains of the delay that the server has requested. */
+  private long getRetryAfterNanos(int serverIndex, long nowNanos) {
+    RetryAfter retryAfter = retryAftersByServer.get(serverIndex);
+    return retryAfter == null
+        ? 0
+        : Math.max(0, retryAfter.delayNanos() - (nowNanos - retryAfter.receivedAtNanos()));
+  }
+
   private boolean continuesWaiting(OpenAttempt attempt, long nowNanos) {
-    if (!attempt.isLate && !attempt.hasProgress) {
-      wakeUpNanos = attempt.sentNanos + policy.getHedgeDelayNanos(isWrite);
-      if (nowNanos - wakeUpNanos < 0) {
+    int serverIndex = serverOrder.get((turnCount - 1) % serverOrder.size());
+    if (readinessCheckSender != null) {
+      if (!attempt.isChecked) {
+        if (waitsUntil(attempt.progressNanos + READINESS_CHECK_DELAY.toNanos(), nowNanos)) {
+          return true;
+        }
+        attempt.isChecked = true;
+        readinessCheckSender.accept(serverIndex);
+      }
+    } else if (!attempt.isLate && !attempt.hasProgress) {
+      if (waitsUntil(attempt.sentNanos + policy.getHedgeDelayNanos(isWrite), nowNanos)) {
         return true;
       }
-      recordMiss(serverOrder.get((turnCount - 1) % serverOrder.size()), attempt, nowNanos);
-      if ((isProbe && turnCount == 1)
-          || (openAttemptsByServer.size() < serverOrder.size()
-              && policy.tryAcquireHedge(nowNanos))) {
+      recordMiss(serverIndex, attempt, nowNanos);
+      if ((isProbe && turnCount == 1) || tryAcquireHedge(nowNanos)) {
         return false;
       }
     }
-    wakeUpNanos = attempt.getFailoverNanos();
-    return nowNanos - wakeUpNanos < 0;
+    if (waitsUntil(attempt.getFailoverNanos(), nowNanos)) {
+      return true;
+    }
+    recordMiss(serverIndex, attempt, nowNanos);
+    return false;
+  }
+
+  private boolean tryAcquireHedge(long nowNanos) {
+    return serverOrder.stream().anyMatch(serverIndex -> canSendAttempt(serverIndex, nowNanos))
+        && policy.tryAcquireHedge(nowNanos);
+  }
+
+  /** Sets the wake-up time, and returns whether that is in the future. */
+  private boolean waitsUntil(long deadlineNanos, long nowNanos) {
+    wakeUpNanos = deadlineNanos;
+    return nowNanos - deadlineNanos < 0;
   }
 
   private void recordMiss(int serverIndex, OpenAttempt attempt, long nowNanos) {
@@ -208,20 +263,24 @@ public final class FailoverRequest<R> {
 
   private void startBackoff(long nowNanos) {
     long jitterNanos = ThreadLocalRandom.current().nextLong(1, MAX_BACKOFF_NANOS);
+    long retryAfterNanos =
+        serverOrder.stream()
+            .mapToLong(serverIndex -> getRetryAfterNanos(serverIndex, nowNanos))
+            .min()
+            .orElseThrow();
     Duration backoff =
-        retryRule.findBackoff(Duration.ofNanos(Math.max(minBackoffNanos, jitterNanos)));
+        retryRule.findBackoff(Duration.ofNanos(Math.max(retryAfterNanos, jitterNanos)));
     isBackoffDue = false;
     if (backoff == null) {
       isAbandoned = true;
     } else {
-      wakeUpNanos = nowNanos + backoff.toNanos();
+      wakeUpNanos = nowNanos + NANOSECONDS.convert(backoff);
     }
   }
 
   private boolean awaitsOpenAttempt(long nowNanos) {
     for (OpenAttempt attempt : openAttemptsByServer.values()) {
-      if (nowNanos - attempt.getFailoverNanos() < 0) {
-        wakeUpNanos = attempt.getFailoverNanos();
+      if (waitsUntil(attempt.getFailoverNanos(), nowNanos)) {
         return true;
       }
     }

@@ -33,7 +33,7 @@ final class HedgeDelay {
         Math.clamp(
             Math.min(NORMAL_LATENCY_MULTIPLE * meanNanos, maxDelayNanos),
             (double) MIN_DELAY_NANOS,
-            (double) FailoverRequest.FAILOVER_DELAY_NANOS);
+            (double) FailoverRequest.FAILOVER_DELAY.toNanos());
   }
 
   long getDelayNanos() {

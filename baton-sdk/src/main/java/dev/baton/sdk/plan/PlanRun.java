@@ -43,22 +43,7 @@ final class PlanRun {
 
   private long retainedBytes;
 
-<<<<<<< HEAD
-  /** The first failure of the current stage, which is thrown once all its steps have completed. */
-  private @Nullable RuntimeException stageFailure;
-
-  /** A scheduled step; {@code isRetained} if a reference keeps its result. */
-  private record StartedStep(StepFuture<?> future, boolean isRetained) {}
-
-  PlanRun(TaskContext context, Plan plan) {
-||||||| 866e7f8
-  /** A scheduled step; {@code isRetained} if a reference keeps its result. */
-  private record StartedStep(StepFuture<?> future, boolean isRetained) {}
-
-  PlanRun(TaskContext context, Plan plan) {
-=======
   PlanRun(TaskContext context, Plan plan, long retainedInputBytes) {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     this.context = context;
     retainedBytes = retainedInputBytes;
     continueOnDecline = plan.continueOnDecline();
@@ -70,63 +55,43 @@ final class PlanRun {
     }
   }
 
-<<<<<<< HEAD
-  @Override
-  public @Nullable StepFuture<?> runUntilWait() {
-    if (!awaitedSteps.isEmpty()) {
-      try {
-        handleResult(awaitedSteps.remove());
-      } catch (TaskFailedException | TaskCancelledException e) {
-        if (stageFailure == null) {
-          stageFailure = e;
-        }
-      }
-    }
-    while (awaitedSteps.isEmpty()) {
-      if (stageFailure != null) {
-        throw stageFailure;
-      }
-      if (remainingStages.isEmpty()) {
-        return null;
-||||||| 866e7f8
-  @Override
-  public @Nullable StepFuture<?> runUntilWait() {
-    if (!awaitedSteps.isEmpty()) {
-      handleResult(awaitedSteps.remove());
-    }
-    while (awaitedSteps.isEmpty()) {
-      if (remainingStages.isEmpty()) {
-        return null;
-=======
   PlanTask.Result runStages() {
     while (!remainingStages.isEmpty()) {
-      Queue<StepFuture<?>> futures = startStage(remainingStages.remove());
-      while (!futures.isEmpty()) {
-        context.reportRetainedBytes(retainedBytes);
-        awaitResult(futures.remove());
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
-      }
-<<<<<<< HEAD
-      try {
-        startStage(remainingStages.remove());
-      } catch (TaskFailedException e) {
-        // A member's request cannot be built. The members before it are still awaited.
-        stageFailure = e;
-      }
-||||||| 866e7f8
-      startStage(remainingStages.remove());
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+      runNextStage();
     }
     return new PlanTask.Result(declinedStepNames);
   }
 
-  /** Returns the steps that are not detached. */
-  private Queue<StepFuture<?>> startStage(byte[] serializedStage) {
+  /** Throws the stage's first failure once all its started steps have completed. */
+  private void runNextStage() {
+    Queue<StepFuture<?>> futures = new ArrayDeque<>(1);
+    RuntimeException failure = null;
+    try {
+      startNextStage(futures);
+    } catch (TaskFailedException e) {
+      failure = e; // A member's request cannot be built.
+    }
+    while (!futures.isEmpty()) {
+      context.reportRetainedBytes(retainedBytes);
+      try {
+        awaitResult(futures.remove());
+      } catch (TaskFailedException | TaskCancelledException e) {
+        if (failure == null) {
+          failure = e;
+        }
+      }
+    }
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  /** Adds the steps that are not detached to {@code futures}. */
+  private void startNextStage(Queue<StepFuture<?>> futures) {
+    byte[] serializedStage = remainingStages.remove();
     PlanStage stage =
         Messages.parseWithoutCopy(
             PlanStage.parser(), UnsafeByteOperations.unsafeWrap(serializedStage));
-    Queue<StepFuture<?>> futures = new ArrayDeque<>(stage.getStepsCount());
     for (PlanStep step : stage.getStepsList()) {
       StepFuture<?> future = startStep(step);
       if (step.getDetached()) {
@@ -136,7 +101,6 @@ final class PlanRun {
       }
     }
     retainedBytes -= serializedStage.length;
-    return futures;
   }
 
   private StepFuture<?> startStep(PlanStep step) {
@@ -181,17 +145,11 @@ final class PlanRun {
 
   private void awaitResult(StepFuture<?> future) {
     try {
-<<<<<<< HEAD
-      Object result = step.future().get();
-      if (step.isRetained() && result instanceof ProviderReply reply) {
+      Object result = future.get();
+      boolean isRetained = referencedStepNames.contains(future.getStepName());
+      if (isRetained && result instanceof ProviderReply reply) {
         retainedBytes += reply.body().size();
-      } else if (step.isRetained() && result instanceof JsonPayload value) {
-||||||| 866e7f8
-      if (step.future().get() instanceof JsonPayload value && step.isRetained()) {
-=======
-      if (future.get() instanceof JsonPayload value
-          && referencedStepNames.contains(future.getStepName())) {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+      } else if (isRetained && result instanceof JsonPayload value) {
         retainedBytes += value.bytes().size();
       }
     } catch (EffectDeclinedException | EffectNotAppliedException e) {

@@ -38,38 +38,18 @@ final class CarrierPool {
   }
 
   private static synchronized void changeParallelism(int change) {
-<<<<<<< HEAD
     totalExtraCarrierCount += change;
     if (scheduler == null) {
       scheduler = findScheduler();
     }
     if (scheduler == null) {
-||||||| 866e7f8
-    try {
-      MBeanServer server = ManagementFactory.getPlatformMBeanServer();
-      var name = new ObjectName(SCHEDULER_NAME);
-      server.setAttribute(
-          name, new Attribute(PARALLELISM, (int) server.getAttribute(name, PARALLELISM) + change));
-      // The scheduler starts a carrier thread only when work is submitted.
-      Thread.startVirtualThread(() -> {});
-    } catch (JMException e) {
-=======
-    try {
-      MBeanServer server = ManagementFactory.getPlatformMBeanServer();
-      var name = new ObjectName(SCHEDULER_NAME);
-      // The application may have lowered the parallelism since the last change.
-      int parallelism = Math.max(1, (int) server.getAttribute(name, PARALLELISM) + change);
-      server.setAttribute(name, new Attribute(PARALLELISM, parallelism));
-      // The scheduler starts a carrier thread only when work is submitted.
-      Thread.startVirtualThread(() -> {});
-    } catch (JMException e) {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       logger.warn(
           "Cannot replace a carrier thread that task code occupies: this JVM has no {}",
           CARRIER_CLASS_NAME);
       return;
     }
-    scheduler.setParallelism(scheduler.getParallelism() + change);
+    // The application may have lowered the parallelism since the last change.
+    scheduler.setParallelism(Math.max(1, scheduler.getParallelism() + change));
     // The scheduler starts a carrier thread only when work is submitted.
     Thread.startVirtualThread(() -> {});
   }

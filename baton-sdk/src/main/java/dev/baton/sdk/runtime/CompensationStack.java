@@ -3,15 +3,7 @@ package dev.baton.sdk.runtime;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
-<<<<<<< HEAD
-import dev.baton.sdk.EffectRequest;
-||||||| 866e7f8
-import dev.baton.protocol.Outcome;
-import dev.baton.protocol.StepRules;
-import dev.baton.sdk.EffectRequest;
-=======
 import dev.baton.sdk.StepRequest;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -22,12 +14,6 @@ import org.jspecify.annotations.Nullable;
  * never run, so a waiting task drops them with their replies, and is replayed if it needs them.
  */
 final class CompensationStack {
-<<<<<<< HEAD
-  /** {@code requestSupplier} returns null if there is nothing to reverse. */
-  record Compensation(Step effect, Supplier<@Nullable EffectRequest<?>> requestSupplier) {}
-||||||| 866e7f8
-  private record Compensation(Step effect, Supplier<EffectRequest<?>> requestSupplier) {}
-=======
   /**
    * @param effect an effect or a local step
    * @param requestSupplier builds the request that reverses it, or returns null if there is none
@@ -35,32 +21,13 @@ final class CompensationStack {
    */
   record Compensation(
       Step effect, Supplier<@Nullable StepRequest> requestSupplier, List<String> supersededNames) {}
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
   private final List<Compensation> compensations = new ArrayList<>();
-<<<<<<< HEAD
-||||||| 866e7f8
-  private int remainingRetryCount;
-=======
   private final StepNameSet registeredNames = new StepNameSet();
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   private boolean needsReplay;
 
-<<<<<<< HEAD
-  void addCompensation(Step effect, Supplier<@Nullable EffectRequest<?>> requestSupplier) {
-    effect.markCompensable();
-    compensations.add(new Compensation(effect, requestSupplier));
-||||||| 866e7f8
-  /** {@code retryCount} is the number of failed compensations that an operator has retried. */
-  CompensationStack(StepScheduler scheduler, int retryCount) {
-    this.scheduler = scheduler;
-    remainingRetryCount = retryCount;
-  }
-
-  void addCompensation(Step effect, Supplier<EffectRequest<?>> requestSupplier) {
-    compensations.add(new Compensation(effect, requestSupplier));
-=======
   void addCompensation(Compensation compensation) {
+    compensation.effect().markCompensable();
     registeredNames.addName(compensation.effect().getName());
     compensations.add(compensation);
   }
@@ -80,7 +47,6 @@ final class CompensationStack {
             entry.effect().getName().equals(stepName)
                 ? new Compensation(entry.effect(), () -> request, entry.supersededNames())
                 : entry);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   void dropCompletedEffects() {

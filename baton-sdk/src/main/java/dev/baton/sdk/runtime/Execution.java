@@ -208,11 +208,6 @@ final class Execution {
     return steps.addNewStep(definition);
   }
 
-<<<<<<< HEAD
-  synchronized void reportCompensating(String reason) {
-||||||| 866e7f8
-  synchronized void changeState(StateChanged change) {
-=======
   synchronized void putLabel(String key, String value) {
     checkNotEnded();
     updates.putLabel(steps.getStepCount(), key, value);
@@ -227,8 +222,7 @@ final class Execution {
     return steps.getCompletedCount() > 0;
   }
 
-  synchronized void changeState(StateChanged change) {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+  synchronized void reportCompensating(String reason) {
     checkNotEnded();
     updates.addDetachedIndexes(steps.getStepCount(), steps.listDetachedIndexes());
     updates.flushWithStateChange(

@@ -34,7 +34,6 @@ final class ExecutionCache {
 
   private static final Comparator<ExecutionId> ID_ORDER =
       Comparator.comparingLong(ExecutionId::getInstance)
-          .thenComparingLong(ExecutionId::getTerm)
           .thenComparingLong(ExecutionId::getEpoch)
           .thenComparingInt(ExecutionId::getGeneration);
 

@@ -14,6 +14,7 @@ import dev.baton.sdk.TaskFailedException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,19 +25,9 @@ import org.slf4j.LoggerFactory;
  * the history, whatever the current retry policy is.
  */
 final class LocalStepRunner {
-  /** A step that no code requests, and that a replay ignores. */
-  static final String START_MARKER_NAME = "baton:start";
-
+  private static final String START_MARKER_NAME = "baton:start";
   private static final Logger logger = LoggerFactory.getLogger(LocalStepRunner.class);
   private static final double MAX_JITTER_FRACTION = 0.2;
-
-  /** What becomes of an exception. */
-  enum FailureMode {
-    /** All are retried, and the last one is journaled for the task's code. */
-    CATCHABLE,
-    /** Checked ones are retried, and the last one suspends the task. */
-    SUSPENDING
-  }
 
   private final StepScheduler scheduler;
   private final Execution execution;
@@ -48,69 +39,101 @@ final class LocalStepRunner {
     this.history = history;
   }
 
-  /** Returns the completed step. The caller has reserved the name in {@code definition}. */
-  Step runStep(StepDefinition definition, LocalStep<?> request, FailureMode mode) {
-    String name = definition.getName();
-    for (int number = 1; ; number++) {
-      if (history.hasStep(deriveAttemptName(name, number))) {
-        scheduler.scheduleStep(createRetriedAttempt(name, number).build());
-      } else {
-        Step step = scheduler.takeRecordedStep(definition);
-        if (step == null) {
-          step =
-              runAttempt(
-                  definition, request, mode, new LocalAttempt(deriveKey(definition), number));
-        }
-        if (step != null) {
-          return step;
-        }
+  /** Returns whether no code has requested the step, so that a replay must ignore it. */
+  static boolean isStartMarker(StepDefinition definition) {
+    // No local step of task code is uninterruptible, whatever its name.
+    return definition.getUninterruptible()
+        && definition.getKind() == StepKind.STEP_KIND_LOCAL
+        && definition.getName().equals(START_MARKER_NAME);
+  }
+
+  /** Returns the completed step, which may be a recorded one. */
+  Step runStep(StepDefinition definition, LocalStep<?> request) {
+    int attemptNumber = replayRetries(definition, request.getRetryPolicy());
+    Step recordedStep = scheduler.matchRecordedStep(definition);
+    return recordedStep != null ? recordedStep : runAttempts(definition, request, attemptNumber);
+  }
+
+  /** As {@link #runStep}, for a step that is not recorded and whose name is reserved. */
+  Step runCompensation(StepDefinition definition, LocalStep<?> request) {
+    return runAttempts(definition, request, replayRetries(definition, request.getRetryPolicy()));
+  }
+
+  /** For code that receives no idempotency key, and so is not repeated after an exception. */
+  @Nullable Object callWithoutRetries(String stepName, Callable<?> code) throws Exception {
+    prepareAttempt();
+    try {
+      return scheduler.callLocalCode(stepName, code);
+    } catch (Throwable e) {
+      execution.getMetrics().failedLocalAttemptCount.increment();
+      execution.getMetrics().failedLocalStepCount.increment();
+      throw e;
+    }
+  }
+
+  /** Returns the number of the first attempt that the history does not record as retried. */
+  private int replayRetries(StepDefinition definition, RetryPolicy policy) {
+    int number = 1;
+    for (; history.hasStep(deriveAttemptName(definition.getName(), number)); number++) {
+      scheduler.scheduleStep(createRetriedAttempt(definition.getName(), number).build());
+      awaitBackoff(definition, policy, number);
+    }
+    return number;
+  }
+
+  private Step runAttempts(StepDefinition definition, LocalStep<?> request, int firstNumber) {
+    if (definition.getCompensable() && !execution.hasCompletedStep()) {
+      // A server cancels a task without steps at once, and this step would not be compensated.
+      execution.addStep(
+          StepDefinitions.createLocalStep(START_MARKER_NAME).setUninterruptible(true).build());
+    }
+    for (int number = firstNumber; ; number++) {
+      Step step = runAttempt(definition, request, new LocalAttempt(deriveKey(definition), number));
+      if (step != null) {
+        return step;
       }
-      // An attempt that threw may have had its effect, so a cancellation waits for the outcome.
-      Duration delay = computeDelay(request.getRetryPolicy(), deriveKey(definition), number);
-      scheduler.awaitResult(
-          scheduler.scheduleStep(
-              StepDefinitions.createStep(
-                      deriveBackoffName(name, number), StepKind.STEP_KIND_SLEEP, delay)
-                  .setUninterruptible(true)
-                  .build()));
+      awaitBackoff(definition, request.getRetryPolicy(), number);
     }
   }
 
-  /** Matches the retries of a recorded compensation, which a replay does not request again. */
-  void skipRecordedRetries(String stepName) {
-    for (int number = 1; history.takeStep(deriveAttemptName(stepName, number)) != null; number++) {
-      history.takeStep(deriveBackoffName(stepName, number));
-    }
+  /** An attempt that threw may have had its effect, so a cancellation waits for the outcome. */
+  private void awaitBackoff(StepDefinition definition, RetryPolicy policy, int attemptNumber) {
+    StepDefinition.Builder backoff =
+        StepDefinitions.createStep(
+            deriveBackoffName(definition.getName(), attemptNumber),
+            StepKind.STEP_KIND_SLEEP,
+            computeDelay(policy, deriveKey(definition), attemptNumber));
+    scheduler.awaitResult(scheduler.scheduleStep(backoff.setUninterruptible(true).build()));
   }
 
-  /** Returns null if the attempt has failed and is to be retried. */
-  private @Nullable Step runAttempt(
-      StepDefinition definition, LocalStep<?> request, FailureMode mode, LocalAttempt attempt) {
+  /** Returns once the earlier results are committed and this worker still owns the task. */
+  private void prepareAttempt() {
     if (Messages.isSample(execution.getId())) {
       execution.discard();
       throw new ExecutionEndedError();
     }
-    if (definition.getCompensable() && !execution.hasCompletedStep()) {
-      // A server cancels a task without steps at once, and this step would not be compensated.
-      scheduler.scheduleStep(
-          StepDefinitions.createStep(START_MARKER_NAME, StepKind.STEP_KIND_LOCAL, null).build());
-    }
     execution.awaitCommit();
-    RuntimeMetrics metrics = execution.getMetrics();
-    metrics.localAttemptCount.increment();
+    execution.confirmSession();
+    execution.getMetrics().localAttemptCount.increment();
+  }
+
+  /** Returns null if the attempt has failed and is to be retried. */
+  private @Nullable Step runAttempt(
+      StepDefinition definition, LocalStep<?> request, LocalAttempt attempt) {
+    prepareAttempt();
     String name = definition.getName();
     Object result;
     try {
       result = scheduler.callLocalCode(name, () -> request.getCode().run(attempt));
     } catch (Throwable e) {
-      metrics.failedLocalAttemptCount.increment();
-      if (!(e instanceof Exception failure) || isDefect(failure, mode) || execution.isEnded()) {
-        metrics.failedLocalStepCount.increment();
+      execution.getMetrics().failedLocalAttemptCount.increment();
+      if (!(e instanceof Exception failure) || isDefect(failure) || execution.isEnded()) {
+        execution.getMetrics().failedLocalStepCount.increment();
         throw scheduler.suspendAfterLocalFailure(name, e);
       }
-      return recordFailure(definition, request.getRetryPolicy(), mode, attempt, failure);
+      return recordFailure(definition, request.getRetryPolicy(), attempt, failure);
     }
-    Step step = scheduler.addLocalStep(definition, () -> result);
+    Step step = scheduler.addLocalStep(definition, request.getResultType(), () -> result);
     if (definition.getCompensable()) {
       // A suspension drops unsent steps, and only a recorded step can be compensated.
       execution.flushSteps();
@@ -119,18 +142,11 @@ final class LocalStepRunner {
   }
 
   private @Nullable Step recordFailure(
-      StepDefinition definition,
-      RetryPolicy policy,
-      FailureMode mode,
-      LocalAttempt attempt,
-      Exception failure) {
+      StepDefinition definition, RetryPolicy policy, LocalAttempt attempt, Exception failure) {
     String name = definition.getName();
     boolean isRetried = attempt.number() < policy.maxAttempts() && isRetryable(failure, policy);
     if (!isRetried) {
       execution.getMetrics().failedLocalStepCount.increment();
-      if (mode == FailureMode.SUSPENDING) {
-        throw scheduler.suspendAfterLocalFailure(name, failure);
-      }
     }
     logger.warn(
         "Attempt {} of local step {} in task {} threw, and is {}",
@@ -165,12 +181,10 @@ final class LocalStepRunner {
         definition.getCompensation() ? definition.getCompensatedStepName() : definition.getName());
   }
 
-  private static boolean isDefect(Exception failure, FailureMode mode) {
-    return mode == FailureMode.SUSPENDING
-        ? failure instanceof RuntimeException
-        : failure instanceof NullPointerException
-            || failure instanceof ClassCastException
-            || failure instanceof IndexOutOfBoundsException;
+  private static boolean isDefect(Exception failure) {
+    return failure instanceof NullPointerException
+        || failure instanceof ClassCastException
+        || failure instanceof IndexOutOfBoundsException;
   }
 
   private static boolean isRetryable(Exception failure, RetryPolicy policy) {
@@ -190,9 +204,7 @@ final class LocalStepRunner {
   }
 
   private static StepDefinition.Builder createRetriedAttempt(String stepName, int number) {
-    return StepDefinitions.createStep(
-            deriveAttemptName(stepName, number), StepKind.STEP_KIND_LOCAL, null)
-        .setUninterruptible(true);
+    return StepDefinitions.createLocalStep(deriveAttemptName(stepName, number));
   }
 
   private static String deriveAttemptName(String stepName, int number) {

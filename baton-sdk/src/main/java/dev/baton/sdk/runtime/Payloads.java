@@ -6,12 +6,8 @@ import com.google.protobuf.ByteString;
 import dev.baton.protocol.Limits;
 import dev.baton.protocol.json.InvalidJsonException;
 import dev.baton.protocol.json.JsonCodec;
-<<<<<<< HEAD
 import dev.baton.protocol.json.SetOrder;
-||||||| 866e7f8
-=======
 import dev.baton.protocol.json.StringCache;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.sdk.JsonPayload;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -84,22 +80,20 @@ public final class Payloads {
     return json;
   }
 
-  @SuppressWarnings("NullAway") // Null is the only value of Void.
   public static <T> T decodeValue(ByteString json, Class<T> type) {
+    return decodeValue(json, type, null);
+  }
+
+  /** {@code strings} repays its look-ups only for a value that is retained, such as an input. */
+  @SuppressWarnings("NullAway") // Null is the only value of Void.
+  static <T> T decodeValue(ByteString json, Class<T> type, @Nullable StringCache strings) {
     if (type == JsonPayload.class) {
       return type.cast(new JsonPayload(json));
     }
     Mapping mapping = threadMapping.get();
     return type == Void.class
         ? type.cast(null)
-        : mapping.codec().readValue(json, type, mapping.setOrder());
-  }
-
-  /** As {@link #decodeValue}, for a value that a task usually retains until it ends. */
-  static <T> T decodeInput(ByteString json, Class<T> type, StringCache strings) {
-    return type == JsonPayload.class || type == Void.class
-        ? decodeValue(json, type)
-        : JsonCodec.PAYLOAD.readValue(json, type, strings);
+        : mapping.codec().readValue(json, type, mapping.setOrder(), strings);
   }
 
   /** Estimates the heap that the result of {@link #decodeValue} retains. */

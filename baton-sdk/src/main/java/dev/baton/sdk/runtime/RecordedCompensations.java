@@ -23,7 +23,6 @@ final class RecordedCompensations {
   /** The effects whose latest attempt precedes no {@code compensation_failed} state. */
   private final Set<String> unreportedEffectNames = new HashSet<>();
 
-<<<<<<< HEAD
   private final List<String> versionStepNames = new ArrayList<>();
 
   /** The number of {@link #versionStepNames} that precede each effect's latest attempt. */
@@ -51,19 +50,6 @@ final class RecordedCompensations {
     attemptsByEffectName.computeIfAbsent(latestEffectName, unused -> new ArrayList<>()).add(step);
     unreportedEffectNames.add(latestEffectName);
     versionCountsByEffectName.put(latestEffectName, versionStepNames.size());
-||||||| 866e7f8
-=======
-  private @Nullable String latestEffectName;
-
-  /** Must be called in the order of the history. {@code stepNames} are those of its other steps. */
-  void addAttempt(StepDefinition definition, Step step, Collection<String> stepNames) {
-    latestEffectName =
-        definition.getCompensatedStepName().isEmpty()
-            ? inferEffectName(definition.getName(), stepNames)
-            : definition.getCompensatedStepName();
-    attemptsByEffectName.computeIfAbsent(latestEffectName, unused -> new ArrayList<>()).add(step);
-    unreportedEffectNames.add(latestEffectName);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   /** Called for a {@code compensation_failed} state, which only an operator's retry can follow. */

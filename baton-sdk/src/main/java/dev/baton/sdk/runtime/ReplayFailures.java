@@ -1,5 +1,6 @@
 package dev.baton.sdk.runtime;
 
+import dev.baton.protocol.Messages;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,14 +29,15 @@ record ReplayFailures(
   }
 
   void suspendAfterDeploymentTimeout(String summary, @Nullable Throwable cause) {
-    if (!execution.isEnded()) {
+    // A sample's suspension is not saved, so no deployment is awaited.
+    if (!execution.isEnded() && !Messages.isSample(execution.getId())) {
       logger.warn(
           "Task {} waits up to deploymentTimeout={} for newer code: {}",
           Suspensions.quoteText(execution.getId().getTaskId()),
           deploymentTimeout,
           Suspensions.quoteText(summary));
       execution.awaitEnd(deploymentTimeout);
-      Suspensions.suspendTask(execution, summary, cause);
     }
+    Suspensions.suspendTask(execution, summary, cause);
   }
 }

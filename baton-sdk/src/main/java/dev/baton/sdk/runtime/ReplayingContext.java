@@ -14,7 +14,6 @@ import dev.baton.sdk.StepFuture;
 import dev.baton.sdk.StepRequest;
 import dev.baton.sdk.TaskContext;
 import dev.baton.sdk.runtime.CompensationStack.Compensation;
-import dev.baton.sdk.runtime.LocalStepRunner.FailureMode;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -64,7 +63,7 @@ final class ReplayingContext implements TaskContext {
 
   @Override
   public boolean isReplaying() {
-    return history.hasUnmatchedSteps() || scheduler.isLimitedToRecordedSteps();
+    return history.getNextStepName() != null;
   }
 
   @Override
@@ -92,43 +91,19 @@ final class ReplayingContext implements TaskContext {
 
   @Override
   public <T> T runLocalStep(String stepName, Class<T> resultType, Callable<T> code) {
-<<<<<<< HEAD
     return scheduler.recordValue(
-        stepName,
-        resultType,
-        () -> {
-          scheduler.getExecution().awaitCommit();
-          scheduler.getExecution().confirmSession();
-          return code.call();
-        });
-||||||| 866e7f8
-    return scheduler.recordValue(
-        stepName,
-        resultType,
-        () -> {
-          scheduler.getExecution().awaitCommit();
-          return code.call();
-        });
-=======
-    return runLocalStep(
-        stepName, LocalStep.of(resultType, attempt -> code.call()), FailureMode.SUSPENDING);
+        stepName, resultType, () -> localSteps.callWithoutRetries(stepName, code));
   }
 
   @Override
   public <T> T runLocalStep(String stepName, LocalStep<T> step) {
-    return runLocalStep(stepName, step, FailureMode.CATCHABLE);
-  }
-
-  private <T> T runLocalStep(String stepName, LocalStep<T> request, FailureMode mode) {
     StepDefinition definition =
-        StepDefinitions.createStep(stepName, StepKind.STEP_KIND_LOCAL, null)
-            .setCompensable(request.getCompensation() != null)
+        StepDefinitions.createLocalStep(stepName)
+            .setCompensable(step.getCompensation() != null)
             .build();
-    scheduler.requireUnusedName(stepName);
     var future =
-        new ScheduledStep<>(
-            scheduler, localSteps.runStep(definition, request, mode), request.getResultType());
-    registerCompensation(future, request.getCompensation(), List.of());
+        new ScheduledStep<>(scheduler, localSteps.runStep(definition, step), step.getResultType());
+    registerCompensation(future, step.getCompensation(), List.of());
     return future.get();
   }
 
@@ -169,10 +144,9 @@ final class ReplayingContext implements TaskContext {
         LabelRules.MAX_LABEL_COUNT);
     labelKeys = keys;
     // A label that precedes a recorded step was saved with it, and may have been replaced since.
-    if (history.getNextStepName() == null) {
+    if (!isReplaying()) {
       scheduler.getExecution().putLabel(key, value);
     }
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   @Override
@@ -271,13 +245,6 @@ final class ReplayingContext implements TaskContext {
     return new ScheduledStep<>(scheduler, scheduler.scheduleStep(definition.build()), valueType);
   }
 
-<<<<<<< HEAD
-  /**
-   * A compensation function has names of its own, so that it never gets the values of another one,
-   * whichever of them have failed or been corrected. A history that has the plain name keeps it.
-   */
-||||||| 866e7f8
-=======
   private <T> void registerCompensation(
       ScheduledStep<T> future,
       @Nullable Function<? super T, ? extends @Nullable StepRequest> compensation,
@@ -291,7 +258,10 @@ final class ReplayingContext implements TaskContext {
     }
   }
 
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+  /**
+   * A compensation function has names of its own, so that it never gets the values of another one,
+   * whichever of them have failed or been corrected. A history that has the plain name keeps it.
+   */
   private String generateStepName(String prefix, String baseName) {
     scheduler.checkCaller();
     String name = numberStepName("", prefix, baseName);

@@ -35,15 +35,9 @@ public final class RuntimeSession implements AutoCloseable {
   RuntimeSession(
       TaskRuntime runtime,
       ExecutionCache cache,
-<<<<<<< HEAD
+      RuntimeMetrics metrics,
       Consumer<WorkerMessage> sender,
       Runnable confirmationWait) {
-||||||| 866e7f8
-  RuntimeSession(TaskRuntime runtime, ExecutionCache cache, Consumer<WorkerMessage> sender) {
-=======
-      RuntimeMetrics metrics,
-      Consumer<WorkerMessage> sender) {
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     this.runtime = runtime;
     this.cache = cache;
     this.metrics = metrics;
@@ -231,10 +225,7 @@ public final class RuntimeSession implements AutoCloseable {
   private void handleRevocation(EpochsRevoked revoked) {
     Set<Long> epochs = Set.copyOf(revoked.getEpochsList());
     cache.discardExecutions(
-        ownership ->
-            ownership.session().equals(this)
-                && ownership.shard() == revoked.getShard()
-                && epochs.contains(ownership.epoch()));
+        ownership -> ownership.shard() == revoked.getShard() && epochs.contains(ownership.epoch()));
     loader.cancelEndedLoads();
   }
 }

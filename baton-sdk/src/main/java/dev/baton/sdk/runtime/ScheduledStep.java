@@ -31,6 +31,10 @@ record ScheduledStep<T>(StepScheduler scheduler, Step step, Class<T> valueType)
     StepResult result = awaitSuccess();
     ByteString payload = result.hasResponse() ? result.getResponse().getBody() : result.getValue();
     scheduler.getExecution().addRetainedBytes(payload.size());
+    if (step.isLocal()) {
+      // Decoded on the first run too, so that the code sees the same value as on replay.
+      return Payloads.decodeValue(payload, valueType);
+    }
     if (valueType == ProviderReply.class) {
       return valueType.cast(convertReply(result));
     }
@@ -42,16 +46,7 @@ record ScheduledStep<T>(StepScheduler scheduler, Step step, Class<T> valueType)
       return Payloads.decodeValue(payload, valueType);
     } catch (InvalidJsonException e) {
       throw new IllegalStateException(
-<<<<<<< HEAD
           describeUnreadableValue(isOmitted ? OMISSION_CAUSE : e.getMessage()), e);
-||||||| 866e7f8
-          "Step \"%s\" succeeded, but its value is not a %s: %s"
-              .formatted(step.getName(), valueType.getName(), cause),
-          e);
-=======
-          "Step \"%s\" succeeded, but its value is not a %s: %s"
-              .formatted(step.getName(), valueType.getName(), cause));
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     }
   }
 

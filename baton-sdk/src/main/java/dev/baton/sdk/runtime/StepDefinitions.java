@@ -30,6 +30,10 @@ final class StepDefinitions {
     return definition;
   }
 
+  static StepDefinition.Builder createLocalStep(String name) {
+    return createStep(name, StepKind.STEP_KIND_LOCAL, null);
+  }
+
   static StepDefinition.Builder createCall(String name, StepKind kind, EffectRequest<?> request) {
     return createStep(name, kind, request.getTimeout()).setRequest(request.getProviderRequest());
   }

@@ -3,22 +3,10 @@ package dev.baton.sdk.runtime;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-<<<<<<< HEAD
 import com.google.protobuf.ByteString;
-||||||| 866e7f8
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.protocol.StepDefinition;
-import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepResult;
-<<<<<<< HEAD
-import dev.baton.sdk.EffectRequest;
-||||||| 866e7f8
-import dev.baton.sdk.EffectRequest;
-import java.time.Duration;
-=======
-import java.time.Duration;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+import dev.baton.sdk.StepRequest;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -43,22 +31,12 @@ final class StepScheduler {
   private @Nullable String runningLocalStepName;
   private Runnable waitListener = () -> {};
   private boolean isLimitedToRecordedSteps;
-<<<<<<< HEAD
   private @Nullable String compensatedStepName;
-||||||| 866e7f8
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
   StepScheduler(Execution execution, RecordedHistory history, ReplayFailures failures) {
     this.execution = execution;
     this.history = history;
-<<<<<<< HEAD
     this.failures = failures;
-||||||| 866e7f8
-    this.deploymentTimeout = deploymentTimeout;
-=======
-    this.deploymentTimeout = deploymentTimeout;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     isLimitedToRecordedSteps = history.getCompensationReason() != null;
   }
 
@@ -80,12 +58,11 @@ final class StepScheduler {
   /** Returns false if the task already has a step of this name. */
   @CanIgnoreReturnValue
   boolean reserveStepName(String stepName) {
-<<<<<<< HEAD
     return !history.hasStep(stepName) && usedStepNames.addName(stepName);
   }
 
   /** Calls a compensation function. Unless {@code isRequestNeeded}, it can only replay steps. */
-  @Nullable EffectRequest<?> buildCompensation(
+  @Nullable StepRequest buildCompensation(
       CompensationStack.Compensation compensation, boolean isRequestNeeded) {
     compensatedStepName = compensation.effect().getName();
     isLimitedToRecordedSteps = !isRequestNeeded;
@@ -105,92 +82,23 @@ final class StepScheduler {
         && !history
             .getCompensations()
             .isVersionBeforeLatestAttempt(versionStepName, compensatedStepName);
-||||||| 866e7f8
-  /** A recorded compensation is not compared, so that a fix of a declined request can deploy. */
-  Step scheduleCompensation(String stepName, Supplier<EffectRequest<?>> requestSupplier) {
-    RecordedHistory.RecordedStep recorded = history.takeStep(stepName);
-    if (recorded != null) {
-      return recorded.step();
-    }
-    return scheduleStep(
-        StepDefinitions.createCall(stepName, StepKind.STEP_KIND_EFFECT, requestSupplier.get())
-            .setCompensation(true)
-            .build());
-=======
-    return usedStepNames.addName(stepName);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
-<<<<<<< HEAD
   /** Returns the recorded value of a local step, or records the one that is supplied. */
   <T> T recordValue(String stepName, Class<T> type, Callable<?> supplier) {
-    StepDefinition.Builder definition =
-        StepDefinitions.createStep(stepName, StepKind.STEP_KIND_LOCAL, null);
-    Step step = matchRecordedStep(definition.build());
-    if (step == null) {
-      runningLocalStepName = stepName;
-      try {
-        step =
-            execution.addStep(
-                definition.setLocalValue(Payloads.encodeLocalValue(supplier.call(), type)).build());
-      } catch (Throwable e) {
-        // The failure is not journaled, so code that caught it would diverge on replay.
-        Suspensions.suspendTask(execution, "Local step \"" + stepName + "\" threw", e);
-        throw new ExecutionEndedError();
-      } finally {
-        runningLocalStepName = null;
-      }
-    }
-    execution.addRetainedBytes(step.getResult().getValue().size());
-||||||| 866e7f8
-  /** Returns the recorded value of a local step, or records the one that is supplied. */
-  <T> T recordValue(String stepName, Class<T> type, Callable<?> supplier) {
-    StepDefinition.Builder definition =
-        StepDefinitions.createStep(stepName, StepKind.STEP_KIND_LOCAL, null);
-    Step step = matchRecordedStep(definition.build());
-    if (step == null) {
-      runningLocalStepName = stepName;
-      try {
-        step =
-            execution.addStep(
-                definition.setLocalValue(Payloads.encodeValue(supplier.call())).build());
-      } catch (Throwable e) {
-        // The failure is not journaled, so code that caught it would diverge on replay.
-        Suspensions.suspendTask(execution, "Local step \"" + stepName + "\" threw " + e, e);
-        throw new ExecutionEndedError();
-      } finally {
-        runningLocalStepName = null;
-      }
-    }
-    execution.addRetainedBytes(step.getResult().getValue().size());
-=======
-  /** Returns true while the code of a compensating task is replayed. */
-  boolean isLimitedToRecordedSteps() {
-    return isLimitedToRecordedSteps;
-  }
-
-  /** Called when the task's code has ended. Building a compensation may schedule new steps. */
-  void startCompensations() {
-    isLimitedToRecordedSteps = false;
-    waitListener = () -> {};
-  }
-
-  /** Returns the recorded value of a step that the SDK generates, or records the supplied one. */
-  <T> T recordValue(String stepName, Class<T> type, Supplier<?> supplier) {
-    StepDefinition definition =
-        StepDefinitions.createStep(stepName, StepKind.STEP_KIND_LOCAL, null).build();
+    StepDefinition definition = StepDefinitions.createLocalStep(stepName).build();
     Step step = matchRecordedStep(definition);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
-    // Decoded on the first run too, so that the code sees the same value as on replay.
-    return new ScheduledStep<>(this, step != null ? step : addLocalStep(definition, supplier), type)
-        .get();
+    if (step == null) {
+      step = addLocalStep(definition, type, supplier);
+    }
+    return new ScheduledStep<>(this, step, type).get();
   }
 
-  /** Adds a new local step that has succeeded. */
-  Step addLocalStep(StepDefinition definition, Supplier<?> value) {
+  /** Adds a successful local step with the supplied value, or suspends the task. */
+  Step addLocalStep(StepDefinition definition, Class<?> type, Callable<?> supplier) {
     try {
-      return execution.addStep(
-          definition.toBuilder().setLocalValue(Payloads.encodeValue(value.get())).build());
+      ByteString value = Payloads.encodeLocalValue(supplier.call(), type);
+      return execution.addStep(definition.toBuilder().setLocalValue(value).build());
     } catch (Throwable e) {
       throw suspendAfterLocalFailure(definition.getName(), e);
     }
@@ -231,32 +139,17 @@ final class StepScheduler {
 
   void awaitCondition(BooleanSupplier condition) {
     checkCaller();
-    if (!condition.getAsBoolean()) {
-      requireReplayComplete("waited for an earlier step");
-      waitListener.run();
-      execution.awaitSteps(condition);
+    if (condition.getAsBoolean()) {
+      return;
     }
-  }
-
-<<<<<<< HEAD
-  /** See {@link Execution#releaseThreadUntil}. */
-  boolean releaseThreadUntilCompleted(Step step, Runnable continuation) {
-    BooleanSupplier condition = step::isCompleted;
-    return isWaitRequired(condition) && execution.releaseThreadUntil(condition, continuation);
+    if (history.getNextStepName() != null) {
+      throw suspendAfterMismatch(describeSkippedStep("waited for an earlier step"));
+    }
+    waitListener.run();
+    execution.awaitSteps(condition);
   }
 
   /** Called when the code has ended by {@code action}. Newer code may have appended steps. */
-||||||| 866e7f8
-  /** See {@link Execution#releaseThreadUntil}. */
-  boolean releaseThreadUntilCompleted(Step step, Runnable continuation) {
-    BooleanSupplier condition = step::isCompleted;
-    return isWaitRequired(condition) && execution.releaseThreadUntil(condition, continuation);
-  }
-
-  /** Suspends the task if a recorded step remains; {@code action} is what the code did instead. */
-=======
-  /** Suspends the task if a recorded step remains; {@code action} is what the code did instead. */
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   void requireReplayComplete(String action) {
     if (history.getNextStepName() != null) {
       throw awaitNewerWorker(describeSkippedStep(action));
@@ -290,23 +183,12 @@ final class StepScheduler {
   void checkCaller() {
     execution.checkCaller();
     if (runningLocalStepName != null) {
+      // An exception would be retried as the step's failure.
       throw suspendAfterLocalFailure(
           runningLocalStepName,
           new IllegalStateException(
               "Local step \"%s\" must not use the TaskContext".formatted(runningLocalStepName)));
     }
-<<<<<<< HEAD
-    if (history.getNextStepName() != null) {
-      throw suspendAfterMismatch(describeSkippedStep("waited for an earlier step"));
-    }
-    waitListener.run();
-    return true;
-||||||| 866e7f8
-    requireReplayComplete("waited for an earlier step");
-    waitListener.run();
-    return true;
-=======
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   private String describeSkippedStep(String action) {
@@ -314,23 +196,10 @@ final class StepScheduler {
         .formatted(action, history.getNextStepName());
   }
 
-  /** Returns null if the step is new. */
-  private @Nullable Step matchRecordedStep(StepDefinition definition) {
-    requireUnusedName(definition.getName());
-    return takeRecordedStep(definition);
-  }
-
-  /** Reserves a name that the task's code has chosen. */
-  void requireUnusedName(String stepName) {
+  /** Marks the step's name as used. Returns null if the step is new. */
+  @Nullable Step matchRecordedStep(StepDefinition definition) {
     checkCaller();
-    checkArgument(
-        reserveStepName(stepName), "Step name \"%s\" is used twice in this task", stepName);
-  }
-
-  /** Returns null if the step, whose name is reserved, is new. */
-  @Nullable Step takeRecordedStep(StepDefinition definition) {
     String name = definition.getName();
-<<<<<<< HEAD
     if (isLimitedToRecordedSteps && !history.hasStep(name) && history.getNextStepName() == null) {
       // The name stays unused, because a later compensation function may request it.
       throw new UnrecordedStepError();
@@ -338,16 +207,6 @@ final class StepScheduler {
     checkArgument(usedStepNames.addName(name), "Step name \"%s\" is used twice in this task", name);
     RecordedHistory.RecordedStep recorded = history.takeStep(name);
     if (recorded == null && history.getNextStepName() == null) {
-||||||| 866e7f8
-    checkArgument(usedStepNames.addName(name), "Step name \"%s\" is used twice in this task", name);
-    if (history.getNextStepName() == null) {
-=======
-    RecordedHistory.RecordedStep recorded = history.takeStep(name);
-    if (recorded == null && history.getNextStepName() == null) {
-      if (isLimitedToRecordedSteps) {
-        throw new CompensationStartedError();
-      }
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       return null;
     }
     if (recorded == null) {

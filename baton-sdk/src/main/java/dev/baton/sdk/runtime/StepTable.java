@@ -1,39 +1,19 @@
 package dev.baton.sdk.runtime;
 
-<<<<<<< HEAD
-import com.google.common.collect.Maps;
-import dev.baton.protocol.Outcome;
-||||||| 866e7f8
-import dev.baton.protocol.Outcome;
-=======
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.protocol.StepCompleted;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepResult;
 import dev.baton.protocol.StepRules;
 import dev.baton.protocol.TaskNotification;
-<<<<<<< HEAD
-import java.util.HashMap;
-||||||| 866e7f8
-import java.util.BitSet;
-import java.util.HashMap;
-=======
 import java.util.Arrays;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Which of an execution's steps are open or uncommitted. Guarded by the execution's monitor. */
 final class StepTable {
-<<<<<<< HEAD
-  private final Map<Integer, Step> openStepsByIndex = HashMap.newHashMap(1);
-  private final Map<Integer, Step> uncommittedStepsByIndex = HashMap.newHashMap(1);
-||||||| 866e7f8
-  private final Map<Integer, Step> openStepsByIndex = HashMap.newHashMap(1);
-  private final BitSet uncommittedIndexes = new BitSet();
-=======
   private static final int CAPACITY_INCREMENT = 16;
 
   /** By step index. A slot is null once its result is committed. */
@@ -42,15 +22,9 @@ final class StepTable {
   /** No lower index has a pending step. */
   private int firstPendingIndex;
 
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   private int stepCount;
   private int completedCount;
-<<<<<<< HEAD
-  private int committedCount;
-||||||| 866e7f8
-=======
   private int uncommittedCount;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 
   Step addRecordedStep(StepDefinition definition) {
     if (stepCount == pendingSteps.length) {
@@ -115,13 +89,7 @@ final class StepTable {
   }
 
   boolean isCommitted() {
-<<<<<<< HEAD
-    return uncommittedStepsByIndex.isEmpty();
-||||||| 866e7f8
-    return uncommittedIndexes.isEmpty();
-=======
     return uncommittedCount == 0;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   List<Step> listStepsWithRequiredOutcome() {
@@ -131,42 +99,28 @@ final class StepTable {
   }
 
   List<Integer> listDetachedIndexes() {
-    return List.copyOf(Maps.filterValues(openStepsByIndex, Step::isDetachedEffect).keySet());
+    return IntStream.range(firstPendingIndex, stepCount)
+        .filter(
+            index -> {
+              Step step = pendingSteps[index];
+              return step != null && !step.isCompleted() && step.isDetachedEffect();
+            })
+        .boxed()
+        .toList();
   }
 
   private void completeUncommitted(int index, StepResult result) {
-<<<<<<< HEAD
-    Step step = openStepsByIndex.remove(index);
-    if (step != null) {
-      uncommittedStepsByIndex.put(index, step);
-      completedCount++;
-      step.complete(result);
-||||||| 866e7f8
-    if (openStepsByIndex.containsKey(index)) {
-      uncommittedIndexes.set(index);
-      completeStep(index, result);
-=======
     Step step = findPendingStep(index);
     if (step != null && !step.isCompleted()) {
-      step.complete(result, completedCount++);
+      step.complete(result);
+      completedCount++;
       uncommittedCount++;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     }
   }
 
   /** Returns false if this table lacks the step or its result. */
   @CanIgnoreReturnValue
   private boolean confirmStep(int index) {
-<<<<<<< HEAD
-    Step step = uncommittedStepsByIndex.remove(index);
-    if (step != null) {
-      step.setCommitOrder(committedCount++);
-    }
-    return index < stepCount && !openStepsByIndex.containsKey(index);
-||||||| 866e7f8
-    uncommittedIndexes.clear(index);
-    return index < stepCount && !openStepsByIndex.containsKey(index);
-=======
     Step step = findPendingStep(index);
     if (step == null) {
       return index < stepCount;
@@ -174,6 +128,7 @@ final class StepTable {
     if (!step.isCompleted()) {
       return false;
     }
+    step.setCommitOrder(completedCount - uncommittedCount);
     pendingSteps[index] = null;
     uncommittedCount--;
     while (firstPendingIndex < stepCount && pendingSteps[firstPendingIndex] == null) {
@@ -184,6 +139,5 @@ final class StepTable {
 
   private @Nullable Step findPendingStep(int index) {
     return index >= firstPendingIndex && index < stepCount ? pendingSteps[index] : null;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 }

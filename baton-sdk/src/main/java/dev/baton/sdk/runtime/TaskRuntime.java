@@ -43,7 +43,6 @@ public final class TaskRuntime {
 
   /** {@code sender} is called from many threads, and must neither block nor call back. */
   public RuntimeSession openSession(Consumer<WorkerMessage> sender) {
-<<<<<<< HEAD
     return openSession(sender, () -> {});
   }
 
@@ -52,16 +51,11 @@ public final class TaskRuntime {
    * closed.
    */
   public RuntimeSession openSession(Consumer<WorkerMessage> sender, Runnable confirmationWait) {
-    return new RuntimeSession(this, cache, sender, confirmationWait);
-||||||| 866e7f8
-    return new RuntimeSession(this, cache, sender);
-=======
-    return new RuntimeSession(this, cache, activity.metrics, sender);
+    return new RuntimeSession(this, cache, activity.metrics, sender, confirmationWait);
   }
 
   public List<WorkerMetric> createMetrics(IntSupplier sessionCount) {
     return activity.metrics.createMetrics(activity, sessionCount);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   /** Returns true if no task code will run before the next message arrives. */
@@ -98,17 +92,9 @@ public final class TaskRuntime {
     activity.isolationQueue.enqueueExecution(execution, workerLossCount);
   }
 
-<<<<<<< HEAD
-  void runTask(Execution execution, RecordedHistory history) {
+  ExecutionStage prepareCode(Execution execution, RecordedHistory history) {
     var failures =
         new ReplayFailures(execution, history, settings.deploymentTimeout(), startedAtMillis);
-    new TaskRunner(execution, history, failures).runTask(registry, clock);
-||||||| 866e7f8
-  void runTask(Execution execution, RecordedHistory history) {
-    new TaskRunner(execution, history, settings.deploymentTimeout()).runTask(registry, clock);
-=======
-  ExecutionStage prepareCode(Execution execution, RecordedHistory history) {
-    return new TaskRunner(execution, history, settings).prepareCode(registry, clock, inputStrings);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+    return new TaskRunner(execution, history, failures).prepareCode(registry, clock, inputStrings);
   }
 }

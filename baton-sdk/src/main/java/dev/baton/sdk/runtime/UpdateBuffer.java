@@ -42,27 +42,11 @@ final class UpdateBuffer {
         "Step \"%s\" exceeds the limit of %s bytes",
         definition.getName(),
         Limits.MAX_UPDATE_BYTES);
-    // The retries of a local compensation are uninterruptible. The server checks their limit.
     checkState(
-<<<<<<< HEAD
         stepIndex < maxStepCount,
-||||||| 866e7f8
-        stepIndex < Limits.MAX_STEP_COUNT,
-=======
-        stepIndex < Limits.MAX_STEP_COUNT
-            || definition.getCompensation()
-            || definition.getUninterruptible(),
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
         "Step \"%s\" exceeds the limit of %s steps",
         definition.getName(),
-<<<<<<< HEAD
         maxStepCount);
-||||||| 866e7f8
-        Limits.MAX_STEP_COUNT);
-    if (byteCount + stepBytes > Limits.MAX_UPDATE_BYTES) {
-=======
-        Limits.MAX_STEP_COUNT);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
     // The server can refuse a compensation without suspending the task only if it is sent alone.
     if (definition.getCompensation() || byteCount + stepBytes > Limits.MAX_UPDATE_BYTES) {
       flush();

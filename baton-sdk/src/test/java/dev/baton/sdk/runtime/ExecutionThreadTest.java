@@ -44,12 +44,7 @@ class ExecutionThreadTest extends RuntimeFixture {
   @Test
   void endsAfterItsEviction() {
     startTask(ID);
-<<<<<<< HEAD:baton-sdk/src/test/java/dev/baton/sdk/runtime/ResumableCodeTest.java
-    takeMessages(); // The task that blocks first is evicted.
-||||||| 866e7f8:baton-sdk/src/test/java/dev/baton/sdk/runtime/ResumableCodeTest.java
-=======
     takeMessages(); // The task that blocks first is evicted, and their threads run in any order.
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6:baton-sdk/src/test/java/dev/baton/sdk/runtime/ExecutionThreadTest.java
     startTask(createId("task-2"));
     takeMessages();
 
