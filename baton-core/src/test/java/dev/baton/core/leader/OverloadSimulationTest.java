@@ -2,6 +2,9 @@ package dev.baton.core.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.protocol.Command;
+import dev.baton.protocol.LogEntry;
+import dev.baton.protocol.StartTask;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Random;
@@ -72,7 +75,11 @@ final class OverloadSimulationTest {
       }
       var load = new Load(signal, (long) Math.max(0, idleAtMillis - nowMillis));
       if (admission.tryAdmitStart(load, (long) nowMillis)) {
-        admission.recordAcceptedStart((long) nowMillis);
+        admission.observeEntry(
+            LogEntry.newBuilder()
+                .setTimeMillis((long) nowMillis)
+                .addCommands(Command.newBuilder().setStartTask(StartTask.getDefaultInstance()))
+                .build());
         serveCall(new Call(nowMillis, CALLS_PER_TASK));
       } else {
         refusedCount++;
