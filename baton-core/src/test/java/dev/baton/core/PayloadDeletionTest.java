@@ -82,6 +82,20 @@ class PayloadDeletionTest extends ShardFixture {
   }
 
   @Test
+  void listsAConflictThatArrivesAfterTheDeletion() {
+    RecordingGateway.Call call = startEffect(RecordingGateway.PLAIN);
+    executeCommand(buildResolution(OUTCOME_NOT_APPLIED));
+    changeState(TASK_ID, 1, TASK_STATE_COMPLETED);
+    assertThat(deletePayloads()).isEqualTo(RESULT_CODE_OK);
+
+    call.completeWith(ATTEMPT_STATUS_SUCCEEDED);
+    settle();
+
+    assertThat(listEffects(true)).hasSize(1);
+    assertThat(queryTask(TASK_ID).getCode()).isEqualTo(RESULT_CODE_TASK_NOT_FOUND);
+  }
+
+  @Test
   void replicaThatCatchesUpNeitherRequestsNorKeepsTheHistory() {
     byte[] cursor = HistoryCatalog.getEndCursor(store);
     finishAndDeleteTask();

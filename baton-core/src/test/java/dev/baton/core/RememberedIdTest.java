@@ -1,5 +1,6 @@
 package dev.baton.core;
 
+import static dev.baton.protocol.Outcome.OUTCOME_NOT_APPLIED;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_DUPLICATE;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_OK;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_TASK_ID_CONFLICT;
@@ -10,14 +11,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.port.Keyspace;
+import dev.baton.core.state.HistoryCatalog;
 import dev.baton.protocol.Command;
-import dev.baton.protocol.ExpireTasks;
+import dev.baton.protocol.DeletePayloads;
+import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.LogEntry;
+import dev.baton.protocol.Query;
 import dev.baton.protocol.ResultCode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RememberedIdTest extends ShardFixture {
   private static final String DIGEST = "a".repeat(32);
@@ -54,20 +60,65 @@ class RememberedIdTest extends ShardFixture {
   }
 
   @Test
-  void remembersAndThenExpiresIdThatFormat3HasQueued() {
+  void findsStartOfAHashedId() {
     finishTask(TASK_ID);
-    commitFormat3Command(
-        Duration.ofSeconds(1),
-        Command.newBuilder()
-            .setExpireTasks(
-                ExpireTasks.newBuilder().setIdRetentionMillis(ID_RETENTION.toMillis())));
-    takeOver();
 
-    assertThat(queryTask(TASK_ID).getCode()).isEqualTo(RESULT_CODE_TASK_NOT_FOUND);
-    assertThat(startWithDigest(TASK_ID, DIGEST)).isEqualTo(RESULT_CODE_DUPLICATE);
-    assertThat(listIndexRecords()).hasSize(2).allMatch(record -> record.contains(TASK_ID));
-    runFor(ID_RETENTION.plusMinutes(10));
+    runFor(HISTORY_RETENTION.plusMinutes(10));
+
+    assertThat(findStart(TASK_ID, DIGEST)).isEqualTo(RESULT_CODE_OK);
+    assertThat(findStart(TASK_ID, "b".repeat(32))).isEqualTo(RESULT_CODE_TASK_NOT_FOUND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 5, 6})
+  void remembersAndThenExpiresTheIdsOfAnOlderFormat(int format) {
+    startShardInFormat(format);
+    finishTask("removed");
+    runFor(ID_RETENTION.multipliedBy(2));
+    finishTask("expired");
+    runFor(HISTORY_RETENTION.plusMinutes(10));
+    finishTask("archived");
+    assertThat(HistoryCatalog.readShardRecord(store).getFormatVersion()).isEqualTo(format);
+
+    commonEntryFormat = FormatVersions.LOG_ENTRY;
+    takeOver();
+    finishTask("new");
+    assertThat(queryTask("expired").getCode()).isEqualTo(RESULT_CODE_TASK_NOT_FOUND);
+    assertThat(queryTask("archived").getCode()).isEqualTo(RESULT_CODE_OK);
+    runFor(HISTORY_RETENTION.plusMinutes(10));
+
+    for (String taskId : List.of("expired", "archived", "new")) {
+      assertThat(startWithDigest(taskId, DIGEST)).isEqualTo(RESULT_CODE_DUPLICATE);
+      assertThat(startWithDigest(taskId, "b".repeat(32))).isEqualTo(RESULT_CODE_TASK_ID_CONFLICT);
+    }
+    runFor(ID_RETENTION);
     assertThat(listIndexRecords()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsAnOperatorsOutcomeUntilTheIdExpires(boolean deletesPayloads) {
+    startEffect(RecordingGateway.PLAIN);
+    executeCommand(buildResolution(OUTCOME_NOT_APPLIED));
+    changeState(TASK_ID, 1, TASK_STATE_COMPLETED);
+    if (deletesPayloads) {
+      executeCommand(
+          Command.newBuilder().setDeletePayloads(DeletePayloads.newBuilder().setTaskId(TASK_ID)));
+    }
+
+    runFor(ID_RETENTION.minusMinutes(1));
+    assertThat(listIndexRecords()).anyMatch(record -> record.contains("capture"));
+    assertThat(startTask(TASK_ID)).isEqualTo(RESULT_CODE_DUPLICATE);
+
+    runFor(Duration.ofMinutes(30));
+    assertThat(listIndexRecords()).isEmpty();
+  }
+
+  private ResultCode findStart(String taskId, String digest) {
+    return executeQuery(
+            Query.newBuilder()
+                .setFindStart(buildStart(taskId).setDigest(ByteString.copyFromUtf8(digest))))
+        .getCode();
   }
 
   private void finishTask(String taskId) {

@@ -117,11 +117,39 @@ class ResetTest extends ShardFixture {
   }
 
   @Test
-  void refusesATaskThatHasSurvivedADataLoss() {
+  void refusesAnUnsentEffectWhoseTimeoutASuccessHasContradicted() {
+    gateway.hasCapacity = false;
+    startTask(TASK_ID);
+    scheduleStep(TASK_ID, 0, buildEffect(RecordingGateway.PLAIN).setDurationMillis(1_000));
+    runFor(Duration.ofSeconds(2));
+    changeState(TASK_ID, 1, TASK_STATE_SUSPENDED);
+    assertThat(planReset("capture", false)).isInstanceOf(ResetPlanner.Planned.class);
+
+    executeCommand(buildResolution(OUTCOME_SUCCEEDED));
+
+    assertThat(planReset("capture", false)).isInstanceOf(ResetPlanner.Refused.class);
+  }
+
+  @Test
+  void appliesARepeatedRequestOnce() {
+    suspendWithUnsentEffect();
+    Command.Builder reset = buildReset(planReset("capture", false)).setRequestId(7);
+    assertThat(executeCommand(reset)).isEqualTo(RESULT_CODE_OK);
+    changeState(TASK_ID, 1, TASK_STATE_SUSPENDED);
+    TaskSnapshot suspended = getSnapshot(TASK_ID);
+
+    assertThat(executeCommand(reset)).isEqualTo(RESULT_CODE_OK);
+
+    assertThat(getSnapshot(TASK_ID)).isEqualTo(suspended);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesATaskThatHasSurvivedADataLoss(boolean isAccepted) {
     suspendWithUnsentEffect();
     commitUncheckedCommand(
         Command.newBuilder()
-            .setRecordDataLoss(DataLoss.newBuilder().setAccepted(true).setLastInstance(1)));
+            .setRecordDataLoss(DataLoss.newBuilder().setAccepted(isAccepted).setLastInstance(1)));
     takeOver();
 
     assertThat(executeReset(planReset("capture", false))).isEqualTo(RESULT_CODE_INVALID_TASK_STATE);
@@ -168,12 +196,15 @@ class ResetTest extends ShardFixture {
   }
 
   private ResultCode executeReset(ResetPlanner.Decision decision) {
-    return executeCommand(
-        Command.newBuilder()
-            .setRetryTask(
-                RetryTask.newBuilder()
-                    .setTaskId(TASK_ID)
-                    .setAttribution(OPERATOR)
-                    .setReset(((ResetPlanner.Planned) decision).plan())));
+    return executeCommand(buildReset(decision));
+  }
+
+  private static Command.Builder buildReset(ResetPlanner.Decision decision) {
+    return Command.newBuilder()
+        .setRetryTask(
+            RetryTask.newBuilder()
+                .setTaskId(TASK_ID)
+                .setAttribution(OPERATOR)
+                .setReset(((ResetPlanner.Planned) decision).plan()));
   }
 }

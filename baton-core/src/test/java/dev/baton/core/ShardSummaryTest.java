@@ -1,53 +1,17 @@
 package dev.baton.core;
 
-<<<<<<< HEAD
 import static dev.baton.core.RecordingGateway.PLAIN;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.baton.protocol.AttemptStatus;
-import dev.baton.protocol.Outcome;
-import dev.baton.protocol.Query;
-import dev.baton.protocol.ShardSummary;
-import dev.baton.protocol.TaskState;
-import java.time.Duration;
-import java.util.Map;
-import org.junit.jupiter.api.Test;
-
-final class ShardSummaryTest extends ShardFixture {
-  @Test
-  void countsTasksThatWaitForAnOperator() {
-    startTask("running");
-    startTask("suspended");
-    changeState("suspended", 0, TaskState.TASK_STATE_SUSPENDED);
-    startTask(TASK_ID);
-    changeState(TASK_ID, 0, TaskState.TASK_STATE_COMPENSATING);
-    changeState(TASK_ID, 0, TaskState.TASK_STATE_COMPENSATION_FAILED);
-
-    assertThat(querySummary().getSuspendedTaskCount()).isEqualTo(1);
-    assertThat(querySummary().getCompensationFailedTaskCount()).isEqualTo(1);
-  }
-
-  @Test
-  void countsConflictedEffects() {
-    RecordingGateway.Call call = startEffect(PLAIN);
-    executeCommand(buildResolution(Outcome.OUTCOME_NOT_APPLIED));
-    call.completeWith(AttemptStatus.ATTEMPT_STATUS_SUCCEEDED);
-    runFor(Duration.ofSeconds(10));
-
-    assertThat(querySummary().getConflictedCountsByProviderMap()).isEqualTo(Map.of(PLAIN, 1L));
-  }
-
-  private ShardSummary querySummary() {
-    return executeQuery(Query.newBuilder().setGetSummary(true)).getSummary();
-||||||| 866e7f8
-=======
 import static dev.baton.protocol.TaskState.TASK_STATE_COMPENSATING;
 import static dev.baton.protocol.TaskState.TASK_STATE_COMPENSATION_FAILED;
 import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.protocol.AttemptStatus;
 import dev.baton.protocol.Command;
+import dev.baton.protocol.Outcome;
+import dev.baton.protocol.Query;
 import dev.baton.protocol.RetryTask;
+import dev.baton.protocol.ShardSummary;
 import dev.baton.protocol.TaskTypeCount;
 import dev.baton.protocol.TerminateTask;
 import java.time.Duration;
@@ -56,7 +20,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
-class ShardSummaryTest extends ShardFixture {
+final class ShardSummaryTest extends ShardFixture {
   @Test
   void countsTheTasksThatWaitForAnOperator() {
     List.of("running", "retried", "terminated", "uncompensated").forEach(this::startTask);
@@ -97,17 +61,36 @@ class ShardSummaryTest extends ShardFixture {
     assertThat(countTasksWithoutWorkerByVersion()).isEmpty();
   }
 
+  @Test
+  void countsConflictedEffectsUntilTheyAreAcknowledged() {
+    RecordingGateway.Call call = startEffect(PLAIN);
+    executeCommand(buildResolution(Outcome.OUTCOME_NOT_APPLIED));
+    call.completeWith(AttemptStatus.ATTEMPT_STATUS_SUCCEEDED);
+    runFor(Duration.ofSeconds(10));
+    assertThat(querySummary().getConflictedCountsByProviderMap()).isEqualTo(Map.of(PLAIN, 1L));
+
+    takeOver();
+    assertThat(querySummary().getConflictedCountsByProviderMap()).isEqualTo(Map.of(PLAIN, 1L));
+
+    Command.Builder acknowledgement = buildResolution(Outcome.OUTCOME_UNSPECIFIED);
+    acknowledgement.getResolveEffectBuilder().setAcknowledgeConflict(true);
+    executeCommand(acknowledgement);
+    assertThat(querySummary().getConflictedCountsByProviderMap()).isEmpty();
+  }
+
+  private ShardSummary querySummary() {
+    return executeQuery(Query.newBuilder().setGetSummary(true)).getSummary();
+  }
+
   private Map<Integer, Long> countTasksWithoutWorkerByVersion() {
-    return shard.buildSummary().getTasksWithoutWorkerList().stream()
+    return querySummary().getTasksWithoutWorkerList().stream()
         .collect(
             Collectors.toMap(
                 count -> count.getType().getVersion(), TaskTypeCount::getTaskCount, Long::sum));
   }
 
   private void assertCounts(long suspendedCount, long compensationFailedCount) {
-    assertThat(shard.buildSummary().getSuspendedTaskCount()).isEqualTo(suspendedCount);
-    assertThat(shard.buildSummary().getCompensationFailedTaskCount())
-        .isEqualTo(compensationFailedCount);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
+    assertThat(querySummary().getSuspendedTaskCount()).isEqualTo(suspendedCount);
+    assertThat(querySummary().getCompensationFailedTaskCount()).isEqualTo(compensationFailedCount);
   }
 }

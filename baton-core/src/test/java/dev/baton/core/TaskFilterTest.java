@@ -54,6 +54,19 @@ class TaskFilterTest extends ShardFixture {
   }
 
   @Test
+  void selectsATimedOutTaskUntilItIsCancelled() {
+    startTaskWithTimeout(Duration.ofSeconds(1));
+    scheduleStep(TASK_ID, 0, buildSleep(Duration.ofHours(1)));
+    runFor(Duration.ofSeconds(2));
+    TaskFilter.Builder filter = TaskFilter.newBuilder().setAction(TASK_ACTION_CANCEL);
+    assertThat(listTaskIds(filter)).containsExactly(TASK_ID);
+
+    assertThat(cancelTask()).isEqualTo(RESULT_CODE_OK);
+
+    assertThat(listTaskIds(filter)).isEmpty();
+  }
+
+  @Test
   void commandSkipsATaskThatNoLongerMatchesItsCondition() {
     startTask(TASK_ID);
     Command.Builder termination =

@@ -123,7 +123,7 @@ class TaskLifecycleTest extends ShardFixture {
     startTask(TASK_ID);
     scheduleStep(TASK_ID, 0, buildSleep(Duration.ofSeconds(10)));
 
-    clockErrors.replaceAll((name, error) -> Duration.ofMillis(jumpMillis));
+    wallClockOffsetMillis += jumpMillis;
 
     runFor(Duration.ofMillis(9_900));
     assertThat(getOutcomes()).isEmpty();

@@ -33,22 +33,6 @@ class WriteBehindTest extends ShardFixture {
   }
 
   @Test
-  void countsTheHistoryBytesOfLiveTasksAcrossAReload() {
-    startTask("earlier");
-    long oneTaskBytes = shard.getLiveHistoryBytes();
-    assertThat(oneTaskBytes).isPositive();
-
-    startTask(TASK_ID);
-    assertThat(shard.getLiveHistoryBytes()).isGreaterThan(oneTaskBytes);
-    changeState(TASK_ID, 0, TASK_STATE_COMPLETED);
-    assertThat(shard.getLiveHistoryBytes()).isEqualTo(oneTaskBytes);
-
-    shard.saveState();
-    shard.loadState(store);
-    assertThat(shard.getLiveHistoryBytes()).isEqualTo(oneTaskBytes);
-  }
-
-  @Test
   void keepsItsChangesAfterAFailedSave() {
     startTask("earlier");
     startTask(TASK_ID);

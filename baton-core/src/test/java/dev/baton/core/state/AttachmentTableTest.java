@@ -20,10 +20,10 @@ final class AttachmentTableTest {
           .getTasks()
           .createTask(TaskHeader.newBuilder().setTaskId("trip").setInstance(1).build(), 1);
 
-  /** A task of state format 3 has no list. */
+  /** A task of formats 3 to 6 has no list. */
   @ParameterizedTest
   @CsvSource({"true,3,3,2", "true,12,3,6", "true,3,40,42", "false,3,3,5"})
-  void matchesSignalsAndDeletesEveryRecord(
+  void matchesSignalsAndListsEveryRecord(
       boolean hasList, int signalCount, int outcomeCount, int expectedRecordCount) {
     if (hasList) {
       state.getTasks().editProgress(task).setAttachmentKeySuffixes(ByteString.EMPTY);
@@ -45,9 +45,9 @@ final class AttachmentTableTest {
     assertThat(listStoredKeys()).hasSize(expectedRecordCount);
 
     state.getAttachments().putValue(task, StateKeys.encodeSignalValueKey(1, 0), new byte[1]);
-    state.getAttachments().deleteAll(task);
+    List<byte[]> keys = state.getAttachments().listKeys(task);
     reloadState();
-    assertThat(listStoredKeys()).isEmpty();
+    assertThat(keys).containsExactlyInAnyOrderElementsOf(listStoredKeys());
   }
 
   private SignalMatch matchSignal(int index, String digest) {
@@ -71,7 +71,7 @@ final class AttachmentTableTest {
 
   private List<byte[]> listStoredKeys() {
     List<byte[]> keys = new ArrayList<>();
-    byte[] prefix = StateKeys.encodeAttachmentTag();
+    byte[] prefix = StateKeys.encodeAttachmentPrefix(1);
     store.scan(
         Keyspace.INDEX, prefix, StateKeys.computePrefixEnd(prefix), (key, value) -> keys.add(key));
     return keys;
