@@ -46,9 +46,13 @@ public final class BatchingSelectStrategy implements SelectStrategy {
     return () -> new BatchingSelectStrategy(minInterval, System::nanoTime, LockSupport::parkNanos);
   }
 
-  /** Uses epoll if its native library can be loaded, and otherwise NIO. */
   public static IoHandlerFactory createIoHandlerFactory() {
-    SelectStrategyFactory strategies = createFactory(DEFAULT_MIN_INTERVAL);
+    return createIoHandlerFactory(DEFAULT_MIN_INTERVAL);
+  }
+
+  /** Uses epoll if its native library can be loaded, and otherwise NIO. */
+  public static IoHandlerFactory createIoHandlerFactory(Duration minInterval) {
+    SelectStrategyFactory strategies = createFactory(minInterval);
     return Epoll.isAvailable()
         ? EpollIoHandler.newFactory(/* maxEvents= */ 0, strategies)
         : NioIoHandler.newFactory(SelectorProvider.provider(), strategies);
@@ -63,7 +67,11 @@ public final class BatchingSelectStrategy implements SelectStrategy {
     }
     parker.accept(Math.max(0, intervalNanos - elapsedNanos));
     iterationStartNanos = clock.getNanos();
-    mayHaveBlocked = !hasTasks;
-    return hasTasks ? selectNow.get() : SELECT;
+    // hasTasks predates the pause. If a task has arrived since, epoll's SELECT polls no socket, so
+    // a
+    // task in every interval would stop all I/O. See journal/epoll-stall.md.
+    int readyCount = selectNow.get();
+    mayHaveBlocked = readyCount == 0 && !hasTasks;
+    return mayHaveBlocked ? SELECT : readyCount;
   }
 }

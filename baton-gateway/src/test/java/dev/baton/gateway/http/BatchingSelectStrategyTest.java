@@ -32,4 +32,11 @@ class BatchingSelectStrategyTest {
     strategy.calculateStrategy(() -> 0, hasTasks);
     return NANOSECONDS.toMicros(nowNanos - startNanos);
   }
+
+  @Test
+  void pollsSocketsAfterEachPause() throws Exception {
+    var idleStrategy = new BatchingSelectStrategy(Duration.ofMillis(1), () -> 0, _ -> {});
+
+    assertThat(idleStrategy.calculateStrategy(() -> 3, /* hasTasks= */ false)).isEqualTo(3);
+  }
 }
