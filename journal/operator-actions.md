@@ -47,10 +47,13 @@ Three cases were found by reading:
 - After a data loss, an effect is recognized by its name and index. A reset shifts indexes, so it is refused.
 - A consumed signal would vanish. Queueing it again would repeat the suspension when its value was the cause, so the operator must ask for it to be discarded.
 
+An effect that timed out without an attempt can still get a success from an operator or a webhook, which is listed as a conflict. Such an effect is not discarded either.
+
 ## Deleting payloads
 
 Rewriting events without their payloads would keep the status, but replicas copy histories on the assumption that events never change. The deletion is an early
 expiry instead. The task's key in the expiry queue holds a log time that the task does not store, so the key stays, and later queues the ID as usual.
+An outcome that a gateway may still contradict stays until then, as after an expiry. It holds no payload.
 A marker tells a replica that catches up to drop a copy of the history that was in flight.
 
 ## The observer

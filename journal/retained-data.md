@@ -1,4 +1,4 @@
-Not shipped: this describes the code of commit 86bc872. The fixes that were taken from it have their own files, named by bug ID.
+This ships, except for the partial index of the last section. Unlike in commit 86bc872, on which the figures were measured, hashed IDs begin with entry format 7 and have their own expiry queue.
 
 # Retained data
 
@@ -42,7 +42,8 @@ A corrupt block of RocksDB still costs the shard's store. So the scrub runs only
 ## Remembered IDs
 
 An expired task kept its ID twice, in its record and in the queue, and a digest of 32 bytes. Now both hold 12 bytes of the ID's SHA-256, and the record 6 bytes of the digest.
-Entries of format 3 write the old form, which expires as before.
+Entries of formats 3 to 6 write the old form, which expires as before. So does a task with an outcome from an operator or a webhook, which a gateway can contradict until the ID expires:
+the old form names the instance whose records go with the ID. A cluster whose effects mostly end by webhook therefore saves nothing.
 
 | Digest bytes | Last level | Bytes an ID in one sorted file | In a store that apply has just filled |
 |---|---|---|---|
@@ -86,4 +87,3 @@ needs about 25 minutes for a pass, or half a core on average, which leaves littl
 
 A replica needed the whole index before it applied an entry. Copying 7.5 million keys between two stores took 11 s of CPU, so the 2.8 billion keys of a full region take about 70 minutes of CPU,
 and 40 minutes at 50 MB/s. The target is 5 minutes. [Running tasks before the index has arrived](partial-index.md) continues with that.
-and the tasks of each expiry, into the entry, and a leader without the index would have to ask a peer.

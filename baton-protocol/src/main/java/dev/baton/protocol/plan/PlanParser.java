@@ -70,7 +70,9 @@ public final class PlanParser {
         String policy = cursor.readString();
         continueOnDecline = policy.equals("continue");
         checkArgument(
-            continueOnDecline || policy.equals("fail"), "expected \"fail\" or \"continue\"");
+            continueOnDecline || policy.equals("fail"),
+            "expected \"fail\" or \"continue\", but found \"%s\"",
+            policy);
       }
       default -> throw JsonCursor.rejectField(fieldName, "steps or on_decline");
     }
