@@ -202,25 +202,32 @@ class BatonClientTest extends ServerFixture {
         });
   }
 
+  /** FailoverRequestTest covers an upload that lasts until the attempt's timeout. */
   @Test
   void doesNotFailOverWhileARequestBodyIsBeingRead() throws Exception {
+    // Checks are at least 1 s apart, so a single deferral of 2.5 s ends before the last one.
+    var remainingCheckCount = new AtomicInteger(6);
+    var uploads = new LinkedBlockingQueue<HttpServerRequest>();
     String slowUrl =
         startServer(
             request -> {
-              if (request.path().equals("/readyz")) {
-                request.response().end();
+              if (!request.path().equals("/readyz")) {
+                request.pause().endHandler(unused -> request.response().setStatusCode(201).end());
+                uploads.add(request);
                 return;
               }
-              request.pause().endHandler(unused -> request.response().setStatusCode(201).end());
-              // At 8 KiB for each chunk, the body takes about 4 s.
-              Vertx.currentContext().owner().setPeriodic(50, unused -> request.fetch(1));
+              request.response().end();
+              if (remainingCheckCount.decrementAndGet() <= 0) {
+                uploads.forEach(HttpServerRequest::resume);
+              }
             });
     String nextUrl = startRecordingServer(201, () -> "{}");
 
     try (var client = new BatonClient(ClusterEndpoint.of(slowUrl, nextUrl))) {
-      client.startTask("trip", "book", "x".repeat(650_000));
+      client.startTask("trip", "book", "x".repeat(1_900_000));
     }
     assertThat(requests.size()).as("requests at the next server").isZero();
+    assertThat(uploads).hasSize(1);
   }
 
   @Test

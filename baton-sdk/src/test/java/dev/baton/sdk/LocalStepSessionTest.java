@@ -3,6 +3,7 @@ package dev.baton.sdk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.TaskNotification;
 import dev.baton.protocol.TaskSpecification;
@@ -25,6 +26,7 @@ class LocalStepSessionTest extends WorkerFixture {
       ServerMessage.newBuilder()
           .setNotification(
               TaskNotification.newBuilder()
+                  .setExecution(ExecutionId.newBuilder().setEpoch(1))
                   .setStarted(TaskSpecification.newBuilder().setType("test").setTypeVersion(1)));
 
   /** A worker process whose only task type ends it. */

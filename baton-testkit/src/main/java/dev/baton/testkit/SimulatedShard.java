@@ -66,7 +66,7 @@ final class SimulatedShard implements AutoCloseable {
     long lastForeignEntryNanos = -TimeUnit.HOURS.toNanos(1);
     shard.startLeading(
         (term, entry) -> clock.scheduleAction(0, () -> applyEntry(entry)),
-        new Election(TERM, lastForeignEntryNanos, /* areAllVotersAlive= */ true, term -> false, 0));
+        new Election(TERM, lastForeignEntryNanos, /* areAllVotersAlive= */ true, term -> false));
   }
 
   TaskRegistry getRegistry() {

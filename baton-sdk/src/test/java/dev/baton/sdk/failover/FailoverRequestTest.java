@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 
 /** Runs one client against three simulated servers, whose normal latency is 50 to 150 ms. */
@@ -138,6 +140,65 @@ class FailoverRequestTest {
     assertThat(results).containsExactly(new Reply(ReplyKind.REJECTION, 2_500));
   }
 
+  @Test
+  void staysAtReadyServerForAWholeLargeUpload() {
+    servers = index -> new Reply(ReplyKind.SUCCESS, 19_900);
+
+    sendLargeUpload(index -> true);
+
+    assertThat(attemptCounts).containsExactly(1, 0, 0);
+    assertThat(results).containsExactly(new Reply(ReplyKind.SUCCESS, 19_900));
+  }
+
+  @Test
+  void sendsLargeUploadToNextServerAfterFailoverDelayInsteadOfHedging() {
+    servers = index -> index == 0 ? NO_REPLY : new Reply(ReplyKind.SUCCESS, 100);
+
+    sendLargeUpload(index -> false);
+    sendLargeUpload(index -> false);
+
+    assertThat(results)
+        .containsExactly(new Reply(ReplyKind.SUCCESS, 2_600), new Reply(ReplyKind.SUCCESS, 100));
+  }
+
+  @Test
+  void leavesServerThatBecomesUnreadyDuringLargeUpload() {
+    servers = index -> index == 0 ? NO_REPLY : new Reply(ReplyKind.SUCCESS, 100);
+
+    // The last check that passes is answered at 9.6 s.
+    sendLargeUpload(index -> nowNanos < MILLISECONDS.toNanos(10_000));
+
+    assertThat(results).containsExactly(new Reply(ReplyKind.SUCCESS, 12_200));
+  }
+
+  @Test
+  void sendsNoHedgeToServerThatHasRequestedADelay() {
+    servers = index -> new Reply(ReplyKind.SUCCESS, 2_000);
+    var request = new Request();
+    request.failover.deferRetry(1, Duration.ofMinutes(1), nowNanos);
+
+    request.runToEnd();
+
+    assertThat(attemptCounts).containsExactly(1, 0, 1);
+  }
+
+  /** A ready server answers each readiness check after 1.4 s, as over a busy uplink. */
+  private void sendLargeUpload(IntPredicate isReady) {
+    var request = new Request();
+    request.failover.markLargeUpload(
+        serverIndex -> {
+          Runnable delivery =
+              () -> {
+                if (isReady.test(serverIndex)) {
+                  request.failover.recordProgress(serverIndex, nowNanos);
+                  request.advance();
+                }
+              };
+          timers.add(new Timer(nowNanos + MILLISECONDS.toNanos(1_400), delivery));
+        });
+    request.runToEnd();
+  }
+
   private Reply createNormalReply() {
     return new Reply(ReplyKind.SUCCESS, 50 + random.nextInt(100));
   }
@@ -178,6 +239,13 @@ class FailoverRequestTest {
     private final FailoverRequest<ReplyKind> failover =
         new FailoverRequest<>(policy, true, backoff -> null, this::sendAttempt, nowNanos);
     private boolean hasEnded;
+
+    void runToEnd() {
+      advance();
+      while (!hasEnded) {
+        runUntil(timers.element().dueNanos());
+      }
+    }
 
     void advance() {
       if (hasEnded) {
