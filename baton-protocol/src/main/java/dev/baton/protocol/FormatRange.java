@@ -9,10 +9,6 @@ public record FormatRange(int oldest, int newest) {
     return new FormatRange(oldest == 0 ? newest : oldest, newest);
   }
 
-  public boolean containsVersion(int version) {
-    return version >= oldest && version <= newest;
-  }
-
   /** Returns the newest version in both ranges. */
   public OptionalInt negotiateVersion(FormatRange other) {
     int version = Math.min(newest, other.newest);
