@@ -1,14 +1,13 @@
 package dev.baton.transport;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelPipeline;
-import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.flush.FlushConsolidationHandler;
+import java.nio.ByteBuffer;
+import java.util.List;
 
 /** The unit on the wire: a 4-byte length, followed by these fields in order. */
 record Frame(byte type, int serviceId, long requestId, ByteString payload) {
@@ -23,35 +22,38 @@ record Frame(byte type, int serviceId, long requestId, ByteString payload) {
   static final byte ERROR = 5;
 
   static final int MAX_PAYLOAD_BYTES = 96 << 20;
-  private static final int HEADER_BYTES = 2 + Long.BYTES;
+  static final int HEADER_BYTES = 2 + Long.BYTES;
+
+  /** An event loop copies at most this much at once, because it also answers keepalives. */
+  static final int MAX_COPY_BYTES = 4 << 20;
+
   private static final int MAX_COALESCED_FLUSH_COUNT = 256;
 
   static Frame createConnectionFrame(byte type, ByteString payload) {
     return new Frame(type, 0, 0, payload);
   }
 
-  /** Adds the handlers that coalesce flushes and split the input into buffers for decode. */
+  /** Adds the handlers that coalesce flushes and decode the input into frames. */
   static void installFraming(ChannelPipeline pipeline) {
-    int maxFrameBytes = Integer.BYTES + HEADER_BYTES + MAX_PAYLOAD_BYTES;
-    var decoder =
-        new LengthFieldBasedFrameDecoder(maxFrameBytes, 0, Integer.BYTES, 0, Integer.BYTES);
-    decoder.setCumulator(ByteToMessageDecoder.COMPOSITE_CUMULATOR);
-    pipeline.addLast(new FlushConsolidationHandler(MAX_COALESCED_FLUSH_COUNT, true), decoder);
+    pipeline.addLast(
+        new FlushConsolidationHandler(MAX_COALESCED_FLUSH_COUNT, true), new FrameDecoder());
   }
 
-  static Frame decode(ByteBuf buffer) {
-    return new Frame(
-        buffer.readByte(),
-        buffer.readUnsignedByte(),
-        buffer.readLong(),
-        UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(buffer)));
-  }
-
+  /** The result refers to a large payload, which {@link WriteSlicer} then copies in slices. */
   ByteBuf encode() {
-    int length = HEADER_BYTES + payload.size();
-    ByteBuf buffer = ByteBufAllocator.DEFAULT.directBuffer(Integer.BYTES + length);
-    buffer.writeInt(length).writeByte(type).writeByte(serviceId).writeLong(requestId);
-    payload.asReadOnlyByteBufferList().forEach(buffer::writeBytes);
-    return buffer;
+    boolean isCopied = payload.size() <= MAX_COPY_BYTES;
+    ByteBuf buffer =
+        ByteBufAllocator.DEFAULT
+            .directBuffer(Integer.BYTES + HEADER_BYTES + (isCopied ? payload.size() : 0))
+            .writeInt(HEADER_BYTES + payload.size())
+            .writeByte(type)
+            .writeByte(serviceId)
+            .writeLong(requestId);
+    List<ByteBuffer> parts = payload.asReadOnlyByteBufferList();
+    if (isCopied) {
+      parts.forEach(buffer::writeBytes);
+      return buffer;
+    }
+    return Unpooled.wrappedBuffer(buffer, Unpooled.wrappedBuffer(parts.toArray(ByteBuffer[]::new)));
   }
 }

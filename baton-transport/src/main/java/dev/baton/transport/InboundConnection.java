@@ -3,7 +3,6 @@ package dev.baton.transport;
 import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.PeerHello;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -16,7 +15,7 @@ import org.slf4j.LoggerFactory;
 
 /** The accepting end of a connection: checks the handshake, then serves requests. */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty closes the channel after a failed write.
-final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
+final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
   private static final Logger logger = LoggerFactory.getLogger(InboundConnection.class);
   private static final long MIN_KEEPALIVE_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
 
@@ -38,7 +37,7 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, ByteBuf buffer) throws IOException {
+  protected void channelRead0(ChannelHandlerContext context, Frame frame) throws IOException {
     // The decoder passes on the frames that it has buffered, also after an invalid one.
     if (!context.channel().isActive()) {
       return;
@@ -46,7 +45,6 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     if (senderName != null && !peerNames.contains(senderName)) {
       throw new IOException("node=%s is no longer a peer".formatted(senderName));
     }
-    Frame frame = Frame.decode(buffer);
     if (senderName == null && frame.type() == Frame.HELLO) {
       handleHello(context, PeerHello.parseFrom(frame.payload()));
     } else if (senderName != null && frame.type() == Frame.REQUEST) {

@@ -91,7 +91,7 @@ final class OutboundConnection {
     return lastReadNanos;
   }
 
-  /** Copies {@code payload} before it returns. Safe for use by any thread. */
+  /** Safe for use by any thread. */
   CompletableFuture<ByteString> sendRequest(int serviceId, ByteString payload, Duration timeout) {
     if (!established) {
       return CompletableFuture.failedFuture(new PeerUnreachableException(nodeName));
@@ -203,6 +203,7 @@ final class OutboundConnection {
               .pipeline()
               .addLast(new RevocationFilter(tlsHandler, config.membershipHolder()));
         }
+        newChannel.pipeline().addLast(new WriteSlicer(newChannel));
         Frame.installFraming(newChannel.pipeline());
         newChannel.pipeline().addLast(new ReplyHandler());
       }
@@ -243,7 +244,7 @@ final class OutboundConnection {
         new IOException("Lost the connection to node=%s: %s".formatted(nodeName, cause)));
   }
 
-  private final class ReplyHandler extends SimpleChannelInboundHandler<ByteBuf> {
+  private final class ReplyHandler extends SimpleChannelInboundHandler<Frame> {
     @Override
     public void channelActive(ChannelHandlerContext context) {
       ByteString hello = Handshake.createHello(config, nodeName).toByteString();
@@ -251,8 +252,7 @@ final class OutboundConnection {
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf buffer) {
-      Frame frame = Frame.decode(buffer);
+    protected void channelRead0(ChannelHandlerContext context, Frame frame) {
       if (!context.channel().equals(channel) || frame.type() == Frame.KEEPALIVE) {
         return;
       }

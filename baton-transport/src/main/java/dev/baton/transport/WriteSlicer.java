@@ -14,7 +14,8 @@ import java.nio.channels.ClosedChannelException;
 
 /**
  * Passes queued output on in slices, between which the event loop serves its other connections.
- * {@link SslHandler} encrypts everything at a flush, which would delay their heartbeats.
+ * {@link SslHandler} encrypts everything at a flush, and a socket copies a whole heap buffer, which
+ * would delay their heartbeats.
  */
 final class WriteSlicer extends ChannelDuplexHandler {
   static final int SLICE_BYTES = 128 << 10;
@@ -29,13 +30,13 @@ final class WriteSlicer extends ChannelDuplexHandler {
     queue = new CoalescingBufferQueue(channel, /* initSize= */ 16, /* updateWritability= */ true);
   }
 
-  /** Adds {@code tlsHandler}, and limits what it encrypts and decrypts at a time. */
+  /** Adds {@code tlsHandler}, and limits what it decrypts at a time. */
   static void installTls(Channel channel, SslHandler tlsHandler) {
     channel
         .config()
         .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
         .maxMessagesPerRead(READS_PER_SLICE);
-    channel.pipeline().addLast(tlsHandler, new WriteSlicer(channel));
+    channel.pipeline().addLast(tlsHandler);
   }
 
   @Override

@@ -5,7 +5,6 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.PeerHello;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -42,9 +41,7 @@ class HandshakeTest {
   void refusesMismatch(PeerHello.Builder hello, String expectedCause) {
     writeFrame(Frame.createConnectionFrame(Frame.HELLO, hello.build().toByteString()));
 
-    ByteBuf buffer = channel.readOutbound();
-    Frame reply = Frame.decode(buffer.skipBytes(Integer.BYTES));
-    buffer.release();
+    Frame reply = FrameDecoderTest.decodeFirstFrame(channel.readOutbound());
     assertThat(reply.type()).isEqualTo(Frame.ERROR);
     assertThat(reply.payload().toStringUtf8()).contains(expectedCause);
     assertThat(channel.isOpen()).isFalse();
@@ -80,6 +77,6 @@ class HandshakeTest {
   }
 
   private void writeFrame(Frame frame) {
-    channel.writeInbound(frame.encode().skipBytes(Integer.BYTES));
+    channel.writeInbound(frame);
   }
 }

@@ -61,7 +61,8 @@ class InboundConnectionFuzzTest {
       throws IOException {
     if (!serveStream(stream, chunkBytes).isEmpty()) {
       ByteBuf input = Unpooled.wrappedBuffer(stream);
-      Frame firstFrame = Frame.decode(input.readSlice(input.readInt()));
+      Frame firstFrame =
+          FrameDecoderTest.decodeFirstFrame(input.slice(0, Integer.BYTES + input.getInt(0)));
 
       assertThat(firstFrame.type()).isEqualTo(Frame.HELLO);
       assertThat(PeerHello.parseFrom(firstFrame.payload()).getAllFields())

@@ -35,7 +35,7 @@ class ShardHostTest {
     thread.execute(
         () -> {
           listener.onStateLoaded(new InMemoryStateStore());
-          listener.onLeadershipStarted(new Election(1, System.nanoTime(), false, _ -> false, 0));
+          listener.onLeadershipStarted(new Election(1, System.nanoTime(), false, _ -> false));
         });
     assertThat(host.inspectShard(Shard::isLeader).join()).isTrue();
 
