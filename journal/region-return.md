@@ -1,4 +1,4 @@
-Not shipped: this describes the code of commit 86bc872. The fixes that were taken from it have their own files, named by bug ID.
+The samples and the quota by time ship. The changes to the follower's admission and backlog belong to the unshipped Raft core, and a former leader's results are still committed before their owner sees them. The figures were measured on commit 86bc872.
 
 # A region's return
 

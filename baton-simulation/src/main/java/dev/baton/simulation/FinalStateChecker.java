@@ -7,6 +7,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.StateStore;
+import dev.baton.core.state.StateKeys;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.ListTasks;
 import dev.baton.protocol.Query;
@@ -60,11 +61,17 @@ final class FinalStateChecker {
             content.append(new String(key, ISO_8859_1)).append(new String(value, ISO_8859_1)));
     for (String taskId : taskIds) {
       boolean isRetained = log.getState().getTasks().findRetainedTask(taskId) != null;
+      String payload = TaskProgram.buildPayload(taskId);
+      byte[] labelHash = StateKeys.encodeSearchPrefix(Clients.CUSTOMER_LABEL + "=" + payload);
+      boolean hasPayload = content.indexOf(payload) >= 0;
+      boolean hasLabelHash = content.indexOf(new String(labelHash, ISO_8859_1)) >= 0;
       Invariant.PAYLOAD_ERASURE.check(
-          (content.indexOf(TaskProgram.buildPayload(taskId)) >= 0) == isRetained,
-          "the store contradicts is_retained=%b of task=%s",
+          hasPayload == isRetained && hasLabelHash == isRetained,
+          "task=%s has is_retained=%b, has_payload=%b and has_label_hash=%b",
+          taskId,
           isRetained,
-          taskId);
+          hasPayload,
+          hasLabelHash);
     }
   }
 
