@@ -12,9 +12,6 @@ public final class FormatVersions {
   /** Every peer can apply this format, so leaders write it until all report a newer one. */
   public static final int OLDEST_WRITTEN_LOG_ENTRY = 7;
 
-  /** The oldest format that can record a data loss. */
-  public static final int DATA_LOSS_LOG_ENTRY = 4;
-
   /** A shard's stored state has the newest format of the entries that were applied to it. */
   public static final int STORED_STATE = LOG_ENTRY;
 

@@ -13,7 +13,6 @@ import dev.baton.core.port.StateReader;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.StateKeys;
 import dev.baton.core.state.StoredValues;
-import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.ResultCode;
@@ -76,8 +75,6 @@ public final class QueryPlanner {
         .putAllUnresolvedCountsByProvider(countNames(state.getSteps().getUnresolvedProviders()))
         .putAllConflictedCountsByProvider(countNames(state.getConflicts().getProviders()))
         .setDataLossSuspected(state.isDataLossSuspected())
-        .setLossDecisionSupported(
-            state.getRecord().getFormatVersion() >= FormatVersions.DATA_LOSS_LOG_ENTRY)
         .putAllPausedProviders(state.getRecord().getPausedProvidersMap())
         .build();
   }

@@ -57,22 +57,16 @@ class OperatorApiTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "true, RESULT_CODE_OK, 70, 70",
-    "true, RESULT_CODE_DUPLICATE, 70, 0",
-    "false, RESULT_CODE_OK, 0, 0"
-  })
-  void decidesLossThatTheSummaryDoesNotShowYet(
-      boolean isSupported, ResultCode code, int expectedCommandCount, int expectedShardCount)
+  @CsvSource({"RESULT_CODE_OK, 70", "RESULT_CODE_DUPLICATE, 0"})
+  void decidesLossThatTheSummaryDoesNotShowYet(ResultCode code, int expectedShardCount)
       throws Exception {
-    api.cluster.summaryFields =
-        ShardSummary.newBuilder().setLossDecisionSupported(isSupported).build();
+
     api.cluster.commandCode = code;
 
     var response = api.sendRequest("POST", "/v1/cluster/confirm-disks", "{\"reason\":\"test\"}");
 
     assertThat(parseJson(response.body()).path("shards")).hasSize(expectedShardCount);
-    assertThat(api.cluster.commands).hasSize(expectedCommandCount);
+    assertThat(api.cluster.commands).hasSize(FakeCluster.SHARD_COUNT);
   }
 
   @Test

@@ -81,21 +81,18 @@ public final class DataLossEndpoints {
   }
 
   /**
-   * Yields whether the shard waited. An older release cannot apply {@code decision}. Otherwise it
-   * is always submitted, because a new leader may have yet to commit the loss that it suspects.
+   * Yields whether the shard waited. {@code decision} is always submitted, because a new leader may
+   * have yet to commit the loss that it suspects.
    */
   private Future<Boolean> submitDecision(int shard, Command decision) {
     return shards
         .submitQuery(shard, Query.newBuilder().setGetSummary(true))
         .compose(
-            result -> {
-              boolean isSuspected = result.getSummary().getDataLossSuspected();
-              return isSuspected || result.getSummary().getLossDecisionSupported()
-                  ? shards
-                      .submitCommand(shard, decision)
-                      .map(isDuplicate -> isSuspected || !isDuplicate)
-                  : Future.succeededFuture(false);
-            });
+            result ->
+                shards
+                    .submitCommand(shard, decision)
+                    .map(
+                        isDuplicate -> result.getSummary().getDataLossSuspected() || !isDuplicate));
   }
 
   private List<Integer> filterShards(IntPredicate condition) {

@@ -47,7 +47,7 @@ record EffectResolver(ShardClient shards, ResolveEffect resolution) {
   }
 
   private static Result compareResponse(EffectSummary saved, ProviderResponse response) {
-    // A server with log entry format 3 returns no digest.
+    // The conflict record of an expired task has no digest.
     boolean isSaved =
         saved.getSavedBodyDigest().isEmpty() || Resolutions.isResponseSaved(saved, response);
     if (!isSaved && saved.getIsResolvedExternally()) {

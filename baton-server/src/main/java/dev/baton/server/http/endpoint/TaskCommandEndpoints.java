@@ -148,7 +148,7 @@ public final class TaskCommandEndpoints {
             retry.getAttribution());
     // The request ID must not depend on the plan, which can differ between two attempts.
     Command.Builder command = request.addRequestId(Command.newBuilder().setRetryTask(retry));
-    var read = GetTask.newBuilder().setTaskId(taskId).setOmitInputBodies(true);
+    var read = GetTask.newBuilder().setTaskId(taskId).setOmitPayloads(true);
     return new HistoryPager(shards, request.getMemory(), read, /* allowStale= */ false)
         .streamPages(
             page -> {
