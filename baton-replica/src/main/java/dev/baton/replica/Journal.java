@@ -88,6 +88,8 @@ public final class Journal implements AutoCloseable {
   final BacklogScheduler applyScheduler =
       new BacklogScheduler(MAX_APPLIED_BACKLOG_COUNT, System::nanoTime);
 
+  @VisibleForTesting final PeriodicTasks storeMaintenance = new PeriodicTasks("store-maintenance");
+
   private final Map<Integer, SupervisedReplica> replicas = new ConcurrentHashMap<>();
   private long lastTickMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   private long deletablePosition;
@@ -147,7 +149,7 @@ public final class Journal implements AutoCloseable {
   /** Each has a thread of its own, because each can take longer than the others' intervals. */
   private void scheduleStoreTasks() {
     resources
-        .register(new PeriodicTasks("store-maintenance"))
+        .register(storeMaintenance)
         .scheduleTask(
             STORE_MAINTENANCE_INTERVAL, () -> runOnStores(RocksStateStore::runMaintenance));
     resources

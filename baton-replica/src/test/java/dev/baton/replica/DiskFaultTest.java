@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskFaultTest extends ClusterTestBase {
   @ParameterizedTest
-  @ValueSource(strings = {".segment", ".sst", ".blob", "MANIFEST"})
+  @ValueSource(strings = {".segment", ".sst", "history-", "MANIFEST"})
   void repairsFlippedByteFromPeers(String fileNamePart) throws IOException {
     cluster.commitUntilLogIsTruncated();
     cluster.crashNode("c");

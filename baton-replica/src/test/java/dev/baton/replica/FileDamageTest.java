@@ -21,7 +21,14 @@ class FileDamageTest extends ClusterTestBase {
     var random = new Random(SEED);
     for (String namePart :
         List.of(
-            ".segment", "bounds", ".sst", ".blob", "MANIFEST", "CURRENT", "OPTIONS", "IDENTITY")) {
+            ".segment",
+            "bounds",
+            ".sst",
+            "history-",
+            "MANIFEST",
+            "CURRENT",
+            "OPTIONS",
+            "IDENTITY")) {
       cluster.commitUntilLogIsTruncated();
       cluster.crashNode("a");
       Map<Path, byte[]> oldContents = new HashMap<>();

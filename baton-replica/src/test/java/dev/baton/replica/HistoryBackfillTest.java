@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.baton.replica.rpc.RpcMethod;
+import dev.baton.storage.store.UnreadableHistoryException;
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -104,5 +107,47 @@ class HistoryBackfillTest extends ClusterTestBase {
     assertThatThrownBy(node::getLocalValues).hasMessageContaining("instance=1 is missing");
     cluster.network.clearFilter();
     cluster.assertNoLoss("c");
+  }
+
+  @Test
+  void repairsDifferentDamagedHistoriesOfTwoReplicasFromEachOther() throws IOException {
+    cluster.commitValues(TaskSequence.LIVE_TASK_COUNT + 10);
+    cluster.assertNoLossOnAnyNode();
+    cluster.crashNode("c");
+
+    damageFirstHistoryFile("a", /* offset= */ 100);
+    damageFirstHistoryFile("b", /* offset= */ TaskSequence.PAYLOAD_BYTES * 3 / 2);
+
+    cluster.assertNoLossOnAnyNode();
+    assertThat(List.of("a", "b"))
+        .allSatisfy(name -> assertThat(cluster.getNode(name).loadCount).hasValue(1));
+  }
+
+  @Test
+  void reportsIncompleteCopyUntilDamageThatScrubFindsIsRepaired() throws IOException {
+    cluster.network.setFilter(
+        (_, _, _, serviceId) -> serviceId != RpcMethod.READ_HISTORY.serviceId());
+    TestNode node = cluster.getNode("a");
+    node.getRocksStore().flush();
+    Files.write(cluster.listFiles("a", "history-").getFirst(), new byte[0]);
+    awaitCondition().until(() -> cluster.hasCompleteHistory("a"));
+
+    node.getRocksStore().scrubBatch(Long.MAX_VALUE);
+
+    assertThat(cluster.hasCompleteHistory("a")).isFalse();
+    cluster.network.clearFilter();
+    awaitCondition().until(() -> cluster.hasCompleteHistory("a"));
+    assertThat(node.getLocalValues()).isEqualTo(cluster.getNode("b").getLocalValues());
+    assertThat(node.loadCount).hasValue(1);
+  }
+
+  private void damageFirstHistoryFile(String name, int offset) throws IOException {
+    try (var file =
+        new RandomAccessFile(cluster.listFiles(name, "history-").getFirst().toFile(), "rw")) {
+      file.seek(offset);
+      file.write(0);
+    }
+    assertThatThrownBy(cluster.getNode(name)::getLocalValues)
+        .isInstanceOf(UnreadableHistoryException.class);
   }
 }

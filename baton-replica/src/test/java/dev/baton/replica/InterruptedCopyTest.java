@@ -8,6 +8,7 @@ import dev.baton.core.port.Mutation;
 import dev.baton.core.state.StateKeys;
 import dev.baton.protocol.ArchivedTask;
 import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.TaskState;
 import dev.baton.replica.rpc.RpcMethod;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -66,7 +67,7 @@ class InterruptedCopyTest extends ClusterTestBase {
   private static void extendFirstHistory(TestNode node, int eventCount) {
     var task = ArchivedTask.newBuilder();
     task.getHeaderBuilder().setInstance(1);
-    task.getProgressBuilder().setEventCount(eventCount);
+    task.getProgressBuilder().setState(TaskState.TASK_STATE_COMPLETED).setEventCount(eventCount);
     var mutations = new ArrayList<Mutation>();
     mutations.add(
         new Mutation(

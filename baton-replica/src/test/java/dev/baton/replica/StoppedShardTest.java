@@ -76,7 +76,7 @@ class StoppedShardTest {
               root.resolve(name + "-marker"),
               false,
               TestCluster.SNAPSHOT_INTERVAL_BYTES);
-      nodes.add(new TestNode(options, network.createTransport(name), ASSIGNMENT));
+      nodes.add(new TestNode(options, network.createTransport(name), ASSIGNMENT, _ -> {}));
     }
   }
 

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.Mutation;
@@ -13,6 +14,7 @@ import dev.baton.protocol.ArchivedTask;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.ShardRecord;
+import dev.baton.protocol.TaskState;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,10 +32,11 @@ final class TaskSequence {
 
   private TaskSequence() {}
 
-  static List<Mutation> appendValue(StateReader store, long term, long value) {
+  static List<Mutation> appendValue(StateReader store, long term, long value, ByteString payload) {
     long instance = readCounter(store, LAST_INSTANCE_KEY) + 1;
     var event = HistoryEvent.newBuilder().setTimeMillis(value);
     event.getStepScheduledBuilder().setEffectKey("x".repeat(PAYLOAD_BYTES));
+    event.getStepScheduledBuilder().getDefinitionBuilder().getRequestBuilder().setBody(payload);
     ShardRecord shard =
         ShardRecord.newBuilder()
             .setLastTerm(term)
@@ -52,7 +55,7 @@ final class TaskSequence {
       String taskId = "task-" + finishedInstance;
       var task = ArchivedTask.newBuilder();
       task.getHeaderBuilder().setInstance(finishedInstance);
-      task.getProgressBuilder().setEventCount(1);
+      task.getProgressBuilder().setState(TaskState.TASK_STATE_COMPLETED).setEventCount(1);
       mutations.add(new Mutation(Keyspace.LIVE, encodeHeaderKey(finishedInstance), null));
       mutations.add(
           new Mutation(
@@ -72,7 +75,10 @@ final class TaskSequence {
     event.getEffectConflictedBuilder().setStepIndex(0);
     var task = ArchivedTask.newBuilder();
     task.getHeaderBuilder().setInstance(1);
-    task.getProgressBuilder().setEventCount(2).setConflictCount(1);
+    task.getProgressBuilder()
+        .setState(TaskState.TASK_STATE_COMPLETED)
+        .setEventCount(2)
+        .setConflictCount(1);
     return List.of(
         new Mutation(
             Keyspace.INDEX,

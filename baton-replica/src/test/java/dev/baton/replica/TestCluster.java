@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.apache.commons.io.FileUtils;
 import org.awaitility.core.ConditionFactory;
 
@@ -90,11 +91,15 @@ final class TestCluster implements AutoCloseable {
   }
 
   void startNode(String name, VoterAssignment assignment) throws IOException {
-    openNode(name, assignment, false);
+    openNode(name, assignment, false, _ -> {});
   }
 
   void startNodeWithConfirmedDisk(String name) throws IOException {
-    openNode(name, INITIAL_ASSIGNMENT, true);
+    openNode(name, INITIAL_ASSIGNMENT, true, _ -> {});
+  }
+
+  void startNodeWithoutStoreMaintenance(String name) throws IOException {
+    openNode(name, INITIAL_ASSIGNMENT, false, journal -> journal.storeMaintenance.close());
   }
 
   /** Stops a node without a message to its peers. Unflushed state is lost, and the marker stays. */
@@ -129,6 +134,10 @@ final class TestCluster implements AutoCloseable {
   /** Returns whether the node may vote, although its Raft node may not have started yet. */
   boolean hasJoinedLog(String name) {
     return queryPosition(name).getJoined();
+  }
+
+  boolean hasCompleteHistory(String name) {
+    return queryPosition(name).getHistoryComplete();
   }
 
   /** Returns once the node's store files hold the entries that it has applied. */
@@ -325,7 +334,11 @@ final class TestCluster implements AutoCloseable {
     return root.resolve(name + "-marker");
   }
 
-  private void openNode(String name, VoterAssignment assignment, boolean diskConfirmedCurrent)
+  private void openNode(
+      String name,
+      VoterAssignment assignment,
+      boolean diskConfirmedCurrent,
+      Consumer<Journal> journalSetup)
       throws IOException {
     var options =
         new JournalOptions(
@@ -336,7 +349,7 @@ final class TestCluster implements AutoCloseable {
             getMarkerDirectory(name),
             diskConfirmedCurrent,
             snapshotIntervalBytes);
-    nodes.put(name, new TestNode(options, network.createTransport(name), assignment));
+    nodes.put(name, new TestNode(options, network.createTransport(name), assignment, journalSetup));
     network.reconnectNode(name);
   }
 }

@@ -14,6 +14,7 @@ import dev.baton.protocol.ResolveEffect;
 import dev.baton.protocol.StartTask;
 import dev.baton.replica.catchup.ReplicaStatus;
 import dev.baton.storage.FaultySegmentStore;
+import dev.baton.storage.store.RocksStateStore;
 import dev.baton.transport.PeerTransport;
 import java.io.IOException;
 import java.util.HashMap;
@@ -27,6 +28,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /** One run of a server with one shard, whose state is the list of the committed values. */
 final class TestNode implements ReplicaListener, AutoCloseable {
@@ -46,12 +48,17 @@ final class TestNode implements ReplicaListener, AutoCloseable {
   private volatile long leaderTerm;
   private volatile long lastAppliedIndex;
 
-  TestNode(JournalOptions options, PeerTransport transport, VoterAssignment assignment)
+  TestNode(
+      JournalOptions options,
+      PeerTransport transport,
+      VoterAssignment assignment,
+      Consumer<Journal> journalSetup)
       throws IOException {
     name = options.nodeName();
     journal =
         Journal.open(
             options, transport, segmentStore -> disk = new FaultySegmentStore(segmentStore));
+    journalSetup.accept(journal);
     replica = journal.startReplica(0, assignment, shardExecutor, this);
   }
 
@@ -124,6 +131,10 @@ final class TestNode implements ReplicaListener, AutoCloseable {
     return store;
   }
 
+  RocksStateStore getRocksStore() {
+    return ((SupervisedReplica) replica).getStoreDirectory().getStore();
+  }
+
   long getLastAppliedIndex() {
     return lastAppliedIndex;
   }
@@ -146,7 +157,11 @@ final class TestNode implements ReplicaListener, AutoCloseable {
     store.write(
         index,
         entry.getCommands(0).hasStartTask()
-            ? TaskSequence.appendValue(store, term, entry.getSequence())
+            ? TaskSequence.appendValue(
+                store,
+                term,
+                entry.getSequence(),
+                entry.getCommands(0).getStartTask().getSpecification().getInput())
             : entry.getCommands(0).hasResolveEffect()
                 ? TaskSequence.appendConflict()
                 : TaskSequence.expireFinishedTasks(store));

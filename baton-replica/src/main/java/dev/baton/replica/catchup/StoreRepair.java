@@ -55,7 +55,16 @@ public final class StoreRepair {
 
   /** A chunk that no peer supplies is requested again by the next call. */
   void repairDamagedChunks() {
-    copier.copyHistories(store.listDamagedChunks().stream().map(this::createRequest).toList());
+    store.searchDamagedFiles();
+    List<DamagedChunk> chunks = store.listDamagedChunks();
+    if (!chunks.isEmpty()
+        && copier.copyHistories(chunks.stream().map(this::createRequest).toList())
+            == HistoryCopier.Result.COMPLETE) {
+      logger.info(
+          "Repaired chunk_count={} of the histories of shard={}",
+          chunks.size(),
+          context.getShard());
+    }
   }
 
   /** Reads one batch if a cycle is due. */
@@ -85,12 +94,6 @@ public final class StoreRepair {
     return new HistoryCopier.Request(
         new HistoryCopier.EventRange(
             chunk.getInstance(), chunk.getFirstSequence(), chunk.getEndSequence()),
-        (firstSequence, events) -> repairChunk(chunk, firstSequence, events));
-  }
-
-  private void repairChunk(DamagedChunk chunk, int firstSequence, List<byte[]> events) {
-    store.repairChunk(chunk, firstSequence, events);
-    logger.info(
-        "Repaired the history of instance={} in shard={}", chunk.getInstance(), context.getShard());
+        (firstSequence, events) -> store.repairChunk(chunk, firstSequence, events));
   }
 }

@@ -2,14 +2,16 @@ package dev.baton.storage.store;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.DBOptions;
@@ -20,6 +22,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
+import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -39,32 +42,49 @@ final class Database implements AutoCloseable {
   /** The exclusive end of the keys in every family. */
   static final byte[] END_KEY = {(byte) 0xff};
 
+  /**
+   * Every family has the number of the last batch under this key, which no scan includes. RocksDB
+   * does not notice if a damaged MANIFEST lacks a part of an atomic flush.
+   */
+  private static final byte[] BATCH_NUMBER_KEY = END_KEY;
+
   private final List<ColumnFamilyHandle> handles = new ArrayList<>();
   private final Map<Family, ColumnFamilyHandle> handlesByFamily = new EnumMap<>(Family.class);
   private final WriteOptions writeOptions;
   private final RocksDB database;
+  private long batchNumber;
   private boolean hasFailedWrite;
 
   Database(Path directory, DBOptions options, StoreResources resources) throws RocksDBException {
     writeOptions = resources.writeOptions;
-    database = openDatabase(directory, options, resources.selectColumnFamilies());
+    ManifestRepair.truncateTornAppend(directory);
+    database =
+        RocksDB.open(options, directory.toString(), resources.selectColumnFamilies(), handles);
     for (Family family : Family.values()) {
       handlesByFamily.put(family, handles.get(handlesByFamily.size()));
     }
+    try {
+      batchNumber = readCommonBatchNumber();
+    } catch (RocksDBException e) {
+      database.close();
+      throw e;
+    }
   }
 
-  private RocksDB openDatabase(
-      Path directory, DBOptions options, List<ColumnFamilyDescriptor> families)
-      throws RocksDBException {
-    try {
-      return RocksDB.open(options, directory.toString(), families, handles);
-    } catch (RocksDBException e) {
-      if (!new StoreException(directory, e).isCorruption()
-          || !ManifestRepair.truncateZeroSectors(directory)) {
-        throw e;
-      }
-      return RocksDB.open(options, directory.toString(), families, handles);
+  private long readCommonBatchNumber() throws RocksDBException {
+    var numbersByFamily = new EnumMap<Family, Long>(Family.class);
+    for (Family family : Family.values()) {
+      byte[] value = getValue(null, family, BATCH_NUMBER_KEY);
+      numbersByFamily.put(family, value == null ? 0 : Longs.fromByteArray(value));
     }
+    Set<Long> numbers = Set.copyOf(numbersByFamily.values());
+    if (numbers.size() > 1) {
+      String message =
+          "The column families are at different flushes, with batch numbers " + numbersByFamily;
+      throw new RocksDBException(
+          message, new Status(Status.Code.Corruption, Status.SubCode.None, message));
+    }
+    return Iterables.getOnlyElement(numbers);
   }
 
   ColumnFamilyHandle getHandle(Family family) {
@@ -131,7 +151,13 @@ final class Database implements AutoCloseable {
     boolean isWritten = false;
     try (var batch = new WriteBatch()) {
       editor.editBatch(batch);
-      database.write(writeOptions, batch);
+      if (batch.count() > 0) {
+        byte[] number = Longs.toByteArray(++batchNumber);
+        for (ColumnFamilyHandle handle : handles) {
+          batch.put(handle, BATCH_NUMBER_KEY, number);
+        }
+        database.write(writeOptions, batch);
+      }
       isWritten = true;
     } finally {
       hasFailedWrite |= !isWritten;

@@ -57,8 +57,9 @@ final class HistoryAppender implements Closeable {
     fileNumber = end.fileNumber();
     if (end.offset() > 0) {
       Path file = HistoryFiles.getPath(directory, fileNumber);
-      if (file.toFile().length() < end.offset()) {
-        // The file is damaged. Chunk lists refer to the missing offsets, so none is used again.
+      if (file.toFile().length() < end.offset() || !files.isOriginal(fileNumber)) {
+        // The file is damaged, or newer than the database. Chunk lists refer to its offsets, so
+        // none is used again.
         fileNumber++;
         return;
       }

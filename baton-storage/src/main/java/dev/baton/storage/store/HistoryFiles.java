@@ -135,6 +135,15 @@ final class HistoryFiles implements Closeable {
     }
   }
 
+  /** Returns false for a file that is rewritten or missing, or has a corrupt header. */
+  boolean isOriginal(int fileNumber) throws IOException {
+    try (HistoryFile file = openFile(fileNumber)) {
+      return file.isOriginal();
+    } catch (CorruptHistoryException _) {
+      return false;
+    }
+  }
+
   /** Returns false if the sealed file is compressed already. */
   boolean compressFile(int fileNumber) throws IOException {
     try (HistoryFile file = openFile(fileNumber)) {
@@ -152,11 +161,7 @@ final class HistoryFiles implements Closeable {
    * Returns false, and changes nothing, unless the file is an original.
    */
   boolean zeroRanges(int fileNumber, RangeSet<Integer> garbage) throws IOException {
-    try (HistoryFile file = openFile(fileNumber)) {
-      if (!file.isOriginal()) {
-        return false;
-      }
-    } catch (CorruptHistoryException _) {
+    if (!isOriginal(fileNumber)) {
       return false;
     }
     ByteBuffer zeros = ByteBuffer.allocate(ZERO_BUFFER_BYTES);

@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -46,6 +47,7 @@ final class HistoryStore implements Closeable {
   private static final int MAX_DAMAGED_CHUNK_COUNT = 4096;
 
   private final Map<Chunk, DamagedChunk> damagedChunks = new ConcurrentHashMap<>();
+  private final Set<Integer> suspectFileNumbers = ConcurrentHashMap.newKeySet();
   private final Path directory;
   private final Database database;
   private final HistoryFiles files;
@@ -85,6 +87,16 @@ final class HistoryStore implements Closeable {
 
   GarbageCollector getCollector() {
     return collector;
+  }
+
+  /** Returns the damaged files that {@link DamageSearch} has yet to finish, and then removes. */
+  Set<Integer> getSuspectFileNumbers() {
+    return suspectFileNumbers;
+  }
+
+  /** Counts repaired chunks too, until {@link #forgetReplacedChunks}. */
+  boolean hasManyDamagedChunks() {
+    return damagedChunks.size() >= MAX_DAMAGED_CHUNK_COUNT / 2;
   }
 
   /** Appends events to the files. The database lists them from its next batch on. */
@@ -201,12 +213,16 @@ final class HistoryStore implements Closeable {
 
   /** Returns the chunks that a read has failed on, and that are neither repaired nor deleted. */
   List<DamagedChunk> listDamagedChunks() throws RocksDBException {
+    forgetReplacedChunks();
+    return List.copyOf(damagedChunks.values());
+  }
+
+  void forgetReplacedChunks() throws RocksDBException {
     for (DamagedChunk damaged : List.copyOf(damagedChunks.values())) {
       if (!isListed(damaged.getInstance(), damaged.chunk)) {
         damagedChunks.remove(damaged.chunk);
       }
     }
-    return List.copyOf(damagedChunks.values());
   }
 
   static Mutation buildPut(long instance, int sequence, byte[] event) {
@@ -260,9 +276,10 @@ final class HistoryStore implements Closeable {
     } catch (IOException e) {
       if (damagedChunks.size() < MAX_DAMAGED_CHUNK_COUNT
           && isListed(instance, chunk)
-          && damagedChunks.putIfAbsent(chunk, new DamagedChunk(instance, chunk)) == null) {
+          && damagedChunks.putIfAbsent(chunk, new DamagedChunk(instance, chunk)) == null
+          && suspectFileNumbers.add(chunk.fileNumber())) {
         logger.error(
-            "The history of instance={} is corrupt in {}, and will be copied from a peer. {}",
+            "The history of instance={} is corrupt in {}, and will be copied from a peer, as will others in that file. {}",
             instance,
             HistoryFiles.getPath(directory, chunk.fileNumber()),
             e.getMessage());

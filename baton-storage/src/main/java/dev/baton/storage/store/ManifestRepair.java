@@ -1,63 +1,109 @@
 package dev.baton.storage.store;
 
+import static dev.baton.storage.file.FileOperations.SECTOR_BYTES;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.baton.storage.file.FileOperations;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A file system can save a file's new size before its data. RocksDB drops a MANIFEST record that is
- * cut off, but reports one that ends in sectors of zeros as corruption.
+ * After a power loss, any sectors of the last append to a MANIFEST can read as zeros. RocksDB drops
+ * an append that is cut off. But it reports most zeros as corruption, and skips those before the
+ * end of a block, so that it can recover only some column families of an atomic flush. See
+ * journal/T-partial-flush.md.
  */
 final class ManifestRepair {
   private static final Logger logger = LoggerFactory.getLogger(ManifestRepair.class);
 
+  /** No record crosses the end of a block. A remainder that is shorter than a header is padding. */
+  static final int BLOCK_BYTES = 32 << 10;
+
+  /** The checksum of the type and the payload (4 bytes), the payload's size (2) and the type. */
+  static final int HEADER_BYTES = 7;
+
+  private static final int TYPE_OFFSET = HEADER_BYTES - 1;
+  private static final int CHECKSUM_MASK_ROTATION = 15;
+  private static final int CHECKSUM_MASK_DELTA = 0xa282ead8;
+  private static final byte[] ZERO_SECTOR = new byte[SECTOR_BYTES];
+
   private ManifestRepair() {}
 
   /**
-   * Removes the trailing sectors of zeros from each MANIFEST, and returns whether there were any. A
-   * valid record can end in zeros too, so the store must have failed to open.
+   * Truncates each MANIFEST at its first invalid record, if a sector of that record holds only
+   * zeros. Other damage is left for RocksDB to report.
    */
-  static boolean truncateZeroSectors(Path storeDirectory) {
-    boolean isTruncated = false;
+  static void truncateTornAppend(Path storeDirectory) {
     try (DirectoryStream<Path> files = Files.newDirectoryStream(storeDirectory, "MANIFEST-*")) {
       for (Path file : files) {
-        isTruncated |= truncateFile(file);
+        truncateFile(file);
       }
     } catch (IOException | DirectoryIteratorException e) {
       logger.warn("Cannot check the MANIFEST in {} for a torn write", storeDirectory, e);
     }
-    return isTruncated;
   }
 
-  private static boolean truncateFile(Path file) throws IOException {
+  /** Returns the end of the record at {@code offset} according to its header. */
+  static int getRecordEnd(byte[] block, int offset) {
+    return offset
+        + HEADER_BYTES
+        + ByteBuffer.wrap(block).order(ByteOrder.LITTLE_ENDIAN).getChar(offset + Integer.BYTES);
+  }
+
+  private static void truncateFile(Path file) throws IOException {
     try (FileChannel channel = FileChannel.open(file, READ, WRITE)) {
-      long endOffset = channel.size();
-      while (endOffset > 0) {
-        int sectorBytes = Math.floorMod(endOffset - 1, FileOperations.SECTOR_BYTES) + 1;
-        ByteBuffer sector = ByteBuffer.allocate(sectorBytes);
-        FileOperations.readFully(channel, endOffset - sectorBytes, sector);
-        if (!Arrays.equals(sector.array(), new byte[sectorBytes])) {
-          break;
+      for (long blockOffset = 0; blockOffset < channel.size(); blockOffset += BLOCK_BYTES) {
+        byte[] block = new byte[(int) Math.min(BLOCK_BYTES, channel.size() - blockOffset)];
+        FileOperations.readFully(channel, blockOffset, ByteBuffer.wrap(block));
+        for (int offset = 0; offset + HEADER_BYTES <= block.length; ) {
+          if (!isRecordValid(block, offset)) {
+            if (hasZeroSector(block, offset)) {
+              long endOffset = blockOffset + offset;
+              logger.warn(
+                  "Truncating file={} at offset={}, where a write was torn", file, endOffset);
+              channel.truncate(endOffset);
+            }
+            return;
+          }
+          offset = getRecordEnd(block, offset);
         }
-        endOffset -= sectorBytes;
       }
-      if (endOffset == channel.size()) {
-        return false;
-      }
-      logger.warn("Truncating file={} at offset={}, where a write was torn", file, endOffset);
-      channel.truncate(endOffset);
-      return true;
     }
+  }
+
+  private static boolean isRecordValid(byte[] block, int offset) {
+    int endOffset = getRecordEnd(block, offset);
+    if (endOffset > block.length) {
+      return false;
+    }
+    var checksum = new CRC32C();
+    checksum.update(block, offset + TYPE_OFFSET, endOffset - offset - TYPE_OFFSET);
+    return ByteBuffer.wrap(block).order(ByteOrder.LITTLE_ENDIAN).getInt(offset)
+        == Integer.rotateRight((int) checksum.getValue(), CHECKSUM_MASK_ROTATION)
+            + CHECKSUM_MASK_DELTA;
+  }
+
+  /** The record's first sector counts from {@code offset} on, because an append may start there. */
+  private static boolean hasZeroSector(byte[] block, int offset) {
+    int recordEndOffset = Math.min(getRecordEnd(block, offset), block.length);
+    for (int startOffset = offset; startOffset < recordEndOffset; ) {
+      int endOffset = Math.min((startOffset / SECTOR_BYTES + 1) * SECTOR_BYTES, block.length);
+      if (Arrays.equals(block, startOffset, endOffset, ZERO_SECTOR, 0, endOffset - startOffset)) {
+        return true;
+      }
+      startOffset = endOffset;
+    }
+    return false;
   }
 }

@@ -37,9 +37,12 @@ import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.DBOptions;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Snapshot;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One shard's RocksDB database and history files. Writes become durable at the next flush. */
 public final class RocksStateStore implements StateStore, AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(RocksStateStore.class);
   private static final byte[] APPLIED_INDEX_KEY = "applied_index".getBytes(UTF_8);
   private static final byte[] BACKFILL_CURSOR_KEY = "backfill_cursor".getBytes(UTF_8);
   private static final byte[] RECENT_CURSOR_KEY = "recent_backfill_cursor".getBytes(UTF_8);
@@ -66,6 +69,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
   private final StoreMigration migration;
   private final Prefetcher prefetcher;
   private final Scrubber scrubber;
+  private final DamageSearch damageSearch;
   private final Lock collectionLock = new ReentrantLock();
 
   // Use of a closed native handle crashes the process, so closing excludes every operation.
@@ -109,6 +113,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
       indexPayloads = new IndexPayloads(database);
       labelEraser = new LabelEraser(database);
       scrubber = new Scrubber(database, history);
+      damageSearch = new DamageSearch(database, history);
       prefetcher.setIndexBytes(database.readSizeBytes(Family.INDEX));
       migration =
           new StoreMigration(
@@ -289,6 +294,16 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     return chunks;
   }
 
+  /** Returns whether a chunk awaits its repair, or a damaged file its search. */
+  boolean hasKnownDamage() {
+    return !history.getSuspectFileNumbers().isEmpty() || !listDamagedChunks().isEmpty();
+  }
+
+  /** See {@link DamageSearch#searchBatch}. One thread at a time calls this. */
+  public void searchDamagedFiles() {
+    runOperation(damageSearch::searchBatch);
+  }
+
   /** Imports consecutive events of {@code chunk}, unless it has been deleted or replaced. */
   public void repairChunk(DamagedChunk chunk, int firstSequence, List<byte[]> events) {
     importEvents(chunk.getInstance(), firstSequence, events, () -> isListed(chunk));
@@ -392,6 +407,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
           if (migration.isPending() && !migration.moveBatch() && listOpenSnapshots().isEmpty()) {
             database.flush();
             migration.finishMigration();
+            logger.info("Migrated the store in {}", directory);
           }
           if (history.getAppender().getUnsyncedBytes() >= MAX_UNSYNCED_HISTORY_BYTES) {
             history.getAppender().syncFiles();

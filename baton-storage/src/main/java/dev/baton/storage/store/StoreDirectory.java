@@ -57,7 +57,7 @@ public final class StoreDirectory {
     return openStore != null
         && !failed
         && openStore.getBackfillCursor() == null
-        && openStore.listDamagedChunks().isEmpty();
+        && !openStore.hasKnownDamage();
   }
 
   /** Opens the store unless it is open and healthy. A corrupt one is replaced by an empty one. */

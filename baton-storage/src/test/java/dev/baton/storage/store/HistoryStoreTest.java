@@ -14,6 +14,7 @@ import dev.baton.core.state.StateKeys;
 import dev.baton.core.state.StoredValues;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.LogEntry;
+import dev.baton.storage.BlobStoreWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,23 +30,16 @@ import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rocksdb.ColumnFamilyDescriptor;
-import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.ColumnFamilyOptions;
-import org.rocksdb.CompressionType;
-import org.rocksdb.DBOptions;
-import org.rocksdb.FlushOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.WriteOptions;
 
 class HistoryStoreTest {
   private static final int TASK_COUNT = 12;
@@ -329,19 +323,47 @@ class HistoryStoreTest {
     assertThat(failures).isEmpty();
   }
 
-  @Test
-  void appendsToNewFileIfNewestOneIsTruncated() throws Exception {
+  @ParameterizedTest
+  @EnumSource(Damage.class)
+  void appendsReadableEventsIfNewestFileIsDamaged(Damage damage) throws Exception {
     openStore(new Disk());
     writeTasks(0);
     awaitAutomaticFlush();
     store.close();
-    damageFile(HistoryFiles.getPath(directory, 1), Damage.TRUNCATE);
+    damageFile(HistoryFiles.getPath(directory, 1), damage);
 
     openStore(new Disk());
     writeTasks(1);
     assertThat(store.scrubBatch(Long.MAX_VALUE)).isFalse();
+    assertThat(store.listDamagedChunks())
+        .isNotEmpty()
+        .allMatch(chunk -> chunk.getEndSequence() == 2);
     repairChunks();
 
+    model.assertContents(store);
+  }
+
+  @Test
+  void findsEveryChunkOfLostFileAfterOneRead() throws IOException {
+    int taskCount = 5000;
+    openStore(new Disk());
+    writeMutations(
+        IntStream.range(0, taskCount)
+            .mapToObj(instance -> model.createEvent(instance, 0, 1))
+            .toList());
+    store.flush();
+    damageFile(HistoryFiles.getPath(directory, 1), Damage.DELETE);
+    assertThatThrownBy(() -> store.get(Keyspace.HISTORY, StateKeys.encodeEventKey(0, 0)))
+        .isInstanceOf(UnreadableHistoryException.class);
+
+    // The chunks exceed the number that the store records at once.
+    for (int round = 0; round < 3; round++) {
+      assertThat(store.hasKnownDamage()).isTrue();
+      store.searchDamagedFiles();
+      repairChunks();
+    }
+
+    assertThat(store.hasKnownDamage()).isFalse();
     model.assertContents(store);
   }
 
@@ -368,8 +390,8 @@ class HistoryStoreTest {
     DamagedChunk chunk = store.listDamagedChunks().getFirst();
     deleteTasks(1, 2);
 
-    store.repairChunk(chunk, events);
-    store.importHistory(1, events, /* isRetained= */ () -> false);
+    store.repairChunk(chunk, 0, events);
+    store.importEvents(1, 0, events, /* isRetained= */ () -> false);
 
     model.assertContents(store);
   }
@@ -450,12 +472,14 @@ class HistoryStoreTest {
     assertThat(crashCount).isGreaterThan(120);
   }
 
-  @Test
-  void migratesFormat4ThroughCrashAtEveryFileOperation() throws Throwable {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void migratesBlobStoreThroughCrashAtEveryFileOperation(boolean revertsDirectory)
+      throws Throwable {
     int crashCount =
         crashAtEveryOperation(
-            /* revertsDirectory= */ true,
-            this::writeFormat4Store,
+            revertsDirectory,
+            this::writeBlobStore,
             () -> {
               writeTasks(2);
               appendEvents(0, TASK_COUNT);
@@ -470,6 +494,64 @@ class HistoryStoreTest {
 
     assertThat(crashCount).isGreaterThan(50);
     assertThat(MoreFiles.listFiles(directory)).noneMatch(file -> file.toString().endsWith(".blob"));
+  }
+
+  @Test
+  void replacesOldEventThatWasAheadOfState() throws RocksDBException {
+    BlobStoreWriter.writeStore(directory, 1, List.of(model.createEvent(1, 0, 1000)));
+    openStore(new Disk());
+
+    appendEvents(1, 2);
+
+    assertEventsOfEachTask();
+    finishMigration();
+    assertEventsOfEachTask();
+  }
+
+  @Test
+  void keepsViewCompleteWhileMigrationMovesItsEvents() throws RocksDBException, IOException {
+    writeBlobStore();
+    openStore(new Disk());
+    StoreModel viewModel = model.createCopy();
+
+    try (StoreView view = store.openView()) {
+      deleteTasks(0, 2);
+      finishMigration();
+      eraseDeletedPayloads();
+
+      viewModel.assertContents(view);
+    }
+    finishMigration();
+    eraseDeletedPayloads();
+    model.assertContents(store);
+    model.assertPayloadsInFiles(directory);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void erasesAllHistoriesAtImport(boolean isMigrating) throws RocksDBException, IOException {
+    if (isMigrating) {
+      writeBlobStore();
+    }
+    openStore(new Disk());
+    writeTasks(2);
+    store.flush();
+    compressFiles();
+    writeTasks(3);
+    IntStream.range(0, TASK_COUNT)
+        .forEach(instance -> model.applyMutations(model.listDeletions(instance)));
+
+    store.startImport(/* deletesHistories= */ true, List.of(), new byte[1], new byte[1]);
+    model.assertContents(store);
+    // The peer has used the instance again.
+    writeMutations(List.of(model.createEvent(1, 0, 100)));
+    finishMigration();
+    eraseDeletedPayloads();
+
+    store.close();
+    openStore(new Disk());
+    model.assertContents(store);
+    model.assertPayloadsInFiles(directory);
   }
 
   /** Returns the number of operations of {@code scenario}. */
@@ -514,38 +596,11 @@ class HistoryStoreTest {
     }
   }
 
-  private void writeFormat4Store() throws RocksDBException {
+  private void writeBlobStore() throws RocksDBException {
     var mutations = new ArrayList<>(createTasks(0));
     mutations.addAll(createTasks(1));
     recordMutations(mutations);
-    var handles = new ArrayList<ColumnFamilyHandle>();
-    try (var options =
-            new DBOptions().setCreateIfMissing(true).setCreateMissingColumnFamilies(true);
-        var familyOptions =
-            new ColumnFamilyOptions()
-                .setCompressionType(CompressionType.NO_COMPRESSION)
-                .setEnableBlobFiles(true)
-                .setMinBlobSize(256);
-        var writeOptions = new WriteOptions().setDisableWAL(true);
-        var flushOptions = new FlushOptions();
-        RocksDB database =
-            RocksDB.open(
-                options,
-                directory.toString(),
-                Stream.of("default", "LIVE", "INDEX", "HISTORY")
-                    .map(name -> new ColumnFamilyDescriptor(name.getBytes(UTF_8), familyOptions))
-                    .toList(),
-                handles)) {
-      for (Mutation mutation : mutations) {
-        database.put(
-            handles.get(mutation.keyspace() == Keyspace.INDEX ? 2 : 3),
-            writeOptions,
-            mutation.key(),
-            mutation.value());
-      }
-      database.put(writeOptions, "applied_index".getBytes(UTF_8), Longs.toByteArray(1));
-      database.flush(flushOptions, handles);
-    }
+    BlobStoreWriter.writeStore(directory, model.getAppliedIndex(), mutations);
   }
 
   private void awaitAutomaticFlush() {
@@ -578,7 +633,11 @@ class HistoryStoreTest {
 
   private void repairChunks() {
     for (DamagedChunk chunk : store.listDamagedChunks()) {
-      store.repairChunk(chunk, model.listEvents(chunk.getInstance()));
+      List<byte[]> events = model.listEvents(chunk.getInstance());
+      // One page for each event, as from peers that each hold a part.
+      for (int sequence = chunk.getFirstSequence(); sequence < chunk.getEndSequence(); sequence++) {
+        store.repairChunk(chunk, sequence, List.of(events.get(sequence)));
+      }
     }
   }
 

@@ -1,12 +1,25 @@
 package dev.baton.storage.store;
 
 import static dev.baton.storage.file.FileOperations.SECTOR_BYTES;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Bytes;
+import dev.baton.core.apply.ApplyObserver;
+import dev.baton.core.apply.StateMachine;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.Mutation;
+import dev.baton.core.state.ShardState;
+import dev.baton.core.state.StateKeys;
+import dev.baton.protocol.CancelTask;
+import dev.baton.protocol.Command;
+import dev.baton.protocol.DeletePayloads;
+import dev.baton.protocol.FormatVersions;
+import dev.baton.protocol.LogEntry;
+import dev.baton.protocol.StartTask;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,11 +36,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
 
 class RocksStateStoreTest {
-  private static final byte[] KEY = {1};
+  private static final String LABEL = "customer-4711";
+  private static final byte[] KEY = StateKeys.encodeEventKey(1, 0);
 
   @TempDir Path directory;
   private final StoreResources resources = new StoreResources();
@@ -72,15 +89,15 @@ class RocksStateStoreTest {
     store.write(
         1,
         IntStream.of(0xf0, 0x80, 0x01, 0x7f)
-            .mapToObj(key -> new Mutation(keyspace, new byte[] {(byte) key}, KEY))
+            .mapToObj(key -> new Mutation(keyspace, encodeKey(key), KEY))
             .toList());
     var keys = new ArrayList<Integer>();
 
     store.scan(
         keyspace,
-        new byte[] {0x7f},
-        new byte[] {(byte) 0xf0},
-        (key, _) -> keys.add(Byte.toUnsignedInt(key[0])));
+        encodeKey(0x7f),
+        encodeKey(0xf0),
+        (key, _) -> keys.add(Byte.toUnsignedInt(key[Long.BYTES - 1])));
 
     assertThat(keys).containsExactly(0x7f, 0x80);
   }
@@ -133,6 +150,66 @@ class RocksStateStoreTest {
             StoreException.class, failure -> assertThat(failure.isCorruption()).isTrue());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void erasesLabelOfDeletedTaskFromEveryFile(boolean restarts)
+      throws IOException, RocksDBException {
+    store.eraseDeletedLabels();
+    StartTask.Builder start = StartTask.newBuilder().setTaskId("task");
+    start.getSpecificationBuilder().putLabels("customer", LABEL);
+    applyAndFlush(Command.newBuilder().setStartTask(start));
+    applyAndFlush(Command.newBuilder().setCancelTask(CancelTask.newBuilder().setTaskId("task")));
+    assertThat(readTableRecords()).contains(LABEL);
+    applyAndFlush(
+        Command.newBuilder().setDeletePayloads(DeletePayloads.newBuilder().setTaskId("task")));
+    if (restarts) {
+      store.close();
+      openStore();
+    }
+
+    store.eraseDeletedLabels();
+
+    store.close();
+    assertThat(readTableRecords())
+        .doesNotContain(
+            LABEL, new String(StateKeys.encodeSearchPrefix("customer=" + LABEL), ISO_8859_1));
+  }
+
+  private void applyAndFlush(Command.Builder command) {
+    var state = new ShardState(store);
+    long index = store.getAppliedIndex() + 1;
+    new StateMachine("test", state, ApplyObserver.NONE)
+        .applyEntry(
+            index,
+            1,
+            LogEntry.newBuilder()
+                .setFormatVersion(FormatVersions.LOG_ENTRY)
+                .setSequence(index)
+                .addCommands(command)
+                .build());
+    state.saveChanges();
+    store.flush();
+  }
+
+  private String readTableRecords() throws IOException, RocksDBException {
+    var text = new StringBuilder();
+    for (Path file : MoreFiles.listFiles(directory)) {
+      if (file.toString().endsWith(".sst")) {
+        try (var options = new Options();
+            var readOptions = new ReadOptions();
+            var reader = new SstFileReader(options)) {
+          reader.open(file.toString());
+          try (var records = reader.newIterator(readOptions)) {
+            for (records.seekToFirst(); records.isValid(); records.next()) {
+              text.append(new String(Bytes.concat(records.key(), records.value()), ISO_8859_1));
+            }
+          }
+        }
+      }
+    }
+    return text.toString();
+  }
+
   @Test
   void throwsAfterClose() {
     store.close();
@@ -155,5 +232,9 @@ class RocksStateStoreTest {
 
   private Path findManifest() throws IOException {
     return directory.resolve(Files.readString(directory.resolve("CURRENT")).strip());
+  }
+
+  private static byte[] encodeKey(int lastInstanceByte) {
+    return StateKeys.encodeEventKey(lastInstanceByte, 0);
   }
 }
