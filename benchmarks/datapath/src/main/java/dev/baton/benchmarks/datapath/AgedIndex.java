@@ -11,7 +11,6 @@ import dev.baton.protocol.Command;
 import dev.baton.protocol.ExpireTasks;
 import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.LogEntry;
-import dev.baton.protocol.ServerSamples;
 import dev.baton.protocol.StartTask;
 import dev.baton.protocol.TaskHash;
 import dev.baton.protocol.TaskSpecification;
@@ -120,9 +119,8 @@ final class AgedIndex implements AutoCloseable {
         StoreSizes.measureSizes(stateDirectory.apply(0)));
   }
 
-  /** With samples in the state, the first leader continues at its time, not at the wall clock's. */
+  /** Lets a log that starts at index 1 continue the state. */
   private void detachFromLog() {
-    applyEntry(startEntry().setSamples(ServerSamples.getDefaultInstance()).build());
     state.saveChanges();
     store.write(/* appliedIndex= */ 0, List.of());
   }

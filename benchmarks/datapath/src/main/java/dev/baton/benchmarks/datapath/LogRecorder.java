@@ -54,7 +54,7 @@ final class LogRecorder {
     shard.setWorkers(List.of(worker));
     shard.startLeading(
         (_, entry) -> loop.scheduleAction(COMMIT_LATENCY_MILLIS, () -> commitEntry(entry)),
-        new Election(TERM, 0, true, _ -> false, 0));
+        new Election(TERM, 0, true, _ -> false));
     loop.repeatAction(() -> TICK_INTERVAL_MILLIS, shard::tick);
     loop.runUntil(ELECTION_MILLIS);
     preloadTasks();

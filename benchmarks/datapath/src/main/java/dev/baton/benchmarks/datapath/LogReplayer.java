@@ -12,19 +12,19 @@ import dev.baton.core.state.HistoryCatalog;
 import dev.baton.core.state.StateKeys;
 import dev.baton.protocol.LogEntry;
 import dev.baton.protocol.Messages;
-import dev.baton.raft.Configuration;
-import dev.baton.raft.Entry;
-import dev.baton.raft.LogPosition;
-import dev.baton.raft.Snapshot;
-import dev.baton.raft.Write;
-import dev.baton.replica.ReplicaHostOptions;
-import dev.baton.storage.log.EntryPayload;
+import dev.baton.replica.JournalOptions;
+import dev.baton.storage.format.SnapshotDescriptor;
+import dev.baton.storage.log.EntryCompression;
 import dev.baton.storage.log.FileSegmentStore;
+import dev.baton.storage.log.LogRecord;
+import dev.baton.storage.log.Marker;
+import dev.baton.storage.log.RecordType;
+import dev.baton.storage.log.ShardLog;
 import dev.baton.storage.log.SharedLog;
-import dev.baton.storage.log.SyncPointFile;
 import dev.baton.storage.store.RocksStateStore;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -45,11 +45,11 @@ final class LogReplayer implements Closeable {
   private static final long TERM = 1;
   private static final long SEGMENT_BYTES = 32 << 20;
   private static final long SNAPSHOT_INTERVAL_BYTES =
-      ReplicaHostOptions.DEFAULT_SNAPSHOT_INTERVAL_BYTES / Shards.SHARD_COUNT;
+      JournalOptions.DEFAULT_SNAPSHOT_INTERVAL_BYTES / Shards.SHARD_COUNT;
 
   private final CostMeter meter = new CostMeter();
   private final StatusPoller poller = new StatusPoller(meter);
-  private final List<Entry> unsyncedEntries = new ArrayList<>();
+  private final List<LogRecord> unsyncedEntries = new ArrayList<>();
   private final Closer resources = Closer.create();
   private final Path dataDirectory;
   private final RocksStateStore store;
@@ -68,7 +68,7 @@ final class LogReplayer implements Closeable {
         resources.register(
             new SharedLog(
                 segments,
-                resources.register(new SyncPointFile(dataDirectory.resolve("marker"))),
+                resources.register(new Marker(dataDirectory.resolve("marker"))),
                 /* shardCount= */ 1,
                 SEGMENT_BYTES,
                 /* diskConfirmedCurrent= */ false));
@@ -125,17 +125,16 @@ final class LogReplayer implements Closeable {
 
   private void replayEntry(ByteString bytes) throws IOException {
     LogEntry proposedEntry = Messages.parseWithoutCopy(LogEntry.parser(), bytes);
-    var payload =
-        new EntryPayload(
-            meter.computeValue(
-                CostMeter.Part.LEADER_ENCODING,
-                () -> EntryPayload.serializeEntry(proposedEntry).getBytes()));
-    unsyncedEntries.add(new Entry(TERM, ++lastIndex, payload));
+    ByteString payload =
+        meter.computeValue(
+            CostMeter.Part.LEADER_ENCODING, () -> EntryCompression.encodeEntry(proposedEntry));
+    unsyncedEntries.add(new LogRecord(RecordType.DATA, 0, ++lastIndex, TERM, payload));
     // On a server, one entry of each shard shares a sync.
     if (unsyncedEntries.size() == Shards.SHARD_COUNT) {
       appendEntries();
     }
-    LogEntry entry = meter.computeValue(CostMeter.Part.PARSE, payload::takeEntry);
+    LogEntry entry =
+        meter.computeValue(CostMeter.Part.PARSE, () -> EntryCompression.decodeEntry(payload));
     meter.runAction(
         CostMeter.Part.APPLY, () -> requireNonNull(shard).applyEntry(lastIndex, TERM, entry));
     if (sharedLog.getUncompressedPosition() - snapshotPosition >= SNAPSHOT_INTERVAL_BYTES) {
@@ -145,25 +144,33 @@ final class LogReplayer implements Closeable {
 
   private void appendEntries() {
     if (!unsyncedEntries.isEmpty()) {
-      meter.runAction(
-          CostMeter.Part.LOG,
-          () -> syncWrite(new Write.AppendEntries(0, List.copyOf(unsyncedEntries))));
+      meter.runAction(CostMeter.Part.LOG, this::syncEntries);
       unsyncedEntries.clear();
       meter.runAction(CostMeter.Part.FLUSH, store::runMaintenance);
     }
   }
 
-  private void syncWrite(Write write) {
-    sharedLog.submitWrites(List.of(write)).join();
+  private void syncEntries() {
+    try {
+      sharedLog.getShardLog(0).appendEntries(unsyncedEntries);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void saveSnapshot() throws IOException {
     appendEntries();
     meter.runAction(CostMeter.Part.APPLY, requireNonNull(shard)::saveState);
     meter.runAction(CostMeter.Part.FLUSH, store::flush);
-    var snapshot = new Snapshot(new LogPosition(TERM, lastIndex), Configuration.UNKNOWN, lastIndex);
-    syncWrite(new Write.SaveSnapshot(0, snapshot, /* discardsEntries= */ false));
-    sharedLog.getShardLog(0).truncatePrefix(lastIndex + 1);
+    ShardLog log = sharedLog.getShardLog(0);
+    log.saveSnapshot(
+        SnapshotDescriptor.newBuilder()
+            .setIndex(lastIndex)
+            .setTerm(TERM)
+            .setStoreAppliedIndex(lastIndex)
+            .build());
+    log.setFirstRequiredIndex(lastIndex + 1);
+    log.releaseEntries(lastIndex + 1);
     sharedLog.deleteSegmentsBefore(sharedLog.getRetainedPosition());
     snapshotPosition = sharedLog.getUncompressedPosition();
   }

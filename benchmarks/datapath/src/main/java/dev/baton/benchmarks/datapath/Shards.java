@@ -3,15 +3,14 @@ package dev.baton.benchmarks.datapath;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.baton.core.Shard;
-import dev.baton.core.port.DiskProof;
 import dev.baton.core.port.EffectGateway;
 import dev.baton.core.port.MinimumCommitLatency;
-import dev.baton.core.port.ReplicaSample;
+import dev.baton.core.port.PeerSampler.ClockSample;
 import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.port.ShardMetrics;
 import dev.baton.core.port.ShardSettings;
-import dev.baton.protocol.FormatVersions;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
@@ -31,8 +30,8 @@ final class Shards {
         new ShardSettings("benchmark", 0, "a", HISTORY_RETENTION, ID_RETENTION),
         new ShardEnvironment(
             () -> MILLISECONDS.toNanos(loop.getMillis()),
-            () -> sampleReplicas(START_WALL_MILLIS + loop.getMillis()),
-            FormatVersions.CLUSTER::newest,
+            () -> Instant.ofEpochMilli(START_WALL_MILLIS + loop.getMillis()),
+            () -> sampleClocks(START_WALL_MILLIS + loop.getMillis()),
             gateway,
             (_, command, _) -> {
               throw new IllegalStateException("Cannot forward kind=" + command.getKindCase());
@@ -43,9 +42,9 @@ final class Shards {
             new ShardMetrics() {}));
   }
 
-  private static List<ReplicaSample> sampleReplicas(long wallMillis) {
+  private static List<ClockSample> sampleClocks(long wallMillis) {
     return Stream.of("a", "b", "c")
-        .map(name -> new ReplicaSample(name, wallMillis, wallMillis, new DiskProof(1, false)))
+        .map(region -> new ClockSample(region, wallMillis, wallMillis))
         .toList();
   }
 }

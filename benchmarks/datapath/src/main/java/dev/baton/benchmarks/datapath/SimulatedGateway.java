@@ -56,7 +56,11 @@ final class SimulatedGateway implements EffectGateway, EffectGateway.Reservation
 
   @Override
   public boolean tryQueryStatus(
-      String provider, String taskId, String effectKey, Consumer<StatusQueryResult> callback) {
+      String provider,
+      String taskId,
+      String effectKey,
+      SendPermit permit,
+      Consumer<StatusQueryResult> callback) {
     return false;
   }
 
