@@ -8,12 +8,7 @@ import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import dev.baton.core.state.HistoryCatalog;
 import dev.baton.protocol.json.JsonCodec;
-<<<<<<< HEAD
 import dev.baton.replica.JournalOptions;
-||||||| 866e7f8
-=======
-import dev.baton.replica.ReplicaHostOptions;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import dev.baton.sdk.TaskStatus;
 import dev.baton.storage.store.RocksStateStore;
 import dev.baton.storage.store.StoreResources;
@@ -45,7 +40,6 @@ class DataFixtureTest extends DataFixtureTestBase {
         copyFixtureDisk(archive.getPath("/" + nodeName), nodeName);
       }
 
-<<<<<<< HEAD
       startServers(JournalOptions.DEFAULT_SNAPSHOT_INTERVAL_BYTES);
       waitUntilReady();
 
@@ -76,19 +70,6 @@ class DataFixtureTest extends DataFixtureTestBase {
     for (String prefix : ID_PREFIXES) {
       for (String suffix : ID_SUFFIXES) {
         assertTaskIsUnchanged(archive, prefix + suffix);
-||||||| 866e7f8
-      startServers(JournalOptions.DEFAULT_SNAPSHOT_INTERVAL_BYTES);
-      for (String prefix : ID_PREFIXES) {
-        for (String suffix : ID_SUFFIXES) {
-          assertTaskIsUnchanged(archive, prefix + suffix);
-        }
-=======
-      startServers(ReplicaHostOptions.DEFAULT_SNAPSHOT_INTERVAL_BYTES);
-      for (String prefix : ID_PREFIXES) {
-        for (String suffix : ID_SUFFIXES) {
-          assertTaskIsUnchanged(archive, prefix + suffix);
-        }
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
       }
     }
     try (var _ = startPlanWorker()) {
@@ -104,7 +85,6 @@ class DataFixtureTest extends DataFixtureTestBase {
     assertThat(receivedKeys).isEmpty();
   }
 
-<<<<<<< HEAD
   private void acceptDataLoss() {
     await()
         .atMost(InProcessCluster.TIMEOUT)
@@ -113,20 +93,6 @@ class DataFixtureTest extends DataFixtureTestBase {
               sendRequest("POST", "/v1/cluster/accept-data-loss", "{\"reason\": \"test\"}");
               return cluster.isReady("b1") && cluster.isReady("c1");
             });
-||||||| 866e7f8
-=======
-  /** A fixture holds one disk, so the two others count as lost. */
-  @Override
-  void waitUntilReady() {
-    await()
-        .atMost(InProcessCluster.TIMEOUT)
-        .until(
-            () -> {
-              sendRequest("POST", "/v1/cluster/accept-data-loss", "{\"reason\": \"test\"}");
-              return cluster.isReady("b1") && cluster.isReady("c1");
-            });
-    super.waitUntilReady();
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   private void assertTaskIsUnchanged(FileSystem archive, String taskId) throws Exception {

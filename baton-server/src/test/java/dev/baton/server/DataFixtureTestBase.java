@@ -66,11 +66,6 @@ abstract class DataFixtureTestBase extends ServerTestBase {
     for (String nodeName : NODE_NAMES) {
       cluster.startServer(nodeName, config);
     }
-<<<<<<< HEAD
-||||||| 866e7f8
-=======
-    waitUntilReady();
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   void waitUntilReady() {

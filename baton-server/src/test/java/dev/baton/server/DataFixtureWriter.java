@@ -4,12 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.baton.protocol.FormatVersions;
-<<<<<<< HEAD
 import dev.baton.replica.JournalOptions;
-||||||| 866e7f8
-=======
-import dev.baton.replica.ReplicaHostOptions;
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -74,14 +69,8 @@ class DataFixtureWriter extends DataFixtureTestBase {
   private void restartServers() throws IOException {
     stopServers();
     replyPermits.release();
-<<<<<<< HEAD
     startServers(JournalOptions.DEFAULT_SNAPSHOT_INTERVAL_BYTES);
     waitUntilReady();
-||||||| 866e7f8
-    startServers(JournalOptions.DEFAULT_SNAPSHOT_INTERVAL_BYTES);
-=======
-    startServers(ReplicaHostOptions.DEFAULT_SNAPSHOT_INTERVAL_BYTES);
->>>>>>> 5aae41f5bfcd9131d1b770b441de6ea355c248e6
   }
 
   private void stopServers() throws IOException {
