@@ -8,4 +8,4 @@
 - **Test:** two cases of `RocksStateStoreTest.dropsManifestAppendThatEndsInZeroSectors` failed before the fix. `reportsChangedManifestByteAsCorruption` shows that other damage is still reported.
 - **Cost:** a disk that zeroes synced records yields an older store, as one that truncates them already did. A store that is behind its snapshot is copied again.
 - **Rejected:** truncating before every open, because a valid record can end in zeros.
-- **Not covered:** an append whose later sector reached the disk without an earlier one. It cannot be told from other corruption.
+- **Since then:** [T-partial-flush](T-partial-flush.md) checks the records before every open, which also covers an append whose later sector reached the disk without an earlier one.

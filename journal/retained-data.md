@@ -1,4 +1,4 @@
-This ships, except for the partial index of the last section. Unlike in commit 86bc872, on which the figures were measured, hashed IDs begin with entry format 7 and have their own expiry queue.
+This ships, without the partial index: a replaced server copies its whole index before it runs tasks. Hashed IDs begin with entry format 7 and have their own expiry queue, and the backfill keeps the 32 windows of [K7](K7.md). The figures were measured on 86bc872.
 
 # Retained data
 
@@ -86,4 +86,4 @@ needs about 25 minutes for a pass, or half a core on average, which leaves littl
 ## A replaced server
 
 A replica needed the whole index before it applied an entry. Copying 7.5 million keys between two stores took 11 s of CPU, so the 2.8 billion keys of a full region take about 70 minutes of CPU,
-and 40 minutes at 50 MB/s. The target is 5 minutes. [Running tasks before the index has arrived](partial-index.md) continues with that.
+and 40 minutes at 50 MB/s. The target is 5 minutes. [Running tasks before the index has arrived](partial-index.md) was built for that, and does not ship.
