@@ -8,16 +8,16 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.IoHandlerFactory;
-import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.epoll.Epoll;
+import io.vertx.core.impl.transports.EpollTransport;
 import io.vertx.core.impl.transports.NioTransport;
 import io.vertx.core.net.TcpConfig;
 import io.vertx.core.transport.Transport;
-import java.nio.channels.spi.SelectorProvider;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Vert.x's NIO transport, on event loops with the {@link BatchingSelectStrategy}. */
+/** Vert.x's epoll or NIO transport, on event loops with the {@link BatchingSelectStrategy}. */
 public final class BatchingTransport implements Transport {
   private static final Duration MIN_ITERATION_INTERVAL = Duration.ofMillis(2);
 
@@ -30,7 +30,7 @@ public final class BatchingTransport implements Transport {
 
   @Override
   public String name() {
-    return "batching-nio";
+    return "batching";
   }
 
   @Override
@@ -44,21 +44,32 @@ public final class BatchingTransport implements Transport {
   }
 
   @Override
-  public NioTransport implementation() {
-    return new NioTransport() {
-      @Override
-      public IoHandlerFactory ioHandlerFactory() {
-        return NioIoHandler.newFactory(
-            SelectorProvider.provider(),
-            BatchingSelectStrategy.createFactory(MIN_ITERATION_INTERVAL));
-      }
+  public io.vertx.core.spi.transport.Transport implementation() {
+    return Epoll.isAvailable() ? new BatchingEpollTransport() : new BatchingNioTransport();
+  }
 
-      @Override
-      public void configure(TcpConfig config, boolean isDomainSocket, ServerBootstrap bootstrap) {
-        super.configure(config, isDomainSocket, bootstrap);
-        bootstrap.handler(new AcceptHandler());
-      }
-    };
+  private final class BatchingEpollTransport extends EpollTransport {
+    @Override
+    public IoHandlerFactory ioHandlerFactory() {
+      return BatchingSelectStrategy.createIoHandlerFactory(MIN_ITERATION_INTERVAL);
+    }
+
+    @Override
+    public void configure(TcpConfig config, boolean isDomainSocket, ServerBootstrap bootstrap) {
+      super.configure(config, isDomainSocket, bootstrap.handler(new AcceptHandler()));
+    }
+  }
+
+  private final class BatchingNioTransport extends NioTransport {
+    @Override
+    public IoHandlerFactory ioHandlerFactory() {
+      return BatchingSelectStrategy.createIoHandlerFactory(MIN_ITERATION_INTERVAL);
+    }
+
+    @Override
+    public void configure(TcpConfig config, boolean isDomainSocket, ServerBootstrap bootstrap) {
+      super.configure(config, isDomainSocket, bootstrap.handler(new AcceptHandler()));
+    }
   }
 
   /** Belongs to a listening channel, whose messages are the accepted channels. */

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelPipeline;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The unit on the wire: a 4-byte length, followed by these fields in order. */
 record Frame(byte type, int serviceId, long requestId, ByteString payload) {
@@ -54,6 +55,9 @@ record Frame(byte type, int serviceId, long requestId, ByteString payload) {
       parts.forEach(buffer::writeBytes);
       return buffer;
     }
-    return Unpooled.wrappedBuffer(buffer, Unpooled.wrappedBuffer(parts.toArray(ByteBuffer[]::new)));
+    // WriteSlicer's queue would append to a modifiable composite, and thereby copy all of it.
+    return Unpooled.wrappedUnmodifiableBuffer(
+        Stream.concat(Stream.of(buffer), parts.stream().map(Unpooled::wrappedBuffer))
+            .toArray(ByteBuf[]::new));
   }
 }

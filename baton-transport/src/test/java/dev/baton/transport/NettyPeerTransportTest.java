@@ -11,7 +11,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -203,10 +203,13 @@ class NettyPeerTransportTest {
   }
 
   private void startCluster(String... nodeNames) throws IOException {
-    var portReservations = new ArrayList<ServerSocket>();
+    var portReservations = new ArrayList<Socket>();
     var listenAddresses = new HashMap<String, InetSocketAddress>();
     for (String name : nodeNames) {
-      var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+      // A bound socket that does not listen shares its port only with a bind to that same port.
+      var socket = new Socket();
+      socket.setReuseAddress(true);
+      socket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
       portReservations.add(socket);
       listenAddresses.put(name, (InetSocketAddress) socket.getLocalSocketAddress());
     }
@@ -227,11 +230,11 @@ class NettyPeerTransportTest {
       transport.registerHandler(ECHO_SERVICE_ID, (_, request) -> completedFuture(request));
       transports.put(name, transport);
     }
-    for (ServerSocket socket : portReservations) {
-      socket.close();
-    }
     for (NettyPeerTransport transport : transports.values()) {
       transport.start();
+    }
+    for (Socket socket : portReservations) {
+      socket.close();
     }
     waitUntilReachable();
   }

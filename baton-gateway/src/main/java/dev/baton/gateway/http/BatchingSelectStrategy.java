@@ -42,17 +42,14 @@ public final class BatchingSelectStrategy implements SelectStrategy {
     iterationStartNanos = clock.getNanos() - intervalNanos;
   }
 
-  public static SelectStrategyFactory createFactory(Duration minInterval) {
-    return () -> new BatchingSelectStrategy(minInterval, System::nanoTime, LockSupport::parkNanos);
-  }
-
   public static IoHandlerFactory createIoHandlerFactory() {
     return createIoHandlerFactory(DEFAULT_MIN_INTERVAL);
   }
 
   /** Uses epoll if its native library can be loaded, and otherwise NIO. */
   public static IoHandlerFactory createIoHandlerFactory(Duration minInterval) {
-    SelectStrategyFactory strategies = createFactory(minInterval);
+    SelectStrategyFactory strategies =
+        () -> new BatchingSelectStrategy(minInterval, System::nanoTime, LockSupport::parkNanos);
     return Epoll.isAvailable()
         ? EpollIoHandler.newFactory(/* maxEvents= */ 0, strategies)
         : NioIoHandler.newFactory(SelectorProvider.provider(), strategies);
@@ -68,8 +65,7 @@ public final class BatchingSelectStrategy implements SelectStrategy {
     parker.accept(Math.max(0, intervalNanos - elapsedNanos));
     iterationStartNanos = clock.getNanos();
     // hasTasks predates the pause. If a task has arrived since, epoll's SELECT polls no socket, so
-    // a
-    // task in every interval would stop all I/O. See journal/epoll-stall.md.
+    // a task in every interval would stop all I/O. See journal/epoll-stall.md.
     int readyCount = selectNow.get();
     mayHaveBlocked = readyCount == 0 && !hasTasks;
     return mayHaveBlocked ? SELECT : readyCount;
