@@ -5,17 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import dev.baton.core.Shard;
 import dev.baton.core.port.Election;
-import dev.baton.core.port.MinimumCommitLatency;
-import dev.baton.core.port.PeerSampler;
-import dev.baton.core.port.ShardEnvironment;
-import dev.baton.core.port.ShardMetrics;
-import dev.baton.core.port.ShardSettings;
 import dev.baton.core.state.InMemoryStateStore;
-import dev.baton.protocol.FormatVersions;
 import dev.baton.replica.Replica;
 import dev.baton.replica.ReplicaListener;
-import java.time.Duration;
-import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -66,28 +58,7 @@ class ShardHostTest {
 
   private Shard createShard(Executor executor) {
     shardExecutor = executor;
-    return new Shard(
-        new ShardSettings("test", 0, "a", Duration.ofDays(1), Duration.ofDays(1)),
-        new ShardEnvironment(
-            System::nanoTime,
-            InstantSource.system(),
-            new PeerSampler() {
-              @Override
-              public List<PeerSampler.ClockSample> getClockSamples() {
-                return List.of();
-              }
-
-              @Override
-              public int getCommonEntryFormat() {
-                return FormatVersions.LOG_ENTRY;
-              }
-            },
-            /* gateway= */ null,
-            /* router= */ null,
-            executor,
-            Runnable::run,
-            new MinimumCommitLatency(),
-            new ShardMetrics() {}));
+    return TestShards.createShard(0, executor, Runnable::run);
   }
 
   private Replica startReplica(ReplicaListener replicaListener) {
