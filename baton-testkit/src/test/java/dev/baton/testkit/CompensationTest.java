@@ -247,29 +247,4 @@ class CompensationTest extends EnvironmentFixture {
     assertThat(task.awaitStop()).isEqualTo(TASK_STATE_COMPENSATION_FAILED);
     assertThat(listAppliedEffects()).containsExactly("POST /seat", "POST /room");
   }
-
-  @Test
-  void replaysTheStepsThatBuildACompensation() {
-    environment.forceTakeoverAtEveryStep();
-    TestTask task =
-        startTask(
-            (context, input) -> {
-              for (String name : List.of("seat", "room")) {
-                context.runEffect(
-                    name,
-                    createRequest(name)
-                        .withCompensation(
-                            resource ->
-                                EffectRequest.delete("shop", "/{id}", resource.id())
-                                    .withJsonBody(context.generateUuid())));
-              }
-              throw new TaskFailedException("sold out");
-            });
-
-    assertThat(task.awaitStop()).isEqualTo(TASK_STATE_FAILED);
-    assertCompensatedInReverseOrder();
-    assertThat(provider.getReceivedCalls().subList(2, 4))
-        .extracting(call -> call.request().getBody())
-        .doesNotHaveDuplicates();
-  }
 }

@@ -8,6 +8,8 @@ import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.baton.protocol.Limits;
+import dev.baton.sdk.EffectRequest;
 import dev.baton.sdk.LocalAttempt;
 import dev.baton.sdk.LocalStep;
 import dev.baton.sdk.LocalStepFailedException;
@@ -18,6 +20,7 @@ import java.sql.SQLException;
 import java.sql.SQLIntegrityConstraintViolationException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -157,7 +160,7 @@ class LocalStepTest extends EnvironmentFixture {
   }
 
   @Test
-  void callableIsRetriedAfterACheckedExceptionAndThenSuspends() {
+  void callableSuspendsAtItsFirstException() {
     var runCount = new AtomicInteger();
     TestTask task =
         startTask(
@@ -166,17 +169,124 @@ class LocalStepTest extends EnvironmentFixture {
                     "save",
                     Integer.class,
                     () -> {
-                      if (runCount.incrementAndGet() <= RetryPolicy.DEFAULT.maxAttempts()) {
+                      if (runCount.incrementAndGet() == 1) {
                         throw new SQLException();
                       }
                       return runCount.get();
                     }));
     assertThat(task.awaitStop()).isEqualTo(TASK_STATE_SUSPENDED);
-    assertThat(runCount).hasValue(RetryPolicy.DEFAULT.maxAttempts());
 
     task.retry();
 
-    assertThat(task.awaitStop()).isEqualTo(TASK_STATE_COMPLETED);
+    assertThat(task.awaitResult(Integer.class)).isEqualTo(2);
+    assertThat(task.getStepNames()).containsExactly("save");
+  }
+
+  @Test
+  void replaysAStepOfTaskCodeThatHasTheNameOfTheStartMarker() {
+    environment.forceTakeoverAtEveryStep();
+    var runCount = new AtomicInteger();
+    TestTask task =
+        startTask(
+            (context, input) -> {
+              int value =
+                  context.runLocalStep("baton:start", Integer.class, runCount::incrementAndGet);
+              context.sleep("delay", Duration.ofHours(1));
+              return value;
+            });
+
+    assertThat(task.awaitResult(Integer.class)).isEqualTo(1);
+  }
+
+  @Test
+  void keepsTheZoneOfItsResult() {
+    ZonedDateTime time = ZonedDateTime.parse("2027-03-01T09:00+01:00[Europe/Berlin]");
+    TestTask task =
+        startTask(
+            (context, input) ->
+                context
+                    .runLocalStep("read", LocalStep.of(ZonedDateTime.class, attempt -> time))
+                    .getZone()
+                    .getId());
+
+    assertThat(task.awaitResult(String.class)).isEqualTo("Europe/Berlin");
+  }
+
+  @Test
+  void suspendsInsteadOfRetryingCodeThatUsesTheContext() {
+    TestTask task =
+        startTask(
+            (context, input) ->
+                context.runLocalStep(
+                    "save", LocalStep.ofAction(attempt -> context.generateUuid())));
+
+    assertThat(task.getState()).isEqualTo(TASK_STATE_SUSPENDED);
+    assertThat(task.getReason()).contains("must not use the TaskContext");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void compensatesATaskThatWasSuspendedBetweenAttempts(Faults faults) {
+    injectFaults(faults);
+    LocalStep<Void> defectiveStep =
+        LocalStep.ofAction(
+            attempt -> {
+              throw attempt.number() == 1 ? new SQLException() : new ClassCastException();
+            });
+    TestTask task =
+        startTask(
+            (context, input) -> {
+              context.runEffect("room", createCompensatedRequest("room"));
+              return context.runLocalStep("save", defectiveStep);
+            });
+    assertThat(task.awaitStop()).isEqualTo(TASK_STATE_SUSPENDED);
+
+    task.cancel();
+    task.retry();
+
+    assertThat(task.awaitStop()).isEqualTo(TASK_STATE_CANCELLED);
+    assertThat(listAppliedEffects()).containsExactly("POST /room", "DELETE /room-1");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void retriesAStepInACompensationFunctionOnlyInItsFirstRun(Faults faults) {
+    injectFaults(faults);
+    TestTask task =
+        startTask(
+            (context, input) -> {
+              context.runEffect("seat", createCompensatedRequest("seat"));
+              context.runEffect(
+                  "room",
+                  createRequest("room")
+                      .withCompensation(
+                          room -> {
+                            context.runLocalStep("look-up", createFailingStep(2));
+                            return EffectRequest.delete("shop", "/{id}", room.id());
+                          }));
+              throw new TaskFailedException("rejected");
+            });
+
+    assertThat(task.awaitStop()).isEqualTo(TASK_STATE_FAILED);
+    assertThat(attempts).extracting(LocalAttempt::number).containsExactly(1, 2, 3);
+    assertThat(listAppliedEffects()).endsWith("DELETE /room-1", "DELETE /seat-1");
+  }
+
+  @Test
+  void retriesALocalCompensationAtTheStepLimit() {
+    TestTask task =
+        startTask(
+            (context, input) -> {
+              context.runEffect(
+                  "room", createRequest("room").withCompensation(room -> createFailingStep(2)));
+              for (int count = 1; count < Limits.MAX_STEP_COUNT; count++) {
+                context.generateUuid();
+              }
+              throw new TaskFailedException("rejected");
+            });
+
+    assertThat(task.awaitStop()).isEqualTo(TASK_STATE_FAILED);
+    assertThat(attempts).hasSize(3);
   }
 
   @Test

@@ -22,19 +22,24 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Replays histories of {@link RandomProgram} that the SDK and test kit of 866e7f8 recorded. */
+/** Replays histories of {@link RandomProgram} that the SDKs and test kits of releases recorded. */
 @Timeout(60)
 class ReleasedHistoryTest {
   record SentSchedule(List<String> days, List<RandomProgram.Guest> guests) {}
 
   static List<Named<TaskSnapshot>> listHistories() throws IOException {
     List<Named<TaskSnapshot>> histories = new ArrayList<>();
-    try (var archive =
-        new ZipInputStream(
-            requireNonNull(
-                ReleasedHistoryTest.class.getResourceAsStream("/866e7f8-histories.zip")))) {
-      for (ZipEntry entry; (entry = archive.getNextEntry()) != null; ) {
-        histories.add(Named.of(entry.getName(), TaskSnapshot.parseFrom(archive.readAllBytes())));
+    for (String release : List.of("866e7f8", "ea5cedf")) {
+      try (var archive =
+          new ZipInputStream(
+              requireNonNull(
+                  ReleasedHistoryTest.class.getResourceAsStream(
+                      "/" + release + "-histories.zip")))) {
+        for (ZipEntry entry; (entry = archive.getNextEntry()) != null; ) {
+          histories.add(
+              Named.of(
+                  release + "/" + entry.getName(), TaskSnapshot.parseFrom(archive.readAllBytes())));
+        }
       }
     }
     return histories;

@@ -11,6 +11,8 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.google.protobuf.ByteString;
+import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.StepsDiscarded;
 import dev.baton.protocol.TaskSnapshot;
 import dev.baton.protocol.json.JsonCodec;
 import dev.baton.sdk.EffectRequest;
@@ -356,6 +358,29 @@ class ValueMappingTest extends EnvironmentFixture {
         .hasMessageContaining("/amount");
   }
 
+  /** The step that follows a reset has no mapping flags, whichever mapping the task has. */
+  @Test
+  void discardedFirstStepStillSelectsTheMapping() throws Exception {
+    record Stay(long amount) {}
+    environment.deployTaskType(
+        "test",
+        1,
+        JsonPayload.class,
+        (context, input) -> {
+          context.generateUuid();
+          return context.awaitSignal("kept", Void.class);
+        });
+    TestTask task = environment.startTask("task-1", "test", createPayload("{}"));
+    TaskDefinition<Stay, ?> code = (context, stay) -> context.awaitSignal("kept", Void.class);
+    byte[] strictHistory = discardFirstStep(task.exportHistory());
+
+    HistoryReplayer.replayHistory(
+        discardFirstStep(exportWithoutStrictMapping(task)), Stay.class, code);
+
+    assertThatThrownBy(() -> HistoryReplayer.replayHistory(strictHistory, Stay.class, code))
+        .hasMessageContaining("/amount");
+  }
+
   /** The previous SDK recorded either order, depending on the JVM, so both have to replay. */
   @Test
   void replaysEnumSetOfHistoryWithoutTheStrictMapping() throws Exception {
@@ -382,6 +407,15 @@ class ValueMappingTest extends EnvironmentFixture {
     environment.deployTaskType(
         name, 1, JsonPayload.class, (context, input) -> context.runEffect("seat", request));
     return environment.startTask(name, name, createPayload(inputJson));
+  }
+
+  private static byte[] discardFirstStep(byte[] history) throws Exception {
+    return TaskSnapshot.parseFrom(history).toBuilder()
+        .addEvents(
+            HistoryEvent.newBuilder()
+                .setStepsDiscarded(StepsDiscarded.newBuilder().setEndStepIndex(1)))
+        .build()
+        .toByteArray();
   }
 
   private static byte[] exportWithoutStrictMapping(TestTask task) throws Exception {
