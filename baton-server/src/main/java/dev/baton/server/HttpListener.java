@@ -22,7 +22,7 @@ final class HttpListener implements Closeable {
    * Each busy loop costs wake-ups. But a connection stays on one loop, and a saturated loop would
    * delay the tasks of the workers that share it. See journal/http-cost.md.
    */
-  private final int threadCount =
+  static final int THREAD_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREAD_COUNT);
 
   private final HttpApi api;
@@ -34,7 +34,7 @@ final class HttpListener implements Closeable {
         Vertx.builder()
             .with(
                 new VertxOptions()
-                    .setEventLoopPoolSize(threadCount)
+                    .setEventLoopPoolSize(THREAD_COUNT)
                     // Class path resolving needs a writable temporary directory, and leaves one
                     // behind at a crash.
                     .setFileSystemOptions(
@@ -54,7 +54,7 @@ final class HttpListener implements Closeable {
         () -> _ -> api.createServer(vertx, options).listen(address.getPort(), address.getHost());
     try {
       vertx
-          .deployVerticle(serverFactory, new DeploymentOptions().setInstances(threadCount))
+          .deployVerticle(serverFactory, new DeploymentOptions().setInstances(THREAD_COUNT))
           .toCompletionStage()
           .toCompletableFuture()
           .join();

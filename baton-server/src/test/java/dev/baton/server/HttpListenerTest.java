@@ -31,11 +31,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 class HttpListenerTest {
   private static final Duration WORKER_IDLE_TIMEOUT = Duration.ofSeconds(3);
-  private static final int EVENT_LOOP_COUNT =
-      Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 16);
 
   @TempDir private Path directory;
-  private final CountDownLatch requestsStarted = new CountDownLatch(EVENT_LOOP_COUNT);
+  private final CountDownLatch requestsStarted = new CountDownLatch(HttpListener.THREAD_COUNT);
   private final CompletableFuture<Void> requestsReleased = new CompletableFuture<>();
   private final CompletableFuture<Void> pongReceived = new CompletableFuture<>();
 
@@ -55,7 +53,7 @@ class HttpListenerTest {
               .buildAsync(URI.create("ws://" + address + "/v1/worker"), new PongListener())
               .join();
       var request = HttpRequest.newBuilder(URI.create("http://" + address + "/metrics")).build();
-      for (int index = 0; index < EVENT_LOOP_COUNT; index++) {
+      for (int index = 0; index < HttpListener.THREAD_COUNT; index++) {
         var _ = client.sendAsync(request, BodyHandlers.discarding());
       }
       if (!requestsStarted.await(60, SECONDS)) {

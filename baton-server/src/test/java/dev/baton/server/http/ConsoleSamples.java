@@ -15,7 +15,7 @@ import dev.baton.server.cluster.ClusterStatus.NodeInfo;
 import java.util.List;
 import java.util.Map;
 
-/** The states of {@link FakeCluster} that only the console's tests need. */
+/** The states of {@link FakeCluster} that need an operator. */
 final class ConsoleSamples {
   private ConsoleSamples() {}
 
@@ -40,7 +40,8 @@ final class ConsoleSamples {
 
   static ShardSummary createSummaryWithHaltedTasks() {
     return ShardSummary.newBuilder()
-        .setDataLossSuspected(true).setSuspendedTaskCount(20)
+        .setDataLossSuspected(true)
+        .setSuspendedTaskCount(20)
         .setCompensationFailedTaskCount(2)
         .putConflictedCountsByProvider("card", 1)
         .addTasksWithoutWorker(createTypeCount("refund", 0, 4))
@@ -48,13 +49,17 @@ final class ConsoleSamples {
         .build();
   }
 
-static ClusterStatus createHealthyStatus() {
-return createStatus(createNode("a", 0, Map.of()), createNode("b", 0, Map.of()), createNode("c", 0, Map.of()));
-}
+  static ClusterStatus createHealthyStatus() {
+    return createStatus(
+        createNode("a", 0, Map.of()), createNode("b", 0, Map.of()), createNode("c", 0, Map.of()));
+  }
 
-static ClusterStatus createDegradedStatus() {
-return createStatus(createNode("a", 0, Map.of()), createNode("b", 0, Map.of("node", 1_000L)), createNode("c", 2, Map.of()));
-}
+  static ClusterStatus createDegradedStatus() {
+    return createStatus(
+        createNode("a", 0, Map.of()),
+        createNode("b", 0, Map.of("node", 1_000L)),
+        createNode("c", 2, Map.of()));
+  }
 
   private static TaskTypeCount createTypeCount(String name, int version, int taskCount) {
     return TaskTypeCount.newBuilder()
@@ -69,8 +74,23 @@ return createStatus(createNode("a", 0, Map.of()), createNode("b", 0, Map.of("nod
         base.observerName(), List.of(nodes), base.shards(), base.workers(), base.membership());
   }
 
-private static NodeInfo createNode(String region, int incompleteReplicaCount, Map<String, Long> certificateExpiriesMillis) {
-return new NodeInfo(region + "1", region, "127.0.0.1:" + Map.of("a", 7100, "b", 7200, "c", 7300).get(region),
-MemberState.MEMBER_STATE_ACTIVE, /* reachable= */ true, /* ready= */ true, /* draining= */ false, /* replicaCount= */ 1, /* leaderCount= */ 0, List.of(), CallCounters.getDefaultInstance(), region, incompleteReplicaCount, certificateExpiriesMillis, "0.2.0");
-}
+  private static NodeInfo createNode(
+      String region, int incompleteReplicaCount, Map<String, Long> certificateExpiriesMillis) {
+    return new NodeInfo(
+        region + "1",
+        region,
+        "127.0.0.1:" + Map.of("a", 7100, "b", 7200, "c", 7300).get(region),
+        MemberState.MEMBER_STATE_ACTIVE,
+        /* reachable= */ true,
+        /* ready= */ true,
+        /* draining= */ false,
+        /* replicaCount= */ 1,
+        /* leaderCount= */ 0,
+        List.of(),
+        CallCounters.getDefaultInstance(),
+        region,
+        incompleteReplicaCount,
+        certificateExpiriesMillis,
+        "0.2.0");
+  }
 }

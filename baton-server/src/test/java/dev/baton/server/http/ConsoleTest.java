@@ -6,15 +6,14 @@ import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.Outcome;
 import dev.baton.protocol.Query;
 import dev.baton.protocol.ResolveEffect;
 import dev.baton.protocol.ResultCode;
-import dev.baton.protocol.TaskSnapshot;
 import dev.baton.protocol.SignalTask;
+import dev.baton.protocol.TaskSnapshot;
 import dev.baton.server.config.SecurityConfig.Mode;
 import dev.baton.server.http.exchange.HttpLimits;
 import java.net.URLEncoder;
@@ -22,7 +21,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -57,7 +55,7 @@ class ConsoleTest {
     browser.openPage(api.resolvePath("/"));
 
     browser.waitForText("Region c is unreachable", "<i>worker</i>", "70,000", "2,000");
-    
+
     browser.saveScreenshot("overview");
 
     api.cluster.unreachableShards =
@@ -164,7 +162,9 @@ class ConsoleTest {
 
     browser.waitForElements(".card .badge", "healthy", "healthy", "degraded");
     browser.waitForText(
-        "The node certificate of b1 expires", "Server c1 is still copying the histories of 2 shards", "70 shards may be restored copies");
+        "The node certificate of b1 expires",
+        "Server c1 is still copying the histories of 2 shards",
+        "70 shards may be restored copies");
     browser.waitForElements(
         ".notice a",
         "Suspended tasks: 1,400",
@@ -188,12 +188,12 @@ class ConsoleTest {
 
   @Test
   void namesTheTaskOfAConflictBeforeItIsAcknowledged() {
-    api.cluster.effects = Samples.createEffects("trip-7", 1);
+    listConflict("late_decline");
     String effectKey = api.cluster.effects.getFirst().getEffectKey();
     browser.openPage(api.resolvePath("/#conflicted"));
 
     browser.clickLabel("Acknowledge");
-    browser.waitForElements("dialog td", "trip-7", "capture", "card", effectKey);
+    browser.waitForElements("dialog td", "trip", "capture", "card", effectKey);
     confirmAction();
 
     assertThat(api.cluster.queries)
@@ -464,7 +464,7 @@ class ConsoleTest {
     browser.typeText("[name=outcome]", "s");
     browser.typeText("dialog [name=reason]", "settlement report");
     browser.clickLabel("Confirm");
-}
+  }
 
   private static void assertReadOnlyPage(String expectedText, String... expectedButtons) {
     browser.waitForText(expectedText);

@@ -105,7 +105,7 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
                 .mergeFrom(foundEffectFields)
                 .setEffectKey(key)
                 .setProvider("card")
-                .setStep(StepId.newBuilder().setTaskId(taskId).setStepIndex(1));
+                .mergeStep(StepId.newBuilder().setTaskId(taskId).setStepIndex(1).build());
           }
         }
         yield result;

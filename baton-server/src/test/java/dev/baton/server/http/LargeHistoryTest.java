@@ -9,8 +9,10 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import dev.baton.core.query.QueryPlanner;
+import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.Outcome;
+import dev.baton.protocol.StepId;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.TaskSnapshot;
 import dev.baton.protocol.TaskState;
@@ -120,6 +122,10 @@ class LargeHistoryTest {
     assertThat(router.pageSizes.stream().mapToInt(size -> size).sum())
         .isLessThan(SMALL_BUDGET_BYTES);
     assertThat(api.getJson(PATH + "?include_payloads=false").path("steps")).hasSize(STEP_COUNT);
+    api.cluster.foundEffectFields =
+        EffectSummary.newBuilder()
+            .setStep(StepId.newBuilder().setInstance(TASK.getSummary().getInstance()))
+            .build();
     assertThat(api.getJson("/v1/effects/" + Samples.CAPTURE_KEY).path("events")).hasSize(2);
     assertThat(router.pageSizes).allMatch(size -> size <= MAX_PAGE_BYTES);
   }

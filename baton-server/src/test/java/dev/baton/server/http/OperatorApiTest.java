@@ -72,6 +72,7 @@ class OperatorApiTest {
   @Test
   void reportsAcceptanceAsIncompleteUntilEachLostShardAnswers() throws Exception {
     String path = "/v1/cluster/accept-data-loss";
+    api.cluster.commandCode = ResultCode.RESULT_CODE_DUPLICATE;
     api.cluster.lostShards = List.of(3, 20);
     api.cluster.unreachableShards = Set.of(20);
 

@@ -7,6 +7,7 @@ import dev.baton.protocol.Outcome;
 import dev.baton.protocol.ResultCode;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.TaskSnapshot;
+import dev.baton.protocol.TaskState;
 import dev.baton.server.config.SecurityConfig.Mode;
 import dev.baton.server.http.exchange.HttpLimits;
 import java.nio.file.Path;
@@ -38,6 +39,35 @@ class RepeatedRequestTest {
     assertThat(sendWithRequestId(path, "first"))
         .isEqualTo(sendWithRequestId(path, "first"))
         .isNotEqualTo(sendWithRequestId(path, "second"));
+  }
+
+  @Test
+  void derivesRequestIdOfABulkRetryFromTheHeader() throws Exception {
+    String path = "/v1/bulk/retry";
+    String body = "{\"filter\":{\"type\":\"plan\"},\"dry_run\":false,\"reason\":\"test\"}";
+
+    assertThat(sendWithRequestId(path, body, "first"))
+        .isEqualTo(sendWithRequestId(path, body, "first"))
+        .isNotEqualTo(sendWithRequestId(path, body, "second"));
+  }
+
+  @Test
+  void keepsRequestIdOfAResetWhenTheHistoryHasGrown() throws Exception {
+    String path = "/v1/tasks/trip/reset";
+    String body = "{\"step\":\"approve\",\"reason\":\"test\"}";
+    api.cluster.task = ConsoleSamples.createWaitingTask("trip", TaskState.TASK_STATE_SUSPENDED);
+    long requestId = sendWithRequestId(path, body, "first");
+
+    TaskSnapshot.Builder task = api.cluster.task.toBuilder();
+    task.addEventsBuilder().setSequence(6).getSignalReceivedBuilder().setName("late");
+    api.cluster.task = task.build();
+
+    assertThat(sendWithRequestId(path, body, "first"))
+        .isEqualTo(requestId)
+        .isNotEqualTo(sendWithRequestId(path, body, "second"));
+    assertThat(api.cluster.commands)
+        .extracting(command -> command.getRetryTask().getReset().getEventCount())
+        .containsExactly(6, 7, 7);
   }
 
   @Test
@@ -84,7 +114,11 @@ class RepeatedRequestTest {
   }
 
   private long sendWithRequestId(String path, String header) throws Exception {
-    api.sendRequest("POST", path, "{\"reason\":\"test\"}", "Baton-Request-Id", header);
+    return sendWithRequestId(path, "{\"reason\":\"test\"}", header);
+  }
+
+  private long sendWithRequestId(String path, String body, String header) throws Exception {
+    api.sendRequest("POST", path, body, "Baton-Request-Id", header);
     return api.cluster.commands.getLast().getRequestId();
   }
 }
