@@ -47,6 +47,27 @@ class DataFixtureTest extends DataFixtureTestBase {
     }
   }
 
+  /** The first start ends before the servers are ready, wherever their migration is. */
+  @ParameterizedTest
+  @MethodSource("listClusterFixtures")
+  void keepsEverySavedTaskThroughRestartsAfterUpgrade(Path fixture) throws Exception {
+    try (FileSystem archive = FileSystems.newFileSystem(fixture)) {
+      for (String nodeName : NODE_NAMES) {
+        copyFixtureDisk(archive.getPath("/" + nodeName), nodeName);
+      }
+
+      startServers(JournalOptions.DEFAULT_SNAPSHOT_INTERVAL_BYTES);
+      stopServers();
+      startServers(JournalOptions.DEFAULT_SNAPSHOT_INTERVAL_BYTES);
+      waitUntilReady();
+      stopServers();
+      startServers(JournalOptions.DEFAULT_SNAPSHOT_INTERVAL_BYTES);
+      waitUntilReady();
+
+      assertTasksContinue(archive);
+    }
+  }
+
   @ParameterizedTest
   @MethodSource("listSingleDiskFixtures")
   void continuesEverySavedTaskAfterAcceptedLossOfTwoDisks(Path fixture) throws Exception {

@@ -68,6 +68,12 @@ abstract class DataFixtureTestBase extends ServerTestBase {
     }
   }
 
+  void stopServers() throws IOException {
+    for (String nodeName : NODE_NAMES) {
+      cluster.stopServer(nodeName);
+    }
+  }
+
   void waitUntilReady() {
     NODE_NAMES.forEach(cluster::waitUntilReady);
   }

@@ -73,12 +73,6 @@ class DataFixtureWriter extends DataFixtureTestBase {
     waitUntilReady();
   }
 
-  private void stopServers() throws IOException {
-    for (String nodeName : NODE_NAMES) {
-      cluster.stopServer(nodeName);
-    }
-  }
-
   private String formatFileName() throws IOException {
     var identity = new Properties();
     try (var reader =

@@ -16,7 +16,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -121,21 +120,15 @@ public final class HistoryBackfill {
 
   /** The oldest histories may expire before their turn, and then need no copy. */
   private void copyNewestFirst(byte[] oldestCursor) {
-    var oldestMillis = new AtomicLong(Long.MAX_VALUE);
+    long oldestMillis;
     long endMillis;
     try (StoreView view = store.openView()) {
       endMillis = HistoryCatalog.getCursorMillis(HistoryCatalog.getEndCursor(view)) + 1;
-      HistoryCatalog.scanFinishedHistories(
-          view,
-          oldestCursor,
-          (cursor, _) -> {
-            oldestMillis.set(HistoryCatalog.getCursorMillis(cursor));
-            return false;
-          });
+      oldestMillis = HistoryCatalog.findFirstFinishMillis(view, oldestCursor);
     }
-    long windowMillis = Math.ceilDiv(endMillis - oldestMillis.get(), COPY_WINDOW_COUNT);
-    for (; endMillis > oldestMillis.get(); endMillis -= windowMillis) {
-      long startMillis = Math.max(oldestMillis.get(), endMillis - windowMillis);
+    long windowMillis = Math.ceilDiv(endMillis - oldestMillis, COPY_WINDOW_COUNT);
+    for (; endMillis > oldestMillis; endMillis -= windowMillis) {
+      long startMillis = Math.max(oldestMillis, endMillis - windowMillis);
       runPass(HistoryCatalog.getCursorAt(startMillis), endMillis, _ -> {});
     }
   }

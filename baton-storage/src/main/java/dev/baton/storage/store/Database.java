@@ -2,7 +2,6 @@ package dev.baton.storage.store;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -84,7 +83,7 @@ final class Database implements AutoCloseable {
       throw new RocksDBException(
           message, new Status(Status.Code.Corruption, Status.SubCode.None, message));
     }
-    return Iterables.getOnlyElement(numbers);
+    return numbers.iterator().next();
   }
 
   ColumnFamilyHandle getHandle(Family family) {
