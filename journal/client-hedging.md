@@ -1,4 +1,4 @@
-Not shipped: this describes the code of commit 86bc872. The fixes that were taken from it have their own files, named by bug ID.
+This design ships, with the two rules of [the last section](#large-uploads-and-retry-after). Its figures were measured on commit 86bc872.
 
 # Hedging in the client
 
@@ -39,3 +39,13 @@ The failover after 2.5 s remains and needs no budget, so an empty budget gives t
 | It takes 700 ms | It receives under 1,000 of the next 30,000 requests, and all of them within 11 s of its recovery |
 | A third of the requests take 900 ms everywhere | The client stays |
 | Every server takes 0.5 to 2 s | At most 5% more attempts |
+
+## Large uploads and Retry-After
+
+Two fixes of 0.1.0 predate the merge of this design, and are now rules of `FailoverRequest`.
+
+- **[A slow upload](T-slow-upload.md).** A body over 64 KiB is never hedged, because a hedge after 200 ms would share the uplink with almost every such upload. Its server's `/readyz` is read
+  1 s after the last progress, and must answer within 1.5 s as before. That is a check about every second, where 0.1.0 sent one every 2.5 s.
+- **[Retry-After](T-client-retry-after.md).** 86bc872 kept one delay for the whole round. It is kept for each server, and no hedge is spent if no other server may be tried.
+
+The test of the upload had been shortened to 4 s, which a client that defers only once also passes. The HTTP test now withholds the reply until the sixth check, and a simulated one uploads for 19.9 s.

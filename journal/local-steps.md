@@ -1,4 +1,4 @@
-Not shipped: this describes the code of commit 86bc872. The fixes that were taken from it have their own files, named by bug ID.
+This design ships, except that the `Callable` form has no retries. Its runs were made on commit 86bc872.
 
 # Local steps that fail, and other additions to task code
 
@@ -24,7 +24,8 @@ The backoff is uninterruptible. An attempt that threw may have applied, so a can
 The exception's message is the step's value, so it is hidden and deleted like any payload. The task's reason has only its type.
 
 A catchable failure conflicts with the rule that a defect must not cancel every booking. Three exception types that no outage causes still suspend.
-The `Callable` form was documented to suspend. It still does, but first retries checked exceptions.
+The `Callable` form was documented to suspend, and still does so at once. 86bc872 first retried its checked exceptions. That was not taken over: the code has no key,
+so a call that timed out would be repeated nine times by an upgrade alone, and a worker of 0.1.0 cannot replay a retried attempt.
 
 ## The key
 
@@ -37,8 +38,11 @@ would omit it, or save a failure as a success. A retried local compensation keep
 All were found by reading the code, not by a failing test.
 
 - A server cancels a task without steps at once. A first local step could then write, and never be recorded. An empty step now commits before it.
+  A replay knows it by its `uninterruptible` flag, since task code of 0.1.0 may have used its name.
 - A suspension drops the unsent steps, which included a local step directly before the defect. After cancel and retry it was not compensated. A step with a compensation is now sent at once.
 - A reset could discard such a step, which a cancelled task might not reach again. It is now refused, as for an effect.
+
+A task's first step selects its value mapping even after a reset has discarded it. Flagging the next step instead would let a reset change the mapping of the task's input.
 
 ## Superseding a compensation
 

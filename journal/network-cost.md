@@ -1,4 +1,4 @@
-Not shipped: this describes the code of commit 86bc872. The fixes that were taken from it have their own files, named by bug ID.
+The batching of event loops, `SenderGroup` and the worker's options ship. Epoll ships with a corrected `BatchingSelectStrategy`. The figures were measured on commit 86bc872.
 
 # The CPU cost of sockets, event loops and carrier threads
 
