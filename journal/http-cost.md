@@ -1,4 +1,4 @@
-This ships, on Java NIO and with the start throttle of 0.1.0. The figures were measured on commit 86bc872.
+This ships, with the start throttle of 0.1.0. The figures were measured on commit 86bc872.
 
 # Wake-ups and system calls of an HTTP request
 
