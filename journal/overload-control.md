@@ -32,3 +32,18 @@ that of an empty virtual thread, and the age of the oldest load that has not bee
 
 A leader refuses a type's starts while all its candidate workers report over 3 s, which exceeds an ordinary takeover. Without a worker, starts are still accepted.
 Unit tests cover the rule, and it was not measured under load. A takeover whose loads queue for longer also refuses starts.
+
+## One rule for both of a leader's delays
+
+The workers' delay had a fixed threshold, which [reacts too late](#attempts). It now passes through `StartAdmission` as a `Load`, like the commit delay: the limit is
+4 x the usual rate x (1 - delay / limit), from a fifth of the limit. So a surge is refused from 600 ms, and every start at 3 s. The HTTP server's rules are separate.
+
+`OverloadSimulationTest` puts the rule in front of one queue, with tasks of 15 calls over 200 s. It models neither the cost of a refusal nor clients' repeats.
+The figures were measured on commit 86bc872.
+
+| Offered load | Signal | Completed, of capacity | Longest delay |
+|---|---|---|---|
+| 0.8 x capacity | Commit delay | No refusal | 69 ms |
+| 2 x, first 10 minutes | Commit delay; worker delay | 91%; 91% | 649 ms; 2.8 s |
+| 2 x, next 20 minutes | | 100%; 99% | 603 ms; 2.5 s |
+| 0.6 x, from 5 minutes later | | No refusal | 25 ms; 29 ms |

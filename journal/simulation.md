@@ -55,3 +55,26 @@ After that fix, seeds -100,000 to 19,999 passed at `e1c24f8`, with 464,856 repli
 timing of sleeps gave it another schedule, without the move back. The two directed tests in [rejoin.md](rejoin.md) cover the case.
 
 With witnesses in the model and the state written behind apply, seeds -50,000 to 49,999 passed at `90e287f` and at `0f1d208`, each time with 2.6 billion events and 234,000 replica moves.
+
+## Resets, conditional actions, deletions, labels and samples
+
+The operator also resets suspended tasks, stops tasks on a condition that can be stale, and deletes payloads, of live tasks too. Task code sets labels and has
+uninterruptible steps and failed local steps. The model worker runs a sample like any execution, so the server alone must keep its updates out of the log.
+
+Leaders no longer write entry formats 3 to 6. One seed in four relabels the entries of its first 10 s as one of those, and uses no later feature meanwhile.
+That tests the old apply rules and the change of format, but not a store that an older release wrote, which `DataFixtureTest` opens.
+
+Each mechanism was removed in turn, and seeds 0 to 499 were run. Only the first 100 failures of a run print their cause.
+
+| Removed | Failed seeds | Invariants |
+|---|---|---|
+| A reset's check of open effects | 103 | `AT_MOST_ONCE`, `SAFE_RESET` |
+| A reset's check of the event count | 11 | `AT_MOST_ONCE`, `SAFE_RESET` |
+| A reset's check of compensable local steps | 22 | `SAFE_RESET` |
+| The condition of an action | 98 | `CONDITIONAL_ACTION` |
+| `uninterruptible` for an open step; for a later one | 117; 419 | `UNINTERRUPTIBLE_STEP` |
+| Saving changed labels | 236 | `DETERMINISTIC_APPLY`, `MONOTONIC_READS`, `RECOVERY` |
+| Removing a deleted task's labels from the index | 0 at first, then 394 | `PAYLOAD_ERASURE`. It first searched the store for the label's text, but the index holds a hash. |
+| Sending samples only on request | 34 | `SAMPLE_ISOLATION` |
+
+Seeds -10,000 to 14,999 passed, with 2.5 million effects, 15,336 resets, 18,158 conditional cancellations, 43,605 deletions and 15,518 samples.
