@@ -190,3 +190,107 @@ Reloads for each call, with 3,000 tasks at twice real speed and 38,000 calls a r
 | 23% | 200,000 in 4 GiB | 0.241 | 0.216 |
 
 An earlier model had predicted a fifth fewer reloads at 40%, for which the change had been rejected unbuilt.
+
+## SDK code at peak
+
+This section and the next were measured on commit 86bc872. [The last one](#with-the-value-mapping-of-010) has the difference to the shipped code.
+
+**Problem.** With `TripTask`, TLS and 300-byte payloads, a worker on three regions used about 95 µs a call: task threads 37, marking 23, the socket's reader 16,
+young collections 10 and the writer 7. No task was evicted or replayed. A first reading had found 14 µs of replays, but those were from a restarted worker's takeover.
+
+### Marking
+
+A marking cycle took 5 to 8 s of CPU for 133,000 tasks, and one began about every 25 s.
+
+- **Its frequency.** The worker had G1's defaults. The young generation then takes all free heap, and G1 subtracts that from its threshold for marking.
+  `bin/sdk-worker.jvm.options` fixes it at an eighth of the heap. The harness's typed worker uses that file, as the [manual](../docs/sdk.md) recommends.
+  A comparison at an eighth of the scale on two busy cores failed: the compiler and the marking threads were starved in both runs.
+- **Its cost.** Half of it was `nmethod::oops_do`. For each frame of a waiting virtual thread, G1 reads all relocations of the frame's compiled method.
+  The SDK's frames under the task's code had 106 KB of machine code, because the compiler had inlined the load, the input's mapping and the compensations.
+  A trampoline (`ExecutionStage`) left 4 KB.
+
+The figures below are from one process without a socket: 18,000 tasks to compile the code, and then six marking cycles over 10,000 waiting `TripTask`s with 1 KB payloads.
+Each row adds to the one above. The three builds ran at the same time on two busy cores, because separate runs of one build differed by a factor of 1.8.
+Such separate runs with 300-byte payloads had suggested 36, 26 and 16 to 30 µs.
+
+| Change | Median marking µs a task | Objects a task | KB a task |
+|---|---|---|---|
+| None | 44 | 336 | 10.3 |
+| The trampoline | 38 | 331 | 10.1 |
+| Inputs share short strings (`StringCache`), and the runtime has 13 fewer objects | 35 | 244 | 8.1 |
+
+Sharing strings had been [rejected](#typed-tasks) for all payloads. An input is mapped once and kept, so the look-ups repay there, and the table is cleared every 200 ms.
+The task threads' time did not change measurably: 35 to 44 µs a call in all three builds. Three fifths of it is Jackson, with no method above 4%.
+
+### An estimate that is twice too high
+
+With 1 KB payloads a task retains 8 KB, but halfway through its calls the cache counts about 16 KB, because it counts every reply that was read.
+A heap of 3.8 GiB would so hold 120,000 of the 200,000 tasks of two regions, in a quarter of its space.
+
+- Counting only the latest replies would exhaust the heap of code that keeps them all.
+- A weak reference to each mapped reply would miss code that keeps a part of one.
+- **Chosen:** `EstimateCorrection` scales the estimate by the lowest recent ratio of used heap to estimate. The used heap is an upper bound at any time,
+  so no particular collector or notification is needed. The factor stays between 0.5 and 1, and returns to 1 when a collection leaves 80% of the heap in use.
+
+### Wake-ups
+
+Parking and waking carrier threads took 8 µs a call. The server wrote a frame whenever a shard thread had a message, and each frame woke its event loop,
+the worker's reader, several carriers, and the worker's writer twice.
+
+- The server flushes a busy session every 2 ms. That adds about 1 ms to a call's delay, and nothing on a quiet session.
+- The worker's writer slept for 1 ms after every frame. It now waits 0.75 ms before a frame, and only on a busy session, so one frame answers one frame.
+
+Rejected unbuilt: confirming a speculative result only on request. The `confirmed` notifications cost about 4 µs a call on the worker. They also tell
+a replaced execution that its history lacks a result, so removing them would need another proof that no task waits forever. The step table is now one array instead,
+which spares each confirmation two cache misses.
+
+## Code that helped only `plan`
+
+**`ResumableCode` was removed** (last in `5ed0b7f`). With the trampoline, a waiting thread is cheap enough. Both builds ran at the same time, with 10,000 waiting plans and 1 KB bodies:
+
+| A plan waits | Task threads µs a call | Marking µs a task | Objects a task | KB a task |
+|---|---|---|---|---|
+| Without a thread | 17 to 19 | 17 | 57 | 13.1 |
+| **As blocking code** | 12 to 17 | 21 to 28 | 64 | 14.5 |
+
+**`CompactHistories` was removed** too, on the [earlier figures](#the-loads-of-a-takeover). It cut a load from 25 to 10 KB, but the worker's CPU was the same with it (292 µs a load),
+and the server spent 50 µs to parse every event. A plan's load now has about the size of that of SDK code, which a takeover must carry anyway. A takeover of plans at full size was not repeated.
+`ignores_replies` stays, because apply uses it for a history's capacity.
+
+**`InputBodies` stays.** Request bodies are a third of a plan's bytes in the log, on the links and on disk. Stored histories contain its ranges, so deleting it would remove only the
+few lines that write them. It cannot help SDK code, whose requests are serialized from objects and are no range of the input.
+
+### Together, at peak
+
+Profiles of `peak-small-payloads` on three regions, one run each, in µs a call. The second run's worker also had the options of `bin/sdk-worker.jvm.options`, where the first had
+G1's defaults. That probably explains much of the marking, whose first cycle then came after about 170 s and adds an estimated 3 µs.
+
+| Threads | Before | After |
+|---|---|---|
+| Tasks | 36 | 33 |
+| Socket | 23 | 16 |
+| Young collections and refinement | 13 | 10 |
+| Marking | 16 | 0 |
+| Total | 90 | 59 |
+
+Pauses still take 100 to 175 ms. The `confirmed` notification, about 4 µs, and the task ID in every message remain.
+
+## With the value mapping of 0.1.0
+
+The shipped worker has the runtime above, and 0.1.0's mapping: a [separate pass](T-strict-mapping.md) checks primitives, and each parser has [its own symbol table](N8.md).
+
+One process without a socket ran rounds of 5,000 `TripTask`s with 15 calls and 1 KB payloads. The figures are the whole process's, in rounds 6 to 10, on three cores of a busy machine.
+The heap is the used size after a collection, halfway through the first round.
+
+| Code | µs a call | Allocated KB a call | Heap MB |
+|---|---|---|---|
+| 0.1.0, one run | 43 to 52 | 32 | 133 |
+| **Shipped**, one run | 36 to 42 | 32 | 64 |
+| The same with one symbol table for every 32 KiB of JSON, two runs | 31 to 37 | 19 | 65, 67 |
+| 86bc872, two runs | 20 to 25 | 11 | 61, 62 |
+
+The shared table was not kept: it retains keys, which may be data, between documents. The remaining 10 µs are probably the second pass. Skipping it needs a decision
+from the type that no primitive can be missing, which is a redesign of the mapping.
+
+On 500 random programs of `RandomProgram`, about half of them with a takeover at every step, the shipped SDK and that of 0.1.0 scheduled the same step definitions, apart from the values of UUIDs.
+`ReleasedHistoryTest` keeps 40 of the histories of 0.1.0.

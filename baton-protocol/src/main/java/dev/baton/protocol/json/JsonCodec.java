@@ -147,7 +147,9 @@ public final class JsonCodec {
     return readValue(json, type, setOrder, null);
   }
 
-  /** As {@link #readValue(ByteString, Class, SetOrder)}, but shares the strings in {@code strings}. */
+  /**
+   * As {@link #readValue(ByteString, Class, SetOrder)}, but shares the strings in {@code strings}.
+   */
   public <T> T readValue(
       ByteString json, Class<T> type, @Nullable SetOrder setOrder, @Nullable StringCache strings) {
     if (primitiveChecker != null) {
