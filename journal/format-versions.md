@@ -10,6 +10,8 @@ An older server refuses such entries and such state, so it stops instead of dive
 tests of 0.1.0, each in formats 4, 5 and 6. When format 7 was added, 246 test logs and 300 simulated logs were also applied by both releases in formats 3 to 6,
 each followed by six expiries. All stores were identical, byte for byte.
 
+**Leaders write no format below 7**, because the upgrade from 0.1.0 stops all servers. Tests of the older rules relabel a leader's entries.
+
 **Stored state is not migrated.** Each form of a record stays readable: a task that started before format 7 has no list of its records, so they are found by a scan,
 and each form of a remembered ID has its own queue and cursor. A rewrite at the start would give replicas different stores for one log position.
 

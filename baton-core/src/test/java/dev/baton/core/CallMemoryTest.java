@@ -1,23 +1,14 @@
 package dev.baton.core;
 
-import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
-import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_UNKNOWN;
-import static dev.baton.protocol.Outcome.OUTCOME_SUCCEEDED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteOutput;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.baton.core.port.StatusQueryResult;
-import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.Command;
-import dev.baton.protocol.Limits;
-import dev.baton.protocol.LogEntry;
-import dev.baton.protocol.ProviderResponse;
 import dev.baton.protocol.SetProviderPaused;
 import dev.baton.protocol.StartTask;
 import dev.baton.protocol.StepDefinition;
-import dev.baton.protocol.StepResult;
 import dev.baton.protocol.TaskUpdate;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -26,8 +17,6 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The memory and reads that the parallel calls of one task cost its leader. */
 class CallMemoryTest extends ShardFixture {

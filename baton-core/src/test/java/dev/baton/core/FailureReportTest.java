@@ -1,10 +1,8 @@
 package dev.baton.core;
 
-import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_UNKNOWN;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_NO_QUORUM;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import dev.baton.protocol.WorkerMessage;
 import java.time.Duration;
