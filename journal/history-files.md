@@ -88,3 +88,6 @@ So the target for disk writes is missed, at 2.3. [Compressing the log](log-compr
 | The age of the entries that are retained for a peer | The log's last index at each pass, not its position | The log copies retained entries to its end, which renews their position. |
 | A peer's copy of the state | The sender saves first, and waits at most 1 s for that | The store is up to 20 s behind apply. A blocked shard thread must not prevent the copy of an older state. |
 | Atomic flushes | [Checked at each open](T-partial-flush.md) | |
+
+A store of 903 MiB that 0.1.0 had written, with 600,000 events, migrated in 7 s without the pauses between batches, and had at most 1,182 MiB meanwhile.
+In a second run the process was halted four times. After each start, every event was there with its bytes.

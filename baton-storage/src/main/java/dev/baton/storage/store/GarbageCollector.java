@@ -89,7 +89,7 @@ final class GarbageCollector {
         chunks.stream().collect(Collectors.groupingBy(Chunk::fileNumber)).entrySet()) {
       ByteBuffer list = ByteBuffer.allocate(file.getValue().size() * RANGE_BYTES);
       file.getValue().forEach(chunk -> list.putInt(chunk.offset()).putInt(chunk.getSizeBytes()));
-      extendList(batch, file.getKey(), list);
+      extendList(batch, file.getKey(), list.array());
     }
   }
 
@@ -97,14 +97,15 @@ final class GarbageCollector {
   void addGarbageFiles(WriteBatch batch, List<Integer> fileNumbers) throws RocksDBException {
     for (int fileNumber : fileNumbers) {
       extendList(
-          batch, fileNumber, ByteBuffer.allocate(RANGE_BYTES).putInt(0).putInt(Integer.MAX_VALUE));
+          batch,
+          fileNumber,
+          ByteBuffer.allocate(RANGE_BYTES).putInt(0).putInt(Integer.MAX_VALUE).array());
     }
   }
 
-  private void extendList(WriteBatch batch, int fileNumber, ByteBuffer ranges)
-      throws RocksDBException {
-    batch.merge(database.getHandle(Family.CHUNKS), encodeListKey(fileNumber), ranges.array());
-    countGarbage(fileNumber, ranges.array());
+  private void extendList(WriteBatch batch, int fileNumber, byte[] ranges) throws RocksDBException {
+    batch.merge(database.getHandle(Family.CHUNKS), encodeListKey(fileNumber), ranges);
+    countGarbage(fileNumber, ranges);
   }
 
   /** Records the files before {@code endFileNumber}, which the durable end position has passed. */
