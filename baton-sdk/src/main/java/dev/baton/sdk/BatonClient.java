@@ -43,7 +43,11 @@ public final class BatonClient implements AutoCloseable {
 
   /** After {@code retryTimeout}, a request starts no further round of attempts. */
   public BatonClient(ClusterEndpoint endpoint, Duration retryTimeout) {
-    httpClient = new FailoverHttpClient(endpoint, retryTimeout);
+    this(new FailoverHttpClient(endpoint, retryTimeout));
+  }
+
+  BatonClient(FailoverHttpClient httpClient) {
+    this.httpClient = httpClient;
   }
 
   /**

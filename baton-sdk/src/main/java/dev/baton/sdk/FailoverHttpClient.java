@@ -21,10 +21,17 @@ public final class FailoverHttpClient implements AutoCloseable {
   private final FailoverPolicy policy;
 
   public FailoverHttpClient(ClusterEndpoint endpoint, Duration retryTimeout) {
+    this(
+        endpoint,
+        retryTimeout,
+        new FailoverPolicy(endpoint.getServerUrls().size(), System.nanoTime()));
+  }
+
+  FailoverHttpClient(ClusterEndpoint endpoint, Duration retryTimeout, FailoverPolicy policy) {
     this.endpoint = endpoint;
     this.retryTimeout = retryTimeout;
     httpClient = endpoint.createHttpClientBuilder().build();
-    policy = new FailoverPolicy(endpoint.getServerUrls().size(), System.nanoTime());
+    this.policy = policy;
   }
 
   /**

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.baton.sdk.failover.FailoverPolicy;
 import dev.baton.testsupport.ExpectedFailure;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServerRequest;
@@ -48,6 +49,14 @@ class BatonClientTest extends ServerFixture {
                     }));
   }
 
+  /** For tests that count requests, to which a pause of the JVM would add a hedge. */
+  private static BatonClient createClientWithoutHedges(ClusterEndpoint endpoint) {
+    // A policy permits no hedge before its start time.
+    long startNanos = System.nanoTime() + Duration.ofHours(1).toNanos();
+    var policy = new FailoverPolicy(endpoint.getServerUrls().size(), startNanos);
+    return new BatonClient(new FailoverHttpClient(endpoint, Duration.ofSeconds(30), policy));
+  }
+
   @Test
   void repeatsTheSameRequestAtTheNextServerAndStaysThere() throws Exception {
     String silentUrl = startServer(request -> {});
@@ -55,7 +64,7 @@ class BatonClientTest extends ServerFixture {
     String healthyUrl = startRecordingServer(201, () -> "{}");
 
     try (var client =
-        new BatonClient(
+        createClientWithoutHedges(
             ClusterEndpoint.of(silentUrl, minorityUrl, healthyUrl + "/").withToken("secret"))) {
       client.startTask("trip/é 1", "book", List.of(new BigDecimal("19.90")));
       client.signalTask("trip", "go", "1?", true);
@@ -157,7 +166,7 @@ class BatonClientTest extends ServerFixture {
     String silentUrl =
         startServer(request -> slowRequests.element().response().end("{\"state\":\"running\"}"));
 
-    try (var client = new BatonClient(ClusterEndpoint.of(slowUrl, silentUrl))) {
+    try (var client = createClientWithoutHedges(ClusterEndpoint.of(slowUrl, silentUrl))) {
       assertThat(client.getStatus("trip").state()).isEqualTo("running");
     }
     assertThat(slowRequests).hasSize(1);
@@ -168,7 +177,7 @@ class BatonClientTest extends ServerFixture {
     String slowUrl = startSlowReplyServer(Duration.ofMillis(3_500));
     String nextUrl = startRecordingServer(200, () -> "{}");
 
-    try (var client = new BatonClient(ClusterEndpoint.of(slowUrl, nextUrl))) {
+    try (var client = createClientWithoutHedges(ClusterEndpoint.of(slowUrl, nextUrl))) {
       assertThat(client.getStatus("trip").state()).isEqualTo("running");
     }
     assertThat(requests).isEmpty();

@@ -141,6 +141,18 @@ class FailoverRequestTest {
   }
 
   @Test
+  void sendsNoHedgeWhileAReplyBodyIsArriving() {
+    servers = index -> new Reply(ReplyKind.SUCCESS, 2_000);
+    var request = new Request();
+    timers.add(
+        new Timer(MILLISECONDS.toNanos(100), () -> request.failover.recordProgress(0, nowNanos)));
+
+    request.runToEnd();
+
+    assertThat(attemptCounts).containsExactly(1, 0, 0);
+  }
+
+  @Test
   void staysAtReadyServerForAWholeLargeUpload() {
     servers = index -> new Reply(ReplyKind.SUCCESS, 19_900);
 
