@@ -1,4 +1,4 @@
-Not shipped: this describes the code of commit 86bc872. The fixes that were taken from it have their own files, named by bug ID.
+These runs predate the present code: they measured the line that ends in commit 86bc872. Its data path ships, and its Raft core does not.
 
 # `main-job` at full size
 
@@ -111,16 +111,18 @@ An attempt with `51b8580` ended at its build, which lacked a Maven dependency.
 | Clients; providers lagged, % of the time | 7.4; 10.8 | 1.1; 3.4 | 0.7; 3.8 | 0.3; 1.8 |
 | Time that the virtual CPUs waited for the host, s | 314 | 18 | 35 | 6.3 |
 
-In each run of `56b7148`, one stall lasted from the start of the measurement to its end. **The cause is not established**, and the logs were not kept.
-The suspect is `3d22e04`, which lowered the harness's limit for a region's worker heap from 7.7 GiB to 3,700 MiB, and also changed `bin/sdk-worker.jvm.options`:
+In each run of `56b7148`, one stall lasted from the start of the measurement to its end. **The cause was that the [event loops stopped polling their sockets](epoll-stall.md).** The logs were not kept.
+
+**Wrong guess: the worker's heap.** 86bc872 fails in the same way with 7,700 MiB. The suspect was `3d22e04`, which lowered the harness's limit for a region's worker heap from 7.7 GiB to 3,700 MiB, and also changed `bin/sdk-worker.jvm.options`:
 
 - The largest worker reached the same resident size, just above that limit, in all three runs.
 - The workers' CPU per call rose from 130 µs to between 226 and 245 µs, while the servers used about half as many cores.
 - With `-Xmx6g`, `3d22e04` held 547,000 live tasks at 28,600 calls/s or more. The heap may have limited that run too.
 
+The first two followed from the stall: a worker whose session ends drops its tasks and loads them again.
+
 ## Open
 
-- **`56b7148` has not run with a larger worker heap**, which would test that suspicion. If it holds, a worker with a full heap stalls saved tasks for minutes, which is a defect in itself.
 - **`ce25c80` and `757493e` both violated "a saved task runs or is listed with its unresolved effects" in run b.** In both, the return's stalls lasted until the isolation, and the
   isolation's lasted beyond the end of the load. The logs were not kept. [region-return.md](region-return.md) has a reproduction on `baton-raft`, and its causes. Run b was also the first on each machine and had
   the longest wait for the host, so these runs do not separate the region from the machine.

@@ -1,4 +1,4 @@
-The batching of event loops, `SenderGroup` and the worker's options ship. Epoll ships with a corrected `BatchingSelectStrategy`. The figures were measured on commit 86bc872.
+This ships, with one correction: the select strategy polls after every pause, without which [epoll stalls](epoll-stall.md). The figures were measured on 86bc872, before that correction.
 
 # The CPU cost of sockets, event loops and carrier threads
 
