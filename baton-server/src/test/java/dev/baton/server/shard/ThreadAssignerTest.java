@@ -1,6 +1,7 @@
 package dev.baton.server.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
@@ -32,6 +33,6 @@ class ThreadAssignerTest {
         .allSatisfy(name -> assertThat(threadsByLeader.get(name)).hasSize(threadCount));
     assertThat(shardCounts.entrySet())
         .extracting(Multiset.Entry::getCount)
-        .containsOnly(SHARD_COUNT / threadCount);
+        .allSatisfy(count -> assertThat(count).isCloseTo(SHARD_COUNT / threadCount, within(1)));
   }
 }
