@@ -52,8 +52,7 @@ class ArchitectureTest {
         .whereLayer("gateway")
         .mayOnlyAccessLayers("core", "protocol")
         .whereLayer("server")
-        .mayOnlyAccessLayers(
-            "replica", "storage", "transport", "gateway", "core", "protocol")
+        .mayOnlyAccessLayers("replica", "storage", "transport", "gateway", "core", "protocol")
         .whereLayer("sdk")
         .mayOnlyAccessLayers("protocol")
         .whereLayer("harness")

@@ -85,12 +85,15 @@ final class InProcessCluster implements AutoCloseable {
     startServer(nodeName, serverConfig, /* listenAddress= */ null);
   }
 
-  void startServer(
-      String nodeName, ClusterConfig serverConfig, @Nullable HostAndPort listenAddress)
+  void startServer(String nodeName, ClusterConfig serverConfig, @Nullable HostAndPort listenAddress)
       throws IOException {
     var options =
         new ServerOptions(
-            nodeName, getDataDirectory(nodeName), directory.resolve("markers"), false, listenAddress);
+            nodeName,
+            getDataDirectory(nodeName),
+            directory.resolve("markers"),
+            false,
+            listenAddress);
     servers.put(nodeName, BatonServer.start(serverConfig, options));
   }
 

@@ -181,7 +181,7 @@ public final class ShardHost {
     if (!replica.hasState()) {
       callback.accept(buildUnavailableResult("has not caught up"));
     } else if (query.getAllowStale()) {
-      execute(() -> shard.submitQuery(query, callback));
+      thread.execute(() -> shard.submitQuery(query, callback));
     } else if (replica.hasBacklog()) {
       callback.accept(buildUnavailableResult("is far behind its leader"));
     } else {
