@@ -12,6 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
@@ -49,6 +50,8 @@ final class ManifestRepair {
       for (Path file : files) {
         truncateFile(file);
       }
+    } catch (NoSuchFileException _) {
+      // RocksDB creates the directory of a new store.
     } catch (IOException | DirectoryIteratorException e) {
       logger.warn("Cannot check the MANIFEST in {} for a torn write", storeDirectory, e);
     }
