@@ -1,4 +1,4 @@
-Not shipped: this describes the code of commit 86bc872. The fixes that were taken from it have their own files, named by bug ID.
+The routing of [reads](#reads) ships. The rest describes commit 86bc872, on which the figures were measured; the fixes that were taken from it have their own files, named by bug ID.
 
 # A slow follower
 

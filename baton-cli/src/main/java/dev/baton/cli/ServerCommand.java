@@ -1,5 +1,6 @@
 package dev.baton.cli;
 
+import com.google.common.base.Strings;
 import com.google.common.net.HostAndPort;
 import dev.baton.server.BatonServer;
 import dev.baton.server.ServerOptions;
@@ -81,7 +82,7 @@ final class ServerCommand implements Callable<Integer> {
             dataDirectory,
             selectMarkerDirectory(),
             diskConfirmedCurrent,
-            listenAddress == null ? null : HostAndPort.fromString(listenAddress));
+            Strings.isNullOrEmpty(listenAddress) ? null : HostAndPort.fromString(listenAddress));
     AsyncLogging.installQueue(AsyncLogging.getRootLogger());
     try {
       BatonServer server = BatonServer.start(configWatcher.getInitialConfig(), options);
