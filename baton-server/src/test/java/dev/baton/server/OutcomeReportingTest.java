@@ -16,7 +16,6 @@ import dev.baton.sdk.EffectRequest;
 import dev.baton.sdk.ProviderReply;
 import dev.baton.sdk.TaskCancelledException;
 import dev.baton.sdk.TaskContext;
-import dev.baton.server.config.ConfigLoader;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -24,10 +23,7 @@ import java.net.URI;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.cert.CertificateFactory;
-import java.security.cert.X509Certificate;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -43,8 +39,6 @@ class OutcomeReportingTest {
 
   @TempDir private static Path directory;
   private static InProcessCluster cluster;
-  
-  
 
   @BeforeAll
   static void startCluster() throws Exception {
@@ -59,7 +53,7 @@ class OutcomeReportingTest {
             InProcessCluster.allocateNodes(NODE_NAMES.toArray(String[]::new)),
             URI.create(providerUrl));
     resources.register(cluster::close);
-    
+
     cluster.startMembers(NODE_NAMES);
     BatonWorker worker =
         BatonWorker.builder(cluster.createEndpoint("a1", "worker"), "a")
@@ -79,10 +73,10 @@ class OutcomeReportingTest {
   void acceptedReplyIsReadableUnlessPayloadsAreExcluded() throws Exception {
     String key = startCall("accepted", "card", 202, "application/json", "accepted");
 
-assertThat(fetchText("/v1/effects/" + key)).contains("reply-1");
-String path = "/v1/tasks/accepted/events?follow=false&include_payloads=";
-assertThat(fetchText(path + true)).contains("reply-1");
-assertThat(fetchText(path + false)).contains("\"status_code\":202").doesNotContain("reply-1");
+    assertThat(fetchText("/v1/effects/" + key)).contains("reply-1");
+    String path = "/v1/tasks/accepted/events?follow=false&include_payloads=";
+    assertThat(fetchText(path + true)).contains("reply-1");
+    assertThat(fetchText(path + false)).contains("\"status_code\":202").doesNotContain("reply-1");
   }
 
   @Test

@@ -1,12 +1,12 @@
 package dev.baton.server.http;
 
-import dev.baton.protocol.EffectSummary;
-import dev.baton.protocol.Outcome;
-import dev.baton.protocol.ShardSummary;
-import dev.baton.protocol.Attribution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.TextFormat;
+import dev.baton.protocol.Attribution;
+import dev.baton.protocol.EffectSummary;
+import dev.baton.protocol.Outcome;
+import dev.baton.protocol.ShardSummary;
 import dev.baton.protocol.TaskSnapshot;
 import dev.baton.server.config.SecurityConfig.Mode;
 import dev.baton.server.http.exchange.HttpLimits;
@@ -72,25 +72,38 @@ class ObserverRoleTest {
   }
 
   @Test
-void seesTheKindOfAConflictAlsoAfterItsTaskHasExpired() throws Exception {
-String path = "/v1/effects/" + Samples.CAPTURE_KEY;
-api.cluster.foundEffectFields = EffectSummary.newBuilder().setListedConflict("late_success").build();
-assertThat(readPath("observer", path)).contains("\"conflict\":\"late_success\"");
+  void seesTheKindOfAConflictAlsoAfterItsTaskHasExpired() throws Exception {
+    String path = "/v1/effects/" + Samples.CAPTURE_KEY;
+    api.cluster.foundEffectFields =
+        EffectSummary.newBuilder().setListedConflict("late_success").build();
+    assertThat(readPath("observer", path)).contains("\"conflict\":\"late_success\"");
 
-api.cluster.expiredConflict = EffectSummary.newBuilder().setEffectKey(Samples.CAPTURE_KEY).setReason("late_decline").setSavedOutcome(Outcome.OUTCOME_SUCCEEDED).setRequestContentType("text/SECRET").build();
-assertThat(readPath("observer", path)).contains("\"conflict\":\"late_decline\"").doesNotContain("SECRET");
-}
+    api.cluster.expiredConflict =
+        EffectSummary.newBuilder()
+            .setEffectKey(Samples.CAPTURE_KEY)
+            .setReason("late_decline")
+            .setSavedOutcome(Outcome.OUTCOME_SUCCEEDED)
+            .setRequestContentType("text/SECRET")
+            .build();
+    assertThat(readPath("observer", path))
+        .contains("\"conflict\":\"late_decline\"")
+        .doesNotContain("SECRET");
+  }
 
-@Test
-void seesWhoPausedAProviderButNotWhy() throws Exception {
-api.cluster.summaryFields = ShardSummary.newBuilder().putPausedProviders("card", Attribution.newBuilder().setActor("ana").setReason("SECRET").build()).build();
+  @Test
+  void seesWhoPausedAProviderButNotWhy() throws Exception {
+    api.cluster.summaryFields =
+        ShardSummary.newBuilder()
+            .putPausedProviders(
+                "card", Attribution.newBuilder().setActor("ana").setReason("SECRET").build())
+            .build();
 
-assertThat(readPath("viewer", "/v1/providers")).contains("SECRET");
-assertThat(readPath("observer", "/v1/providers")).contains("ana").doesNotContain("SECRET");
-}
+    assertThat(readPath("viewer", "/v1/providers")).contains("SECRET");
+    assertThat(readPath("observer", "/v1/providers")).contains("ana").doesNotContain("SECRET");
+  }
 
-@Test
-void listsTheSameTasksEffectsAndProvidersAsAViewer() throws Exception {
+  @Test
+  void listsTheSameTasksEffectsAndProvidersAsAViewer() throws Exception {
     api.cluster.effects = Samples.createEffects("trip", 300);
 
     for (String path : List.of("/v1/tasks", "/v1/effects?page_size=100", "/v1/providers")) {

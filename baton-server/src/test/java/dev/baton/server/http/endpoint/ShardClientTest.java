@@ -39,7 +39,10 @@ class ShardClientTest implements ShardRouter {
       Promise<Long> deliveredCount = Promise.promise();
       vertx.runOnContext(
           _ -> {
-            var reads = Stream.generate(() -> client.submitQuery(0, Query.newBuilder())).limit(200).toList();
+            var reads =
+                Stream.generate(() -> client.submitQuery(0, Query.newBuilder()))
+                    .limit(200)
+                    .toList();
             CompletableFuture.runAsync(
                     () -> callbacks.forEach(callback -> callback.accept(result.build())),
                     Thread::startVirtualThread)
