@@ -187,8 +187,6 @@ final class ProviderClient {
                       createResult(call, reply, truncated, redactor);
                   case ExchangeResult.NotSent(String reason) ->
                       AttemptResults.createResult(AttemptStatus.ATTEMPT_STATUS_NOT_SENT, reason);
-                  case ExchangeResult.Unprocessed(String reason) ->
-                      AttemptResults.createResult(AttemptStatus.ATTEMPT_STATUS_NOT_APPLIED, reason);
                   case ExchangeResult.Unanswered(String reason) ->
                       AttemptResults.createResult(AttemptStatus.ATTEMPT_STATUS_UNKNOWN, reason);
                 }));

@@ -169,28 +169,49 @@ class ConnectionFailureTest {
     assertThat(provider.countConnections()).isEqualTo(1);
   }
 
+  /** The provider has processed the request, as a Node.js server does after session.goaway(). */
   @ParameterizedTest
   @CsvSource({
-    "REFUSED_STREAM, ATTEMPT_STATUS_NOT_APPLIED",
-    "CANCEL, ATTEMPT_STATUS_UNKNOWN",
-    "NO_ERROR, ATTEMPT_STATUS_UNKNOWN"
+    "REFUSED_STREAM, '', stream_refused",
+    "REFUSED_STREAM, 'deduplication: {retention: 1h}', stream_refused",
+    "CANCEL, '', stream_reset",
+    "NO_ERROR, '', stream_reset"
   })
-  void classifiesStreamReset(Http2Error error, AttemptStatus expectedStatus) {
-    fixture.configureProvider(provider.getUrl(), HTTP_2);
+  void leavesResetStreamUnknown(Http2Error error, String setting, String expectedReason) {
+    fixture.configureProvider(provider.getUrl(), HTTP_2, setting);
     provider.setHandler(arrival -> arrival.request().response().reset(error.code()));
 
-    assertThat(fixture.sendCall("/holds").getStatus()).isEqualTo(expectedStatus);
+    assertThat(fixture.sendCall("/holds"))
+        .isEqualTo(AttemptResults.createResult(ATTEMPT_STATUS_UNKNOWN, expectedReason));
     assertThat(provider.arrivals).hasSize(1);
   }
 
   @ParameterizedTest
-  @CsvSource({"NO_ERROR, ATTEMPT_STATUS_NOT_APPLIED", "INTERNAL_ERROR, ATTEMPT_STATUS_UNKNOWN"})
-  void classifiesStreamAboveGoAway(Http2Error error, AttemptStatus expectedStatus) {
+  @ValueSource(strings = {"NO_ERROR", "INTERNAL_ERROR"})
+  void leavesStreamAboveGoAwayUnknown(Http2Error error) {
     fixture.configureProvider(provider.getUrl(), HTTP_2);
     provider.setHandler(arrival -> arrival.request().connection().goAway(error.code(), 0));
 
-    assertThat(fixture.sendCall("/holds").getStatus()).isEqualTo(expectedStatus);
+    assertThat(fixture.sendCall("/holds"))
+        .isEqualTo(AttemptResults.createResult(ATTEMPT_STATUS_UNKNOWN, "stream_refused"));
     assertThat(provider.arrivals).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1.1", "2"})
+  void replacesConnectionAfterMaxRequests(String httpVersion) {
+    fixture.configureProvider(
+        provider.getUrl(),
+        "http_version: '" + httpVersion + "'",
+        "idle_timeout: 10m",
+        "max_connections_per_server: 1",
+        "max_requests_per_connection: 3");
+
+    for (int index = 0; index < 7; index++) {
+      assertThat(fixture.sendCall("/holds").getStatus()).isEqualTo(ATTEMPT_STATUS_SUCCEEDED);
+    }
+
+    assertThat(provider.countConnections()).isEqualTo(3);
   }
 
   @Test

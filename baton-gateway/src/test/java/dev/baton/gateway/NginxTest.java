@@ -10,15 +10,14 @@ import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.AttemptStatus;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,7 +32,6 @@ class NginxTest {
 
   @AutoClose final GatewayFixture fixture = new GatewayFixture();
   @AutoClose final StubProvider provider = new StubProvider();
-  private final Queue<String> resendReasons = new ConcurrentLinkedQueue<>();
 
   @BeforeAll
   static void generateCertificates(@TempDir Path directory) throws Exception {
@@ -81,8 +79,24 @@ class NginxTest {
         .containsAll(succeededPaths);
     assertThat(getHeaderValues("X-Client-Protocol")).containsExactly(expectedProtocol);
     assertThat(getHeaderValues("X-Worker-Pid")).hasSizeGreaterThan(1);
-    if (httpVersion.equals("2")) {
-      assertThat(resendReasons).contains("stream_refused");
+  }
+
+  /** By default nginx refuses the streams that follow a connection's 1,000th request. */
+  @Test
+  void replacesHttp2ConnectionBeforeNginxRefusesStreams(@TempDir Path directory) throws Exception {
+    NginxProcess.assumeInstalled();
+    try (var nginx = new NginxProcess(directory, server, client, provider.getUrl(), "")) {
+      fixture.configureProvider(
+          nginx.getUrl(),
+          "http_version: '2'",
+          "idle_timeout: 10m",
+          "max_connections_per_server: 1",
+          client.formatTlsSetting(server));
+
+      for (int burstIndex = 0; burstIndex < 12; burstIndex++) {
+        assertThat(fixture.startCalls(90))
+            .allMatch(call -> call.join().getStatus() == ATTEMPT_STATUS_SUCCEEDED);
+      }
     }
   }
 
@@ -91,7 +105,6 @@ class NginxTest {
     AttemptResult result = fixture.sendCall(path);
     while (result.getStatus() == ATTEMPT_STATUS_NOT_SENT
         || result.getStatus() == ATTEMPT_STATUS_NOT_APPLIED) {
-      resendReasons.add(result.getReason());
       result = fixture.sendCall(path);
     }
     return result.getStatus();

@@ -37,7 +37,14 @@ public record ProviderConfig(
     @Nullable Integer maxCallsPerSecond,
     Integer maxConcurrentCallsPerServer,
     Integer maxConnectionsPerServer,
+    Integer maxRequestsPerConnection,
     @Nullable PluginConfig plugin) {
+
+  /** The default of nginx, which refuses the HTTP/2 streams that were written after that many. */
+  private static final int DEFAULT_REQUESTS_PER_CONNECTION = 1_000;
+
+  /** Below the 2^30 stream IDs of an HTTP/2 client. */
+  private static final int MAX_REQUESTS_PER_CONNECTION = 1_000_000_000;
 
   public ProviderConfig {
     requestTimeout = requireNonNullElse(requestTimeout, Duration.ofSeconds(30));
@@ -53,6 +60,11 @@ public record ProviderConfig(
     responseRules = ConfigChecks.copyList("response_rules", responseRules);
     maxConcurrentCallsPerServer = requireNonNullElse(maxConcurrentCallsPerServer, 50_000);
     maxConnectionsPerServer = requireNonNullElse(maxConnectionsPerServer, 4_000);
+    boolean settlesRefusedStreams = deduplication != null && statusQuery != null;
+    maxRequestsPerConnection =
+        requireNonNullElse(
+            maxRequestsPerConnection,
+            settlesRefusedStreams ? MAX_REQUESTS_PER_CONNECTION : DEFAULT_REQUESTS_PER_CONNECTION);
 
     ConfigChecks.checkHttpUrl("base_url", baseUrl);
     checkArgument(baseUrl.getRawQuery() == null, "base_url must not contain a query");
@@ -70,6 +82,11 @@ public record ProviderConfig(
     ConfigChecks.checkPositive("max_calls_per_second", maxCallsPerSecond);
     ConfigChecks.checkPositive("max_concurrent_calls_per_server", maxConcurrentCallsPerServer);
     ConfigChecks.checkPositive("max_connections_per_server", maxConnectionsPerServer);
+    checkArgument(
+        maxRequestsPerConnection > 0 && maxRequestsPerConnection <= MAX_REQUESTS_PER_CONNECTION,
+        "max_requests_per_connection=%s must be from 1 to %s",
+        maxRequestsPerConnection,
+        MAX_REQUESTS_PER_CONNECTION);
     ConfigChecks.checkStatusCodes("not_applied_status_codes", notAppliedStatusCodes, 300);
     checkHeaders(headers, idempotencyKey);
     checkArgument(

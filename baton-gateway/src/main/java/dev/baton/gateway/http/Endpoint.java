@@ -31,6 +31,7 @@ public record Endpoint(
     Duration requestTimeout,
     Duration idleTimeout,
     int maxConnectionCount,
+    int maxRequestsPerConnection,
     boolean deduplicates) {
 
   /**
@@ -50,6 +51,7 @@ public record Endpoint(
         config.requestTimeout(),
         config.idleTimeout(),
         config.maxConnectionsPerServer(),
+        config.maxRequestsPerConnection(),
         config.deduplication() != null);
   }
 
@@ -64,6 +66,7 @@ public record Endpoint(
         requestTimeout,
         idleTimeout,
         count,
+        maxRequestsPerConnection,
         deduplicates);
   }
 

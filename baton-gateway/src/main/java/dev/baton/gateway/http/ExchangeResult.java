@@ -14,9 +14,6 @@ public sealed interface ExchangeResult {
   /** No byte of the request was written, and none will be. */
   record NotSent(String reason) implements ExchangeResult {}
 
-  /** The server guarantees that it did not process the request (RFC 9113, section 8.7). */
-  record Unprocessed(String reason) implements ExchangeResult {}
-
   /** The request may have arrived, and there is no reply. */
   record Unanswered(String reason) implements ExchangeResult {}
 }

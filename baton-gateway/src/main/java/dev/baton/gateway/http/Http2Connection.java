@@ -27,7 +27,6 @@ import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.handler.codec.http2.UniformStreamByteDistributor;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
@@ -40,7 +39,6 @@ final class Http2Connection extends HttpConnection {
   /** These calls can be resent. On fewer connections, more replies share a system call. */
   private static final int MAX_DEDUPLICATED_STREAM_COUNT = 1_000;
 
-  private static final int MAX_STREAM_ID = 1 << 30;
   private static final int MAX_HEADER_BYTES = 64 << 10;
   private static final int RECEIVE_WINDOW_BYTES = 4 << 20;
   private static final int MIN_SEND_WINDOW_BYTES = 16 << 10;
@@ -132,7 +130,6 @@ final class Http2Connection extends HttpConnection {
         codec.encoder().flowController().windowSize(connection.connectionStream());
     return connection.numActiveStreams() < maxStreamCount
         && connection.local().canOpenStream()
-        && connection.local().lastStreamCreated() < MAX_STREAM_ID
         && !connection.goAwayReceived()
         && !connection.goAwaySent()
         && sendWindowBytes - unwrittenBodyBytes >= MIN_SEND_WINDOW_BYTES
@@ -289,10 +286,12 @@ final class Http2Connection extends HttpConnection {
     }
   }
 
-  private void reportUnprocessed(int streamId) {
-    removeExchange(
-        streamId,
-        exchange -> exchange.finishWith(new ExchangeResult.Unprocessed("stream_refused")));
+  /**
+   * RFC 9113, section 8.7, says that a refused stream was not processed, but servers break that
+   * rule. See journal/refused-streams.md.
+   */
+  private void abortRefusedStream(int streamId) {
+    removeExchange(streamId, exchange -> exchange.abortReply("stream_refused"));
   }
 
   private void cancelStream(int streamId) {
@@ -396,11 +395,8 @@ final class Http2Connection extends HttpConnection {
 
     @Override
     public void onRstStreamRead(ChannelHandlerContext context, int streamId, long errorCode) {
-      Exchange exchange = exchanges.get(streamId);
-      if (errorCode == Http2Error.REFUSED_STREAM.code()
-          && exchange != null
-          && !exchange.hasStatus()) {
-        reportUnprocessed(streamId);
+      if (errorCode == Http2Error.REFUSED_STREAM.code()) {
+        abortRefusedStream(streamId);
       } else if (errorCode == Http2Error.NO_ERROR.code()) {
         // The server needs no more of the request, and its reply stands (RFC 9113, section 8.1).
         recordRequestEnd(streamId);
@@ -410,14 +406,10 @@ final class Http2Connection extends HttpConnection {
     @Override
     public void onGoAwayRead(
         ChannelHandlerContext context, int lastStreamId, long errorCode, ByteBuf debugData) {
-      // A resend depends on lastStreamId, so it is not trusted from a server that reports an error.
-      if (errorCode == Http2Error.NO_ERROR.code()) {
-        exchanges.entrySet().stream()
-            .filter(entry -> entry.getKey() > lastStreamId && !entry.getValue().hasStatus())
-            .map(Map.Entry::getKey)
-            .toList()
-            .forEach(Http2Connection.this::reportUnprocessed);
-      }
+      exchanges.keySet().stream()
+          .filter(streamId -> streamId > lastStreamId)
+          .toList()
+          .forEach(Http2Connection.this::abortRefusedStream);
     }
 
     @Override

@@ -39,7 +39,7 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
   final Promise<Boolean> outputClosed;
   private Runnable capacityListener = () -> {};
   private BooleanSupplier poolFull = () -> false;
-  private boolean used;
+  private int requestCount;
   private boolean retired;
   // The JDK cannot tell whether the end of that request is still in the socket.
   private boolean hasLargeSuccessfulRequest;
@@ -116,13 +116,13 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
 
   /** Encodes the request of {@code exchange}. The caller flushes the channel. */
   final void writeRequest(Exchange exchange, long nowNanos) {
-    used = true;
+    retired |= ++requestCount >= endpoint.maxRequestsPerConnection();
     setResetOnClose(!hasLargeSuccessfulRequest);
     encodeRequest(exchange, nowNanos);
   }
 
   final boolean hasCarriedRequest() {
-    return used;
+    return requestCount > 0;
   }
 
   /** The connection takes no further request, and is closed once its open ones have ended. */
