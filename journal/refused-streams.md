@@ -27,6 +27,11 @@ That is one handshake for 1,000 calls, which a provider with both `deduplication
 - A TLS 1.3 certificate alert before any reply on an HTTP/1.1 connection. It is part of the handshake, which precedes all requests.
 - `headers_too_large`, which the encoder reports before it produces a byte.
 
+## Other legal `SETTINGS`
+
+`Http2SettingsTest` sends the extremes of each setting of RFC 9113, and unknown settings. One of its 21 cases failed: under `MAX_CONCURRENT_STREAMS=0`, one waiting call
+opened 11 connections in a second, because each looked full. The handshake now lasts until the server allows a stream.
+
 ## Tests
 
 `ConnectionFailureTest.leavesResetStreamUnknown`, `leavesStreamAboveGoAwayUnknown` and `NginxTest.replacesHttp2ConnectionBeforeNginxRefusesStreams` failed before.

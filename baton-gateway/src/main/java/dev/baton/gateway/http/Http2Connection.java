@@ -321,7 +321,10 @@ final class Http2Connection extends HttpConnection {
       flowController.incrementWindowSize(
           connectionStream,
           RECEIVE_WINDOW_BYTES - flowController.initialWindowSize(connectionStream));
-      settingsListener.accept(Http2Connection.this);
+      // A limit of zero streams is temporary, and further connections would get it too.
+      if (codec.connection().local().maxActiveStreams() > 0) {
+        settingsListener.accept(Http2Connection.this);
+      }
     }
 
     @Override
