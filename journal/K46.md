@@ -15,19 +15,18 @@ These tests failed before. The first three observe connections on loopback, and 
 **Cost.** Providers see a reset instead of a FIN when a server ends during a call. After a change of leader, `not_applied` can be refused for about `request_timeout`.
 A client that repeats it without a new lookup can still miss an attempt that arrived and was not answered. The current leader's own open call does not prevent it.
 
-**What no sender can prevent.** The check and the write are two steps, and a process can be frozen between them for any time. A frozen process's kernel also
-goes on retransmitting, and a proxy can hold a request. To the other servers, a frozen sender looks exactly like a destroyed one. They must either refuse `not_applied` for ever,
+**What no sender can prevent.** The check and the write are two steps, and a process can be frozen between them for any time. A proxy can also
+hold a request. To the other servers, a frozen sender looks exactly like a destroyed one. They must either refuse `not_applied` for ever,
 which leaves a destroyed machine's effects unresolvable, or accept it while the call can still arrive. Only the provider can refuse that call, by `Baton-Owner-Epoch`.
 If the sender survives, its report lists the effect as conflicted. `EffectListingTest.savesNoNotAppliedWhileAnAttemptCanStillArrive` is expected to fail.
 
 **Also open.** These tests in `LateDeliveryTest` are expected to fail:
 
-- `discardsUnacknowledgedRequestWhenItsPermitIsRevoked`: a server that is cut off retransmits until a timeout resets the connection. The first two rejected changes below would end that.
+- `discardsUnacknowledgedRequestWhenItsPermitIsRevoked`: a server that is cut off retransmits until [the kernel's timeout](kernel-timeout.md) of 10 s. The first rejected change below would end that sooner.
 - `resetsConnectionWithOpenCallAfterLargeSuccess`: `SO_LINGER` applies to the whole socket, so a reset that discards the open call can also discard the end of the confirmed one.
 
 **Rejected.**
 
 - Resetting all connections when the send lease lapses. The JDK does not tell acknowledged requests from others, so a short isolation would lose every open reply.
-- `TCP_USER_TIMEOUT`, which the JDK's sockets do not offer.
 - A fixed delay before `not_applied` is accepted. It would follow every lost region and cover no pause, and the operator's lookup can precede it.
 - Closing the connection after each success with a body over 8 KiB. Each such call would need a handshake and leave a port in `TIME_WAIT`, and an HTTP/2 connection can already have other open calls.

@@ -163,6 +163,25 @@ class LateDeliveryTest {
     }
   }
 
+  @Test
+  void endsRetransmissionBeforeRequestTimeout() {
+    try (var provider = new StubProvider();
+        var relay = new LossyRelay(provider.getPort())) {
+      fixture.configureProvider(relay.getUrl(), "request_timeout: 10m", "idle_timeout: 10m");
+      fixture.sendCall("/before");
+
+      relay.setPacketLoss(true);
+      assertThat(fixture.sendCall("/lost"))
+          .isEqualTo(AttemptResults.createResult(ATTEMPT_STATUS_UNKNOWN, "connection_lost"));
+      relay.setPacketLoss(false);
+
+      fixture.sendCall("/after");
+      assertThat(provider.arrivals)
+          .extracting(arrival -> arrival.request().path())
+          .containsExactly("/before", "/after");
+    }
+  }
+
   /** A full receive buffer keeps the request's end in the gateway's socket, as packet loss does. */
   @Test
   @ExpectedFailure("K46")
@@ -293,7 +312,7 @@ class LateDeliveryTest {
     }
   }
 
-  /** A full pool keeps using a connection that has no PING left to detect its loss. */
+  /** Behind a TCP proxy, nothing else shows the loss of a connection that has no PING left. */
   @Test
   void retiresHttp2ConnectionThatIsSilentForTheRequestTimeout() {
     try (var provider = new StubProvider()) {

@@ -3,6 +3,7 @@ package dev.baton.gateway;
 import static dev.baton.gateway.GatewayFixture.VALID_PERMIT;
 import static dev.baton.gateway.GatewayFixture.createPost;
 import static dev.baton.gateway.GatewayFixture.waitUntil;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_SENT;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
@@ -23,7 +24,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -33,6 +33,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Servers close a connection that sends too many control frames, and with it the open calls. */
 class SlowCallTest {
@@ -110,46 +112,35 @@ class SlowCallTest {
     assertThat(pingCounts.values()).singleElement().isIn(1, 2);
   }
 
-  /** The loss of such a connection would go unnoticed until a call times out. */
-  @Test
-  void writesNoCallToConnectionWithoutPingLeft() throws InterruptedException {
-    Map<HttpConnection, Integer> pingCounts = new ConcurrentHashMap<>();
-    Set<Integer> pingCountsAtArrival = ConcurrentHashMap.newKeySet();
-    provider.setHandler(
-        arrival -> {
-          HttpConnection connection = arrival.request().connection();
-          pingCountsAtArrival.add(pingCounts.getOrDefault(connection, 0));
-          connection.pingHandler(_ -> pingCounts.merge(connection, 1, Integer::sum));
-        });
-    fixture.configureProvider(provider.getUrl(), HTTP_2, "request_timeout: 10m");
-
-    startSlowCalls(7);
-
-    assertThat(pingCountsAtArrival).isNotEmpty().isSubsetOf(0, 1);
-  }
-
-  @Test
-  @ExpectedFailure("T-provider-connection-limit")
-  void writesNoCallToConnectionWithoutPingLeftAtConnectionLimit() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4_000})
+  void writesNoCallToLostConnectionWithoutPingLeft(int maxConnectionCount) throws Exception {
     var pingCount = new AtomicInteger();
     provider.setHandler(
         arrival -> arrival.request().connection().pingHandler(_ -> pingCount.incrementAndGet()));
-    fixture.configureProvider(
-        provider.getUrl(), HTTP_2, "request_timeout: 10m", "max_connections_per_server: 1");
-    for (int expectedPingCount : new int[] {1, 2}) {
-      var _ = fixture.startCall("/slow", VALID_PERMIT);
-      waitUntil(() -> pingCount.get() == expectedPingCount);
+    try (var relay = new LossyRelay(provider.getPort())) {
+      fixture.configureProvider(
+          relay.getUrl(),
+          HTTP_2,
+          "request_timeout: 10m",
+          "max_connections_per_server: " + maxConnectionCount);
+      for (int expectedPingCount : new int[] {1, 2}) {
+        var _ = fixture.startCall("/slow", VALID_PERMIT);
+        waitUntil(() -> pingCount.get() >= expectedPingCount);
+      }
+      provider.setHandler(arrival -> arrival.sendReply(200, "{}"));
+      Thread.sleep(600); // The PING's acknowledgement arrives.
+
+      relay.setPacketLoss(true);
+      var _ = fixture.startCall("/lost", VALID_PERMIT);
+      Thread.sleep(Duration.ofSeconds(3));
+
+      assertThat(fixture.sendCall("/later").getStatus())
+          .isIn(ATTEMPT_STATUS_SUCCEEDED, ATTEMPT_STATUS_NOT_SENT);
     }
-
-    var _ = fixture.startCall("/unmonitored", VALID_PERMIT);
-
-    assertThatExceptionOfType(ConditionTimeoutException.class)
-        .isThrownBy(
-            () -> await().atMost(Duration.ofSeconds(20)).until(() -> provider.arrivals.size() > 2));
   }
 
   @Test
-  @ExpectedFailure("T-provider-connection-limit")
   void opensNoFurtherConnectionsForSlowCalls() throws InterruptedException {
     provider.setHandler(_ -> {});
     fixture.configureProvider(provider.getUrl(), HTTP_2, "request_timeout: 10m");

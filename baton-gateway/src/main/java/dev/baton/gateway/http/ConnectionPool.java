@@ -7,9 +7,7 @@ import com.google.common.primitives.Ints;
 import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
-import java.net.ConnectException;
 import java.net.InetAddress;
-import java.net.SocketException;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,8 +36,6 @@ final class ConnectionPool {
   // A superset of the connections that can send.
   private final SequencedSet<HttpConnection> candidates = new LinkedHashSet<>();
   private int connectingCount;
-  // The server itself has refused the latest connection attempt.
-  private boolean connectRefused;
   // An estimate at first, then the limit of the latest connection.
   private volatile int exchangesPerConnection;
   private long nextConnectAtNanos = System.nanoTime();
@@ -235,12 +231,11 @@ final class ConnectionPool {
 
   private void addConnection(HttpConnection connection) {
     markReachable();
-    connectRefused = false;
     exchangesPerConnection = connection.getMaxExchangeCount();
     connections.add(connection);
     addresses.preferAddress(connection.address);
     var _ = connection.certificateRejection.thenAccept(this::handleCertificateRejection);
-    connection.joinPool(() -> offerConnection(connection), this::isFullForPings);
+    connection.setCapacityListener(() -> offerConnection(connection));
     var _ =
         connection.outputClosed.addListener(
             _ -> {
@@ -250,11 +245,6 @@ final class ConnectionPool {
               changeListener.run();
             });
     offerConnection(connection);
-  }
-
-  /** Returns whether a request must use a connection that has no PING left. */
-  private boolean isFullForPings() {
-    return connectRefused || connections.size() >= endpoint.maxConnectionCount();
   }
 
   private void offerConnection(HttpConnection connection) {
@@ -281,13 +271,9 @@ final class ConnectionPool {
     long nowNanos = System.nanoTime();
     nextConnectAtNanos = nowNanos + RECONNECT_DELAY_NANOS;
     boolean isTimeout = cause instanceof ConnectTimeoutException;
-    boolean isRoutingFailure =
-        cause instanceof SocketException && !(cause instanceof ConnectException);
-    connectRefused = !isTimeout && !isRoutingFailure;
     if (eventLoop.isShuttingDown() || hasReadWithin(RECENT_READ_NANOS, nowNanos)) {
       return;
     }
-    connections.forEach(this::offerConnection);
     // A server at its connection limit refuses probes, but still serves the open connections.
     if (!isTimeout && findWritableConnection(nowNanos) != null) {
       return;

@@ -62,6 +62,7 @@ final class Http2Connection extends HttpConnection {
   private int highestAnsweredStreamId;
   private long repliesSinceResetCount;
   private int unwrittenBodyBytes;
+  private boolean retransmitting;
 
   /**
    * The connection is usable once {@code settingsListener} has run, because it then knows the
@@ -133,7 +134,8 @@ final class Http2Connection extends HttpConnection {
         && !connection.goAwayReceived()
         && !connection.goAwaySent()
         && sendWindowBytes - unwrittenBodyBytes >= MIN_SEND_WINDOW_BYTES
-        && pings.allowsRequest(nowNanos, isPoolFull());
+        && !retransmitting
+        && pings.allowsRequest(nowNanos);
   }
 
   @Override
@@ -206,6 +208,7 @@ final class Http2Connection extends HttpConnection {
     while (hasExchanges() && isRequestTimeoutExpired(exchanges.firstEntry().getValue(), nowNanos)) {
       abandonStream(exchanges.firstEntry().getKey(), nowNanos);
     }
+    retransmitting = TcpSockets.isRetransmitting(channel);
     // Servers tolerate resets that are rare among the requests.
     if (!abandonedStreamIds.isEmpty() && repliesSinceResetCount >= MIN_REPLIES_PER_RESET) {
       cancelStream(abandonedStreamIds.removeFirst());

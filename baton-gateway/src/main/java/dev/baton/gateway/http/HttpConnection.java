@@ -4,16 +4,10 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.epoll.EpollChannelOption;
-import io.netty.channel.socket.nio.NioChannelOption;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.Promise;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
-import jdk.net.ExtendedSocketOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,8 +20,6 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
 
   private static final Logger logger = LoggerFactory.getLogger(HttpConnection.class);
 
-  private static final int KEEP_ALIVE_PROBE_COUNT = 5;
-
   final Channel channel;
   final InetAddress address;
   final Endpoint endpoint;
@@ -38,14 +30,12 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
   // Completes once the socket is closed or half-closed.
   final Promise<Boolean> outputClosed;
   private Runnable capacityListener = () -> {};
-  private BooleanSupplier poolFull = () -> false;
   private int requestCount;
   private boolean retired;
-  // The JDK cannot tell whether the end of that request is still in the socket.
+  // The end of that request may still be in the socket.
   private boolean hasLargeSuccessfulRequest;
   private boolean resetsOnClose;
 
-  /** TCP keep-alive detects a lost connection without a frame that the HTTP server could count. */
   HttpConnection(Channel channel, Endpoint endpoint, int keepAliveIntervalSeconds) {
     this.channel = channel;
     this.endpoint = endpoint;
@@ -53,25 +43,7 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
     outputClosed = channel.eventLoop().newPromise();
     var _ = channel.closeFuture().addListener(_ -> outputClosed.trySuccess(true));
 
-    boolean isNio = channel instanceof NioSocketChannel;
-    channel
-        .config()
-        .setOptions(
-            Map.of(
-                ChannelOption.SO_KEEPALIVE,
-                true,
-                isNio
-                    ? NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE)
-                    : EpollChannelOption.TCP_KEEPIDLE,
-                keepAliveIntervalSeconds,
-                isNio
-                    ? NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL)
-                    : EpollChannelOption.TCP_KEEPINTVL,
-                keepAliveIntervalSeconds,
-                isNio
-                    ? NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT)
-                    : EpollChannelOption.TCP_KEEPCNT,
-                KEEP_ALIVE_PROBE_COUNT));
+    TcpSockets.enableLossDetection(channel, keepAliveIntervalSeconds);
   }
 
   /** Returns how many exchanges the connection can carry at once. */
@@ -105,13 +77,8 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
   }
 
   /** {@code capacityListener} runs whenever {@link #canSend} may have become true. */
-  final void joinPool(Runnable capacityListener, BooleanSupplier poolFull) {
+  final void setCapacityListener(Runnable capacityListener) {
     this.capacityListener = capacityListener;
-    this.poolFull = poolFull;
-  }
-
-  final boolean isPoolFull() {
-    return poolFull.getAsBoolean();
   }
 
   /** Encodes the request of {@code exchange}. The caller flushes the channel. */

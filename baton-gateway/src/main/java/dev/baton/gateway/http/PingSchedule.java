@@ -4,7 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
- * Decides when an HTTP/2 connection gets a PING, and whether it is known to work.
+ * Decides when an HTTP/2 connection gets a PING. It detects a loss behind a TCP proxy, whose
+ * acknowledgements hide that loss from the kernel.
  *
  * <p>Invariant: each PING follows a request, and at most two lie between two replies. Tomcat closes
  * a connection whose PINGs outweigh its requests, and a gRPC server closes it at the third PING
@@ -65,16 +66,8 @@ final class PingSchedule {
     return true;
   }
 
-  /**
-   * Returns whether a request may be written. Without a PING left, the loss of the connection would
-   * go unnoticed, so the request needs another connection unless the pool opens none for it.
-   */
-  boolean allowsRequest(long nowNanos, boolean isPoolFull) {
-    if (pingCount >= MAX_PINGS_BETWEEN_REPLIES) {
-      return isPoolFull && !awaitingRead;
-    }
-    return (!hasRequestSincePing && !awaitingRead)
-        || getSilenceNanos(nowNanos) < MAX_SILENCE_FOR_SEND_NANOS;
+  boolean allowsRequest(long nowNanos) {
+    return !awaitingRead || getSilenceNanos(nowNanos) < MAX_SILENCE_FOR_SEND_NANOS;
   }
 
   long getSilenceNanos(long nowNanos) {

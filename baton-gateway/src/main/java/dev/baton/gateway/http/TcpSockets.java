@@ -1,0 +1,49 @@
+package dev.baton.gateway.http;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.socket.nio.NioChannelOption;
+import java.util.Map;
+import jdk.net.ExtendedSocketOptions;
+
+/**
+ * Lets the kernel detect a lost connection, without a frame that the HTTP server could count. NIO,
+ * the transport on systems other than Linux, has only keep-alive. See journal/kernel-timeout.md.
+ */
+final class TcpSockets {
+  /**
+   * The kernel discards a connection whose data or keep-alive probes are unacknowledged for this
+   * long, also if the process is frozen or has ended.
+   */
+  private static final int USER_TIMEOUT_SECONDS = 10;
+
+  private TcpSockets() {}
+
+  static void enableLossDetection(Channel channel, int keepAliveIntervalSeconds) {
+    channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+    channel
+        .config()
+        .setOptions(
+            channel instanceof EpollSocketChannel
+                ? Map.of(
+                    EpollChannelOption.TCP_KEEPIDLE, keepAliveIntervalSeconds,
+                    EpollChannelOption.TCP_KEEPINTVL, keepAliveIntervalSeconds,
+                    EpollChannelOption.TCP_USER_TIMEOUT, USER_TIMEOUT_SECONDS * 1_000)
+                : Map.of(
+                    NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE),
+                    keepAliveIntervalSeconds,
+                    NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL),
+                    keepAliveIntervalSeconds,
+                    NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT),
+                    USER_TIMEOUT_SECONDS / keepAliveIntervalSeconds - 1));
+  }
+
+  /** Returns whether a retransmission timeout has passed since the latest acknowledgement. */
+  static boolean isRetransmitting(Channel channel) {
+    return channel instanceof EpollSocketChannel socket
+        && socket.isActive()
+        && socket.tcpInfo().retransmits() > 0;
+  }
+}
