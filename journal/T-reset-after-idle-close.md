@@ -6,7 +6,7 @@
   provider's WINDOW_UPDATE, with a reset and discards the send buffer. [T-early-success](T-early-success.md) had covered only providers that stay silent.
 - **Fix:** After a success with a body over 8 KiB, the gateway half-closes an HTTP/2 connection, and discards input until the provider closes or `request_timeout` passes.
   The provider receives the same bytes as before, and the connection leaves the pool at the same time.
-- **Tests:** `LateDeliveryTest.deliversRestOfHttp2RequestIfTheProviderWritesAfterTheIdleTimeout`, which failed first, and `replacesHalfClosedHttp2ConnectionThatTheProviderLeavesOpen`.
+- **Tests:** `LateDeliveryTest.deliversRestOfHttp2RequestIfTheProviderWritesAfterTheClose`, which failed first, and `replacesHalfClosedHttp2ConnectionThatTheProviderLeavesOpen`.
 - **Cost:** One file descriptor until the provider closes.
-- **Limit:** The end of the server's process, or that timeout, still closes the socket.
+- **Limit:** A killed server, or that timeout, still closes the socket. [T-drain-during-upload](T-drain-during-upload.md) covers SIGTERM.
 - **Rejected, by reasoning:** A PING after the body, because servers [limit PINGs](K28.md). Keeping the connection in the pool, where it would block calls at the connection limit.

@@ -13,6 +13,7 @@ import dev.baton.core.port.SendPermit;
 import dev.baton.core.port.StatusQueryResult;
 import dev.baton.gateway.config.ProviderConfig;
 import dev.baton.gateway.http.BatchingSelectStrategy;
+import dev.baton.gateway.http.ConfirmedUploads;
 import dev.baton.gateway.limit.ClusterRateLimits;
 import dev.baton.gateway.limit.RateCoordinatorClient;
 import dev.baton.gateway.limit.ReplyMemory;
@@ -22,6 +23,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -43,9 +45,11 @@ public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
   private static final int PROCESSORS_PER_THREAD = 4;
 
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
+  private static final Duration UPLOAD_TIMEOUT = Duration.ofSeconds(30);
 
   private final EventLoopGroup eventLoops;
   private final ReplyMemory replyMemory;
+  private final ConfirmedUploads confirmedUploads = new ConfirmedUploads();
   private final ClusterRateLimits rateLimits;
   private volatile ImmutableMap<String, ProviderAdmission> providers = ImmutableMap.of();
   // Their open calls still count for a drain.
@@ -106,7 +110,7 @@ public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
         (name, config) -> {
           Collections.rotate(loops, 1); // Spreads the providers' primary senders.
           try {
-            clients.put(name, new ProviderClient(config, loops, replyMemory));
+            clients.put(name, new ProviderClient(config, loops, replyMemory, confirmedUploads));
           } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException("providers." + name + ": " + e.getMessage(), e);
           }
@@ -232,11 +236,15 @@ public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
     return rateLimits.handleRequest(request);
   }
 
-  /** Reports queued calls as not sent and calls in flight as unknown. */
+  /**
+   * Reports queued calls as not sent and calls in flight as unknown. It waits up to 30 s for a
+   * provider that is still reading a request that it has confirmed.
+   */
   @Override
   public synchronized void close() {
     if (!eventLoops.isShuttingDown()) {
       streamAllProviders().forEach(admission -> admission.getClient().cancelQueuedRequests());
+      confirmedUploads.finishUploads(UPLOAD_TIMEOUT);
       var _ =
           eventLoops
               .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, SECONDS)

@@ -10,6 +10,7 @@ import dev.baton.core.port.SendPermit;
 import dev.baton.core.port.StatusQueryResult;
 import dev.baton.gateway.config.ProviderConfig;
 import dev.baton.gateway.config.StatusQueryConfig;
+import dev.baton.gateway.http.ConfirmedUploads;
 import dev.baton.gateway.http.Endpoint;
 import dev.baton.gateway.http.ExchangeResult;
 import dev.baton.gateway.http.GrpcStatus;
@@ -66,14 +67,18 @@ final class ProviderClient {
   /**
    * Throws IllegalArgumentException if a file or class that {@code config} names cannot be used.
    */
-  ProviderClient(ProviderConfig config, List<EventLoop> eventLoops, ReplyMemory replyMemory) {
+  ProviderClient(
+      ProviderConfig config,
+      List<EventLoop> eventLoops,
+      ReplyMemory replyMemory,
+      ConfirmedUploads confirmedUploads) {
     this.replyMemory = replyMemory;
     this.config = config;
     policy = ProviderPolicies.createPolicy(config);
     requestFactory = new RequestFactory(config);
     Endpoint endpoint =
         Endpoint.createEndpoint(
-            config.baseUrl(), config.httpVersion(), config, HostResolver.SYSTEM);
+            config.baseUrl(), config.httpVersion(), config, HostResolver.SYSTEM, confirmedUploads);
     int queryConnectionCount =
         config.statusQuery() == null ? 0 : Math.ceilDiv(endpoint.maxConnectionCount() - 1, 4);
     callSenders =
@@ -101,7 +106,7 @@ final class ProviderClient {
           new HttpSender(
               eventLoops.getFirst(),
               Endpoint.createEndpoint(
-                  config.oauth2().tokenUrl(), null, config, HostResolver.SYSTEM));
+                  config.oauth2().tokenUrl(), null, config, HostResolver.SYSTEM, confirmedUploads));
       senders.add(tokenSender);
       oauth2 =
           new OAuth2Authenticator(

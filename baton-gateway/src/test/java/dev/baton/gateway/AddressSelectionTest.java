@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.baton.gateway.config.ProviderConfig;
+import dev.baton.gateway.http.ConfirmedUploads;
 import dev.baton.gateway.http.Endpoint;
 import dev.baton.gateway.http.ExchangeResult;
 import dev.baton.gateway.http.HttpSender;
@@ -147,7 +148,8 @@ class AddressSelectionTest {
                 .formatted(provider.getPort()));
     return new HttpSender(
         eventLoops.next(),
-        Endpoint.createEndpoint(config.baseUrl(), httpVersion, config, this::resolveHost));
+        Endpoint.createEndpoint(
+            config.baseUrl(), httpVersion, config, this::resolveHost, new ConfirmedUploads()));
   }
 
   private CompletableFuture<List<InetAddress>> resolveHost(String host) {

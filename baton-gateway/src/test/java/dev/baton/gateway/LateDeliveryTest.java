@@ -29,6 +29,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** After a FIN the kernel retransmits an unacknowledged request. A reset discards it. */
 class LateDeliveryTest {
@@ -41,6 +42,12 @@ class LateDeliveryTest {
   /** HEADERS with END_STREAM for stream 3, with the literal ":status: 204". */
   private static final byte[] NO_CONTENT_FRAME =
       HexFormat.of().parseHex("0000050105000000030803323034");
+
+  enum CloseCause {
+    IDLE_TIMEOUT,
+    SHUTDOWN,
+    SHUTDOWN_AFTER_RELOAD
+  }
 
   @AutoClose final GatewayFixture fixture = new GatewayFixture();
 
@@ -257,8 +264,10 @@ class LateDeliveryTest {
   }
 
   /** A closed socket would answer the WINDOW_UPDATE with a reset, and discard the request's end. */
-  @Test
-  void deliversRestOfHttp2RequestIfTheProviderWritesAfterTheIdleTimeout() throws IOException {
+  @ParameterizedTest
+  @EnumSource
+  void deliversRestOfHttp2RequestIfTheProviderWritesAfterTheClose(CloseCause cause)
+      throws IOException {
     var isDelivered = new CompletableFuture<Boolean>();
     ScriptedSocketServer.Script script =
         socket -> {
@@ -277,9 +286,18 @@ class LateDeliveryTest {
           }
         };
     try (var server = new ScriptedSocketServer(createSmallBufferListener(), script)) {
-      fixture.configureProvider(server.getUrl(), HTTP_2, "idle_timeout: 0.3s");
+      fixture.configureProvider(
+          server.getUrl(),
+          HTTP_2,
+          cause == CloseCause.IDLE_TIMEOUT ? "idle_timeout: 0.3s" : "idle_timeout: 10m");
 
       var result = fixture.sendCall(createPost("/holds", "{" + " ".repeat(12_000) + "}"));
+      if (cause == CloseCause.SHUTDOWN_AFTER_RELOAD) {
+        fixture.configureProvider(server.getUrl());
+      }
+      if (cause != CloseCause.IDLE_TIMEOUT) {
+        fixture.close();
+      }
 
       assertThat(result.getStatus()).isEqualTo(ATTEMPT_STATUS_SUCCEEDED);
       assertThat(isDelivered.orTimeout(30, SECONDS).join()).isTrue();

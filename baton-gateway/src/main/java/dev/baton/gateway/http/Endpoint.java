@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public record Endpoint(
     URI url,
     HostResolver resolver,
+    ConfirmedUploads confirmedUploads,
     @Nullable String httpVersion,
     @Nullable SslContext sslContext,
     @Nullable ProxyConfig proxy,
@@ -38,12 +39,17 @@ public record Endpoint(
    * Reads the TLS files of {@code config}, and throws IllegalArgumentException if they are invalid.
    */
   public static Endpoint createEndpoint(
-      URI url, @Nullable String httpVersion, ProviderConfig config, HostResolver resolver) {
+      URI url,
+      @Nullable String httpVersion,
+      ProviderConfig config,
+      HostResolver resolver,
+      ConfirmedUploads confirmedUploads) {
     SslContext sslContext =
         url.getScheme().equals("https") ? createSslContext(httpVersion, config.tls()) : null;
     return new Endpoint(
         url,
         resolver,
+        confirmedUploads,
         httpVersion,
         sslContext,
         config.proxy(),
@@ -59,6 +65,7 @@ public record Endpoint(
     return new Endpoint(
         url,
         resolver,
+        confirmedUploads,
         httpVersion,
         sslContext,
         proxy,

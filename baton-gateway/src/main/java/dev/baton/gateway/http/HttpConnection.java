@@ -127,7 +127,12 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
 
   /** A server can reply before it has read the request, whose end must then survive a close. */
   final void recordReplyStart(Exchange exchange) {
-    hasLargeSuccessfulRequest |= exchange.isLargeSuccessfulRequest();
+    if (!hasLargeSuccessfulRequest && exchange.isLargeSuccessfulRequest()) {
+      hasLargeSuccessfulRequest = true;
+      if (receivesDuringUpload()) {
+        endpoint.confirmedUploads().addConnection(this);
+      }
+    }
     if (hasLargeSuccessfulRequest || (!hasAbandonedRequest() && !hasUnansweredExchange())) {
       setResetOnClose(false);
     }
@@ -159,6 +164,12 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
               new LingeringClose(endpoint.requestTimeout(), () -> outputClosed.trySuccess(true)));
     }
     var _ = channel.close();
+  }
+
+  /** Reports the open exchanges as unanswered, and closes the connection. */
+  final void closeForShutdown() {
+    abortExchanges(CONNECTION_LOST);
+    closeConnection();
   }
 
   /**
