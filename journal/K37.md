@@ -7,22 +7,16 @@
 - **Tests:** `ReplyConfidentialityTest`, `CredentialRedactorTest`.
 - **Cost:** One search of each reply for each credential. A credential that the provider hashes, truncates or encodes again is not recognized.
 
-## Short and ambiguous secrets
+## Which values are secrets
 
-- **Found by:** the connectors tester, and the review of [T-masked-reply](T-masked-reply.md).
-- **Symptom:** A success that echoed the request's headers was saved with the value of `X-Key`. A decline was saved as `https://********.provider.test` under `X-Partner-Key: zimlotravel`.
-- **Cause:** Only the setting's name and the outcome decided, and a name that ends in `key` fits both a secret and an account's ID.
-- **Fix:** The reply's context decides too. Such a value is masked in a success after its own header's name, and in a decline after a word such as "key".
-- **Tests:** `ReplyConfidentialityTest.masksShortOrAmbiguousCredentialThatTheReplyLabels` and `keepsDeclineWithValueOfAmbiguousSetting`, which failed before.
-- **Cost:** A decline that quotes the value of `X-Key` without any label now keeps it.
-- **Open:** `{"caller": "s3cr3t-42"}` under `X-Key: s3cr3t-42` has the same form as `{"partner": "zimlotravel"}` under `X-Partner-Key: zimlotravel`, and only the first must be masked.
-  No rule on the configuration and the reply separates them. Masking both was the first fix, and gave tasks wrong data. `masksAmbiguousCredentialWithoutLabel` and `masksAmbiguousCredentialWithoutLabelInDecline` are expected to fail.
+| Rule | Result |
+|---|---|
+| Every value whose name ends in `key`, `token` and the like | Tasks got wrong data: `https://********.provider.test` under `X-Partner-Key: zimlotravel` ([T-masked-reply](T-masked-reply.md)). |
+| Three levels of certainty, by name, length, outcome and the label before the echo (version 0.1.0) | A success kept an `X-API-Key` of 12 characters. `{"caller": "s3cr3t-42"}` under `X-Key` has the same form as `{"partner": "zimlotravel"}`, so no such rule can be right. |
+| Every header is secret unless declared public | An existing `X-Version: 2` would mask data in every reply. |
+| Only declared values | Existing configurations would lose their masking in silence, and a plug-in's tokens have no value to declare. |
+| **Declared names, and standard ones such as `X-API-Key`** | Chosen. The value's length, the outcome and the reply's labels do not decide what is secret. |
 
-## A field that resembles a header
-
-- **Found by:** the gateway tester.
-- **Symptom:** Under `Account-Key: zimlotravel`, a success's `account_key` was masked, and the next step sent `********`.
-- **Cause:** The label treated `-` and `_` as equal everywhere, to match the CGI form.
-- **Fix:** The label is the name itself, or its CGI form with the prefix `HTTP_`.
-- **Test:** `CredentialRedactorTest.keepsFieldOfSuccessWhoseNameOnlyResemblesHeaderName`, which failed before.
-- **Cost:** A success's `api_key` keeps a value of `Api-Key` that is under 16 characters.
+- **Tests:** `ReplyConfidentialityTest.masksShortApiKeyInSuccess` failed before. `masksDeclaredSecretWhateverItsNameOrContext` replaces two expected failures.
+- **Cost:** An undeclared `X-Key` is no longer masked after a label, so the server warns of it. An account's ID under a standard name is masked in successes too.
+  A secret under 8 characters stays readable inside a longer word, because masking `k1` there would damage IDs.

@@ -1,102 +1,107 @@
 package dev.baton.gateway;
 
-import static dev.baton.gateway.Credential.Certainty.AMBIGUOUS;
-import static dev.baton.gateway.Credential.Certainty.PROBABLE;
-import static dev.baton.gateway.Credential.Certainty.UNAMBIGUOUS;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
-import com.google.common.collect.Comparators;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.Multimaps;
 import com.google.common.io.BaseEncoding;
 import com.google.protobuf.ByteString;
-import dev.baton.gateway.Credential.Certainty;
 import dev.baton.gateway.config.ProviderConfig;
+import dev.baton.gateway.config.StatusQueryConfig;
 import dev.baton.gateway.spi.OutboundRequest;
 import dev.baton.protocol.ProviderResponse;
-import io.netty.handler.codec.http.QueryStringDecoder;
-import java.util.ArrayList;
+import java.net.URLDecoder;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
- * Masks the credentials that a provider echoes, in the response that is saved after classification.
- * Tasks consume that response, so a value that can be ordinary data is masked only where the reply
- * labels it as a credential.
+ * Masks the secrets that a provider echoes, in the response that is saved after classification.
+ * Tasks consume that response, so no other value is changed.
  */
 final class CredentialRedactor {
-  private static final Pattern CREDENTIAL_NAME =
-      Pattern.compile(
-          "(?i).*(auth|authorization|cookie|credentials?|key|password|secret|session|signature|token)");
-  private static final Pattern AUTHORIZATION_HEADER = Pattern.compile("(?i)(proxy-)?authorization");
-  private static final Pattern UNAMBIGUOUS_NAME =
-      Pattern.compile(
-          "(?i).*(authorization|cookie|password|secret|signature"
-              + "|(access|api|auth|private|secret|security|subscription)[-_]?(key|token))");
-  private static final int MIN_UNAMBIGUOUS_LENGTH = 16;
-  private static final Pattern SCHEME_AND_VALUE = Pattern.compile("(\\w+) +(.+)");
+  private static final Pattern ANY_SCHEME = Pattern.compile("([\\w-]+) +(.+)");
+  private static final Pattern STANDARD_SCHEME = Pattern.compile("(?i)(Basic|Bearer) +(.+)");
   private static final Splitter PARAMETER_SPLITTER =
       Splitter.on(CharMatcher.anyOf(",;")).trimResults();
 
-  private final List<Credential> knownCredentials = new ArrayList<>();
+  private final SecretNames secretNames;
+  // The longest is first, because it can contain another.
+  private final List<Credential> credentials;
 
-  CredentialRedactor(ProviderConfig config) {
-    config.headers().forEach((name, value) -> addHeader(name, value, AMBIGUOUS, knownCredentials));
-    if (config.oauth2() != null) {
-      addValue(config.oauth2().clientSecret(), UNAMBIGUOUS, null, knownCredentials);
-    }
+  /** Throws IllegalArgumentException if {@code secret_names} has a name that nothing can have. */
+  static CredentialRedactor createRedactor(ProviderConfig config) {
+    var secretNames = new SecretNames(config.secretNames());
+    ListMultimap<String, String> settings = parseHeaders(config.headers(), secretNames);
     if (config.plugin() != null) {
-      config
-          .plugin()
-          .settings()
-          .forEach((name, value) -> addParameter(name, value, AMBIGUOUS, knownCredentials));
+      config.plugin().settings().forEach(settings::put);
     }
     if (config.statusQuery() != null) {
-      addQueryParameters(config.statusQuery().path(), "", AMBIGUOUS, knownCredentials);
+      settings.putAll(
+          Multimaps.filterValues(
+              parseQuery(config.statusQuery().path()),
+              value -> !value.contains(StatusQueryConfig.KEY_PLACEHOLDER)));
     }
+    secretNames.checkSettingNames(config, settings.keySet());
+    if (config.oauth2() != null) {
+      settings.put("client_secret", config.oauth2().clientSecret());
+    }
+    return new CredentialRedactor(secretNames, settings, List.of());
   }
 
-  private CredentialRedactor(List<Credential> credentials) {
-    knownCredentials.addAll(credentials);
+  private CredentialRedactor(
+      SecretNames secretNames, Multimap<String, String> values, List<Credential> inherited) {
+    this.secretNames = secretNames;
+    credentials =
+        Stream.concat(
+                values.entries().stream()
+                    .filter(entry -> secretNames.isSecret(entry.getKey(), entry.getValue()))
+                    .map(entry -> new Credential(entry.getValue())),
+                inherited.stream())
+            .sorted(Comparator.comparingInt(Credential::getLength).reversed())
+            .toList();
   }
 
-  /** Returns a redactor that also masks what an authenticator added to {@code request}. */
+  /**
+   * Returns a redactor that also masks the secrets that an authenticator added to {@code request}.
+   */
   CredentialRedactor withRequestCredentials(
       OutboundRequest request, OutboundRequest authenticatedRequest) {
-    List<Credential> credentials = new ArrayList<>();
-    authenticatedRequest
-        .headers()
-        .forEach(
-            (name, value) -> {
-              if (!request.headers().containsValue(value)) {
-                addHeader(name, value, PROBABLE, credentials);
-              }
-            });
+    ListMultimap<String, String> added =
+        parseHeaders(
+            Maps.filterValues(
+                authenticatedRequest.headers(), value -> !request.headers().containsValue(value)),
+            secretNames);
     if (!authenticatedRequest.target().equals(request.target())) {
-      addQueryParameters(authenticatedRequest.target(), request.target(), PROBABLE, credentials);
+      added.putAll(parseQuery(authenticatedRequest.target()));
+      parseQuery(request.target()).forEach(added::remove);
     }
-    credentials.addAll(knownCredentials);
-    return new CredentialRedactor(credentials);
+    return new CredentialRedactor(secretNames, added, credentials);
   }
 
-  ProviderResponse redactResponse(ProviderResponse response, boolean isSuccessful) {
-    if (knownCredentials.isEmpty()) {
+  ProviderResponse redactResponse(ProviderResponse response) {
+    if (credentials.isEmpty()) {
       return response;
     }
     // ISO 8859-1 maps bytes to characters one to one, so the rest of the body is unchanged.
     String body = response.getBody().toString(ISO_8859_1);
-    String maskedBody = maskText(body, isSuccessful);
+    String maskedBody = maskText(body);
     ProviderResponse.Builder masked = response.toBuilder();
-    masked
-        .getHeadersBuilderList()
-        .forEach(header -> header.setValue(maskText(header.getValue(), isSuccessful)));
+    masked.getHeadersBuilderList().forEach(header -> header.setValue(maskText(header.getValue())));
     return masked
-        .setContentType(maskText(response.getContentType(), isSuccessful))
+        .setContentType(maskText(response.getContentType()))
         .setBody(
             maskedBody.equals(body)
                 ? response.getBody()
@@ -104,95 +109,77 @@ final class CredentialRedactor {
         .build();
   }
 
-  private String maskText(String text, boolean isSuccessful) {
+  private String maskText(String text) {
     String maskedText = text;
-    for (Credential credential : knownCredentials) {
-      maskedText = credential.maskOccurrences(maskedText, isSuccessful);
+    for (Credential credential : credentials) {
+      maskedText = credential.maskOccurrences(maskedText);
     }
     return maskedText;
   }
 
-  /** Adds the value without its scheme, and each secret part of it. */
-  private static void addHeader(
-      String name, String value, Certainty minimum, List<Credential> credentials) {
-    if (!CREDENTIAL_NAME.matcher(name).matches()) {
-      return;
-    }
-    Matcher matcher = SCHEME_AND_VALUE.matcher(value);
-    boolean hasScheme = matcher.matches();
-    String secret = hasScheme ? matcher.group(2) : value;
-    Certainty certainty =
-        AUTHORIZATION_HEADER.matcher(name).matches()
-            ? UNAMBIGUOUS
-            : assessCertainty(name, secret, minimum);
-    addValue(
-        secret.length() < Credential.MIN_LENGTH ? value : secret, certainty, name, credentials);
-    if (hasScheme && matcher.group(1).equalsIgnoreCase("Basic")) {
-      addBasicPassword(secret, credentials);
-    }
-    for (String parameter : PARAMETER_SPLITTER.split(secret)) {
-      int separatorIndex = parameter.indexOf('=');
-      if (separatorIndex > 0) {
-        addParameter(
-            parameter.substring(0, separatorIndex),
-            CharMatcher.is('"').trimFrom(parameter.substring(separatorIndex + 1)),
-            Comparators.min(certainty, PROBABLE),
-            credentials);
-      }
-    }
+  /** Returns each value without its scheme, and the parts of a secret one, by name. */
+  private static ListMultimap<String, String> parseHeaders(
+      Map<String, String> headers, SecretNames secretNames) {
+    ListMultimap<String, String> values = ArrayListMultimap.create();
+    headers.forEach(
+        (name, value) -> {
+          Matcher scheme =
+              (Ascii.toLowerCase(name).endsWith("authorization") ? ANY_SCHEME : STANDARD_SCHEME)
+                  .matcher(value);
+          String content = scheme.matches() ? scheme.group(2) : value;
+          values.put(name, content);
+          if (!secretNames.isSecret(name, content)) {
+            return;
+          }
+          if (scheme.matches() && scheme.group(1).equalsIgnoreCase("Basic")) {
+            findBasicPassword(content).ifPresent(password -> values.put(name, password));
+          }
+          putParameters(PARAMETER_SPLITTER.split(content), CharMatcher.is('"')::trimFrom, values);
+        });
+    return values;
   }
 
   /** Without a password, the user name is an API key. */
-  private static void addBasicPassword(String encoded, List<Credential> credentials) {
-    if (BaseEncoding.base64().canDecode(encoded)) {
-      String userAndPassword = new String(BaseEncoding.base64().decode(encoded), UTF_8);
-      Splitter.on(':')
-          .limit(2)
-          .splitToStream(userAndPassword)
-          .filter(part -> !part.isEmpty())
-          .reduce((_, password) -> password)
-          .ifPresent(secret -> addValue(secret, UNAMBIGUOUS, null, credentials));
+  private static Optional<String> findBasicPassword(String encoded) {
+    if (!BaseEncoding.base64().canDecode(encoded)) {
+      return Optional.empty();
     }
+    return Splitter.on(':')
+        .limit(2)
+        .splitToStream(new String(BaseEncoding.base64().decode(encoded), UTF_8))
+        .filter(part -> !part.isEmpty())
+        .reduce((_, password) -> password);
   }
 
-  private static void addQueryParameters(
-      String target, String originalTarget, Certainty minimum, List<Credential> credentials) {
+  private static ListMultimap<String, String> parseQuery(String target) {
+    ListMultimap<String, String> values = ArrayListMultimap.create();
+    int queryIndex = target.indexOf('?');
+    if (queryIndex >= 0) {
+      putParameters(
+          Splitter.on('&').split(target.substring(queryIndex + 1)),
+          CredentialRedactor::decodeValue,
+          values);
+    }
+    return values;
+  }
+
+  private static String decodeValue(String value) {
     try {
-      Map<String, List<String>> originals = new QueryStringDecoder(originalTarget).parameters();
-      new QueryStringDecoder(target)
-          .parameters()
-          .forEach(
-              (name, values) -> {
-                if (!values.equals(originals.get(name))) {
-                  values.forEach(value -> addParameter(name, value, minimum, credentials));
-                }
-              });
+      return URLDecoder.decode(value, UTF_8);
     } catch (IllegalArgumentException _) {
-      // A malformed percent escape leaves the parameters unknown, so the whole query is secret.
-      addValue(target.substring(target.indexOf('?') + 1), PROBABLE, null, credentials);
+      return value; // A malformed percent escape is sent as it is.
     }
   }
 
-  /** Unlike a header's name, a name such as account_key can also be that of a reply's field. */
-  private static void addParameter(
-      String name, String value, Certainty minimum, List<Credential> credentials) {
-    if (CREDENTIAL_NAME.matcher(name).matches()) {
-      String echoName = UNAMBIGUOUS_NAME.matcher(name).matches() ? name : null;
-      addValue(value, assessCertainty(name, value, minimum), echoName, credentials);
-    }
-  }
-
-  private static Certainty assessCertainty(String name, String value, Certainty minimum) {
-    if (UNAMBIGUOUS_NAME.matcher(name).matches()) {
-      return value.length() >= MIN_UNAMBIGUOUS_LENGTH ? UNAMBIGUOUS : PROBABLE;
-    }
-    return Ascii.toLowerCase(name).endsWith("key") ? minimum : PROBABLE;
-  }
-
-  private static void addValue(
-      String value, Certainty certainty, @Nullable String echoName, List<Credential> credentials) {
-    if (Credential.canBeSecret(value)) {
-      credentials.add(new Credential(value, certainty, echoName));
+  private static void putParameters(
+      Iterable<String> parameters, UnaryOperator<String> decoder, Multimap<String, String> values) {
+    for (String parameter : parameters) {
+      int separatorIndex = parameter.indexOf('=');
+      if (separatorIndex > 0) {
+        values.put(
+            parameter.substring(0, separatorIndex),
+            decoder.apply(parameter.substring(separatorIndex + 1)));
+      }
     }
   }
 }

@@ -40,7 +40,7 @@ final class RequestSubmitter {
   RequestSubmitter(ProviderConfig config, @Nullable RequestAuthenticator authenticator) {
     this.config = config;
     this.authenticator = authenticator;
-    redactor = new CredentialRedactor(config);
+    redactor = CredentialRedactor.createRedactor(config);
   }
 
   // The request is built on the event loop, because the caller is a shard's thread.

@@ -2,6 +2,7 @@ package dev.baton.gateway;
 
 import static dev.baton.gateway.GatewayFixture.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.google.protobuf.ByteString;
 import dev.baton.gateway.spi.OutboundRequest;
@@ -24,8 +25,7 @@ class CredentialRedactorTest {
   void masksEscapedCredential(String echo) {
     var redactor = createRedactor("headers: {X-API-Key: 'AQEy/hm+f&x=='}");
 
-    assertThat(
-            redactor.redactResponse(createReply("é " + echo + " 19.90"), /* isSuccessful= */ false))
+    assertThat(redactor.redactResponse(createReply("é " + echo + " 19.90")))
         .isEqualTo(createReply("é ******** 19.90"));
   }
 
@@ -34,24 +34,24 @@ class CredentialRedactorTest {
       delimiter = '|',
       textBlock =
           """
-      headers: {Authorization: Bearer short}                                 | Bearer short | ********
+      headers: {Authorization: Bearer short}                                 | Bearer short | Bearer *****
       headers: {Authorization: Basic bWVyY2hhbnQxOnBhc3N3b3JkMQ==}           | merchant1:password1 | merchant1:********
       headers: {Authorization: Basic c2tfdGVzdF8xOg==}                       | sk_test_1 | ********
       headers: {Cookie: 'lang=en-GB-oed; session=abcdefgh'}                  | en-GB-oed abcdefgh | en-GB-oed ********
       headers: {X-Merchant-Key: '10000001'}                                  | 10000001 10000001-77 | 10000001 10000001-77
-      headers: {X-Api-Key: MERCH001}                                         | MERCH001 MERCH001-77 | ******** MERCH001-77
-      headers: {X-Merchant-Key: MERCH001}                                    | MERCH001 key=MERCH001 | MERCH001 key=********
+      headers: {X-Api-Key: MERCH001}                                         | MERCH001 MERCH001-77 | ******** ********-77
+      headers: {X-Api-Key: k1}                                               | k1 ok1 k12 a%20k1 | ** ok1 k12 a%20**
+      headers: {X-Api-Key: abcdefgh, X-Secret: abcdefgh-1234}                | abcdefgh-1234 | ********
+      headers: {X-Api-Key: two words}                                        | two words, words | ********, words
+      headers: {X-Merchant-Key: MERCH001}                                    | key=MERCH001 | key=MERCH001
+      plugin: {jar_file: a, class_name: A, settings: {verify_signature: true, password: ''}} | true | true
       headers: {X-Merchant-Account: ZimloECOM, X-Key: abc}                   | ZimloECOM abc | ZimloECOM abc
       oauth2: {token_url: 'https://a.test', client_id: a, client_secret: geheimnis-é} | geheimnis-é | ********
       plugin: {jar_file: a, class_name: A, settings: {api_key: abcdefgh, site: zimlo.test}} | abcdefgh zimlo.test | ******** zimlo.test
       status_query: {path: '/orders?key=booking-{key}&access_token=abcd%2Fefgh'} | booking-7 abcd/efgh | booking-7 ********
       """)
   void masksOnlyCredentialsOfConfiguration(String settings, String body, String expectedBody) {
-    assertThat(
-            createRedactor(settings)
-                .redactResponse(createReply(body), /* isSuccessful= */ false)
-                .getBody()
-                .toStringUtf8())
+    assertThat(createRedactor(settings).redactResponse(createReply(body)).getBody().toStringUtf8())
         .isEqualTo(expectedBody);
   }
 
@@ -68,9 +68,9 @@ class CredentialRedactorTest {
     ProviderResponse reply = createReply("offer123 querykey apikey12 f00df00d 1799460000 " + KEY);
 
     assertThat(
-            createRedactor("")
+            createRedactor("plugin: {jar_file: a, class_name: A}\nsecret_names: [key, token]")
                 .withRequestCredentials(request, authenticatedRequest)
-                .redactResponse(reply, /* isSuccessful= */ false))
+                .redactResponse(reply))
         .isEqualTo(createReply("offer123 ******** ******** ******** 1799460000 " + KEY));
   }
 
@@ -85,32 +85,26 @@ class CredentialRedactorTest {
       headers: {Authorization: Basic bWVyY2hhbnQxOnBhc3N3b3JkMQ==}           | password1
       oauth2: {token_url: 'https://a.test', client_id: a, client_secret: geheimnis-1} | geheimnis-1
       """)
-  void masksUnambiguousCredentialInSuccess(String settings, String echo) {
-    assertThat(createRedactor(settings).redactResponse(createReply(echo), /* isSuccessful= */ true))
+  void masksWholeValueOrPartOfCredential(String settings, String echo) {
+    assertThat(createRedactor(settings).redactResponse(createReply(echo)))
         .isEqualTo(createReply("********"));
   }
 
   @Test
-  void masksOnlyLabelledSecretsOfPluginInSuccess() {
+  void masksOnlySecretSettingsOfPlugin() {
     var redactor =
         createRedactor(
             "plugin: {jar_file: a, class_name: A, settings: {api_key: abcdefgh, account_key: zimlotravel}}");
 
-    assertThat(
-            redactor.redactResponse(
-                createReply("api_key=abcdefgh&account_key=zimlotravel"), /* isSuccessful= */ true))
+    assertThat(redactor.redactResponse(createReply("api_key=abcdefgh&account_key=zimlotravel")))
         .isEqualTo(createReply("api_key=********&account_key=zimlotravel"));
   }
 
   @Test
-  void keepsFieldOfSuccessWhoseNameOnlyResemblesHeaderName() {
-    var redactor = createRedactor("headers: {Account-Key: zimlotravel}");
-
-    assertThat(
-            redactor.redactResponse(
-                createReply("account_key=zimlotravel&HTTP_ACCOUNT_KEY=zimlotravel"),
-                /* isSuccessful= */ true))
-        .isEqualTo(createReply("account_key=zimlotravel&HTTP_ACCOUNT_KEY=********"));
+  void refusesDeclaredNameThatNoSettingHas() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> createRedactor("headers: {X-Key: abc}\nsecret_names: [X-Kye]"))
+        .withMessageContaining("secret_names contains X-Kye");
   }
 
   @Test
@@ -121,15 +115,12 @@ class CredentialRedactorTest {
             .setBody(prefix.concat(ByteString.copyFromUtf8("abcdefghi")))
             .build();
 
-    assertThat(
-            createRedactor("headers: {X-Api-Key: abcdefghi}")
-                .redactResponse(reply, /* isSuccessful= */ false)
-                .getBody())
+    assertThat(createRedactor("headers: {X-Api-Key: abcdefghi}").redactResponse(reply).getBody())
         .isEqualTo(prefix.concat(ByteString.copyFromUtf8("********")));
   }
 
   private static CredentialRedactor createRedactor(String settings) {
-    return new CredentialRedactor(
+    return CredentialRedactor.createRedactor(
         GatewayFixture.parseConfig("base_url: https://provider.test\n" + settings));
   }
 

@@ -8,7 +8,6 @@ import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.AttemptStatus;
 import dev.baton.protocol.Outcome;
 import dev.baton.protocol.ProviderResponse;
-import dev.baton.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -167,7 +166,6 @@ class ReplyConfidentialityTest {
   @ParameterizedTest
   @CsvSource({
     "X-Partner-Key, zimlotravel",
-    "X-Api-Key, zimlotravel",
     "X-Account-Key, 3f2b8c1e-7a4d-4e9b-b6c5-0d1e2f3a4b5c",
     "X-Page-Token, nextContinuationToken"
   })
@@ -219,18 +217,21 @@ class ReplyConfidentialityTest {
       delimiter = '|',
       textBlock =
           """
-      200 | X-Key     | {"headers": {"X-Key": "%s"}}
-      200 | X-Api-Key | {"headers": {"x-api-key": ["%s"]}}
-      202 | X-Token   | {"HTTP_X_TOKEN": "%s"}
-      200 | X-Key     | {"request": "POST /captures\\r\\nX-Key: %s"}
-      200 | X-Key     | <header name="X-Key">%s</header>
-      400 | X-Key     | {"headers": {"X-Key": "%s"}}
-      400 | X-Key     | {"error": "Invalid API key provided: %s"}
-      400 | X-Key     | {"error": "The token '%s' has expired"}
+      200 | X-Key   | {"headers": {"X-Key": "%s"}}
+      202 | X-Token | {"HTTP_X_TOKEN": "%s"}
+      200 | X-Key   | {"request": "POST /captures\\r\\nX-Key: %s"}
+      200 | X-Key   | <header name="X-Key">%s</header>
+      200 | X-Key   | {"caller": "%s"}
+      200 | Tenant  | {"url": "https://provider.test/%s-7"}
+      400 | X-Key   | {"error": "Invalid API key provided: %s"}
+      402 | X-Key   | {"caller": "%s"}
       """)
-  void masksShortOrAmbiguousCredentialThatTheReplyLabels(
+  void masksDeclaredSecretWhateverItsNameOrContext(
       int statusCode, String headerName, String bodyFormat) {
-    fixture.configureProvider(provider.getUrl(), "headers: {%s: s3cr3t-42}".formatted(headerName));
+    fixture.configureProvider(
+        provider.getUrl(),
+        "headers: {%s: s3cr3t-42}".formatted(headerName),
+        "secret_names: [%s]".formatted(headerName));
     provider.setHandler(
         arrival -> arrival.sendReply(statusCode, bodyFormat.replace("%s", "s3cr3t-42")));
 
@@ -238,24 +239,23 @@ class ReplyConfidentialityTest {
         .isEqualTo(bodyFormat.replace("%s", "********"));
   }
 
-  @Test
-  @ExpectedFailure("K37")
-  void masksAmbiguousCredentialWithoutLabel() {
-    fixture.configureProvider(provider.getUrl(), "headers: {X-Key: s3cr3t-42}");
-    provider.setHandler(arrival -> arrival.sendReply(200, "{\"caller\": \"s3cr3t-42\"}"));
+  @ParameterizedTest
+  @CsvSource({"Qv7mTz2LpW9x, ********", "Qv7m, ****", "481516, ******"})
+  void masksShortApiKeyInSuccess(String value, String expectedMask) {
+    fixture.configureProvider(provider.getUrl(), "headers: {X-API-Key: '%s'}".formatted(value));
+    provider.setHandler(arrival -> arrival.sendReply(200, "{\"apiKey\": \"%s\"}".formatted(value)));
 
     assertThat(fixture.sendCall("/captures").getResponse().getBody().toStringUtf8())
-        .doesNotContain("s3cr3t-42");
+        .isEqualTo("{\"apiKey\": \"%s\"}".formatted(expectedMask));
   }
 
-  @Test
-  @ExpectedFailure("K37")
-  void masksAmbiguousCredentialWithoutLabelInDecline() {
-    fixture.configureProvider(provider.getUrl(), "headers: {X-Key: s3cr3t-42}");
-    provider.setHandler(arrival -> arrival.sendReply(402, "{\"caller\": \"s3cr3t-42\"}"));
+  @ParameterizedTest
+  @CsvSource({"'', true", "'secret_names: []', false"})
+  void warnsOfUndeclaredSettingThatMayBeSecret(String declaration, boolean isLogged) {
+    fixture.configureProvider(provider.getUrl(), "headers: {X-Key: s3cr3t-42}", declaration);
 
-    assertThat(fixture.sendCall("/captures").getResponse().getBody().toStringUtf8())
-        .doesNotContain("s3cr3t-42");
+    assertThat(log.getText().contains("X-Key")).isEqualTo(isLogged);
+    assertThat(log.getText()).doesNotContain("s3cr3t-42");
   }
 
   private StatusQueryResult.Completed queryStoredReply(String body) {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * describes each key.
  *
  * @param httpVersion "1.1" or "2"; null selects ALPN on https and HTTP/1.1 on http
+ * @param secretNames the settings that are secret although their names are not standard ones
  * @param maxCallsPerSecond a limit for the whole cluster; null means no limit
  */
 public record ProviderConfig(
@@ -25,6 +26,7 @@ public record ProviderConfig(
     Duration connectTimeout,
     Duration idleTimeout,
     Map<String, String> headers,
+    @Nullable List<String> secretNames,
     @Nullable ProviderTlsConfig tls,
     @Nullable ProxyConfig proxy,
     @Nullable OAuth2Config oauth2,
@@ -53,6 +55,7 @@ public record ProviderConfig(
     // crosses the server's close of an idle connection has an unknown outcome.
     idleTimeout = requireNonNullElse(idleTimeout, Duration.ofSeconds(1));
     headers = ConfigChecks.copyMap("headers", headers);
+    secretNames = secretNames == null ? null : ConfigChecks.copyList("secret_names", secretNames);
     idempotencyKey = requireNonNullElse(idempotencyKey, IdempotencyKeyConfig.DEFAULT);
     reconciliationStrategy =
         requireNonNullElse(reconciliationStrategy, ReconciliationStrategy.AUTO);
