@@ -1,4 +1,4 @@
-Not shipped: this describes the code of commit 86bc872. The fixes that were taken from it have their own files, named by bug ID.
+This design ships. The figures below were measured on commit 86bc872.
 
 # Compressing log entries on the leader
 
