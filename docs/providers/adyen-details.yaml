@@ -1,7 +1,7 @@
 # Adyen's POST /payments/details. Its schema has no reference, so only a header carries the key.
 base_url: "https://${ADYEN_URL_PREFIX}-checkout-live.adyenpayments.com/checkout/v71"
 headers: {X-API-Key: "${ADYEN_API_KEY}"}
-deduplication: {retention: 168h}
+deduplication: {retention: 168h, methods: [POST]}
 response_rules:
   # The successes. Add a rule for each other operation that your tasks call.
   - {when: {status_codes: [200], json: {/resultCode: Authorised}}, outcome: succeeded}
@@ -19,7 +19,17 @@ response_rules:
   - {when: {status_codes: [200], json: {/resultCode: PresentToShopper}}, outcome: accepted}
   - {when: {status_codes: [200], json: {/resultCode: PartiallyAuthorised}}, outcome: accepted}
 
-  # Another request with this key is in progress.
+  # Adyen asks for a resend: by a header, while another request with this key is in progress (704),
+  # or while its key store is unavailable (703).
+  - {when: {status_codes: [400, 403, 404, 409, 422, 500, 503], headers: {Transient-Error: "true"}}, outcome: unknown}
   - {when: {status_codes: [409, 422], json: {/errorCode: "704"}}, outcome: unknown}
-  # A reply that is not listed above is no success.
-  - {method: POST, when: {status_codes: [200, 201, 204]}, outcome: unknown}
+  - {when: {status_codes: [503], json: {/errorCode: "703"}}, outcome: unknown}
+  # Adyen has rejected the request. A resend would charge once the cause is fixed, also after a cancellation.
+  - {when: {status_codes: [403]}, outcome: declined}
+  - {when: {status_codes: [500], json: {/errorType: validation}}, outcome: declined}
+  - {when: {status_codes: [500], json: {/errorType: security}}, outcome: declined}
+  - {when: {status_codes: [500], json: {/errorType: configuration}}, outcome: declined}
+  # Its other errors must not be retried.
+  - {when: {status_codes: [409, 500, 503], json: {/errorType: "*"}}, outcome: unknown_without_resend}
+  # A reply that is not listed above is no success, and a resend would get the same one.
+  - {method: POST, when: {status_codes: [200, 201, 204]}, outcome: unknown_without_resend}

@@ -15,6 +15,7 @@ import dev.baton.protocol.ProviderResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** A gateway whose calls and status queries the test completes. */
@@ -47,6 +48,7 @@ final class RecordingGateway implements EffectGateway {
   int releasedResponseCount;
   String throttledTaskId = "";
   Duration keyRetention = KEY_RETENTION;
+  Set<String> deduplicatedMethods = Set.of("POST");
   boolean hasCapacity = true;
   boolean hasProviders = true;
   int openReservationCount;
@@ -60,6 +62,7 @@ final class RecordingGateway implements EffectGateway {
     return new ProviderPolicy(
         endpointFingerprint,
         hasBoth || provider.equals(DEDUPLICATING) ? keyRetention : Duration.ZERO,
+        deduplicatedMethods,
         hasBoth || provider.equals(QUERYABLE),
         strategy);
   }

@@ -36,9 +36,11 @@ final class AttemptResults {
   static AttemptResult createResult(
       Classification classification, ProviderRequest request, ProviderReply reply) {
     ProviderResponse response =
-        classification == Classification.NOT_APPLIED || classification == Classification.UNKNOWN
-            ? ProviderResponse.newBuilder().setStatusCode(reply.statusCode()).build()
-            : buildResponse(request, reply);
+        switch (classification) {
+          case SUCCEEDED, DECLINED, DECLINED_STORED, ACCEPTED -> buildResponse(request, reply);
+          case NOT_APPLIED, UNKNOWN, UNKNOWN_WITHOUT_RESEND ->
+              ProviderResponse.newBuilder().setStatusCode(reply.statusCode()).build();
+        };
     AttemptResult.Builder result =
         AttemptResult.newBuilder()
             .setResponse(response)
@@ -53,8 +55,11 @@ final class AttemptResults {
           result
               .setStatus(AttemptStatus.ATTEMPT_STATUS_NOT_APPLIED)
               .setReason("not_applied_response");
-      case UNKNOWN ->
-          result.setStatus(AttemptStatus.ATTEMPT_STATUS_UNKNOWN).setReason("ambiguous_response");
+      case UNKNOWN, UNKNOWN_WITHOUT_RESEND ->
+          result
+              .setStatus(AttemptStatus.ATTEMPT_STATUS_UNKNOWN)
+              .setReason("ambiguous_response")
+              .setForbidsResend(classification == Classification.UNKNOWN_WITHOUT_RESEND);
     }
     return result.build();
   }

@@ -249,9 +249,10 @@ final class ProviderClient {
         switch (outcome) {
           case SUCCEEDED, ACCEPTED, UNKNOWN -> true;
           // A resend fetches the stored decline with its body.
-          case DECLINED_STORED -> isQueryStep || config.deduplication() != null;
+          case DECLINED_STORED ->
+              isQueryStep || config.getDeduplicatedMethods().contains(call.request().getMethod());
           case DECLINED -> isQueryStep;
-          case NOT_APPLIED -> false;
+          case NOT_APPLIED, UNKNOWN_WITHOUT_RESEND -> false;
         };
     AttemptResult.Builder result =
         AttemptResults.createResult(

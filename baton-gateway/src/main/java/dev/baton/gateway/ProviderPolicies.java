@@ -21,6 +21,7 @@ final class ProviderPolicies {
     return new ProviderPolicy(
         computeFingerprint(config),
         deduplication == null ? Duration.ZERO : deduplication.retention(),
+        config.getDeduplicatedMethods(),
         config.statusQuery() != null,
         config.reconciliationStrategy());
   }

@@ -57,7 +57,7 @@ final class StandardStatusQuery implements StatusQuery {
       case DECLINED, DECLINED_STORED ->
           new StatusQueryResult.Completed(result.setOutcome(Outcome.OUTCOME_DECLINED).build());
       case ACCEPTED -> new StatusQueryResult.InProgress();
-      case NOT_APPLIED, UNKNOWN -> new StatusQueryResult.Inconclusive();
+      case NOT_APPLIED, UNKNOWN, UNKNOWN_WITHOUT_RESEND -> new StatusQueryResult.Inconclusive();
     };
   }
 

@@ -10,6 +10,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.baton.core.port.ProviderCall;
 import dev.baton.core.port.SendPermit;
 import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.AttemptStatus;
@@ -287,6 +288,7 @@ class ConnectionFailureTest {
   @ParameterizedTest
   @CsvSource({
     "'deduplication: {retention: 1h}', ATTEMPT_STATUS_UNKNOWN",
+    "'deduplication: {retention: 1h, methods: [PUT]}', ATTEMPT_STATUS_SUCCEEDED",
     "'', ATTEMPT_STATUS_SUCCEEDED"
   })
   void abandonsOpenCallsAfterConnectTimeoutOnlyWithDeduplication(
@@ -332,6 +334,29 @@ class ConnectionFailureTest {
 
       assertThat(fixture.sendCall("/holds").getStatus().name())
           .isEqualTo("ATTEMPT_STATUS_" + expectedStatus);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"POST, 1", "DELETE, 2"})
+  void limitsCallsThatCannotBeResentOnOneHttp2Connection(String method, int expectedCount) {
+    var options = new HttpServerOptions();
+    options.getInitialSettings().setMaxConcurrentStreams(1_000);
+    try (var server = new StubProvider(options)) {
+      server.setHandler(_ -> {});
+      fixture.configureProvider(
+          server.getUrl(),
+          HTTP_2,
+          "deduplication: {retention: 1h}",
+          "max_connections_per_server: 2");
+      var call = new ProviderCall(createPost("/holds", "").setMethod(method).build(), "key", 1, "");
+
+      for (int index = 0; index < 200; index++) {
+        var _ = fixture.startCall(call, VALID_PERMIT);
+      }
+
+      waitUntil(() -> server.arrivals.size() == 200);
+      assertThat(server.countConnections()).isEqualTo(expectedCount);
     }
   }
 

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
 import dev.baton.core.port.StatusQueryResult;
+import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.Outcome;
 import dev.baton.protocol.StepResult;
 import java.io.IOException;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the files in docs/providers against simulations of each provider's published behaviour. */
 class DocumentedProvidersTest {
@@ -165,6 +167,10 @@ class DocumentedProvidersTest {
       stripe   | POST | /v1/refunds                   | 400 | {"error":{"type":"idempotency_error"}}                         | UNKNOWN
       stripe   | POST | /v1/refunds                   | 400 | {"error":{"type":"invalid_request_error"}}                     | DECLINED
       stripe   | POST | /v1/refunds                   | 409 | {}                                                             | UNKNOWN
+      stripe   | POST | /v1/payment_intents           | 403 | {"error":{"type":"invalid_request_error"}}                     | DECLINED
+      adyen    | POST | /payments                     | 403 | {"errorCode":"010","errorType":"security"}                     | DECLINED
+      adyen    | POST | /payments                     | 500 | {"errorCode":"905","errorType":"configuration"}                | DECLINED
+      adyen    | POST | /payments                     | 500 | {"errorCode":"100","errorType":"validation"}                   | DECLINED
       adyen    | POST | /payments                     | 200 | {"resultCode":"Authorised"}                                    | SUCCEEDED
       adyen    | POST | /payments                     | 200 | {"resultCode":"Pending"}                                       | ACCEPTED
       adyen    | POST | /payments                     | 422 | {"errorCode":"704"}                                            | UNKNOWN
@@ -199,6 +205,62 @@ class DocumentedProvidersTest {
 
     assertThat(fixture.sendCall(createPost(path, "").setMethod(method)).getStatus().name())
         .isEqualTo("ATTEMPT_STATUS_" + expectedStatus);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      stripe        | 500 | Stripe-Should-Retry | false | {}                                     | UNKNOWN     | true
+      stripe        | 500 | Idempotent-Replayed | true  | {}                                     | UNKNOWN     | true
+      stripe        | 500 | Stripe-Should-Retry | true  | {}                                     | UNKNOWN     | false
+      stripe        | 503 | Server              | proxy | <html>                                 | UNKNOWN     | false
+      stripe        | 400 | Stripe-Should-Retry | true  | {}                                     | UNKNOWN     | false
+      stripe        | 424 | Stripe-Should-Retry | true  | {}                                     | UNKNOWN     | false
+      stripe        | 409 | Stripe-Should-Retry | false | {}                                     | UNKNOWN     | true
+      stripe        | 429 | Stripe-Should-Retry | true  | {}                                     | NOT_APPLIED | false
+      stripe        | 429 | Stripe-Should-Retry | false | {}                                     | DECLINED    | false
+      stripe        | 400 | Server              | nginx | {"error":{"type":"idempotency_error"}} | UNKNOWN     | true
+      stripe        | 200 | Server              | nginx | {"status":"unlisted"}                  | UNKNOWN     | true
+      stripe        | 200 | Server              | nginx | {"status":                             | UNKNOWN     | false
+      adyen         | 422 | Transient-Error     | true  | {"errorType":"validation"}             | UNKNOWN     | false
+      adyen         | 500 | Transient-Error     | true  | {"errorType":"configuration"}          | UNKNOWN     | false
+      adyen         | 500 | Transient-Error     | false | {"errorType":"internal"}               | UNKNOWN     | true
+      adyen         | 409 | Server              | nginx | {"errorType":"validation"}             | UNKNOWN     | true
+      adyen         | 409 | Server              | nginx | {"errorCode":"704"}                    | UNKNOWN     | false
+      adyen         | 503 | Server              | nginx | {"errorCode":"703","errorType":"internal"} | UNKNOWN | false
+      adyen         | 502 | Server              | proxy | <html>                                 | UNKNOWN     | false
+      adyen-details | 422 | Transient-Error     | true  | {"errorType":"validation"}             | UNKNOWN     | false
+      adyen-details | 500 | Transient-Error     | false | {"errorType":"internal"}               | UNKNOWN     | true
+      adyen-details | 403 | Server              | nginx | {"errorType":"security"}               | DECLINED    | false
+      """)
+  void followsProvidersStatementOnRetries(
+      String name,
+      int statusCode,
+      String headerName,
+      String headerValue,
+      String body,
+      String expectedStatus,
+      boolean forbidsResend)
+      throws IOException {
+    configureProvider(name, provider);
+    provider.setHandler(
+        arrival -> arrival.addReplyHeader(headerName, headerValue).sendReply(statusCode, body));
+
+    AttemptResult result = fixture.sendCall("/v1/payments");
+
+    assertThat(result.getStatus().name()).isEqualTo("ATTEMPT_STATUS_" + expectedStatus);
+    assertThat(result.getForbidsResend()).isEqualTo(forbidsResend);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stripe", "adyen", "adyen-details"})
+  void paymentProviderDeduplicatesOnlyPost(String name) throws IOException {
+    configureProvider(name, provider);
+
+    assertThat(fixture.gateway.getPolicy(PROVIDER).getKeyRetention("POST")).isPositive();
+    assertThat(fixture.gateway.getPolicy(PROVIDER).getKeyRetention("DELETE")).isZero();
   }
 
   @Test

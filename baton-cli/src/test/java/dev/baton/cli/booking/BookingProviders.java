@@ -48,7 +48,7 @@ final class BookingProviders implements AutoCloseable {
             "base_url",
             baseUrl,
             "deduplication",
-            Map.of("retention", "1h"),
+            Map.of("retention", "1h", "methods", List.of("POST", "DELETE")),
             "status_query",
             Map.of("path", "/effects/{key}", "max_per_second", 100));
     return Map.of(

@@ -177,6 +177,9 @@ final class CallApplier {
                   .build()
                   .toByteArray());
     }
+    if (result.getForbidsResend() && record.hasPolicy()) {
+      record.getPolicyBuilder().clearResendWindowMillis();
+    }
     // While an earlier attempt is unknown, the listing keeps the reason for that attempt.
     if (!isKnownNotApplied || record.getUncertainAttemptsCount() == 0) {
       record.setReason(result.getReason());

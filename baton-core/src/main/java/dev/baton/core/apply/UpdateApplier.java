@@ -288,6 +288,10 @@ final class UpdateApplier {
           .setScheduledSequence(sequence)
           .setCalendarOffsetMillis(state.getCalendarOffsetMillis())
           .setRequestBytes(InputBodies.computeRestoredBytes(definition.getRequest()));
+      String method = definition.getRequest().getMethod();
+      if (!method.equals("POST") && !state.isBeforeFormat7()) {
+        record.setMethod(method);
+      }
       mayHaveApplied = losses.addLostAttempt(task, record);
       if (permit != null && !mayHaveApplied && !state.isProviderPaused(record.getProvider())) {
         calls.openAttempt(record, permit);

@@ -43,7 +43,9 @@ record ActionSelector(ShardState state, ShardClock clock, InheritedCalls inherit
     return !step.getTask().getProgress().getTerminated()
         && !isInterruptedBeforeFirstAttempt
         && !mayHaveAnotherKey(step)
-        && step.allowsAttempt(CallDispatcher.buildSendPolicy(policy), clock.getLatestMillis(step));
+        && step.allowsAttempt(
+            CallDispatcher.buildSendPolicy(policy, step.getRecord().getMethod()),
+            clock.getLatestMillis(step));
   }
 
   /**

@@ -82,8 +82,8 @@ final class CallDispatcher {
     requests = new RequestLoader(context.state());
   }
 
-  static SendPolicy buildSendPolicy(ProviderPolicy policy) {
-    long retentionMillis = policy.keyRetention().toMillis();
+  static SendPolicy buildSendPolicy(ProviderPolicy policy, String method) {
+    long retentionMillis = policy.getKeyRetention(method).toMillis();
     return SendPolicy.newBuilder()
         .setEndpointFingerprint(policy.endpointFingerprint())
         .setResendWindowMillis(retentionMillis - retentionMillis / RETENTION_MARGIN_DIVISOR)

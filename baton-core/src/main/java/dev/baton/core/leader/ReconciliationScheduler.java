@@ -199,7 +199,7 @@ final class ReconciliationScheduler {
         new ProposedPermit(
             step.buildId(),
             record.getAttemptCount() + 1,
-            CallDispatcher.buildSendPolicy(policy),
+            CallDispatcher.buildSendPolicy(policy, record.getMethod()),
             assignment,
             reservation,
             context.getNanos());

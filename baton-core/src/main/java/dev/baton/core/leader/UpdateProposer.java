@@ -133,7 +133,7 @@ final class UpdateProposer {
     return new ProposedPermit(
         task.buildStepId(stepIndex),
         1,
-        CallDispatcher.buildSendPolicy(policy),
+        CallDispatcher.buildSendPolicy(policy, step.getRequest().getMethod()),
         assignment,
         reservation,
         context.getNanos());

@@ -100,6 +100,11 @@ public record ProviderConfig(
         "reconciliation_strategy=query requires status_query");
   }
 
+  /** Returns the HTTP methods of the calls that can be resent after an unknown attempt. */
+  public Set<String> getDeduplicatedMethods() {
+    return deduplication == null ? Set.of() : deduplication.methods();
+  }
+
   private static void checkHeaders(Map<String, String> headers, IdempotencyKeyConfig key) {
     headers.forEach(
         (name, value) -> {

@@ -281,7 +281,9 @@ final class ConnectionPool {
     markUnreachable(cause.toString());
     // A server that refuses connections may be draining, and then still answers the open requests.
     if (endpoint.deduplicates() && isTimeout) {
-      List.copyOf(connections)
+      connections.stream()
+          .filter(connection -> !connection.hasUnrepeatableExchange())
+          .toList()
           .forEach(connection -> connection.abortConnection(HttpConnection.CONNECTION_LOST));
     }
   }

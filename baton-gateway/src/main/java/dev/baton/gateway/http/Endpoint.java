@@ -13,13 +13,14 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A server and the settings for connections to it.
  *
  * @param httpVersion "1.1" or "2"; null selects ALPN with TLS and HTTP/1.1 without
- * @param deduplicates an unanswered request can be resent, so abandoning it early loses nothing
+ * @param deduplicatedMethods the methods of the requests that the server applies only once
  */
 public record Endpoint(
     URI url,
@@ -33,7 +34,7 @@ public record Endpoint(
     Duration idleTimeout,
     int maxConnectionCount,
     int maxRequestsPerConnection,
-    boolean deduplicates) {
+    Set<String> deduplicatedMethods) {
 
   /**
    * Reads the TLS files of {@code config}, and throws IllegalArgumentException if they are invalid.
@@ -58,7 +59,7 @@ public record Endpoint(
         config.idleTimeout(),
         config.maxConnectionsPerServer(),
         config.maxRequestsPerConnection(),
-        config.deduplication() != null);
+        config.getDeduplicatedMethods());
   }
 
   Endpoint withMaxConnectionCount(int count) {
@@ -74,7 +75,16 @@ public record Endpoint(
         idleTimeout,
         count,
         maxRequestsPerConnection,
-        deduplicates);
+        deduplicatedMethods);
+  }
+
+  boolean deduplicates() {
+    return !deduplicatedMethods.isEmpty();
+  }
+
+  /** Returns whether abandoning an unanswered request loses nothing. A GET is taken for a query. */
+  boolean isRepeatable(String method) {
+    return deduplicatedMethods.contains(method) || (deduplicates() && method.equals("GET"));
   }
 
   boolean mayUseHttp2() {

@@ -43,7 +43,7 @@ final class Exchange {
   private final SendPermit permit;
   private final Consumer<ExchangeResult> callback;
   private final ReplyMemory.Quota quota;
-  private final boolean isHeadRequest;
+  private final String method;
   private final boolean isLargeRequest;
   // Null after the write, so that a call in flight does not retain its headers.
   private @Nullable OutboundRequest request;
@@ -65,8 +65,12 @@ final class Exchange {
     this.permit = permit;
     this.callback = callback;
     this.quota = quota;
-    isHeadRequest = request.method().equals("HEAD");
+    method = request.method();
     isLargeRequest = request.body().size() > MAX_SMALL_BODY_BYTES;
+  }
+
+  String getMethod() {
+    return method;
   }
 
   SendPermit.Decision tryConsumePermit() {
@@ -178,7 +182,7 @@ final class Exchange {
   }
 
   private boolean canHaveBody() {
-    return !isHeadRequest && statusCode != 204 && statusCode != 304;
+    return !method.equals("HEAD") && statusCode != 204 && statusCode != 304;
   }
 
   // An undecodable body is omitted. No rule would match it, so a decline could pass as a success.

@@ -69,6 +69,11 @@ final class Http1Connection extends HttpConnection {
   }
 
   @Override
+  boolean hasUnrepeatableExchange() {
+    return currentExchange != null && !endpoint.isRepeatable(currentExchange.getMethod());
+  }
+
+  @Override
   boolean hasCapacity(long nowNanos) {
     return currentExchange == null && keepAlive;
   }

@@ -25,10 +25,12 @@ import io.netty.handler.codec.http2.Http2HeadersEncoder;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.handler.codec.http2.UniformStreamByteDistributor;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** An HTTP/2 connection, which carries one exchange on each stream. */
@@ -53,6 +55,7 @@ final class Http2Connection extends HttpConnection {
   private final ChannelHandlerContext codecContext;
   private final PingSchedule pings = new PingSchedule();
   private final int maxStreamCount;
+  private final Set<Integer> unrepeatableStreamIds = new HashSet<>();
   // They have timed out without a reset, and still count toward the server's stream limit.
   private final SequencedSet<Integer> abandonedStreamIds = new LinkedHashSet<>();
   // A stream's value is the last stream ID that existed once its request had been written.
@@ -115,6 +118,11 @@ final class Http2Connection extends HttpConnection {
   }
 
   @Override
+  boolean hasUnrepeatableExchange() {
+    return !unrepeatableStreamIds.isEmpty();
+  }
+
+  @Override
   boolean hasAbandonedRequest() {
     return highestAnsweredStreamId <= abandonedEndStreamId;
   }
@@ -130,6 +138,7 @@ final class Http2Connection extends HttpConnection {
     int sendWindowBytes =
         codec.encoder().flowController().windowSize(connection.connectionStream());
     return connection.numActiveStreams() < maxStreamCount
+        && unrepeatableStreamIds.size() < MAX_STREAM_COUNT
         && connection.local().canOpenStream()
         && !connection.goAwayReceived()
         && !connection.goAwaySent()
@@ -143,6 +152,9 @@ final class Http2Connection extends HttpConnection {
     OutboundRequest request = exchange.takeRequest(nowNanos);
     int streamId = codec.connection().local().incrementAndGetNextStreamId();
     exchanges.put(streamId, exchange);
+    if (!endpoint.isRepeatable(request.method())) {
+      unrepeatableStreamIds.add(streamId);
+    }
     pings.recordRequest(nowNanos);
     int bodyBytes = request.body().size();
     Http2Headers headers =
@@ -274,13 +286,14 @@ final class Http2Connection extends HttpConnection {
   @Override
   void abortExchanges(String reason) {
     while (hasExchanges()) {
-      exchanges.pollFirstEntry().getValue().abortReply(reason);
+      removeExchange(exchanges.firstEntry().getKey(), exchange -> exchange.abortReply(reason));
     }
   }
 
   private void removeExchange(int streamId, Consumer<Exchange> finisher) {
     Exchange exchange = exchanges.remove(streamId);
     if (exchange != null) {
+      unrepeatableStreamIds.remove(streamId);
       lastUsedAtNanos = System.nanoTime();
       if (!hasExchanges()) {
         pings.recordIdle();

@@ -54,6 +54,9 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
   /** Returns whether the reply of an open exchange has not started. */
   abstract boolean hasUnansweredExchange();
 
+  /** Returns whether an open exchange cannot be resent. */
+  abstract boolean hasUnrepeatableExchange();
+
   abstract boolean hasCapacity(long nowNanos);
 
   abstract void encodeRequest(Exchange exchange, long nowNanos);

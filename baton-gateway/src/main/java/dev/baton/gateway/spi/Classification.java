@@ -13,5 +13,7 @@ public enum Classification {
   /** This attempt certainly had no effect, so it is sent again even without deduplication. */
   NOT_APPLIED,
   /** The attempt may or may not have been applied. */
-  UNKNOWN
+  UNKNOWN,
+  /** The attempt is unknown, and a resend would not settle it, so there is none. */
+  UNKNOWN_WITHOUT_RESEND
 }

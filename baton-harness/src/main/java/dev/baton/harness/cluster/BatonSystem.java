@@ -187,11 +187,10 @@ public final class BatonSystem implements SystemUnderTest {
       config.putObject("tls").put("ca_file", layout.getCredentials().getCaFile().toString());
     }
     if (provider.deduplicates()) {
-      config
-          .putObject("deduplication")
-          .put("retention", formatDuration(provider.keyRetention()))
-          .putArray("stored_status_codes")
-          .add(402);
+      ObjectNode deduplication = config.putObject("deduplication");
+      deduplication.put("retention", formatDuration(provider.keyRetention()));
+      deduplication.putArray("methods").add("POST").add("PUT").add("PATCH").add("DELETE");
+      deduplication.putArray("stored_status_codes").add(402);
     }
     if (provider.answersStatusQueries()) {
       config
