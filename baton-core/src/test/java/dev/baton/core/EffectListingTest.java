@@ -32,7 +32,6 @@ import dev.baton.protocol.ResolveEffect;
 import dev.baton.protocol.ResultCode;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.StepResult;
-import dev.baton.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -241,13 +240,14 @@ final class EffectListingTest extends ShardFixture {
   @Test
   void refusesNotAppliedWhileAReturnedFormerLeaderHasOpenCalls() {
     long senderTerm = sendEffectAndTakeOver();
-    runFor(Duration.ofSeconds(5));
+    runFor(Duration.ofMinutes(1));
     assertThat(listReasons(false)).containsExactly("gateway_unreachable");
 
     executeCommand(
         Command.newBuilder().setGatewayReport(GatewayReport.newBuilder().addOpenTerms(senderTerm)));
 
-    assertThat(resolveEffect(0, OUTCOME_NOT_APPLIED)).isEqualTo(ResultCode.RESULT_CODE_OVERLOADED);
+    assertThat(resolveEffect(0, OUTCOME_NOT_APPLIED))
+        .isEqualTo(ResultCode.RESULT_CODE_CALL_IN_FLIGHT);
     assertThat(getOutcomes()).isEmpty();
     runFor(Duration.ofSeconds(2));
     assertThat(resolveEffect(0, OUTCOME_NOT_APPLIED)).isEqualTo(ResultCode.RESULT_CODE_OK);
@@ -258,12 +258,12 @@ final class EffectListingTest extends ShardFixture {
     liveLeaderTerms.add(term);
     sendEffectAndTakeOver();
 
-    assertThat(resolveEffect(0, OUTCOME_NOT_APPLIED)).isEqualTo(ResultCode.RESULT_CODE_OVERLOADED);
+    assertThat(resolveEffect(0, OUTCOME_NOT_APPLIED))
+        .isEqualTo(ResultCode.RESULT_CODE_CALL_IN_FLIGHT);
     assertThat(resolveEffect(0, OUTCOME_SUCCEEDED)).isEqualTo(ResultCode.RESULT_CODE_OK);
   }
 
   @Test
-  @ExpectedFailure("K46")
   void savesNoNotAppliedWhileAnAttemptCanStillArrive() {
     assertThat(startEffect(PLAIN).permit().tryConsume()).isEqualTo(SendPermit.Decision.SEND);
     takeOver();
@@ -293,7 +293,8 @@ final class EffectListingTest extends ShardFixture {
     RecordingGateway.Call call = startEffect(PLAIN);
     resolveEffect(0, OUTCOME_NOT_APPLIED);
     changeState(TASK_ID, 1, TASK_STATE_FAILED);
-    runFor(HISTORY_RETENTION.plusMinutes(10));
+    // The task first waits for a late success.
+    runFor(HISTORY_RETENTION.multipliedBy(2).plusMinutes(20));
     assertThat(queryTask(TASK_ID).getCode()).isEqualTo(RESULT_CODE_TASK_NOT_FOUND);
     return call;
   }

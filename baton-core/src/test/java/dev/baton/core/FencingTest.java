@@ -129,7 +129,7 @@ class FencingTest extends ShardFixture {
   void operatorOutcomeWaitsForTheFormerLeadersSendLease() {
     SendPermit permit = startEffect(PLAIN).permit();
     electLeader();
-    Command.Builder resolution = buildResolution(OUTCOME_NOT_APPLIED);
+    Command.Builder resolution = buildResolution(OUTCOME_DECLINED);
 
     assertThat(executeCommand(resolution)).isEqualTo(ResultCode.RESULT_CODE_NOT_LEADER);
     runFor(Duration.ofSeconds(1));

@@ -24,6 +24,7 @@ final class RecordingGateway implements EffectGateway {
   static final String DEDUPLICATING = "deduplicating";
   static final String QUERYABLE = "queryable";
   static final String DEDUPLICATING_AND_QUERYABLE = "both";
+  static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
   static final Duration KEY_RETENTION = Duration.ofMinutes(10);
 
   record Call(ProviderCall call, SendPermit permit, Consumer<AttemptResult> callback) {
@@ -65,6 +66,11 @@ final class RecordingGateway implements EffectGateway {
         deduplicatedMethods,
         hasBoth || provider.equals(QUERYABLE),
         strategy);
+  }
+
+  @Override
+  public Duration getRequestTimeout(String provider) {
+    return REQUEST_TIMEOUT;
   }
 
   @Override

@@ -1,7 +1,7 @@
 package dev.baton.core;
 
 import static dev.baton.core.RecordingGateway.PLAIN;
-import static dev.baton.protocol.Outcome.OUTCOME_NOT_APPLIED;
+import static dev.baton.protocol.Outcome.OUTCOME_DECLINED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.port.SendPermit;
@@ -57,7 +57,7 @@ class SlowCommitTest extends ShardFixture {
 
     takeOver();
 
-    assertThat(executeCommand(buildResolution(OUTCOME_NOT_APPLIED)))
+    assertThat(executeCommand(buildResolution(OUTCOME_DECLINED)))
         .isEqualTo(ResultCode.RESULT_CODE_OK);
   }
 
@@ -82,7 +82,7 @@ class SlowCommitTest extends ShardFixture {
   }
 
   private void assertResolutionWaitsForExpiry(SendPermit permit) {
-    Command.Builder resolution = buildResolution(OUTCOME_NOT_APPLIED);
+    Command.Builder resolution = buildResolution(OUTCOME_DECLINED);
     assertThat(executeCommand(resolution)).isEqualTo(ResultCode.RESULT_CODE_NOT_LEADER);
 
     runFor(COMMIT_LATENCY.multipliedBy(2));

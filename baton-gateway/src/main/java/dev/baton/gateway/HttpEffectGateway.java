@@ -140,6 +140,14 @@ public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
   }
 
   @Override
+  public Duration getRequestTimeout(String provider) {
+    ProviderAdmission admission = providers.get(provider);
+    return admission == null
+        ? EffectGateway.super.getRequestTimeout(provider)
+        : admission.getClient().getConfig().requestTimeout();
+  }
+
+  @Override
   public @Nullable String findRequestError(ProviderRequest request, boolean isEffect) {
     ProviderAdmission admission = providers.get(request.getProvider());
     return admission == null

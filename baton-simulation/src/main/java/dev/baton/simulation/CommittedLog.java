@@ -3,8 +3,10 @@ package dev.baton.simulation;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
 import dev.baton.core.apply.ApplyObserver;
 import dev.baton.core.apply.CommandResults;
 import dev.baton.core.apply.StateMachine;
@@ -15,10 +17,13 @@ import dev.baton.core.state.ShardState;
 import dev.baton.core.state.Task;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
+import dev.baton.protocol.DataLoss;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.Messages;
 import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
+import dev.baton.protocol.ResendEffect;
+import dev.baton.protocol.StepId;
 import dev.baton.protocol.TaskSnapshot;
 import dev.baton.simulation.Disk.RaftEntry;
 import java.util.ArrayDeque;
@@ -42,6 +47,8 @@ final class CommittedLog {
       EnumMultiset.create(Command.KindCase.class);
   private final Map<String, TaskSnapshot> snapshotsBeforeDeletion = new HashMap<>();
   private final Set<String> deletedTaskIds = new HashSet<>();
+  private final Set<Map.Entry<StepId, Integer>> resentAttempts = new HashSet<>();
+  private final SetMultimap<String, Integer> lossSequencesByTaskId = HashMultimap.create();
   private final StateMachine stateMachine =
       new StateMachine(
           Cluster.NAME,
@@ -89,6 +96,11 @@ final class CommittedLog {
     return deletedTaskIds.contains(taskId);
   }
 
+  /** Returns whether the task has survived a loss directly before its event {@code sequence}. */
+  boolean followsLoss(String taskId, int sequence) {
+    return lossSequencesByTaskId.containsEntry(taskId, sequence);
+  }
+
   void recordElection(long term) {
     Invariant.SINGLE_LOG.check(termsWithLeader.add(term), "term=%d has a second leader", term);
   }
@@ -129,6 +141,27 @@ final class CommittedLog {
       checkEpoch(execution.getTaskId(), execution.getEpoch());
     } else if (command.hasDeletePayloads()) {
       deletedTaskIds.add(command.getDeletePayloads().getTaskId());
+    } else if (command.hasResendEffect()) {
+      checkResend(command.getResendEffect());
+    } else if (command.hasRecordDataLoss()) {
+      recordSurvivors(command.getRecordDataLoss());
+    }
+  }
+
+  private void checkResend(ResendEffect resend) {
+    Invariant.SINGLE_RESEND.check(
+        resentAttempts.add(Map.entry(resend.getStep(), resend.getAttempt())),
+        "%s was applied twice",
+        resend);
+  }
+
+  private void recordSurvivors(DataLoss loss) {
+    for (Task task : state.getTasks().getLiveTasks().values()) {
+      // A release can overtake the operator's record of the loss.
+      if (task.getInstance() <= loss.getLastInstance()
+          && task.getProgress().getReleasedAtMillis() <= loss.getTimeMillis()) {
+        lossSequencesByTaskId.put(task.getId(), task.getProgress().getEventCount());
+      }
     }
   }
 

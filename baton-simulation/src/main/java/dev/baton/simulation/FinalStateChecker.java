@@ -61,12 +61,13 @@ final class FinalStateChecker {
             content.append(new String(key, ISO_8859_1)).append(new String(value, ISO_8859_1)));
     for (String taskId : taskIds) {
       boolean isRetained = log.getState().getTasks().findRetainedTask(taskId) != null;
+      boolean isArchived = isRetained && log.getState().getTasks().findLiveTask(taskId) == null;
       String payload = TaskProgram.buildPayload(taskId);
       byte[] labelHash = StateKeys.encodeSearchPrefix(Clients.CUSTOMER_LABEL + "=" + payload);
       boolean hasPayload = content.indexOf(payload) >= 0;
       boolean hasLabelHash = content.indexOf(new String(labelHash, ISO_8859_1)) >= 0;
       Invariant.PAYLOAD_ERASURE.check(
-          hasPayload == isRetained && hasLabelHash == isRetained,
+          hasPayload == isRetained && hasLabelHash == isArchived,
           "task=%s has is_retained=%b, has_payload=%b and has_label_hash=%b",
           taskId,
           isRetained,

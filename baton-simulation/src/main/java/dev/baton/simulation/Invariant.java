@@ -36,6 +36,13 @@ enum Invariant {
   SUSPENSION,
   /** A reset discards no effect with an attempt, and no local step that needs its compensation. */
   SAFE_RESET,
+  /** An operator's resend applies once for each attempt, however often it is repeated. */
+  SINGLE_RESEND,
+  /**
+   * A task that survives a loss sends a later effect only after its release or that effect's
+   * resend.
+   */
+  HOLD_UNTIL_RELEASE,
   /** An action with a condition applies only to a task that matches it at that moment. */
   CONDITIONAL_ACTION,
   /** Only a termination interrupts an uninterruptible step of a task that awaits it. */

@@ -1,10 +1,12 @@
 package dev.baton.simulation;
 
 import static dev.baton.protocol.Outcome.OUTCOME_NOT_APPLIED;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_CALL_IN_FLIGHT;
 import static dev.baton.protocol.TaskAction.TASK_ACTION_CANCEL;
 import static dev.baton.protocol.TaskAction.TASK_ACTION_TERMINATE;
 import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 
+import dev.baton.core.apply.CommandResults;
 import dev.baton.core.query.ResetPlanner;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
@@ -12,12 +14,16 @@ import dev.baton.core.state.Task;
 import dev.baton.protocol.Attribution;
 import dev.baton.protocol.CancelRequested;
 import dev.baton.protocol.Command;
+import dev.baton.protocol.CommandResult;
+import dev.baton.protocol.DataLoss;
 import dev.baton.protocol.DeletePayloads;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.ListEffects;
 import dev.baton.protocol.Outcome;
 import dev.baton.protocol.Query;
+import dev.baton.protocol.ReleaseTask;
+import dev.baton.protocol.ResendEffect;
 import dev.baton.protocol.ResetPlan;
 import dev.baton.protocol.ResolveEffect;
 import dev.baton.protocol.RetryTask;
@@ -32,6 +38,7 @@ import java.util.List;
 /** Acts as a webhook or an operator. Its outcomes are what really happened at the provider. */
 final class Operator {
   private final Cluster cluster;
+  private int refusalCount;
 
   Operator(Cluster cluster) {
     this.cluster = cluster;
@@ -44,29 +51,52 @@ final class Operator {
       EffectSummary effect = cluster.scheduler.drawElement(calls).buildSummary();
       if (getOutcome(effect) != OUTCOME_NOT_APPLIED) {
         ServerProcess server = cluster.drawLeader().getServer();
-        server.thread.execute(() -> resolveEffect(server, effect));
+        server.thread.execute(() -> resolveEffect(server, effect, /* isSenderOff= */ false));
       }
     }
   }
 
-  /**
-   * Resolves the listed effects. "Not applied" is true only if no earlier leader can still send, so
-   * this is for the time after the faults. The leader's own permits are revoked by the resolution.
-   */
-  void resolveListedEffects() {
+  /** Decides the listed effects from the provider's records, also while calls are in transit. */
+  void decideListedEffects() {
     ServerProcess server = cluster.drawLeader().getServer();
     Query query = Query.newBuilder().setListEffects(ListEffects.newBuilder().setLimit(100)).build();
     server.thread.execute(
         () ->
             server.shard.submitQuery(
                 query,
-                result -> {
-                  for (EffectSummary effect : result.getEffects().getEffectsList()) {
-                    if (!cluster.getProvider(effect.getProvider()).isInTransit(buildPath(effect))) {
-                      resolveEffect(server, effect);
-                    }
-                  }
-                }));
+                result ->
+                    result
+                        .getEffects()
+                        .getEffectsList()
+                        .forEach(effect -> decideEffect(server, effect))));
+  }
+
+  /** Records an accepted loss although no write is lost, which holds every live task. */
+  void acceptDataLoss() {
+    if (cluster.isUpgraded()) {
+      ShardState state = cluster.committedLog.getState();
+      submitCommand(
+          Command.newBuilder()
+              .setRecordDataLoss(
+                  DataLoss.newBuilder()
+                      .setAccepted(true)
+                      .setLastInstance(state.getRecord().getLastInstance())
+                      .setTimeMillis(state.getTimeMillis())
+                      .setCalendarOffsetMillis(state.getCalendarOffsetMillis())));
+    }
+  }
+
+  void releaseTask(String taskId) {
+    if (cluster.isUpgraded()) {
+      submitRepeatedly(
+          Command.newBuilder()
+              .setReleaseTask(ReleaseTask.newBuilder().setTaskId(taskId))
+              .setRequestId(cluster.scheduler.drawLong()));
+    }
+  }
+
+  int getRefusalCount() {
+    return refusalCount;
   }
 
   void pauseProvider() {
@@ -185,13 +215,58 @@ final class Operator {
     server.thread.execute(() -> server.shard.submitCommand(command.build(), result -> {}));
   }
 
-  private void resolveEffect(ServerProcess server, EffectSummary effect) {
+  /**
+   * Relies on Baton to refuse a decision while the call is in transit, unless the sender may be
+   * frozen or have written an older format, which has no deadline.
+   */
+  private void decideEffect(ServerProcess server, EffectSummary effect) {
+    SimulatedProvider provider = cluster.getProvider(effect.getProvider());
+    boolean isInTransit = provider.isInTransit(buildPath(effect));
+    if (!cluster.isUpgraded()
+        || (isInTransit
+            && (provider.hasFrozenSenders()
+                || TaskProgram.isOldTask(effect.getStep().getTaskId())))) {
+      return;
+    }
+    boolean isSenderOff = !isInTransit && cluster.scheduler.drawBoolean(0.2);
+    if (getOutcome(effect) != OUTCOME_NOT_APPLIED || cluster.scheduler.drawBoolean(0.5)) {
+      resolveEffect(server, effect, isSenderOff);
+      return;
+    }
+    Command.Builder command =
+        Command.newBuilder()
+            .setResendEffect(
+                ResendEffect.newBuilder()
+                    .setStep(effect.getStep())
+                    .setAttempt(effect.getAttemptCount())
+                    .setSenderOff(isSenderOff));
+    server.shard.submitCommand(
+        command.build(),
+        result -> {
+          countRefusal(result);
+          if (CommandResults.isOk(result)) {
+            submitRepeatedly(command);
+          }
+        });
+  }
+
+  private void submitRepeatedly(Command.Builder command) {
+    submitCommand(command);
+    cluster.scheduler.schedule(cluster.scheduler.drawInt(0, 20_000), () -> submitCommand(command));
+  }
+
+  private void countRefusal(CommandResult result) {
+    refusalCount += result.getCode() == RESULT_CODE_CALL_IN_FLIGHT ? 1 : 0;
+  }
+
+  private void resolveEffect(ServerProcess server, EffectSummary effect, boolean isSenderOff) {
     ResolveEffect.Builder resolution =
         ResolveEffect.newBuilder()
             .setStep(effect.getStep())
+            .setSenderOff(isSenderOff)
             .setResult(StepResult.newBuilder().setOutcome(getOutcome(effect)));
     server.shard.submitCommand(
-        Command.newBuilder().setResolveEffect(resolution).build(), result -> {});
+        Command.newBuilder().setResolveEffect(resolution).build(), this::countRefusal);
   }
 
   private Outcome getOutcome(EffectSummary effect) {

@@ -12,6 +12,7 @@ import dev.baton.core.port.StatusQueryResult;
 import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.AttemptStatus;
 import dev.baton.protocol.ProviderRequest;
+import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,11 @@ final class SimulatedGateway implements EffectGateway {
   @Override
   public ProviderPolicy getPolicy(String provider) {
     return cluster.getProvider(provider).getPolicy();
+  }
+
+  @Override
+  public Duration getRequestTimeout(String provider) {
+    return Duration.ofMillis(REQUEST_TIMEOUT_MILLIS);
   }
 
   @Override

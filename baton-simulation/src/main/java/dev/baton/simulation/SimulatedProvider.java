@@ -32,7 +32,10 @@ final class SimulatedProvider {
   /** Within the margin that Baton keeps of {@link #KEY_RETENTION}. */
   private static final int MAX_DEDUPLICATED_DELIVERY_MILLIS = 400;
 
-  private static final int MAX_DELIVERY_MILLIS = 15_000;
+  /** Within the request timeout and the kernel's retransmission. */
+  private static final int MAX_RETRANSMITTED_DELIVERY_MILLIS = 13_500;
+
+  private static final int MAX_FROZEN_DELIVERY_MILLIS = 20_000;
 
   enum Kind {
     PLAIN(false, false),
@@ -57,12 +60,14 @@ final class SimulatedProvider {
   private final Scheduler scheduler;
   private final Kind kind;
   private final boolean expiresKeys;
+  private final boolean hasFrozenSenders;
   private final ProviderPolicy policy;
 
   SimulatedProvider(Scheduler scheduler, Kind kind, boolean expiresKeys) {
     this.scheduler = scheduler;
     this.kind = kind;
     this.expiresKeys = expiresKeys;
+    hasFrozenSenders = scheduler.drawBoolean(0.3);
     policy =
         new ProviderPolicy(
             1,
@@ -79,6 +84,11 @@ final class SimulatedProvider {
     return outcomesByPath.getOrDefault(path, OUTCOME_NOT_APPLIED);
   }
 
+  /** Returns whether a call can arrive after the deadline that Baton computes for it. */
+  boolean hasFrozenSenders() {
+    return hasFrozenSenders;
+  }
+
   boolean isInTransit(String path) {
     return pathsInTransit.contains(path);
   }
@@ -89,7 +99,9 @@ final class SimulatedProvider {
 
   /** Delivers the call, sometimes as late as if its sender had been frozen before the write. */
   void transmitCall(ProviderCall call, Consumer<AttemptStatus> reply) {
-    int maxLateMillis = kind.deduplicates ? MAX_DEDUPLICATED_DELIVERY_MILLIS : MAX_DELIVERY_MILLIS;
+    int maxPlainMillis =
+        hasFrozenSenders ? MAX_FROZEN_DELIVERY_MILLIS : MAX_RETRANSMITTED_DELIVERY_MILLIS;
+    int maxLateMillis = kind.deduplicates ? MAX_DEDUPLICATED_DELIVERY_MILLIS : maxPlainMillis;
     pathsInTransit.add(call.request().getPath());
     scheduler.schedule(
         scheduler.drawInt(1, scheduler.drawBoolean(0.05) ? maxLateMillis : 10),

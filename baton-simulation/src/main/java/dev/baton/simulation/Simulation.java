@@ -45,6 +45,7 @@ public final class Simulation {
       ImmutableMultiset<Command.KindCase> appliedKinds,
       long resetCount,
       long conditionalCancellationCount,
+      int refusalCount,
       int sampleCount,
       long expiredHistoryCount,
       long maxClockErrorMillis,
@@ -86,7 +87,7 @@ public final class Simulation {
             .flatMap(Optional::stream)
             .toList();
     System.out.printf(
-        "%d seeds passed: %d events, %d elections, %d replica moves, %d effects, %d resets, %d conditional cancellations, %d deletions, %d samples%n",
+        "%d seeds passed: %d events, %d elections, %d replica moves, %d effects, %d resets, %d conditional cancellations, %d deletions, %d resends, %d releases, %d refused decisions, %d samples%n",
         summaries.size(),
         summaries.stream().mapToLong(Summary::eventCount).sum(),
         summaries.stream().mapToLong(Summary::electionCount).sum(),
@@ -94,14 +95,19 @@ public final class Simulation {
         summaries.stream().mapToLong(Summary::effectCount).sum(),
         summaries.stream().mapToLong(Summary::resetCount).sum(),
         summaries.stream().mapToLong(Summary::conditionalCancellationCount).sum(),
-        summaries.stream()
-            .mapToLong(summary -> summary.appliedKinds().count(Command.KindCase.DELETE_PAYLOADS))
-            .sum(),
+        countCommands(summaries, Command.KindCase.DELETE_PAYLOADS),
+        countCommands(summaries, Command.KindCase.RESEND_EFFECT),
+        countCommands(summaries, Command.KindCase.RELEASE_TASK),
+        summaries.stream().mapToLong(Summary::refusalCount).sum(),
         summaries.stream().mapToLong(Summary::sampleCount).sum());
     if (failureCount.get() > 0) {
       System.err.printf("%d seeds failed%n", failureCount.get());
       System.exit(1);
     }
+  }
+
+  private static long countCommands(List<Summary> summaries, Command.KindCase kind) {
+    return summaries.stream().mapToLong(summary -> summary.appliedKinds().count(kind)).sum();
   }
 
   /** Prints a stack trace for the first failure, and one line for each later one up to a limit. */
@@ -127,18 +133,19 @@ public final class Simulation {
     waitUntil(
         () ->
             state.getTasks().getLiveTasks().values().stream()
-                    .allMatch(Simulation::hasUnresolvedEffect)
+                    .allMatch(task -> hasEnded(task) || hasUnresolvedEffect(task))
                 && clients.isIdle(),
         operator::resumeWork);
     waitUntil(
-        () -> state.getTasks().getLiveTaskCount() == 0,
+        () -> state.getTasks().getLiveTasks().values().stream().allMatch(Simulation::hasEnded),
         () -> {
           operator.resumeWork();
-          operator.resolveListedEffects();
+          operator.decideListedEffects();
         });
     waitUntil(this::areReplicasCurrent, () -> {});
     for (String taskId : clients.getTaskIds()) {
       HistoryChecker.checkHistory(cluster, taskId);
+      HoldChecker.checkHistory(cluster.committedLog, taskId);
       FinalStateChecker.checkLabels(cluster.committedLog, taskId);
     }
     long resetCount = countEvents(HistoryEvent::hasStepsDiscarded);
@@ -157,6 +164,7 @@ public final class Simulation {
         cluster.committedLog.getAppliedKinds(),
         resetCount,
         conditionalCancellationCount,
+        operator.getRefusalCount(),
         cluster.sampleCount,
         clients.getTaskIds().stream()
             .filter(taskId -> state.getTasks().findRetainedTask(taskId) == null)
@@ -172,6 +180,8 @@ public final class Simulation {
     double faultProbability = scheduler.drawElement(List.of(0.03, 0.08, 0.2));
     // Only a shard with many live tasks sends samples.
     double startProbability = scheduler.drawBoolean(0.15) ? 0.3 : 0.1;
+    double decisionProbability = scheduler.drawElement(List.of(0.0, 0.2));
+    double lossProbability = scheduler.drawBoolean(0.15) ? 0.01 : 0;
     clients.startTask();
     while (scheduler.getMillis() < FAULT_PHASE_MILLIS) {
       scheduleWithinStep(faultProbability, faults::injectFault);
@@ -180,6 +190,9 @@ public final class Simulation {
       scheduleWithinStep(0.1, () -> operator.deletePayloads(drawTaskId()));
       scheduleWithinStep(0.3, operator::sendWebhook);
       scheduleWithinStep(0.03, operator::pauseProvider);
+      scheduleWithinStep(decisionProbability, operator::decideListedEffects);
+      scheduleWithinStep(lossProbability, operator::acceptDataLoss);
+      scheduleWithinStep(lossProbability * 30, () -> operator.releaseTask(drawTaskId()));
       scheduleWithinStep(0.3, operator::resumeWork);
       scheduleWithinStep(1, clients::readStatus);
       if (cluster.mode == Mode.MOVING_REPLICAS) {
@@ -254,6 +267,10 @@ public final class Simulation {
     return !cluster.mover.getAssignment().isJoint()
         && cluster.listAssignedMachines().stream()
             .allMatch(machine -> machine.getServer().getAppliedIndex() >= committedIndex);
+  }
+
+  private static boolean hasEnded(Task task) {
+    return task.awaitsLateSuccess() && task.getOpenSteps().isEmpty();
   }
 
   private static boolean hasUnresolvedEffect(Task task) {

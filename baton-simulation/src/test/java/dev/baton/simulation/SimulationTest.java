@@ -29,11 +29,19 @@ class SimulationTest {
         .isGreaterThan(SEED_COUNT / 10);
     assertThat(summaries.stream().mapToLong(Simulation.Summary::sampleCount).sum())
         .isGreaterThan(SEED_COUNT / 10);
+    assertThat(summaries.stream().mapToInt(Simulation.Summary::refusalCount).sum())
+        .isGreaterThan(SEED_COUNT);
+    assertThat(
+            summaries.stream()
+                .mapToInt(summary -> summary.appliedKinds().count(Command.KindCase.RELEASE_TASK))
+                .sum())
+        .isGreaterThan(SEED_COUNT / 10);
     for (Command.KindCase kind :
         List.of(
             Command.KindCase.RETRY_TASK,
             Command.KindCase.TERMINATE_TASK,
             Command.KindCase.DELETE_PAYLOADS,
+            Command.KindCase.RESEND_EFFECT,
             Command.KindCase.SET_PROVIDER_PAUSED)) {
       assertThat(
               summaries.stream().filter(summary -> summary.appliedKinds().contains(kind)).count())

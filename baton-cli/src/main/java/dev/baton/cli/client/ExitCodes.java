@@ -22,6 +22,7 @@ public final class ExitCodes {
       case "TASK_ID_CONFLICT",
           "SIGNAL_CONFLICT",
           "OUTCOME_CONFLICT",
+          "CALL_IN_FLIGHT",
           "INVALID_TASK_STATE",
           "MEMBERSHIP_CONFLICT" ->
           CONFLICT;

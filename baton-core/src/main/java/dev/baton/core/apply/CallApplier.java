@@ -4,10 +4,12 @@ import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_ACCEPTED;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_DECLINED;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_APPLIED;
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_NOT_SENT;
+import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_UNKNOWN;
 import static dev.baton.protocol.Outcome.OUTCOME_DECLINED;
 import static dev.baton.protocol.StepKind.STEP_KIND_QUERY;
 import static dev.baton.protocol.StepState.STEP_STATE_ACCEPTED;
 
+import dev.baton.core.state.DeliveryDeadlines;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.StateKeys;
@@ -92,7 +94,8 @@ final class CallApplier {
                 .completeStep(
                     step,
                     StepCompleted.newBuilder().setResult(result),
-                    report.getReceivedAtMillis())
+                    report.getReceivedAtMillis(),
+                    report.getAttempt())
                 .equals(result);
       }
     } else {
@@ -118,9 +121,14 @@ final class CallApplier {
         state
             .getSteps()
             .listCalls(call -> call.getRecord().getOpenPermitTerm() == command.getTerm())) {
-      steps.updateCall(
-          step,
-          step.getRecord().toBuilder().clearOpenPermitTerm().setReason("gateway_unreachable"));
+      OpenStepRecord.Builder record =
+          step.getRecord().toBuilder().clearOpenPermitTerm().setReason("gateway_unreachable");
+      long deliveryMillis = command.getDeliveryMillisByProviderOrDefault(record.getProvider(), 0);
+      if (deliveryMillis > 0 && !state.isBeforeFormat7()) {
+        record.setUnreportedUntilMillis(
+            Math.max(record.getUnreportedUntilMillis(), state.getTimeMillis() + deliveryMillis));
+      }
+      steps.updateCall(step, record);
     }
     return CommandResults.OK;
   }
@@ -137,6 +145,25 @@ final class CallApplier {
     return CommandResults.OK;
   }
 
+  /** Returns whether the provider has accepted an attempt that an operator declared not applied. */
+  private static boolean contradictsResend(OpenStepRecord.Builder record, ReportAttempt report) {
+    return report.getResult().getStatus() == ATTEMPT_STATUS_ACCEPTED
+        && report.getAttempt() <= record.getResentAfterAttempt();
+  }
+
+  /** {@code record} must still list the attempt of {@code result} as uncertain. */
+  private void updateDeliveryDeadlines(OpenStepRecord.Builder record, AttemptResult result) {
+    if (record.getUncertainAttemptsCount() == 1) {
+      record.clearUnreportedUntilMillis();
+    }
+    if (result.getStatus() == ATTEMPT_STATUS_UNKNOWN
+        && !result.hasResponse()
+        && !state.isBeforeFormat7()) {
+      record.setUnansweredUntilMillis(
+          state.getTimeMillis() + DeliveryDeadlines.computeDeliveryMillis(0));
+    }
+  }
+
   private void endAttempt(OpenStep step, ReportAttempt report) {
     OpenStepRecord.Builder record = step.getRecord().toBuilder();
     AttemptResult result = report.getResult();
@@ -151,9 +178,15 @@ final class CallApplier {
     if (report.getAttempt() == record.getAttemptCount()
         && report.getPermitTerm() == record.getOpenPermitTerm()) {
       record.clearOpenPermitTerm();
+    } else if (uncertainIndex < 0 && contradictsResend(record, report)) {
+      record.addUncertainAttempts(
+          AttemptId.newBuilder()
+              .setAttempt(report.getAttempt())
+              .setPermitTerm(report.getPermitTerm()));
     } else if (uncertainIndex < 0) {
       return; // A repeated report, or one for a permit that was never committed.
     }
+    updateDeliveryDeadlines(record, result);
     boolean isKnownNotApplied =
         switch (result.getStatus()) {
           case ATTEMPT_STATUS_DECLINED, ATTEMPT_STATUS_NOT_APPLIED, ATTEMPT_STATUS_NOT_SENT -> true;

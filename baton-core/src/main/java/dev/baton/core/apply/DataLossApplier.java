@@ -1,13 +1,16 @@
 package dev.baton.core.apply;
 
+import static dev.baton.protocol.ResultCode.RESULT_CODE_INVALID_TASK_STATE;
+
 import dev.baton.core.state.DataLosses;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.Task;
-import dev.baton.protocol.AttemptId;
+import dev.baton.protocol.Attribution;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.DataLoss;
 import dev.baton.protocol.DecideDataLoss;
+import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.OpenStepRecord;
 import dev.baton.protocol.ShardRecord;
 import dev.baton.protocol.StepKind;
@@ -19,7 +22,6 @@ import java.util.List;
  * The rules for unknown outcomes then decide whether it is sent, queried or listed.
  */
 final class DataLossApplier {
-  private static final AttemptId LOST_ATTEMPT = AttemptId.newBuilder().setPermitTerm(1).build();
 
   /** Keeps new owner epochs above those that clients and providers saw in the lost writes. */
   private static final long SKIPPED_EPOCH_COUNT = 1L << 24;
@@ -67,14 +69,49 @@ final class DataLossApplier {
     return CommandResults.OK;
   }
 
+  /**
+   * Lets {@code task} send the effects that it schedules from now on. Its open effects keep their
+   * lost attempt, and {@link StepTransitions} holds the task again if one turns out to be applied.
+   */
+  static CommandResult releaseTask(ShardState state, Task task, Attribution attribution) {
+    boolean isHeld = DataLosses.isHeld(state, task);
+    String refusal = null;
+    if (state.areTimeoutsHeld(task)) {
+      refusal = "the disks are unconfirmed. Confirm them or accept the data loss first";
+    } else if (!isHeld && task.getProgress().getReleasedAtMillis() != 0) {
+      return CommandResults.DUPLICATE;
+    } else if (!isHeld) {
+      refusal = "no data loss holds it";
+    } else if (task.isActive() && !task.getProgress().getBlocked()) {
+      // The operator has not seen its next effect, which is the likeliest to be in the lost writes.
+      refusal =
+          "its code has not reached its next step. Repeat the request once a worker has run it";
+    }
+    if (refusal != null) {
+      return CommandResults.buildRejection(
+          RESULT_CODE_INVALID_TASK_STATE,
+          "Cannot release the task with id=%s: %s.",
+          task.getId(),
+          refusal);
+    }
+    state
+        .getTasks()
+        .editProgress(task)
+        .setReleasedAtMillis(state.getTimeMillis())
+        .setReleasedStepCount(task.getProgress().getStepCount());
+    state.appendEvent(task, HistoryEvent.newBuilder().setTaskReleased(attribution));
+    return CommandResults.OK;
+  }
+
   /** Returns whether lost writes may have sent a remaining step of {@code task}. */
   boolean mayHaveSent(Task task, StepKind kind) {
-    return !DataLosses.listLosses(state, task, kind).isEmpty();
+    return !DataLosses.listHoldingLosses(state, task, kind, DataLosses.NEW_STEP_INDEX).isEmpty();
   }
 
   /** Adds the lost attempt to {@code record} and returns true, if it is an effect of a survivor. */
   boolean addLostAttempt(Task task, OpenStepRecord.Builder record) {
-    List<DataLoss> losses = DataLosses.listLosses(state, task, record.getKind());
+    List<DataLoss> losses =
+        DataLosses.listHoldingLosses(state, task, record.getKind(), record.getStepIndex());
     if (losses.isEmpty()) {
       return false;
     }
@@ -91,14 +128,19 @@ final class DataLossApplier {
     if (record.getReason().isEmpty()) {
       record.setReason(DataLosses.selectReason(losses));
     }
-    record.addUncertainAttempts(LOST_ATTEMPT);
+    if (record.hasResentAfterAttempt()
+        && record.getResentAfterAttempt() == record.getAttemptCount()) {
+      // The lost writes may have made the resend's attempt, so a repeat must not permit another.
+      record.setAttemptCount(record.getAttemptCount() + 1);
+    }
+    record.addUncertainAttempts(DataLosses.LOST_ATTEMPT);
     return true;
   }
 
   private void updateOpenEffects() {
     for (OpenStep step : state.getSteps().listCalls(call -> true)) {
       OpenStepRecord.Builder record = step.getRecord().toBuilder();
-      int lostIndex = record.getUncertainAttemptsList().indexOf(LOST_ATTEMPT);
+      int lostIndex = record.getUncertainAttemptsList().indexOf(DataLosses.LOST_ATTEMPT);
       if (lostIndex >= 0) {
         record.removeUncertainAttempts(lostIndex);
       }

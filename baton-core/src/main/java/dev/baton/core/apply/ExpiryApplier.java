@@ -40,6 +40,9 @@ final class ExpiryApplier {
   /** The hashed IDs of one such interval share a record of their queue, and expire together. */
   private static final long ID_BATCH_MILLIS = 1_000;
 
+  /** For how long after "not applied" a finished task stays live, at most the history retention. */
+  private static final long LATE_SUCCESS_WAIT_MILLIS = 3_600_000;
+
   private record HashedId(ByteString key, long finishedAtMillis) {}
 
   private final ShardState state;
@@ -53,6 +56,13 @@ final class ExpiryApplier {
   /** Returns OK if more tasks may be due, and DUPLICATE otherwise. */
   CommandResult applyExpiry(ExpireTasks command) {
     state.getOwnership().removeUnusedGroups(state.getRecord().getLastTerm());
+    long waitMillis = Math.min(LATE_SUCCESS_WAIT_MILLIS, command.getHistoryRetentionMillis());
+    for (Task task : state.getTasks().getTasksAwaitingLateSuccess()) {
+      if (state.getTimeMillis() - task.getProgress().getDeclaredNotAppliedAtMillis()
+          >= waitMillis) {
+        state.getTasks().editProgress(task).clearDeclaredNotAppliedAtMillis();
+      }
+    }
     // The IDs come first, so an ID outlasts the command that expires its history.
     int idRecordCount = expireIds(command);
     int historyCount = expireHistories(command.getHistoryRetentionMillis());
@@ -78,6 +88,11 @@ final class ExpiryApplier {
           RESULT_CODE_INVALID_TASK_STATE,
           "Cannot delete the payloads of the task with id=%s while it has an open or conflicted effect.",
           task.getId());
+    }
+    if (task.awaitsLateSuccess()) {
+      // This archives the task.
+      state.getTasks().editProgress(task).clearDeclaredNotAppliedAtMillis();
+      state.getTasks().finishCommand(state.getTimeMillis());
     }
     removeHistory(task);
     transaction.putValue(
@@ -222,7 +237,7 @@ final class ExpiryApplier {
     EffectSummary saved =
         StoredValues.parseValue(
             EffectSummary.parser(), requireNonNull(transaction.getIndexValue(key)));
-    return saved.getIsResolvedExternally()
+    return (saved.getIsResolvedExternally() || saved.hasResentAfterAttempt())
         && saved.getAttemptCount() > 0
         && saved.getReason().isEmpty();
   }

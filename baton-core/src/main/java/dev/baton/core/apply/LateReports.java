@@ -20,6 +20,8 @@ public final class LateReports {
   public static final String DECLINE = "late_decline";
   public static final String ACCEPTANCE = "late_acceptance";
 
+  public static final String DUPLICATE = "duplicate_success";
+
   private LateReports() {}
 
   static EffectSummary removeSettledAttempt(EffectSummary saved, ReportAttempt report) {
@@ -47,10 +49,17 @@ public final class LateReports {
   static @Nullable String findConflictReason(EffectSummary saved, ReportAttempt report) {
     AttemptResult result = report.getResult();
     if (saved.getSavedOutcome() == OUTCOME_SUCCEEDED) {
+      if (isSecondSuccess(saved, report)) {
+        return DUPLICATE;
+      }
       boolean isDeclined =
           result.getStatus() == ATTEMPT_STATUS_DECLINED_STORED
               || (saved.getHasProvisionalDecline() && saved.getUncertainAttemptsCount() == 0);
-      return isDeclined ? DECLINE : null;
+      // The provider's own success of a resent effect is not contradicted by another attempt's
+      // decline.
+      boolean isProvidersSuccess =
+          saved.hasResentAfterAttempt() && !saved.getIsResolvedExternally();
+      return isDeclined && !isProvidersSuccess ? DECLINE : null;
     }
     if (indicatesSuccess(result)) {
       return SUCCESS;
@@ -60,6 +69,16 @@ public final class LateReports {
             && saved.getSavedOutcome() == OUTCOME_NOT_APPLIED
         ? ACCEPTANCE
         : null;
+  }
+
+  /** Attempts that Baton itself has repeated are deduplicated, so only a resend applies twice. */
+  private static boolean isSecondSuccess(EffectSummary saved, ReportAttempt report) {
+    AttemptResult result = report.getResult();
+    return saved.hasResentAfterAttempt()
+        && (indicatesSuccess(result) || result.getStatus() == ATTEMPT_STATUS_ACCEPTED)
+        && report.getAttempt() != saved.getSuccessfulAttempt()
+        && Math.min(report.getAttempt(), saved.getSuccessfulAttempt())
+            <= saved.getResentAfterAttempt();
   }
 
   /**

@@ -1,12 +1,16 @@
 package dev.baton.core.apply;
 
 import static dev.baton.protocol.AttemptStatus.ATTEMPT_STATUS_SUCCEEDED;
+import static dev.baton.protocol.Interruption.INTERRUPTION_NONE;
 import static dev.baton.protocol.Outcome.OUTCOME_DECLINED;
 import static dev.baton.protocol.Outcome.OUTCOME_NOT_APPLIED;
 import static dev.baton.protocol.Outcome.OUTCOME_SUCCEEDED;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_EFFECT_NOT_FOUND;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_LIMIT_EXCEEDED;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_OUTCOME_CONFLICT;
+import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
+import static dev.baton.protocol.StepState.STEP_STATE_ACCEPTED;
+import static dev.baton.protocol.TaskState.TASK_STATE_COMPENSATING;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.port.Keyspace;
@@ -21,10 +25,13 @@ import dev.baton.protocol.EffectDescription;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.Limits;
+import dev.baton.protocol.OpenStepRecord;
 import dev.baton.protocol.Outcome;
 import dev.baton.protocol.ReportAttempt;
 import dev.baton.protocol.ReportStatusQuery;
+import dev.baton.protocol.ResendEffect;
 import dev.baton.protocol.ResolveEffect;
+import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepCompleted;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.StepResult;
@@ -93,6 +100,11 @@ final class OutcomeApplier {
           "The task's history would exceed the limit of %d bytes. Omit the body.",
           Limits.MAX_HISTORY_BYTES_WITH_REPLIES);
     }
+    if (command.getResult().getOutcome() == OUTCOME_NOT_APPLIED
+        && step.mayHaveApplied()
+        && !state.isBeforeFormat7()) {
+      state.getTasks().editProgress(task).setDeclaredNotAppliedAtMillis(state.getTimeMillis());
+    }
     steps.completeStep(
         step,
         StepCompleted.newBuilder()
@@ -100,6 +112,55 @@ final class OutcomeApplier {
             .setAttribution(command.getAttribution()),
         state.getTimeMillis());
     return CommandResults.OK;
+  }
+
+  /** The leader has checked that no attempt can arrive any more. */
+  CommandResult applyResend(ResendEffect command) {
+    OpenStep step = state.getTasks().findOpenStep(command.getStep());
+    if (step == null) {
+      EffectSummary saved = findSavedOutcome(command.getStep());
+      return saved != null
+              && saved.hasResentAfterAttempt()
+              && command.getAttempt() <= saved.getResentAfterAttempt()
+          ? CommandResults.DUPLICATE
+          : rejectResend("it has completed");
+    }
+    if (step.isRepeatedResend(command)) {
+      return CommandResults.DUPLICATE;
+    }
+    String refusal = findResendRefusal(step, command);
+    if (refusal != null) {
+      return rejectResend(refusal);
+    }
+    steps.resendEffect(step, command.getAttribution());
+    return CommandResults.OK;
+  }
+
+  private @Nullable String findResendRefusal(OpenStep step, ResendEffect command) {
+    OpenStepRecord record = step.getRecord();
+    if (command.hasAttempt() && command.getAttempt() != record.getAttemptCount()) {
+      return "attempt="
+          + command.getAttempt()
+          + ", expected its latest attempt="
+          + record.getAttemptCount();
+    }
+    if (record.getKind() != STEP_KIND_EFFECT || record.getState() == STEP_STATE_ACCEPTED) {
+      return "it is not a provider call with an unknown attempt. Save its outcome instead";
+    }
+    if (!step.mayHaveApplied() || step.hasOpenPermit()) {
+      return "Baton is still sending it";
+    }
+    if (record.getInterruption() != INTERRUPTION_NONE) {
+      return "its timeout has passed or its task is stopping. Save outcome=not_applied instead";
+    }
+    return state.areTimeoutsHeld(step.getTask())
+        ? "the disks are unconfirmed. Confirm them or accept the data loss first"
+        : null;
+  }
+
+  private static CommandResult rejectResend(String refusal) {
+    return CommandResults.buildRejection(
+        RESULT_CODE_OUTCOME_CONFLICT, "Cannot resend the effect: %s.", refusal);
   }
 
   /** Applies a gateway's report for a step that has completed. */
@@ -177,8 +238,42 @@ final class OutcomeApplier {
       if (!state.isFormat3()) {
         event.setResponse(steps.fitToHistory(task, event.getResponse()));
       }
+      event.setCompensable(isCompensable(task, saved, reason));
       appendConflictEvent(task, event.setStepIndex(stepId.getStepIndex()), isNew ? 1 : 0);
+      if (event.getCompensable()) {
+        replayWithLateSuccess(task);
+      }
     }
+  }
+
+  /** A success that was listed before may have been compensated by hand. */
+  private boolean isCompensable(Task task, EffectSummary saved, String reason) {
+    return reason.equals(LateReports.SUCCESS)
+        && !saved.getReason().equals(LateReports.SUCCESS)
+        && saved.getSavedOutcome() == OUTCOME_NOT_APPLIED
+        && saved.getIsResolvedExternally()
+        && (!task.isFinished() || task.awaitsLateSuccess())
+        && !state.isBeforeFormat7();
+  }
+
+  /** The owner reads the success from the history, and compensates it if the task compensates. */
+  private void replayWithLateSuccess(Task task) {
+    if (task.isFinished()) {
+      state
+          .getTasks()
+          .editProgress(task)
+          .setState(TASK_STATE_COMPENSATING)
+          .setCompensating(true)
+          .clearFinishedAtMillis();
+      state.appendEvent(
+          task,
+          HistoryEvent.newBuilder()
+              .setStateChanged(
+                  StateChanged.newBuilder()
+                      .setState(TASK_STATE_COMPENSATING)
+                      .setReason("An effect that was saved as not_applied has succeeded.")));
+    }
+    steps.invalidateExecution(task);
   }
 
   /** Describes an effect that its provider's success completed, or that was never opened. */

@@ -40,7 +40,7 @@ record RequestDeduplicator(ShardState state) {
       return hasRequestId(tasks.findTask(taskId), requestId) ? CommandResults.OK : result;
     }
     TaskProgress.Builder progress = tasks.editProgress(requireNonNull(tasks.findLiveTask(taskId)));
-    if (command.hasRetryTask() && !state.isBeforeFormat5()) {
+    if ((command.hasRetryTask() || command.hasReleaseTask()) && !state.isBeforeFormat5()) {
       List<Long> requestIds = prependId(requestId, progress.getRecentRetryIdsList());
       progress.clearRecentRetryIds().addAllRecentRetryIds(requestIds);
     } else {
@@ -72,6 +72,7 @@ record RequestDeduplicator(ShardState state) {
       case START_TASK -> command.getStartTask().getTaskId();
       case SIGNAL_TASK -> command.getSignalTask().getTaskId();
       case RETRY_TASK -> command.getRetryTask().getTaskId();
+      case RELEASE_TASK -> command.getReleaseTask().getTaskId();
       default -> null;
     };
   }

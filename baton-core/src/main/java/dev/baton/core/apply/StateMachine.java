@@ -106,6 +106,8 @@ public final class StateMachine {
       case TERMINATE_TASK -> tasks.applyTerminate(command.getTerminateTask());
       case RESOLVE_EFFECT ->
           outcomes.applyResolution(command.getResolveEffect(), command.getRequestId());
+      case RESEND_EFFECT -> outcomes.applyResend(command.getResendEffect());
+      case RELEASE_TASK -> tasks.applyRelease(command.getReleaseTask());
       case SET_PROVIDER_PAUSED -> calls.applyProviderPause(command.getSetProviderPaused());
       case GATEWAY_REPORT -> calls.applyGatewayReport(command.getGatewayReport());
       case UPDATE_MEMBERSHIP -> MembershipApplier.applyUpdate(state, command.getUpdateMembership());

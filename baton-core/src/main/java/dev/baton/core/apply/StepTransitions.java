@@ -14,11 +14,13 @@ import static dev.baton.protocol.StepState.STEP_STATE_UNRESOLVED;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import dev.baton.core.state.DataLosses;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.StateKeys;
 import dev.baton.core.state.StoredValues;
 import dev.baton.core.state.Task;
+import dev.baton.protocol.Attribution;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.EffectProgressed;
 import dev.baton.protocol.FireTimer;
@@ -108,10 +110,12 @@ public final class StepTransitions {
     }
     OpenStepRecord previous = step.getRecord();
     record.setState(computeCallState(step, record));
-    if (record.getState() == STEP_STATE_UNRESOLVED
-        && previous.getState() != STEP_STATE_UNRESOLVED) {
-      record.setListedAtMillis(state.getCalendarMillis(step.getTask()));
-      if (record.getReason().isEmpty()) {
+    if (record.getState() == STEP_STATE_UNRESOLVED) {
+      boolean isNewlyListed = previous.getState() != STEP_STATE_UNRESOLVED;
+      if (isNewlyListed) {
+        record.setListedAtMillis(state.getCalendarMillis(step.getTask()));
+      }
+      if (record.getReason().isEmpty() && (isNewlyListed || !state.isBeforeFormat7())) {
         record.setReason(
             state.isProviderPaused(record.getProvider())
                 ? "provider_paused"
@@ -125,6 +129,36 @@ public final class StepTransitions {
     }
   }
 
+  /** Makes the step wait for its next attempt as if it had just been scheduled. */
+  void resendEffect(OpenStep step, Attribution attribution) {
+    int attempt = step.getRecord().getAttemptCount();
+    state
+        .getSteps()
+        .updateStep(
+            step,
+            step.getRecord().toBuilder()
+                .setResentAfterAttempt(attempt)
+                .setState(STEP_STATE_PENDING)
+                .setScheduledAtMillis(state.getTimeMillis())
+                .clearUncertainAttempts()
+                .clearHasProvisionalDecline()
+                .clearUnreportedUntilMillis()
+                .clearUnansweredUntilMillis()
+                .clearReason()
+                .clearLastStatusCode()
+                .build());
+    state.appendEvent(
+        step.getTask(),
+        HistoryEvent.newBuilder()
+            .setEffectProgressed(
+                EffectProgressed.newBuilder()
+                    .setStepIndex(step.getIndex())
+                    .setState(STEP_STATE_PENDING)
+                    .setAttempt(attempt)
+                    .setResentBy(attribution)));
+    observer.onCallWaiting(step);
+  }
+
   void completeStep(OpenStep step, StepResult result) {
     completeStep(step, StepCompleted.newBuilder().setResult(result), state.getTimeMillis());
   }
@@ -134,6 +168,12 @@ public final class StepTransitions {
    * limit.
    */
   StepResult completeStep(OpenStep step, StepCompleted.Builder completion, long receivedAtMillis) {
+    return completeStep(step, completion, receivedAtMillis, step.getRecord().getAttemptCount());
+  }
+
+  /** {@code attempt} is the one that has the result. */
+  StepResult completeStep(
+      OpenStep step, StepCompleted.Builder completion, long receivedAtMillis, int attempt) {
     Task task = step.getTask();
     OpenStepRecord record = step.getRecord();
     ProviderResponse response = completion.getResult().getResponse();
@@ -142,7 +182,9 @@ public final class StepTransitions {
     }
     Outcome outcome = completion.getResult().getOutcome();
     if (record.getKind() == STEP_KIND_EFFECT
-        && (outcome != OUTCOME_SUCCEEDED || completion.hasAttribution())) {
+        && (outcome != OUTCOME_SUCCEEDED
+            || completion.hasAttribution()
+            || record.hasResentAfterAttempt())) {
       // Apply never reads the history, so this record is what a late report is compared with.
       // Only a resolution can contradict the provider's own success, and it describes the effect.
       state
@@ -156,8 +198,13 @@ public final class StepTransitions {
                   .setHasProvisionalDecline(record.getHasProvisionalDecline() && !state.isFormat3())
                   .setIsResolvedExternally(completion.hasAttribution() && !state.isFormat3())
                   .addAllUncertainAttempts(step.listUncertainAttempts())
+                  .setSuccessfulAttempt(record.hasResentAfterAttempt() ? attempt : 0)
                   .build()
                   .toByteArray());
+    }
+    if (outcome != OUTCOME_NOT_APPLIED && DataLosses.hasLostAttempt(step)) {
+      // The lost writes got this far, so they may have sent the next effect too.
+      state.getTasks().editProgress(task).clearReleasedAtMillis().clearReleasedStepCount();
     }
     state.getSteps().removeStep(step);
     if (step.isCall()) {

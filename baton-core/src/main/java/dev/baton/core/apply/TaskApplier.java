@@ -22,6 +22,7 @@ import dev.baton.protocol.CancelRequested;
 import dev.baton.protocol.CancelTask;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.ReleaseTask;
 import dev.baton.protocol.RetryTask;
 import dev.baton.protocol.StartTask;
 import dev.baton.protocol.StateChanged;
@@ -113,6 +114,13 @@ final class TaskApplier {
   CommandResult applyRetry(RetryTask command) {
     return applyToTask(
         command.getTaskId(), command.getCondition(), task -> retryTask(task, command));
+  }
+
+  CommandResult applyRelease(ReleaseTask command) {
+    return applyToTask(
+        command.getTaskId(),
+        command.getCondition(),
+        task -> DataLossApplier.releaseTask(state, task, command.getAttribution()));
   }
 
   CommandResult applyTerminate(TerminateTask command) {
@@ -210,7 +218,7 @@ final class TaskApplier {
     if (task == null) {
       return CommandResults.rejectUnknownTask(taskId);
     }
-    return TaskFilters.matchesTask(condition, task)
+    return TaskFilters.matchesTask(state, condition, task)
         ? applier.apply(task)
         : CommandResults.buildRejection(
             RESULT_CODE_STALE_COMMAND, "The task with id=%s does not match the filter.", taskId);

@@ -6,12 +6,11 @@ import dev.baton.core.port.ReconciliationStrategy;
 import dev.baton.core.port.StatusQueryResult;
 import dev.baton.core.state.DataLosses;
 import dev.baton.core.state.OpenStep;
-import dev.baton.core.state.ShardState;
 import dev.baton.protocol.Interruption;
 import org.jspecify.annotations.Nullable;
 
 /** Decides from a provider's policy whether a waiting call is sent, resent or queried. */
-record ActionSelector(ShardState state, ShardClock clock, InheritedCalls inheritedCalls) {
+record ActionSelector(ShardClock clock, InheritedCalls inheritedCalls) {
   /** Returns null if neither an attempt nor a status query is permitted. */
   @Nullable Action selectAction(OpenStep step, ProviderPolicy policy) {
     if (!step.mayHaveApplied()) {
@@ -42,18 +41,10 @@ record ActionSelector(ShardState state, ShardClock clock, InheritedCalls inherit
             && step.getRecord().getInterruption() != Interruption.INTERRUPTION_NONE;
     return !step.getTask().getProgress().getTerminated()
         && !isInterruptedBeforeFirstAttempt
-        && !mayHaveAnotherKey(step)
+        && !DataLosses.hasLostAttempt(step)
         && step.allowsAttempt(
             CallDispatcher.buildSendPolicy(policy, step.getRecord().getMethod()),
             clock.getLatestMillis(step));
-  }
-
-  /**
-   * Returns whether this is an effect of a task that survived a data loss. The lost writes may have
-   * applied it at another step index, so under a key that no resend would repeat.
-   */
-  private boolean mayHaveAnotherKey(OpenStep step) {
-    return !DataLosses.listLosses(state, step.getTask(), step.getRecord().getKind()).isEmpty();
   }
 
   static boolean needsResend(StatusQueryResult result, ProviderPolicy policy) {

@@ -252,6 +252,16 @@ final class CallDispatcher {
         .build();
   }
 
+  /**
+   * Returns true if the step's open permit is this leader's and unused, so that it is never sent.
+   */
+  boolean tryRevokePermit(OpenStep step) {
+    OneUsePermit permit = issuedPermits.get(step);
+    return permit != null
+        && permit.getAttempt() == step.getRecord().getAttemptCount()
+        && permit.tryRevoke();
+  }
+
   void revokePermit(OpenStep step) {
     OneUsePermit permit = issuedPermits.remove(step);
     if (permit != null) {

@@ -1,24 +1,18 @@
 package dev.baton.core.leader;
 
-import static dev.baton.protocol.Outcome.OUTCOME_NOT_APPLIED;
-import static dev.baton.protocol.ResultCode.RESULT_CODE_OVERLOADED;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.baton.core.apply.CommandResults;
 import dev.baton.core.port.Election;
+import dev.baton.core.state.DeliveryDeadlines;
 import dev.baton.core.state.OpenStep;
-import dev.baton.protocol.AttemptId;
 import dev.baton.protocol.Command;
-import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.ExpirePermits;
-import dev.baton.protocol.ResolveEffect;
 import dev.baton.protocol.ShardRecordOrBuilder;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Lists the open permits of earlier terms as unresolved, unless their gateway keeps confirming
@@ -65,33 +59,13 @@ final class InheritedPermits {
   }
 
   /**
-   * Refuses "not applied" while a former leader is known to have open calls in the term of one of
-   * the effect's attempts, because that attempt can still arrive. Returns null otherwise.
+   * Returns whether the former leader of {@code term} has just reported open calls of that term.
    */
-  @Nullable CommandResult findRefusal(ResolveEffect resolution) {
-    OpenStep step = context.state().getTasks().findOpenStep(resolution.getStep());
-    if (step == null || resolution.getResult().getOutcome() != OUTCOME_NOT_APPLIED) {
-      return null;
-    }
-    for (AttemptId attempt : step.getRecord().getUncertainAttemptsList()) {
-      if (attempt.getPermitTerm() != context.term() && isSending(attempt.getPermitTerm(), step)) {
-        return CommandResults.buildRejection(
-            RESULT_CODE_OVERLOADED,
-            "The server that sent attempt=%d still has open calls, so it can still arrive. Check the"
-                + " provider's records again, and repeat the request.",
-            attempt.getAttempt());
-      }
-    }
-    return null;
-  }
-
-  private boolean isSending(long term, OpenStep step) {
+  boolean hasOpenCalls(long term) {
     Long reportedAtNanos = reportedAtNanosByTerm.get(term);
-    return (step.hasOpenPermit()
-            && step.getRecord().getOpenPermitTerm() == term
-            && hasLiveLeader.test(term))
-        || (reportedAtNanos != null
-            && context.getNanos() - reportedAtNanos < CONFIRMATION_TIMEOUT_NANOS);
+    return term != context.term()
+        && reportedAtNanos != null
+        && context.getNanos() - reportedAtNanos < CONFIRMATION_TIMEOUT_NANOS;
   }
 
   void proposeExpiries() {
@@ -103,13 +77,26 @@ final class InheritedPermits {
         context
             .proposals()
             .addCommand(
-                Command.newBuilder()
-                    .setExpirePermits(ExpirePermits.newBuilder().setTerm(term))
-                    .build(),
-                result -> {});
+                Command.newBuilder().setExpirePermits(buildExpiry(term)).build(), result -> {});
         confirmations.remove();
       }
     }
+  }
+
+  private ExpirePermits buildExpiry(long term) {
+    long leaseMillis = context.lease().getEarlierLeaseMillis(context.getNanos());
+    ExpirePermits.Builder expiry = ExpirePermits.newBuilder().setTerm(term);
+    for (OpenStep step : context.state().getSteps().getCalls()) {
+      String provider = step.getRecord().getProvider();
+      if (step.getRecord().getOpenPermitTerm() == term
+          && !expiry.containsDeliveryMillisByProvider(provider)) {
+        long writeMillis =
+            leaseMillis + context.getGateway().getRequestTimeout(provider).toMillis();
+        expiry.putDeliveryMillisByProvider(
+            provider, DeliveryDeadlines.computeDeliveryMillis(writeMillis));
+      }
+    }
+    return expiry.build();
   }
 
   private long selectTimeoutNanos(long term) {

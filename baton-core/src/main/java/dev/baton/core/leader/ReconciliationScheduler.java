@@ -69,7 +69,7 @@ final class ReconciliationScheduler {
     nextQueryRoundNanos = context.getNanos();
     lastTickNanos = nextQueryRoundNanos;
     inheritedCalls = new InheritedCalls(context.state().getTimeMillis(), nextQueryRoundNanos);
-    selector = new ActionSelector(context.state(), context.clock(), inheritedCalls);
+    selector = new ActionSelector(context.clock(), inheritedCalls);
     for (OpenStep step : context.state().getSteps().getCalls()) {
       if (!step.hasOpenPermit()) {
         scheduleCall(step);

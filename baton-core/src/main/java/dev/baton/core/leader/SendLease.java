@@ -44,6 +44,12 @@ public final class SendLease {
         isWaitWaived ? nowNanos : election.lastForeignEntryNanos() + waitNanos;
   }
 
+  /** Returns for how long a former leader may still start a call. */
+  long getEarlierLeaseMillis(long nowNanos) {
+    return Math.max(
+        0, Math.ceilDiv(earlierLeasesDeadlineNanos - nowNanos, MILLISECONDS.toNanos(1)));
+  }
+
   boolean haveEarlierLeasesExpired(long nowNanos) {
     return nowNanos - earlierLeasesDeadlineNanos >= 0;
   }

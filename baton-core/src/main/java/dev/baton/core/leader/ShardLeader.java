@@ -42,6 +42,7 @@ public final class ShardLeader implements ApplyObserver {
   private final TimerScheduler timers;
   private final CommandAdmission admission;
   private final InheritedPermits inheritedPermits;
+  private final InFlightValidator inFlightCalls;
 
   /** The state does not show yet which calls and timers to hold. */
   private boolean isDataLossUnapplied;
@@ -90,6 +91,7 @@ public final class ShardLeader implements ApplyObserver {
     admission = new CommandAdmission(context, replica.admission());
     timers = new TimerScheduler(context, owners, dispatcher);
     inheritedPermits = new InheritedPermits(context, election, replica.outbox().listOpenTerms());
+    inFlightCalls = new InFlightValidator(context, dispatcher, inheritedPermits);
     stateMachine = new StateMachine(replica.settings().clusterName(), state, this);
     DataLoss loss = new DataLossDetector(replica, state, election).findLoss();
     if (loss != null) {
@@ -146,6 +148,7 @@ public final class ShardLeader implements ApplyObserver {
     boolean revokesPermits =
         changesVersion
             || command.hasResolveEffect()
+            || command.hasResendEffect()
             || command.hasCancelTask()
             || command.hasTerminateTask()
             || command.getSetProviderPaused().getPaused();
@@ -167,7 +170,9 @@ public final class ShardLeader implements ApplyObserver {
       refusal =
           command.getResolveEffect().getAcknowledgeConflict()
               ? new AcknowledgementValidator(context).findRefusal(command)
-              : inheritedPermits.findRefusal(command.getResolveEffect());
+              : inFlightCalls.findRefusal(command.getResolveEffect());
+    } else if (refusal == null && command.hasResendEffect()) {
+      refusal = inFlightCalls.findRefusal(command.getResendEffect());
     }
     if (refusal != null) {
       callback.accept(refusal);

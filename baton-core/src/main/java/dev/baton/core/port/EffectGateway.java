@@ -3,6 +3,7 @@ package dev.baton.core.port;
 import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.ProviderRequest;
 import dev.baton.protocol.ProviderResponse;
+import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,14 @@ public interface EffectGateway {
 
   /** Returns null if {@code provider} is not configured. */
   @Nullable ProviderPolicy getPolicy(String provider);
+
+  /**
+   * Returns the longest time between a call's permit check and the write of its last byte. The
+   * default is for a provider whose configuration is unknown.
+   */
+  default Duration getRequestTimeout(String provider) {
+    return Duration.ofSeconds(30);
+  }
 
   /** Returns why {@code request} can never be sent, or null if it is valid. */
   @Nullable String findRequestError(ProviderRequest request, boolean isEffect);

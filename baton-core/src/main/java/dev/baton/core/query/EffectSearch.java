@@ -7,6 +7,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.SetMultimap;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.StateReader;
+import dev.baton.core.state.DataLosses;
 import dev.baton.core.state.HistoryReader;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
@@ -88,7 +89,7 @@ final class EffectSearch {
         if (missingKeys.remove(step.getRecord().getEffectKey())) {
           openEffects.add(
               new OpenEffect(
-                  step.buildSummary(),
+                  step.isListed() ? DataLosses.buildListingEntry(state, step) : step.buildSummary(),
                   candidate.history(),
                   step.getRecord().getScheduledSequence()));
         }

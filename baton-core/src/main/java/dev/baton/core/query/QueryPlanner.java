@@ -74,6 +74,7 @@ public final class QueryPlanner {
         .addAllTasksWithoutWorker(countTasksWithoutWorker(state))
         .putAllUnresolvedCountsByProvider(countNames(state.getSteps().getUnresolvedProviders()))
         .putAllConflictedCountsByProvider(countNames(state.getConflicts().getProviders()))
+        .setHeldTaskCount(state.countHeldTasks())
         .setDataLossSuspected(state.isDataLossSuspected())
         .putAllPausedProviders(state.getRecord().getPausedProvidersMap())
         .build();

@@ -5,6 +5,7 @@ import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.StateReader;
+import dev.baton.core.state.DataLosses;
 import dev.baton.core.state.SearchIndex;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.StateKeys;
@@ -28,6 +29,7 @@ final class TaskListing {
   /** Bounds the work for a filter that matches few tasks. */
   private static final int MAX_EXAMINED_COUNT = 20_000;
 
+  private final ShardState state;
   private final StateReader store;
   private final TaskFilter filter;
   private final int limit;
@@ -38,6 +40,7 @@ final class TaskListing {
   private byte @Nullable [] lastKey;
 
   TaskListing(ShardState state, ListTasks query) {
+    this.state = state;
     this.store = state.getStore();
     filter = query.getFilter();
     limit = Math.max(1, query.getLimit());
@@ -103,8 +106,8 @@ final class TaskListing {
 
     /** Returns whether the source should continue. */
     boolean examineTask(byte[] key, Task task) {
-      if (TaskFilters.matchesTask(filter, task)) {
-        matches.put(key, task.buildSummary());
+      if (TaskFilters.matchesTask(state, filter, task)) {
+        matches.put(key, task.buildSummary(DataLosses.isHeld(state, task)));
         matchCount++;
       }
       if (matchCount > limit || ++examinedCount == MAX_EXAMINED_COUNT) {

@@ -29,6 +29,7 @@ final class TaskReader {
     if (heapTask != null) {
       return captureTask(
           heapTask,
+          DataLosses.isHeld(state, heapTask),
           new HistoryReader(state, heapTask),
           query.getOmitUnresolvedEffects() ? List.of() : listUnresolvedEffects(state, heapTask),
           query);
@@ -41,6 +42,7 @@ final class TaskReader {
               ? rejectUnknownTask(query.getTaskId())
               : captureTask(
                       task,
+                      /* isHeld= */ false,
                       new HistoryReader(store, task),
                       /* unresolvedEffects= */ List.of(),
                       query)
@@ -71,10 +73,14 @@ final class TaskReader {
   }
 
   private static PreparedQuery captureTask(
-      Task task, HistoryReader fullHistory, List<EffectSummary> unresolvedEffects, GetTask query) {
+      Task task,
+      boolean isHeld,
+      HistoryReader fullHistory,
+      List<EffectSummary> unresolvedEffects,
+      GetTask query) {
     TaskSnapshot.Builder snapshot =
         TaskSnapshot.newBuilder()
-            .setSummary(task.buildSummary())
+            .setSummary(task.buildSummary(isHeld))
             .setOpenStepCount(task.getOpenSteps().size())
             .addAllUnresolvedEffects(unresolvedEffects);
     HistoryReader history = query.getOmitPayloads() ? fullHistory.omitPayloads() : fullHistory;

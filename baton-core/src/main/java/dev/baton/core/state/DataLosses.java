@@ -2,15 +2,23 @@ package dev.baton.core.state;
 
 import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
 
+import dev.baton.protocol.AttemptId;
 import dev.baton.protocol.DataLoss;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.StepKind;
+import dev.baton.protocol.TaskProgressOrBuilder;
 import java.util.List;
 
 /** Relates a shard's suspected and accepted data losses to the steps of its tasks. */
 public final class DataLosses {
   public static final String SUSPECTED_REASON = "disks_unconfirmed";
   private static final String ACCEPTED_REASON = "data_loss";
+
+  /** Stands for whatever the lost writes have sent. No report can clear it. */
+  public static final AttemptId LOST_ATTEMPT = AttemptId.newBuilder().setPermitTerm(1).build();
+
+  /** The index of a step that is being scheduled, which follows any release. */
+  public static final int NEW_STEP_INDEX = Integer.MAX_VALUE;
 
   private DataLosses() {}
 
@@ -24,6 +32,34 @@ public final class DataLosses {
         .toList();
   }
 
+  /** Leaves out the losses after which an operator released the task before {@code stepIndex}. */
+  public static List<DataLoss> listHoldingLosses(
+      ShardState state, Task task, StepKind kind, int stepIndex) {
+    List<DataLoss> losses = listLosses(state, task, kind);
+    TaskProgressOrBuilder progress = task.getProgress();
+    return losses.isEmpty() || stepIndex < progress.getReleasedStepCount()
+        ? losses
+        : losses.stream()
+            .filter(loss -> loss.getTimeMillis() >= progress.getReleasedAtMillis())
+            .toList();
+  }
+
+  /** Returns whether an accepted loss holds the further effects of {@code task}. */
+  public static boolean isHeld(ShardState state, Task task) {
+    return !task.isFinished()
+        && listHoldingLosses(state, task, STEP_KIND_EFFECT, NEW_STEP_INDEX).stream()
+            .anyMatch(DataLoss::getAccepted);
+  }
+
+  /**
+   * Returns whether lost writes may have applied {@code step}, also at another step index and so
+   * under a key that no resend would repeat.
+   */
+  public static boolean hasLostAttempt(OpenStep step) {
+    return step.mayHaveApplied()
+        && step.getRecord().getUncertainAttemptsList().contains(LOST_ATTEMPT);
+  }
+
   public static String selectReason(List<DataLoss> losses) {
     return losses.stream().anyMatch(DataLoss::getAccepted) ? ACCEPTED_REASON : SUSPECTED_REASON;
   }
@@ -33,8 +69,14 @@ public final class DataLosses {
    * step's own attempts, because a lookup by the effect key alone does not settle it.
    */
   public static EffectSummary buildListingEntry(ShardState state, OpenStep step) {
-    EffectSummary entry = step.buildListingEntry();
-    List<DataLoss> losses = listLosses(state, step.getTask(), step.getRecord().getKind());
-    return losses.isEmpty() ? entry : entry.toBuilder().setReason(selectReason(losses)).build();
+    EffectSummary.Builder entry = step.buildListingEntry().toBuilder();
+    if (hasLostAttempt(step)) {
+      entry.setReason(selectReason(listLosses(state, step.getTask(), step.getRecord().getKind())));
+    }
+    long deadlineMillis = DeliveryDeadlines.getDeadlineMillis(step);
+    if (deadlineMillis > state.getTimeMillis()) {
+      entry.setInFlightUntilMillis(deadlineMillis + state.getCalendarOffsetMillis());
+    }
+    return entry.build();
   }
 }

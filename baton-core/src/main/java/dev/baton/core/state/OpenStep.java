@@ -19,6 +19,7 @@ import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.OpenStepRecord;
 import dev.baton.protocol.Outcome;
 import dev.baton.protocol.ReportAttempt;
+import dev.baton.protocol.ResendEffect;
 import dev.baton.protocol.SendPolicy;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.StepKind;
@@ -83,6 +84,12 @@ public final class OpenStep extends IntrusiveSet.Element {
 
   public boolean mayHaveApplied() {
     return record.getUncertainAttemptsCount() > 0;
+  }
+
+  /** Returns whether {@code resend} has been applied before. */
+  public boolean isRepeatedResend(ResendEffect resend) {
+
+    return record.hasResentAfterAttempt() && resend.getAttempt() <= record.getResentAfterAttempt();
   }
 
   /** Returns whether the step is in the listing of unresolved effects. */
@@ -156,10 +163,10 @@ public final class OpenStep extends IntrusiveSet.Element {
 
   /** Returns the step's entry in a listing, without regard to {@link DataLosses}. */
   EffectSummary buildListingEntry() {
-    if (record.getState() == STEP_STATE_UNRESOLVED) {
-      return buildSummary();
-    }
     String reason = record.getReason().isEmpty() ? "provider_unavailable" : record.getReason();
+    if (record.getState() == STEP_STATE_UNRESOLVED) {
+      return buildSummary().toBuilder().setReason(reason).build();
+    }
     return buildSummary().toBuilder()
         .setReason(record.getState() == STEP_STATE_ACCEPTED ? "outcome_overdue" : reason)
         .setListedAtMillis(getOverdueMillis() + record.getCalendarOffsetMillis())
@@ -167,7 +174,11 @@ public final class OpenStep extends IntrusiveSet.Element {
   }
 
   public EffectSummary buildSummary() {
-    return EffectSummary.newBuilder()
+    EffectSummary.Builder summary = EffectSummary.newBuilder();
+    if (record.hasResentAfterAttempt()) {
+      summary.setResentAfterAttempt(record.getResentAfterAttempt());
+    }
+    return summary
         .setStep(buildId())
         .setStepName(record.getName())
         .setProvider(record.getProvider())

@@ -16,6 +16,7 @@ import dev.baton.protocol.ShardRecord;
 import dev.baton.protocol.ShardRecordOrBuilder;
 import dev.baton.protocol.TaskHeader;
 import dev.baton.protocol.TaskProgress;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated state of one shard. Only the appliers of committed entries change it. */
@@ -45,6 +46,9 @@ public final class ShardState {
       ShardRecord.newBuilder().setFormatVersion(FormatVersions.OLDEST_LOG_ENTRY);
   private long unsavedIndex;
   private long savedAtMillis;
+
+  /** No live task has an instance up to this one. It is a cache, and not replicated. */
+  private long lastFinishedSurvivorInstance;
 
   /** Loads the metadata of the live tasks in {@code store}. */
   public ShardState(StateStore store) {
@@ -168,6 +172,27 @@ public final class ShardState {
   public boolean areTimeoutsHeld(Task task) {
     return isDataLossSuspected()
         && task.getInstance() <= record.getDataLossesList().getLast().getLastInstance();
+  }
+
+  /**
+   * Returns the number of tasks that wait for a release. It scans them while a survivor is left.
+   */
+  public long countHeldTasks() {
+    long lastInstance =
+        record.getDataLossesCount() == 0
+            ? 0
+            : record.getDataLossesList().getLast().getLastInstance();
+    if (lastInstance <= lastFinishedSurvivorInstance) {
+      return 0;
+    }
+    List<Task> survivors =
+        tasks.getLiveTasks().values().stream()
+            .filter(task -> task.getInstance() <= lastInstance)
+            .toList();
+    if (survivors.isEmpty()) {
+      lastFinishedSurvivorInstance = lastInstance;
+    }
+    return survivors.stream().filter(task -> DataLosses.isHeld(this, task)).count();
   }
 
   public boolean isProviderPaused(String provider) {

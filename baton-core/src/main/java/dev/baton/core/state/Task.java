@@ -180,6 +180,16 @@ public final class Task extends IntrusiveSet.Element {
     return isFinalState(progress.getState());
   }
 
+  /**
+   * Returns whether the task has ended by compensating, and would do so again for a late success.
+   */
+  public boolean awaitsLateSuccess() {
+    return progress.getDeclaredNotAppliedAtMillis() != 0
+        && isFinished()
+        && progress.getState() != TASK_STATE_COMPLETED
+        && !progress.getTerminated();
+  }
+
   /** Returns whether only the task's ID and digest are still retained. */
   public boolean isExpired() {
     return progress.getState() == TASK_STATE_UNSPECIFIED;
@@ -234,7 +244,7 @@ public final class Task extends IntrusiveSet.Element {
         && execution.getGeneration() == progress.getGeneration();
   }
 
-  public TaskSummary buildSummary() {
+  public TaskSummary buildSummary(boolean isHeld) {
     TaskSummary.Builder summary =
         TaskSummary.newBuilder()
             .setTaskId(getId())
@@ -246,6 +256,7 @@ public final class Task extends IntrusiveSet.Element {
             .setStartedAtMillis(header.getStartedAtMillis())
             .setFinishedAtMillis(progress.getFinishedAtMillis())
             .setOwnerEpoch(group.getEpoch())
+            .setHeld(isHeld)
             .setCursor(ByteString.copyFrom(StateKeys.encodeArchiveKey(getId())));
     if (group.record.hasOwner()) {
       summary.setOwner(group.record.getOwner());

@@ -1,5 +1,6 @@
 package dev.baton.core.state;
 
+import static dev.baton.protocol.TaskAction.TASK_ACTION_RELEASE;
 import static dev.baton.protocol.TaskAction.TASK_ACTION_UNSPECIFIED;
 import static dev.baton.protocol.TaskState.TASK_STATE_UNSPECIFIED;
 
@@ -12,7 +13,7 @@ import dev.baton.protocol.TaskProgressOrBuilder;
 public final class TaskFilters {
   private TaskFilters() {}
 
-  public static boolean matchesTask(TaskFilter filter, Task task) {
+  public static boolean matchesTask(ShardState state, TaskFilter filter, Task task) {
     TaskHeader header = task.getHeader();
     TaskProgressOrBuilder progress = task.getProgress();
     long startedAtMillis = header.getStartedAtMillis();
@@ -23,11 +24,14 @@ public final class TaskFilters {
         && (!filter.hasStartedFromMillis() || startedAtMillis >= filter.getStartedFromMillis())
         && (!filter.hasStartedBeforeMillis() || startedAtMillis < filter.getStartedBeforeMillis())
         && isChangedByAction(filter.getAction(), task)
+        && (!(filter.getHeld() || filter.getAction() == TASK_ACTION_RELEASE)
+            || DataLosses.isHeld(state, task))
         && task.getHeader().getLabelsMap().entrySet().containsAll(filter.getLabelsMap().entrySet());
   }
 
   public static boolean canMatchFinishedTask(TaskFilter filter) {
     return filter.getAction() == TASK_ACTION_UNSPECIFIED
+        && !filter.getHeld()
         && (filter.getState() == TASK_STATE_UNSPECIFIED || Task.isFinalState(filter.getState()));
   }
 
@@ -36,7 +40,7 @@ public final class TaskFilters {
       case TASK_ACTION_UNSPECIFIED -> true;
       case TASK_ACTION_RETRY -> !task.isFinished() && !task.isActive();
       case TASK_ACTION_CANCEL -> !task.isFinished() && task.isNeverCancelled();
-      case TASK_ACTION_TERMINATE -> !task.isFinished();
+      case TASK_ACTION_TERMINATE, TASK_ACTION_RELEASE -> !task.isFinished();
       case UNRECOGNIZED -> false;
     };
   }

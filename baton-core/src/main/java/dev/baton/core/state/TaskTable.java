@@ -30,8 +30,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tasks of a shard. A task is live, and on the heap, until it has finished and has no open
- * step. It is then archived in the store.
+ * The tasks of a shard. A task is live, and on the heap, until it has finished and has no open step
+ * or late success to wait for. It is then archived in the store.
  */
 public final class TaskTable {
   private final TaskIndex liveTasks = new TaskIndex();
@@ -48,6 +48,7 @@ public final class TaskTable {
   /** The state of each task that waits for an operator. */
   private final Map<Task, TaskState> haltedTasks = new HashMap<>();
 
+  private final Set<Task> tasksAwaitingLateSuccess = new HashSet<>();
   private final Multiset<TaskState> haltedStates = EnumMultiset.create(TaskState.class);
   private final StateTransaction transaction;
   private final OwnershipTable ownership;
@@ -80,6 +81,11 @@ public final class TaskTable {
   /** {@code state} must be suspended or compensation failed. */
   public int getHaltedTaskCount(TaskState state) {
     return haltedStates.count(state);
+  }
+
+  /** Returns a view, in an order that differs between replicas. */
+  public Set<Task> getTasksAwaitingLateSuccess() {
+    return Collections.unmodifiableSet(tasksAwaitingLateSuccess);
   }
 
   /** Returns the live tasks by {@link StateKeys#encodeArchiveKey}. */
@@ -220,7 +226,11 @@ public final class TaskTable {
     for (Task task : tasksChangedByCommand) {
       task.isChangedByCommand = false;
       updateHaltedIndex(task);
-      if (!task.isArchived && task.isFinished() && task.getOpenStepCount() == 0) {
+      updateLateSuccessIndex(task);
+      if (!task.isArchived
+          && task.isFinished()
+          && task.getOpenStepCount() == 0
+          && !task.awaitsLateSuccess()) {
         archiveTask(task, nowMillis);
       }
       if (task.isArchived) {
@@ -274,6 +284,7 @@ public final class TaskTable {
     task.group.taskCount++;
     updateRunnableIndex(task);
     updateHaltedIndex(task);
+    updateLateSuccessIndex(task);
     countHistoryBytes(task);
     if (task.getPendingTimeoutMillis() != Long.MAX_VALUE) {
       task.timeoutTimer =
@@ -317,6 +328,14 @@ public final class TaskTable {
     int historyBytes = task.isArchived ? 0 : Math.toIntExact(task.progress.getHistoryBytes());
     liveHistoryBytes += historyBytes - task.countedHistoryBytes;
     task.countedHistoryBytes = historyBytes;
+  }
+
+  private void updateLateSuccessIndex(Task task) {
+    if (task.awaitsLateSuccess()) {
+      tasksAwaitingLateSuccess.add(task);
+    } else if (!tasksAwaitingLateSuccess.isEmpty()) {
+      tasksAwaitingLateSuccess.remove(task);
+    }
   }
 
   private void updateHaltedIndex(Task task) {

@@ -53,7 +53,8 @@ final class DurabilityCheck implements TaskCheck {
       findings.countIf(Counter.OPERATOR_DECISIONS, isDecision && code.isSuccess());
       findings.countIf(
           Counter.UNEXPECTED_REPLIES,
-          code == ReplyCode.UNEXPECTED || (code == ReplyCode.CONFLICT && !isDecision));
+          code == ReplyCode.UNEXPECTED
+              || ((code == ReplyCode.CONFLICT || code == ReplyCode.CALL_IN_FLIGHT) && !isDecision));
       if (write.kind() == WriteKind.START) {
         acknowledgedStartCount += code.isSuccess() ? 1 : 0;
         creationCount += code == ReplyCode.CREATED ? 1 : 0;

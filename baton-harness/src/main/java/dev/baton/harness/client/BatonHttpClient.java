@@ -126,7 +126,10 @@ public final class BatonHttpClient implements TaskClient {
       case 200 -> ReplyCode.OK;
       case 201 -> ReplyCode.CREATED;
       case 404 -> ReplyCode.NOT_FOUND;
-      case 409 -> ReplyCode.CONFLICT;
+      case 409 ->
+          BatonJson.parseProblemCode(response.body().getBytes()).equals("CALL_IN_FLIGHT")
+              ? ReplyCode.CALL_IN_FLIGHT
+              : ReplyCode.CONFLICT;
       case 429 -> ReplyCode.OVERLOADED;
       case 503 ->
           BatonJson.parseProblemCode(response.body().getBytes()).equals("NO_QUORUM")

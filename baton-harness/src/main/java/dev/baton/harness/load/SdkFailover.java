@@ -52,7 +52,7 @@ final class SdkFailover {
   private static ReplyKind classifyReply(ReplyCode code) {
     return switch (code) {
       case CREATED, OK -> ReplyKind.SUCCESS;
-      case NOT_FOUND, CONFLICT -> ReplyKind.REJECTION;
+      case NOT_FOUND, CONFLICT, CALL_IN_FLIGHT -> ReplyKind.REJECTION;
       case NO_QUORUM -> ReplyKind.NO_QUORUM;
       case OVERLOADED -> ReplyKind.OVERLOADED;
       case COMMIT_UNKNOWN, NO_REPLY, UNEXPECTED -> ReplyKind.UNKNOWN;

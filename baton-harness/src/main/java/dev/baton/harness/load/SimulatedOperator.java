@@ -10,6 +10,7 @@ import dev.baton.harness.provider.ProviderControl;
 import dev.baton.harness.provider.ProviderControl.InquiryResult;
 import dev.baton.harness.record.Event.QueryAnswer;
 import dev.baton.harness.record.Event.WriteKind;
+import dev.baton.harness.record.ReplyCode;
 import dev.baton.harness.workload.ProviderSettings;
 import java.time.Duration;
 import java.util.List;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedOperator {
   private static final int MAX_OPEN_INQUIRY_COUNT = 256;
   private static final Duration INQUIRY_RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration REFUSAL_RETRY_DELAY = Duration.ofSeconds(2);
 
   private final Map<String, ProviderSettings> providersByName;
   private final ProviderControl providerControl;
@@ -83,8 +85,17 @@ final class SimulatedOperator {
         code -> {
           if (code.isSuccess()) {
             driver.completeStep(effect.call());
+          } else if (code == ReplyCode.CALL_IN_FLIGHT) {
+            thread.schedule(REFUSAL_RETRY_DELAY, () -> reviewEffectAgain(effect));
           }
         });
+  }
+
+  /** The call may have arrived since the refusal, so the earlier answer is not reused. */
+  private void reviewEffectAgain(UnresolvedEffect effect) {
+    if (!tryReviewEffect(effect)) {
+      thread.schedule(REFUSAL_RETRY_DELAY, () -> reviewEffectAgain(effect));
+    }
   }
 
   private ProviderSettings getProvider(UnresolvedEffect effect) {

@@ -17,7 +17,9 @@ public enum ReplyCode {
   /** The request timed out, or its connection failed. */
   NO_REPLY,
   /** A status code or body that the interface does not permit for a valid request. */
-  UNEXPECTED;
+  UNEXPECTED,
+  /** An operator's decision was not saved, because the call can still reach its provider. */
+  CALL_IN_FLIGHT;
 
   public boolean isSuccess() {
     return this == CREATED || this == OK;
@@ -38,6 +40,6 @@ public enum ReplyCode {
 
   /** Returns whether a client repeats the request in the next region. */
   public boolean isRetryable() {
-    return !isSuccess() && this != NOT_FOUND && this != CONFLICT;
+    return !isSuccess() && this != NOT_FOUND && this != CONFLICT && this != CALL_IN_FLIGHT;
   }
 }

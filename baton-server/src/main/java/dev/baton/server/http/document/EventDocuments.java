@@ -48,6 +48,7 @@ public final class EventDocuments {
         json.writeNumberField("end_step_index", event.getStepsDiscarded().getEndStepIndex());
         json.writeAttribution("requested_by", event.getStepsDiscarded().getAttribution());
       }
+      case TASK_RELEASED -> json.writeAttribution("requested_by", event.getTaskReleased());
       case KIND_NOT_SET -> {}
     }
   }
@@ -98,6 +99,7 @@ public final class EventDocuments {
     json.writeStringField("state", EnumNames.STEP_STATES.getName(progress.getState()));
     json.writeNumberField("attempt", progress.getAttempt());
     json.writeOptionalText("reason", progress.getReason());
+    json.writeAttribution("resent_by", progress.getResentBy());
     StepFields.writeResponse(
         json,
         progress.getResponse().toBuilder().setStatusCode(progress.getStatusCode()).build(),

@@ -1,5 +1,6 @@
 package dev.baton.server.http.endpoint;
 
+import static dev.baton.protocol.ResultCode.RESULT_CODE_CALL_IN_FLIGHT;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_COMMIT_UNKNOWN;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_DUPLICATE;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_EFFECT_NOT_FOUND;
@@ -153,6 +154,7 @@ public final class ShardClient {
               ErrorCode.INVALID_TASK_STATE;
           case RESULT_CODE_EFFECT_NOT_FOUND -> ErrorCode.EFFECT_NOT_FOUND;
           case RESULT_CODE_OUTCOME_CONFLICT -> ErrorCode.OUTCOME_CONFLICT;
+          case RESULT_CODE_CALL_IN_FLIGHT -> ErrorCode.CALL_IN_FLIGHT;
           case RESULT_CODE_LIMIT_EXCEEDED -> ErrorCode.LIMIT_EXCEEDED;
           default -> ErrorCode.INTERNAL_ERROR;
         };
