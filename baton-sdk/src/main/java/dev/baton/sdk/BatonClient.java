@@ -73,7 +73,7 @@ public final class BatonClient implements AutoCloseable {
       String taskId, String type, Object input, StartOptions options) throws InterruptedException {
     Map<String, Object> body = new LinkedHashMap<>();
     body.put("type", type);
-    ByteString inputJson = Payloads.encodeValue(input);
+    ByteString inputJson = Payloads.encodeInput(type, input);
     JsonCodec.PAYLOAD.readTree(inputJson); // Throws unless a JsonPayload is exactly one value.
     body.put("input", new RawValue(inputJson.toStringUtf8()));
     body.put("labels", options.labels());

@@ -86,7 +86,7 @@ public final class EffectRequest<T> implements StepRequest {
   }
 
   public EffectRequest<T> withJsonBody(Object value) {
-    return withRequest(request.toBuilder().clearContentType().setBody(Payloads.encodeValue(value)));
+    return withRequest(request.toBuilder().clearContentType().setBody(Payloads.encodeBody(value)));
   }
 
   /** Encodes {@code fields} in the order of their names, which is the same on every replay. */

@@ -22,8 +22,8 @@ import dev.baton.protocol.TaskSpecification;
 import dev.baton.protocol.TaskState;
 import dev.baton.protocol.TaskUpdate;
 import dev.baton.protocol.WorkerMessage;
-import dev.baton.protocol.json.JsonCodec;
 import dev.baton.protocol.plan.Plan;
+import dev.baton.sdk.mapping.ValueMapping;
 import dev.baton.sdk.plan.PlanTask;
 import dev.baton.sdk.runtime.RuntimeSession;
 import dev.baton.sdk.runtime.RuntimeSettings;
@@ -85,7 +85,7 @@ final class WorkerWarmUp {
     hasRun = true;
     runPlan();
     // Unlike a plan, other tasks also map JSON to their own types.
-    JsonCodec.TYPED_VALUE.readValue(SPECIFICATION.getInput(), PlanTask.Result.class);
+    ValueMapping.INSTANCE.readValue(SPECIFICATION.getInput(), PlanTask.Result.class);
   }
 
   static void runPlan() {

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 
 /** Drives the real shard logic and one worker from the test's thread. Entries commit at once. */
 final class SimulatedShard implements AutoCloseable {
@@ -36,6 +37,7 @@ final class SimulatedShard implements AutoCloseable {
   private final Shard shard;
   private TaskRegistry registry = TaskRegistry.EMPTY;
   private InProcessWorker worker;
+  private UnaryOperator<WorkerMessage> messageFilter = UnaryOperator.identity();
   private int workerCount;
   private long lastIndex;
   private long lastActivityMillis;
@@ -78,6 +80,10 @@ final class SimulatedShard implements AutoCloseable {
     registry = newRegistry;
     isReplacementDue = true;
     runUntilQuiescent();
+  }
+
+  void setMessageFilter(UnaryOperator<WorkerMessage> messageFilter) {
+    this.messageFilter = messageFilter;
   }
 
   void evictTasks() {
@@ -141,7 +147,7 @@ final class SimulatedShard implements AutoCloseable {
     if (message == null) {
       return false;
     }
-    shard.handleWorkerMessage(worker, message);
+    shard.handleWorkerMessage(worker, messageFilter.apply(message));
     return true;
   }
 

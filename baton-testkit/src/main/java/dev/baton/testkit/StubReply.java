@@ -193,7 +193,7 @@ public final class StubReply {
                   reply.headers().entrySet().stream()
                       .map(header -> createHeader(header.getKey(), header.getValue()))
                       .toList());
-      case null, default -> response.setBody(Payloads.encodeValue(body));
+      case null, default -> response.setBody(Payloads.encodeBody(body));
     };
   }
 }

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.StartTask;
 import dev.baton.protocol.TaskSpecification;
+import dev.baton.protocol.WorkerMessage;
 import dev.baton.protocol.plan.Plan;
 import dev.baton.protocol.plan.PlanParser;
 import dev.baton.sdk.StartOptions;
@@ -13,6 +14,7 @@ import dev.baton.sdk.runtime.Payloads;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * Runs task code against the real shard logic and worker runtime, with stubbed providers and a
@@ -68,7 +70,7 @@ public final class TaskTestEnvironment implements AutoCloseable {
   @CanIgnoreReturnValue
   public TestTask startTask(String taskId, String type, Object input, StartOptions options) {
     TaskSpecification.Builder specification =
-        TaskSpecification.newBuilder().setType(type).setInput(Payloads.encodeValue(input));
+        TaskSpecification.newBuilder().setType(type).setInput(Payloads.encodeInput(type, input));
     // The shard only compares digests, so the value itself can serve as one.
     ByteString digest = specification.build().toByteString();
     specification.setTypeVersion(options.typeVersion()).putAllLabels(options.labels());
@@ -102,6 +104,11 @@ public final class TaskTestEnvironment implements AutoCloseable {
   /** Replaces the worker, so that every task continues by replay under a new epoch. */
   public void forceTakeover() {
     shard.deployWorker(shard.getRegistry());
+  }
+
+  /** Rewrites what the worker sends, to imitate another release. */
+  void setMessageFilter(UnaryOperator<WorkerMessage> filter) {
+    shard.setMessageFilter(filter);
   }
 
   void evictTasks() {

@@ -66,6 +66,26 @@ abstract class EnvironmentFixture {
     }
   }
 
+  /** From now on, a task's first step selects the value mapping of release 0.1.0. */
+  void recordReleasedMapping() {
+    environment.setMessageFilter(
+        message -> {
+          if (message.getUpdate().getStepsCount() == 0
+              || message.getUpdate().getFirstStepIndex() > 0) {
+            return message;
+          }
+          var changed = message.toBuilder();
+          changed
+              .getUpdateBuilder()
+              .getStepsBuilder(0)
+              .clearMappingVersion()
+              .setUsesStrictMapping(true)
+              .setChecksHiddenPrimitives(true)
+              .setProbesMissingProperties(true);
+          return changed.build();
+        });
+  }
+
   void deployCode(TaskDefinition<String, ?> code) {
     environment.deployTaskType("test", 1, String.class, code);
   }

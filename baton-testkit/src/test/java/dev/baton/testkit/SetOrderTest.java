@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import dev.baton.protocol.json.JsonCodec;
 import dev.baton.sdk.JsonPayload;
 import dev.baton.sdk.TaskContext;
+import dev.baton.sdk.legacy.LegacyMapping;
 import dev.baton.testsupport.ExpectedFailure;
 import java.time.DayOfWeek;
 import java.time.Duration;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -41,6 +43,11 @@ class SetOrderTest extends EnvironmentFixture {
           """
           {'days':['MONDAY','FRIDAY','SUNDAY'],'rooms':[3,1,2],'stops':[2,1],
            'shifts':[{'days':['MONDAY','TUESDAY']},{'days':['FRIDAY','SATURDAY']}]}""");
+
+  @BeforeEach
+  void beginTasksOnTheReleasedMapping() {
+    recordReleasedMapping();
+  }
 
   private static JsonPayload createPayload(String json) {
     return new JsonPayload(ByteString.copyFromUtf8(json.replace('\'', '"')));
@@ -165,7 +172,11 @@ class SetOrderTest extends EnvironmentFixture {
     ByteString json =
         createPayload("{'centsByDate':{'2030-01-03':3,'2030-01-01':1,'2030-01-02':2}}").bytes();
 
-    assertThat(JsonCodec.TYPED_VALUE.readValue(json, Rates.class).centsByDate())
+    assertThat(
+            LegacyMapping.PROBED
+                .createReader(set -> set)
+                .readValue(json, Rates.class)
+                .centsByDate())
         .isExactlyInstanceOf(HashMap.class)
         .containsExactlyEntriesOf(JsonCodec.PAYLOAD.readValue(json, Rates.class).centsByDate());
   }

@@ -15,20 +15,24 @@ import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.StepsDiscarded;
 import dev.baton.protocol.TaskSnapshot;
 import dev.baton.protocol.json.JsonCodec;
+import dev.baton.protocol.plan.Plan;
 import dev.baton.sdk.EffectRequest;
 import dev.baton.sdk.JsonPayload;
 import dev.baton.sdk.ProviderReply;
 import dev.baton.sdk.TaskDefinition;
 import dev.baton.sdk.TaskFailedException;
-import dev.baton.testsupport.ExpectedFailure;
+import dev.baton.sdk.plan.PlanTask;
 import java.time.DayOfWeek;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.OffsetDateTime;
 import java.time.ZonedDateTime;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,6 +49,14 @@ class ValueMappingTest extends EnvironmentFixture {
 
     public void setAmount(long amount) {
       this.amount = amount;
+    }
+  }
+
+  static class UncheckablePayment {
+    long cents;
+
+    public void setAmount(long amount) {
+      cents = amount;
     }
   }
 
@@ -77,7 +89,7 @@ class ValueMappingTest extends EnvironmentFixture {
   }
 
   @Test
-  void zonedDateTimeKeepsItsZoneOnlyInALocalStep() {
+  void zonedDateTimeKeepsItsZoneExceptInARequest() {
     var departure = ZonedDateTime.parse("2030-03-30T12:00:00+01:00[Europe/Zurich]");
     TestTask task =
         startTask(
@@ -91,7 +103,8 @@ class ValueMappingTest extends EnvironmentFixture {
             });
 
     assertThat(task.awaitResult(String[].class))
-        .containsExactly("2030-03-31T12:00+02:00[Europe/Zurich]", "2030-03-31T12:00:00+02:00");
+        .containsExactly(
+            "2030-03-31T12:00+02:00[Europe/Zurich]", "2030-03-31T12:00:00+02:00[Europe/Zurich]");
     assertThat(provider.getReceivedCalls().getFirst().readBody(String.class))
         .isEqualTo("2030-03-31T12:00:00+02:00");
   }
@@ -136,7 +149,7 @@ class ValueMappingTest extends EnvironmentFixture {
                         .equals(timetable)));
 
     assertThat(task.awaitResult(Object.class))
-        .isEqualTo(List.of("2030-04-02T12:00:00+02:00", true));
+        .isEqualTo(List.of("2030-04-02T12:00:00+02:00[Europe/Zurich]", true));
   }
 
   /** The previous SDK rewrote a number that preceded the type property of a polymorphic value. */
@@ -154,16 +167,78 @@ class ValueMappingTest extends EnvironmentFixture {
   }
 
   @Test
-  void writesAZonedInputAsRfc3339() {
-    environment.deployTaskType("relay", 1, String.class, (context, input) -> input);
-    var departure = ZonedDateTime.parse("2030-03-30T12:00:00+01:00[Europe/Zurich]");
+  void typesWithoutAZoneReadAZonedInput() {
+    record Times(OffsetDateTime offset, Instant instant, Map<ZonedDateTime, String> names) {}
+    environment.deployTaskType("relay", 1, Times.class, (context, input) -> input);
+    var time = ZonedDateTime.parse("2030-03-30T12:00:00+01:00[Europe/Zurich]");
+    Map<ZonedDateTime, String> names = Map.of(time, "departure");
 
-    assertThat(environment.startTask("task-1", "relay", departure).awaitResult(String.class))
+    TestTask task =
+        environment.startTask(
+            "task-1", "relay", Map.of("offset", time, "instant", time, "names", names));
+
+    assertThat(task.awaitResult(Times.class))
+        .isEqualTo(new Times(time.toOffsetDateTime(), time.toInstant(), names));
+  }
+
+  @Test
+  void planSendsAZonedTimeAsRfc3339() {
+    environment.deployTaskType(Plan.TASK_TYPE, PlanTask.VERSION, JsonPayload.class, new PlanTask());
+    var time = ZonedDateTime.parse("2030-03-30T12:00:00+01:00[Europe/Zurich]");
+    var effect = Map.of("provider", "shop", "path", "/seat", "body", time);
+
+    environment
+        .startTask(
+            "task-1",
+            Plan.TASK_TYPE,
+            Map.of("steps", List.of(Map.of("name", "seat", "effect", effect))))
+        .awaitStop();
+
+    assertThat(provider.getReceivedCalls().getFirst().readBody(String.class))
         .isEqualTo("2030-03-30T12:00:00+01:00");
   }
 
   @Test
-  @ExpectedFailure("K44")
+  void stepsThatFollowTheOrderOfSetsReplayInTheOrderOfTheJson() {
+    record Booking(Set<String> rooms, Set<DayOfWeek> days, HashMap<String, Integer> rates) {}
+    environment.forceTakeoverAtEveryStep();
+    environment.deployTaskType(
+        "test",
+        1,
+        Booking.class,
+        (context, booking) -> {
+          Stream.of(booking.rooms(), booking.days(), booking.rates().keySet())
+              .flatMap(Set::stream)
+              .forEach(element -> context.runEffect(element.toString(), createRequest("seat")));
+          return true;
+        });
+    TestTask task =
+        environment.startTask(
+            "task-1",
+            "test",
+            createPayload(
+                "{'rooms':['c','a','b'],'days':['SUNDAY','MONDAY'],'rates':{'z':1,'y':2}}"
+                    .replace('\'', '"')));
+
+    assertThat(task.awaitResult(Boolean.class)).isTrue();
+    assertThat(task.getStepNames()).containsExactly("c", "a", "b", "SUNDAY", "MONDAY", "z", "y");
+  }
+
+  @Test
+  void refusesAReplyTypeBeforeTheEffectIsSent() {
+    record Reply(List<UncheckablePayment> payments) {}
+    TestTask task =
+        startTask(
+            (context, input) ->
+                context.runEffect("seat", EffectRequest.post("shop", "/seat", 1, Reply.class)));
+
+    assertThat(task.awaitStop()).isEqualTo(TASK_STATE_SUSPENDED);
+    assertThat(task.getReason())
+        .contains("UncheckablePayment", "amount", "Give the class a getter");
+    assertThat(provider.getReceivedCalls()).isEmpty();
+  }
+
+  @Test
   void zonedInputKeepsItsZone() {
     environment.deployTaskType(
         "zone", 1, ZonedDateTime.class, (context, input) -> input.getZone().getId());
@@ -174,7 +249,6 @@ class ValueMappingTest extends EnvironmentFixture {
   }
 
   @Test
-  @ExpectedFailure("K44")
   void zonedSignalKeepsItsZone() {
     TestTask task =
         startTask(
@@ -190,7 +264,6 @@ class ValueMappingTest extends EnvironmentFixture {
   }
 
   @Test
-  @ExpectedFailure("K44")
   void zonedResultKeepsItsZone() {
     var departure = ZonedDateTime.parse("2030-03-30T12:00:00+01:00[Europe/Zurich]");
 
@@ -362,6 +435,7 @@ class ValueMappingTest extends EnvironmentFixture {
   @Test
   void discardedFirstStepStillSelectsTheMapping() throws Exception {
     record Stay(long amount) {}
+    recordReleasedMapping();
     environment.deployTaskType(
         "test",
         1,
@@ -401,8 +475,12 @@ class ValueMappingTest extends EnvironmentFixture {
                     .doesNotThrowAnyException());
   }
 
-  /** Runs a task whose ID and type are {@code name}, and whose only effect has {@code bodyJson}. */
+  /**
+   * With the mapping of 0.1.0, runs a task whose ID and type are {@code name}, and whose only
+   * effect has {@code bodyJson}.
+   */
   private TestTask recordRequest(String name, String inputJson, String bodyJson) {
+    recordReleasedMapping();
     var request = createRequest("seat").withJsonBody(createPayload(bodyJson));
     environment.deployTaskType(
         name, 1, JsonPayload.class, (context, input) -> context.runEffect("seat", request));

@@ -1,7 +1,5 @@
 package dev.baton.protocol.json;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -15,11 +13,16 @@ import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
+import com.fasterxml.jackson.datatype.jsr310.deser.InstantDeserializer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.protocol.Limits;
 import java.io.IOException;
 import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeFormatter;
+import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,31 +42,10 @@ public final class JsonCodec {
   public static final JsonCodec ENVELOPE =
       new JsonCodec(Limits.MAX_JSON_DEPTH + MAX_ENVELOPE_DEPTH);
 
-  /**
-   * For the values of task code. A missing or null primitive is an error, sets and maps have the
-   * same order in every JVM, and a {@code ZonedDateTime} is written with its zone.
-   */
-  public static final JsonCodec TYPED_VALUE = createStrictCodec(/* checksHiddenPrimitives= */ true);
-
-  /** For the tasks that began without {@link MissingPropertyProbe}. */
-  public static final JsonCodec PATH_CHECKED_VALUE = TYPED_VALUE.withoutProbe();
-
-  /** For the tasks that began without a check of builders and of setters that have no getter. */
-  public static final JsonCodec GETTER_CHECKED_VALUE =
-      createStrictCodec(/* checksHiddenPrimitives= */ false).withoutProbe();
-
-  /** For the tasks that began with the rules of {@link #PAYLOAD}. */
-  public static final JsonCodec LENIENT_VALUE =
-      new JsonCodec(
-          PAYLOAD.parsers, PAYLOAD.mapper.rebuild().addModule(new SetOrderModule()).build(), null);
-
   private final JsonParserFactory parsers;
   private final JsonMapper mapper;
-  private final @Nullable PrimitiveChecker primitiveChecker;
 
-  private JsonCodec(
-      JsonParserFactory parsers, JsonMapper mapper, @Nullable PrimitiveChecker primitiveChecker) {
-    this.primitiveChecker = primitiveChecker;
+  private JsonCodec(JsonParserFactory parsers, JsonMapper mapper) {
     this.parsers = parsers;
     this.mapper = mapper;
   }
@@ -77,13 +59,18 @@ public final class JsonCodec {
                 StreamWriteConstraints.builder().maxNestingDepth(maxDepth).build())
             .recyclerPool(new BufferPool())
             .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8);
-    primitiveChecker = null;
     parsers = new JsonParserFactory(settings);
     mapper =
         JsonMapper.builder(settings.build())
             .addModule(new JavaTimeModule())
             .addModule(
-                new SimpleModule().addDeserializer(Instant.class, new UtcInstantDeserializer()))
+                new SimpleModule()
+                    .addDeserializer(Instant.class, new UtcInstantDeserializer())
+                    .addDeserializer(
+                        OffsetDateTime.class,
+                        new OffsetTimeDeserializer<>(
+                            InstantDeserializer.OFFSET_DATE_TIME,
+                            DateTimeFormatter.ISO_OFFSET_DATE_TIME)))
             .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
@@ -95,41 +82,21 @@ public final class JsonCodec {
             .build();
   }
 
-  private static JsonCodec createStrictCodec(boolean checksHiddenPrimitives) {
-    JsonMapper checkingMapper =
-        PAYLOAD
-            .mapper
-            .rebuild()
-            .addModule(
-                new SimpleModule("required-primitives")
-                    .setDeserializerModifier(
-                        new RequiredPrimitivesModifier(checksHiddenPrimitives)))
-            .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
-            .build();
-    JsonMapper.Builder valueMapper =
-        PAYLOAD
-            .mapper
-            .rebuild()
-            .addModule(new OrderedCollectionsModule())
-            .addModule(new SetOrderModule())
-            .enable(SerializationFeature.WRITE_DATES_WITH_ZONE_ID);
-    if (!checksHiddenPrimitives) {
-      // These tasks have read an absent optional parameter as 0 even if it has its own
-      // deserializer.
-      valueMapper.addModule(
-          new SimpleModule("optional-parameters")
-              .setDeserializerModifier(RequiredPrimitivesModifier.createParameterModifier()));
-    }
-    return new JsonCodec(
-        PAYLOAD.parsers,
-        valueMapper.build(),
-        new PrimitiveChecker(
-            new JsonCodec(PAYLOAD.parsers, checkingMapper, null),
-            /* probesMissingProperties= */ true));
+  public JsonMapper.Builder createMapperBuilder() {
+    return mapper.rebuild();
   }
 
-  private JsonCodec withoutProbe() {
-    return new JsonCodec(parsers, mapper, requireNonNull(primitiveChecker).withoutProbe());
+  public JsonCodec withSettings(UnaryOperator<JsonMapper.Builder> settings) {
+    return new JsonCodec(parsers, settings.apply(createMapperBuilder()).build());
+  }
+
+  /** See {@link JsonParserFactory#withSharedKeys}. */
+  public JsonCodec withSharedKeys() {
+    return new JsonCodec(parsers.withSharedKeys(), mapper);
+  }
+
+  public void clearSharedKeys() {
+    parsers.clearSharedKeys();
   }
 
   /** Parses exactly one JSON value. */
@@ -139,40 +106,29 @@ public final class JsonCodec {
 
   /** Maps exactly one JSON value to {@code type}, ignoring properties that the type lacks. */
   public <T> T readValue(ByteString json, Class<T> type) {
-    return readValue(json, type, null);
+    return readValue(json, type, UnaryOperator.identity());
   }
 
-  /** As {@link #readValue(ByteString, Class)}. The codecs for task code apply {@code setOrder}. */
-  public <T> T readValue(ByteString json, Class<T> type, @Nullable SetOrder setOrder) {
-    return readValue(json, type, setOrder, null);
-  }
-
-  /**
-   * As {@link #readValue(ByteString, Class, SetOrder)}, but shares the strings in {@code strings}.
-   */
-  public <T> T readValue(
-      ByteString json, Class<T> type, @Nullable SetOrder setOrder, @Nullable StringCache strings) {
-    if (primitiveChecker != null) {
-      primitiveChecker.checkPrimitives(json, type);
-    }
+  public <T> T readValue(ByteString json, Class<T> type, UnaryOperator<JsonParser> parserWrapper) {
     try {
-      return mapValue(json, type, setOrder, strings);
+      return mapValue(json, type, parserWrapper, Map.of());
     } catch (IOException | RuntimeException e) {
       // Jackson does not wrap the exception of a root value's deserializer.
       throw new InvalidJsonException(e);
     }
   }
 
-  <T> T mapValue(
-      ByteString json, Class<T> type, @Nullable SetOrder setOrder, @Nullable StringCache strings)
+  /** Deserializers can read {@code attributes}. Jackson's exceptions may quote the document. */
+  public <T> T mapValue(
+      ByteString json, Class<T> type, UnaryOperator<JsonParser> parserWrapper, Map<?, ?> attributes)
       throws IOException {
     JsonParser exactParser =
         new ExactNumberParser(
             createParser(json.toByteArray()), /* acceptsAnyExponent= */ equals(ENVELOPE));
-    try (JsonParser parser = strings == null ? exactParser : strings.wrapParser(exactParser)) {
-      return setOrder == null
+    try (JsonParser parser = parserWrapper.apply(exactParser)) {
+      return attributes.isEmpty()
           ? mapper.readValue(parser, type)
-          : mapper.reader().withAttribute(SetOrder.class, setOrder).readValue(parser, type);
+          : mapper.reader().withAttributes(attributes).readValue(parser, type);
     }
   }
 

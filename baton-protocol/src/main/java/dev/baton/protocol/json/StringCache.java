@@ -22,7 +22,7 @@ public final class StringCache {
     Arrays.fill(slots, null);
   }
 
-  JsonParser wrapParser(JsonParser parser) {
+  public JsonParser wrapParser(JsonParser parser) {
     return new JsonParserDelegate(parser) {
       @Override
       public @Nullable String getText() throws IOException {

@@ -16,7 +16,7 @@ import java.time.format.DateTimeFormatter;
  * a fifth of the time of mapping a typical payload. Jackson handles all other forms, errors and
  * format annotations.
  */
-final class UtcInstantDeserializer extends InstantDeserializer<Instant> {
+final class UtcInstantDeserializer extends OffsetTimeDeserializer<Instant> {
   private static final long serialVersionUID = 1;
 
   /** The longest text before the final {@code Z}. A zero stands for any digit. */

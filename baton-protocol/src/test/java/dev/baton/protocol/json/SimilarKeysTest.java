@@ -6,14 +6,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Collections2;
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SimilarKeysTest {
+  private static final List<JsonCodec> CODECS =
+      List.of(JsonCodec.PAYLOAD, JsonCodec.PAYLOAD.withSharedKeys());
+
   private static void assertKeysAreParsed(List<String> keys) {
     String json = keys.stream().map(key -> "\"" + key + "\":1").collect(joining(",", "{", "}"));
-    assertThat(JsonCodec.PAYLOAD.readTree(ByteString.copyFromUtf8(json)).toString())
-        .isEqualTo(json);
+    for (JsonCodec codec : CODECS) {
+      assertThat(codec.readTree(ByteString.copyFromUtf8(json)).toString()).isEqualTo(json);
+    }
   }
 
   @Test
@@ -42,5 +47,21 @@ class SimilarKeysTest {
 
     assertThat(JsonCodec.PAYLOAD.readTree(json).fieldNames().next())
         .isNotSameAs(JsonCodec.PAYLOAD.readTree(json).fieldNames().next());
+  }
+
+  @Test
+  void sharesKeysUntilTheyAreClearedOrTheLimitIsRead() {
+    JsonCodec codec = JsonCodec.PAYLOAD.withSharedKeys();
+    ByteString json = ByteString.copyFromUtf8("{\"shared-key\":1}");
+    Supplier<String> readKey = () -> codec.readTree(json).fieldNames().next();
+    String firstKey = readKey.get();
+    assertThat(readKey.get()).isSameAs(firstKey);
+
+    codec.clearSharedKeys();
+    String secondKey = readKey.get();
+    codec.readTree(
+        ByteString.copyFromUtf8("1" + " ".repeat(JsonParserFactory.MAX_SHARED_BYTES - 1)));
+
+    assertThat(secondKey).isNotSameAs(firstKey).isNotSameAs(readKey.get());
   }
 }

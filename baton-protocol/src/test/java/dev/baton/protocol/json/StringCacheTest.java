@@ -42,6 +42,6 @@ class StringCacheTest {
 
   private Fare readFare(String currency) {
     var json = ByteString.copyFromUtf8("{\"currency\":\"" + currency + "\",\"amount\":1e3}");
-    return JsonCodec.PAYLOAD.readValue(json, Fare.class, null, cache);
+    return JsonCodec.PAYLOAD.readValue(json, Fare.class, cache::wrapParser);
   }
 }

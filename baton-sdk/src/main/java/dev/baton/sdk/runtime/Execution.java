@@ -10,6 +10,7 @@ import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.TaskNotification;
 import dev.baton.protocol.TaskState;
+import dev.baton.sdk.legacy.ReplayedSetOrder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -43,7 +44,7 @@ final class Execution {
   private final UpdateBuffer updates;
   private final ExecutionThread thread;
   private @Nullable List<TaskNotification> notificationsDuringLoad = new ArrayList<>();
-  private ReplayedSetOrder setOrder = new ReplayedSetOrder();
+  private @Nullable ReplayedSetOrder setOrder;
   private volatile boolean ended;
   private volatile long idleSinceNanos = System.nanoTime();
   private volatile long earliestResumeNanos;
@@ -84,6 +85,9 @@ final class Execution {
   }
 
   synchronized ReplayedSetOrder getSetOrder() {
+    if (setOrder == null) {
+      setOrder = new ReplayedSetOrder();
+    }
     return setOrder;
   }
 

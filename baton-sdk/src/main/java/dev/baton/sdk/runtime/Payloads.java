@@ -2,13 +2,18 @@ package dev.baton.sdk.runtime;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.Limits;
 import dev.baton.protocol.json.InvalidJsonException;
 import dev.baton.protocol.json.JsonCodec;
-import dev.baton.protocol.json.SetOrder;
-import dev.baton.protocol.json.StringCache;
+import dev.baton.protocol.plan.Plan;
 import dev.baton.sdk.JsonPayload;
+import dev.baton.sdk.ProviderReply;
+import dev.baton.sdk.mapping.ValueMapping;
+import dev.baton.sdk.mapping.ValueReader;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -21,37 +26,38 @@ public final class Payloads {
   /** The end of a time's offset, and the start of the zone ID that follows it. */
   private static final Pattern ZONE_ID_START = Pattern.compile("[0-9Z]\\[[A-Za-z]");
 
-  private record Mapping(JsonCodec codec, @Nullable SetOrder setOrder) {}
-
   /** Thread-local, because task code also maps values without its context, in a reply's body. */
-  private static final ThreadLocal<Mapping> threadMapping =
-      ThreadLocal.withInitial(() -> new Mapping(JsonCodec.TYPED_VALUE, null));
+  private static final ThreadLocal<ValueReader> threadReader =
+      ThreadLocal.withInitial(() -> ValueMapping.INSTANCE);
 
   private Payloads() {}
 
   /** For a task's thread, which must map values as the recorded steps have. */
-  static void setThreadMapping(JsonCodec codec, SetOrder setOrder) {
-    threadMapping.set(new Mapping(codec, setOrder));
+  static void setThreadReader(ValueReader reader) {
+    threadReader.set(reader);
   }
 
-  static boolean usesStrictMapping() {
-    return !threadMapping.get().codec().equals(JsonCodec.LENIENT_VALUE);
+  static ValueReader getThreadReader() {
+    return threadReader.get();
   }
 
-  /**
-   * Keeps zone IDs if {@code type} reads them as zones. A pattern would refuse them, and a string
-   * would carry them into requests.
-   */
-  static ByteString encodeLocalValue(@Nullable Object value, Class<?> type) {
-    JsonCodec codec = threadMapping.get().codec();
-    ByteString plainJson = encodeValue(value);
-    ByteString zonedJson = encodeValue(value, codec);
-    if (zonedJson.equals(plainJson)) {
-      return plainJson;
+  /** Refuses a type before a step that could have an effect produces a value of it. */
+  static void checkType(Class<?> type) {
+    if (type != JsonPayload.class && type != ProviderReply.class && type != Void.class) {
+      threadReader.get().checkType(type);
     }
+  }
+
+  /** Drops zone IDs if {@code type} reads one as text, which would carry it into requests. */
+  static ByteString encodeLocalValue(@Nullable Object value, Class<?> type) {
+    ByteString zonedJson = encodeValue(value);
+    if (countZoneIds(zonedJson) == 0) {
+      return zonedJson;
+    }
+    ByteString plainJson = encodeBody(value);
     try {
       return type != JsonPayload.class
-              && countZoneIds(rewriteJson(zonedJson, type, codec)) <= countZoneIds(plainJson)
+              && countZoneIds(encodeBody(decodeValue(zonedJson, type))) <= countZoneIds(plainJson)
           ? zonedJson
           : plainJson;
     } catch (InvalidJsonException e) {
@@ -63,37 +69,41 @@ public final class Payloads {
     return ZONE_ID_START.matcher(json.toStringUtf8()).results().count();
   }
 
-  /** The result has only the zone IDs that a request with the mapped value would have. */
-  private static ByteString rewriteJson(ByteString json, Class<?> type, JsonCodec codec) {
-    return JsonCodec.PAYLOAD.writeValue(codec.readValue(json, type));
-  }
-
-  /** Writes times as RFC 3339, which other programs expect and which has no zone IDs. */
+  /** For a signal or a result. A {@code ZonedDateTime} keeps its zone. */
   public static ByteString encodeValue(@Nullable Object value) {
-    return encodeValue(value, JsonCodec.PAYLOAD);
+    return encodeValue(value, ValueMapping.INSTANCE::writeValue);
   }
 
-  private static ByteString encodeValue(@Nullable Object value, JsonCodec codec) {
-    ByteString json =
-        value instanceof JsonPayload payload ? payload.bytes() : codec.writeValue(value);
+  /** A plan's input holds request bodies. */
+  public static ByteString encodeInput(String taskType, @Nullable Object input) {
+    return taskType.equals(Plan.TASK_TYPE) ? encodeBody(input) : encodeValue(input);
+  }
+
+  /** Writes times as RFC 3339, which providers expect and which has no zone IDs. */
+  public static ByteString encodeBody(@Nullable Object value) {
+    return encodeValue(value, JsonCodec.PAYLOAD::writeValue);
+  }
+
+  private static ByteString encodeValue(
+      @Nullable Object value, Function<@Nullable Object, ByteString> writer) {
+    ByteString json = value instanceof JsonPayload payload ? payload.bytes() : writer.apply(value);
     checkSize(json);
     return json;
   }
 
   public static <T> T decodeValue(ByteString json, Class<T> type) {
-    return decodeValue(json, type, null);
+    return decodeValue(json, type, UnaryOperator.identity());
   }
 
-  /** {@code strings} repays its look-ups only for a value that is retained, such as an input. */
   @SuppressWarnings("NullAway") // Null is the only value of Void.
-  static <T> T decodeValue(ByteString json, Class<T> type, @Nullable StringCache strings) {
+  static <T> T decodeValue(
+      ByteString json, Class<T> type, UnaryOperator<JsonParser> parserWrapper) {
     if (type == JsonPayload.class) {
       return type.cast(new JsonPayload(json));
     }
-    Mapping mapping = threadMapping.get();
     return type == Void.class
         ? type.cast(null)
-        : mapping.codec().readValue(json, type, mapping.setOrder(), strings);
+        : threadReader.get().readValue(json, type, parserWrapper);
   }
 
   /** Estimates the heap that the result of {@link #decodeValue} retains. */

@@ -1,5 +1,7 @@
 package dev.baton.sdk.runtime;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.DiscardedSteps;
 import dev.baton.protocol.HistoryEvent;
@@ -9,12 +11,16 @@ import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.TaskSpecification;
 import dev.baton.protocol.TaskState;
 import dev.baton.protocol.TaskType;
-import dev.baton.protocol.json.JsonCodec;
+import dev.baton.sdk.legacy.LegacyMapping;
+import dev.baton.sdk.legacy.SetOrder;
+import dev.baton.sdk.mapping.ValueMapping;
+import dev.baton.sdk.mapping.ValueReader;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a loaded history that the task's code has not yet replayed. */
@@ -35,7 +41,8 @@ final class RecordedHistory {
   private @Nullable String compensationReason;
   private @Nullable RecordedCompensations compensations;
   private TaskState stateAfterCompensations = TaskState.TASK_STATE_FAILED;
-  private JsonCodec valueCodec = JsonCodec.TYPED_VALUE;
+  private int mappingVersion = ValueMapping.VERSION;
+  private @Nullable LegacyMapping legacyMapping;
 
   /** Also adds the history's steps and results to {@code steps}. */
   RecordedHistory(int typeVersion, List<HistoryEvent> events, StepTable steps) {
@@ -55,8 +62,9 @@ final class RecordedHistory {
                   event.getStepScheduled().getDefinition(), specification::getInput);
           int stepIndex = steps.getStepCount();
           if (stepIndex == 0) {
-            // Also if a reset has discarded the step, because no later one has the flags.
-            valueCodec = selectCodec(definition);
+            // Also if a reset has discarded the step, because no later one names the mapping.
+            mappingVersion = definition.getMappingVersion();
+            legacyMapping = mappingVersion == 0 ? LegacyMapping.selectMapping(definition) : null;
           }
           Step step = steps.addRecordedStep(definition);
           if (!discardedIndexes.get(stepIndex) && !LocalStepRunner.isStartMarker(definition)) {
@@ -138,8 +146,15 @@ final class RecordedHistory {
     return stateAfterCompensations;
   }
 
-  JsonCodec getValueCodec() {
-    return valueCodec;
+  /** Throws if a newer SDK has begun the task with a mapping that this one lacks. */
+  ValueReader createValueReader(Supplier<SetOrder> setOrder) {
+    checkState(
+        mappingVersion <= ValueMapping.VERSION,
+        "mapping_version=%s needs a newer SDK",
+        mappingVersion);
+    return legacyMapping == null
+        ? ValueMapping.INSTANCE
+        : legacyMapping.createReader(setOrder.get());
   }
 
   RecordedCompensations getCompensations() {
@@ -147,18 +162,6 @@ final class RecordedHistory {
       compensations = new RecordedCompensations();
     }
     return compensations;
-  }
-
-  private static JsonCodec selectCodec(StepDefinition firstStep) {
-    if (!firstStep.getUsesStrictMapping()) {
-      return JsonCodec.LENIENT_VALUE;
-    }
-    if (!firstStep.getChecksHiddenPrimitives()) {
-      return JsonCodec.GETTER_CHECKED_VALUE;
-    }
-    return firstStep.getProbesMissingProperties()
-        ? JsonCodec.TYPED_VALUE
-        : JsonCodec.PATH_CHECKED_VALUE;
   }
 
   private void addStep(StepDefinition definition, Step step) {

@@ -91,12 +91,14 @@ final class ReplayingContext implements TaskContext {
 
   @Override
   public <T> T runLocalStep(String stepName, Class<T> resultType, Callable<T> code) {
+    Payloads.checkType(resultType);
     return scheduler.recordValue(
         stepName, resultType, () -> localSteps.callWithoutRetries(stepName, code));
   }
 
   @Override
   public <T> T runLocalStep(String stepName, LocalStep<T> step) {
+    Payloads.checkType(step.getResultType());
     StepDefinition definition =
         StepDefinitions.createLocalStep(stepName)
             .setCompensable(step.getCompensation() != null)
@@ -165,6 +167,7 @@ final class ReplayingContext implements TaskContext {
   public <T> StepFuture<T> startSignalWait(
       String stepName, String signalName, Class<T> valueType, @Nullable Duration timeout) {
     StepRules.checkName(signalName);
+    Payloads.checkType(valueType);
     return startStep(
         StepDefinitions.createStep(stepName, StepKind.STEP_KIND_SIGNAL, timeout)
             .setSignalName(signalName),

@@ -8,6 +8,7 @@ import dev.baton.protocol.TaskHistory;
 import dev.baton.protocol.TaskNotification;
 import dev.baton.protocol.TaskSpecification;
 import dev.baton.protocol.WorkerMessage;
+import dev.baton.sdk.legacy.ReplayedSetOrder;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;

@@ -39,7 +39,9 @@ record ScheduledStep<T>(StepScheduler scheduler, Step step, Class<T> valueType)
       return valueType.cast(convertReply(result));
     }
     boolean isOmitted = result.getResponse().getBodyOmitted();
-    if (isOmitted && valueType == JsonPayload.class && Payloads.usesStrictMapping()) {
+    if (isOmitted
+        && valueType == JsonPayload.class
+        && Payloads.getThreadReader().marksOmittedPayloads()) {
       return valueType.cast(new JsonPayload(payload, describeUnreadableValue(OMISSION_CAUSE)));
     }
     try {

@@ -35,6 +35,7 @@ final class StepDefinitions {
   }
 
   static StepDefinition.Builder createCall(String name, StepKind kind, EffectRequest<?> request) {
+    Payloads.checkType(request.getReplyType());
     return createStep(name, kind, request.getTimeout()).setRequest(request.getProviderRequest());
   }
 }

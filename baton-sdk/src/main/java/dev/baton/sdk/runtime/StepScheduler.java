@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepResult;
 import dev.baton.sdk.StepRequest;
+import dev.baton.sdk.legacy.ReplayedSetOrder;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;

@@ -36,8 +36,8 @@ final class TaskRunner {
 
   /** Maps the input, and returns the stage that runs the task's code. */
   ExecutionStage prepareCode(TaskRegistry registry, InstantSource clock, StringCache inputStrings) {
-    Payloads.setThreadMapping(history.getValueCodec(), execution.getSetOrder());
     try {
+      Payloads.setThreadReader(history.createValueReader(execution::getSetOrder));
       return bindInput(
           registry.getRegistration(history.takeTaskType()),
           new ReplayingContext(scheduler, history, localSteps, compensations, clock),
@@ -53,7 +53,8 @@ final class TaskRunner {
     context.reportRetainedBytes(Payloads.estimateDecodedBytes(json, registration.inputType()));
     // The stage gives up the input, so that only the task's code retains it.
     var input =
-        new AtomicReference<>(Payloads.decodeValue(json, registration.inputType(), inputStrings));
+        new AtomicReference<>(
+            Payloads.decodeValue(json, registration.inputType(), inputStrings::wrapParser));
     return () -> {
       try {
         Object result = registration.definition().run(context, input.getAndSet(null));

@@ -5,6 +5,7 @@ import dev.baton.protocol.Hello;
 import dev.baton.protocol.WorkerMessage;
 import dev.baton.protocol.json.StringCache;
 import dev.baton.sdk.WorkerMetric;
+import dev.baton.sdk.mapping.ValueMapping;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.function.Consumer;
@@ -82,6 +83,7 @@ public final class TaskRuntime {
     watchdog.checkExecutions();
     activity.isolationQueue.tick();
     inputStrings.clear();
+    ValueMapping.INSTANCE.clearSharedKeys();
   }
 
   List<Execution> listRunningExecutions() {

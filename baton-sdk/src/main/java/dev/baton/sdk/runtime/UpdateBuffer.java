@@ -9,6 +9,7 @@ import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.TaskUpdate;
 import dev.baton.protocol.WorkerMessage;
+import dev.baton.sdk.mapping.ValueMapping;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -54,11 +55,7 @@ final class UpdateBuffer {
     openUpdate(stepIndex)
         .addSteps(
             stepIndex == 0
-                ? definition.toBuilder()
-                    .setUsesStrictMapping(true)
-                    .setChecksHiddenPrimitives(true)
-                    .setProbesMissingProperties(true)
-                    .build()
+                ? definition.toBuilder().setMappingVersion(ValueMapping.VERSION).build()
                 : definition);
     byteCount += stepBytes;
   }

@@ -1,4 +1,4 @@
-package dev.baton.protocol.json;
+package dev.baton.sdk.mapping;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -17,7 +17,7 @@ import com.fasterxml.jackson.annotation.ObjectIdGenerators;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.util.StdConverter;
 import com.google.protobuf.ByteString;
-import dev.baton.testsupport.ExpectedFailure;
+import dev.baton.protocol.json.InvalidJsonException;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
@@ -113,7 +113,7 @@ class PresentPrimitivesTest {
   record Stay(@JsonIgnoreProperties("nights") Options options, Options extension) {}
 
   private static <T> T readJson(String json, Class<T> type) {
-    return JsonCodec.TYPED_VALUE.readValue(ByteString.copyFromUtf8(json.replace('\'', '"')), type);
+    return ValueMapping.INSTANCE.readValue(ByteString.copyFromUtf8(json.replace('\'', '"')), type);
   }
 
   @Test
@@ -121,11 +121,14 @@ class PresentPrimitivesTest {
     assertThat(readJson("{'cents':199}", Fare.class).cents()).isEqualTo(19_900);
   }
 
-  /** 866e7f8 refused it, and b04c882 read it as 0. */
+  /** Serialization omits it, so new tasks read it as 0. */
   @Test
-  void absentComponentWithAConverterIsZeroOnlyInTasksThatBeganSo() {
-    assertThatThrownBy(() -> readJson("{}", Fare.class)).isInstanceOf(InvalidJsonException.class);
-    assertThat(JsonCodec.GETTER_CHECKED_VALUE.readValue(ByteString.copyFromUtf8("{}"), Fare.class))
+  void absentComponentWithAConverterDependsOnTheMapping() {
+    assertThatThrownBy(
+            () -> LegacyReaders.PROBED.readValue(ByteString.copyFromUtf8("{}"), Fare.class))
+        .isInstanceOf(InvalidJsonException.class);
+    assertThat(readJson("{}", Fare.class)).isEqualTo(new Fare(0));
+    assertThat(LegacyReaders.GETTER_CHECKED.readValue(ByteString.copyFromUtf8("{}"), Fare.class))
         .isEqualTo(new Fare(0));
   }
 
@@ -158,7 +161,6 @@ class PresentPrimitivesTest {
   }
 
   @Test
-  @ExpectedFailure("T-present-primitive")
   void acceptsAMissingComponentThatTheParentIgnores() {
     record Room(int nights) {}
     record Reservation(@JsonIgnoreProperties("nights") Room room) {}

@@ -1,4 +1,4 @@
-package dev.baton.sdk.runtime;
+package dev.baton.sdk.legacy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;

@@ -1,4 +1,4 @@
-package dev.baton.protocol.json;
+package dev.baton.sdk.mapping;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,11 +8,14 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.google.protobuf.ByteString;
-import dev.baton.testsupport.ExpectedFailure;
+import dev.baton.protocol.json.InvalidJsonException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -124,6 +127,46 @@ class RequiredPrimitivesTest {
     }
   }
 
+  @JsonDeserialize(builder = Ticket.Builder.class)
+  record Ticket(long amount, int quantity) {
+    static class Builder {
+      private long amount;
+      private int quantity;
+
+      public Builder withAmount(long amount) {
+        this.amount = amount;
+        return this;
+      }
+
+      public Builder withQuantity(int quantity) {
+        this.quantity = quantity;
+        return this;
+      }
+
+      public Ticket build() {
+        return new Ticket(amount, Math.max(1, quantity));
+      }
+    }
+  }
+
+  static class Deposit {
+    private long cents;
+
+    public long getAmount() {
+      return cents;
+    }
+
+    public void setAmount(long amount) {
+      cents = amount;
+    }
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
+  @JsonSubTypes(@JsonSubTypes.Type(Voucher.class))
+  interface Tender {}
+
+  record Voucher(List<TaxedPayment> payments) implements Tender {}
+
   static class Order {
     @JsonUnwrapped public Payment payment;
   }
@@ -140,8 +183,12 @@ class RequiredPrimitivesTest {
       int hitCount,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) int percent) {}
 
+  private static <T> T readAsReleased(String json, Class<T> type) {
+    return LegacyReaders.PROBED.readValue(ByteString.copyFromUtf8(json.replace('\'', '"')), type);
+  }
+
   private static <T> T readJson(String json, Class<T> type) {
-    return JsonCodec.TYPED_VALUE.readValue(ByteString.copyFromUtf8(json.replace('\'', '"')), type);
+    return ValueMapping.INSTANCE.readValue(ByteString.copyFromUtf8(json.replace('\'', '"')), type);
   }
 
   @ParameterizedTest
@@ -176,52 +223,68 @@ class RequiredPrimitivesTest {
   }
 
   @Test
-  void refusesAMissingAmountWithoutAGetter() {
-    assertThatThrownBy(() -> readJson("{}", WriteOnlyPayment.class))
-        .isInstanceOf(InvalidJsonException.class);
+  void checksASetterWithAGetterAndABuilder() {
+    assertThat(readJson("{'amount':0}", Deposit.class).getAmount()).isZero();
+    assertThat(readJson("{'amount':0}", Ticket.class)).isEqualTo(new Ticket(0, 1));
+    for (Class<?> type : List.of(Deposit.class, Ticket.class)) {
+      assertThatThrownBy(() -> readJson("{}", type)).hasMessageContaining("/amount");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      classes = {WriteOnlyPayment.class, ForwardingPayment.class, TaxedPayment.class, Tender.class})
+  void refusesATypeWithAPrimitiveThatCannotBeRead(Class<?> type) {
+    assertThatThrownBy(() -> readJson("{}", type))
+        .hasMessageContainingAll("Payment would be 0", "Give the class a getter");
   }
 
   @Test
-  @ExpectedFailure("K44")
-  void refusesAMissingAmountThatASetterForwards() {
-    assertThatThrownBy(() -> readJson("{}", ForwardingPayment.class))
-        .isInstanceOf(InvalidJsonException.class);
-  }
-
-  @Test
-  @ExpectedFailure("K44")
-  void refusesAMissingAmountWhoseSetterMatchesSeveralFields() {
-    assertThatThrownBy(() -> readJson("{'tax':1}", TaxedPayment.class))
-        .isInstanceOf(InvalidJsonException.class);
-  }
-
-  @Test
-  @ExpectedFailure("K44")
-  void refusesAMissingAmountInANonStaticInnerClass() {
+  void refusesAPrimitiveInANonStaticInnerClass() {
     assertThatThrownBy(() -> readJson("{'price':{}}", MappingSamples.InnerReply.class))
-        .hasMessageContaining("/price/cents");
+        .hasMessageContainingAll("\"cents\"", "InnerPrice", "Make the class static");
+  }
+
+  @Test
+  void constructsEachValueOnce() {
+    record Counted(long amount) {
+      static final AtomicInteger constructionCount = new AtomicInteger();
+
+      Counted {
+        constructionCount.incrementAndGet();
+      }
+    }
+
+    assertThat(readJson("{'amount':1}", Counted.class).amount()).isEqualTo(1);
+    assertThat(Counted.constructionCount).hasValue(1);
+  }
+
+  @Test
+  void taskInFlightRefusesAMissingAmountWithoutAGetter() {
+    assertThatThrownBy(() -> readAsReleased("{}", WriteOnlyPayment.class))
+        .isInstanceOf(InvalidJsonException.class);
   }
 
   @Test
   void acceptsDeclaredDefaultsAndAnAlternativeSetterWithoutGetters() {
-    WriteOnlyOrder order = readJson("{'amount':0}", WriteOnlyOrder.class);
+    WriteOnlyOrder order = readAsReleased("{'amount':0}", WriteOnlyOrder.class);
 
     assertThat(order.readQuantity()).isEqualTo(1);
     assertThat(order.taxCents).isEqualTo(5);
-    assertThat(readJson("{'amount':0}", WriteOnlyPayment.class).cents).isZero();
+    assertThat(readAsReleased("{'amount':0}", WriteOnlyPayment.class).cents).isZero();
   }
 
   @Test
   void refusesAPrimitiveThatIsMissingFromABuilder() {
-    assertThatThrownBy(() -> readJson("{'feeCents':1}", Invoice.class))
+    assertThatThrownBy(() -> readAsReleased("{'feeCents':1}", Invoice.class))
         .hasMessageContaining("/amount");
-    assertThatThrownBy(() -> readJson("{'amount':1}", Invoice.class))
+    assertThatThrownBy(() -> readAsReleased("{'amount':1}", Invoice.class))
         .hasMessageContaining("Expected one value of type long");
   }
 
   @Test
   void acceptsExplicitZerosAndTheDefaultsOfABuild() {
-    Invoice invoice = readJson("{'amount':0,'feeCents':0}", Invoice.class);
+    Invoice invoice = readAsReleased("{'amount':0,'feeCents':0}", Invoice.class);
 
     assertThat(invoice.amount()).isZero();
     assertThat(invoice.quantity()).isEqualTo(1);

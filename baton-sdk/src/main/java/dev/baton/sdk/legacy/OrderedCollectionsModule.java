@@ -1,4 +1,4 @@
-package dev.baton.protocol.json;
+package dev.baton.sdk.legacy;
 
 import com.fasterxml.jackson.databind.AbstractTypeResolver;
 import com.fasterxml.jackson.databind.DeserializationConfig;

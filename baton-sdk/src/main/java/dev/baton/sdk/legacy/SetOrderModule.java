@@ -1,4 +1,4 @@
-package dev.baton.protocol.json;
+package dev.baton.sdk.legacy;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.BeanDescription;
@@ -12,8 +12,8 @@ import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.type.CollectionType;
 import com.fasterxml.jackson.databind.type.MapType;
-import dev.baton.protocol.json.OrderedCollectionsModule.JsonOrderMap;
-import dev.baton.protocol.json.OrderedCollectionsModule.JsonOrderSet;
+import dev.baton.sdk.legacy.OrderedCollectionsModule.JsonOrderMap;
+import dev.baton.sdk.legacy.OrderedCollectionsModule.JsonOrderSet;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;

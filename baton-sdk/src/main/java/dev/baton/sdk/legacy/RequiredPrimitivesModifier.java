@@ -1,4 +1,4 @@
-package dev.baton.protocol.json;
+package dev.baton.sdk.legacy;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -26,7 +26,7 @@ import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.google.common.base.Defaults;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
-import dev.baton.protocol.json.ZeroChecks.ZeroCheck;
+import dev.baton.sdk.legacy.ZeroChecks.ZeroCheck;
 import java.io.IOException;
 import java.lang.reflect.Modifier;
 import java.util.HashSet;

@@ -1,4 +1,4 @@
-package dev.baton.protocol.json;
+package dev.baton.sdk.mapping;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonAnySetter;

@@ -1,4 +1,4 @@
-package dev.baton.protocol.json;
+package dev.baton.sdk.legacy;
 
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -9,6 +9,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import com.google.protobuf.ByteString;
+import dev.baton.protocol.json.JsonCodec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,4 +1,4 @@
-package dev.baton.protocol.json;
+package dev.baton.sdk.legacy;
 
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -7,8 +7,12 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
+import dev.baton.protocol.json.InvalidJsonException;
+import dev.baton.protocol.json.JsonCodec;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +57,7 @@ final class PrimitiveChecker {
 
   private @Nullable Exception findPrimitiveMismatch(ByteString json, Class<?> type) {
     try {
-      checkingCodec.mapValue(json, type, null, null);
+      checkingCodec.mapValue(json, type, UnaryOperator.identity(), Map.of());
       return null;
     } catch (IOException | RuntimeException e) {
       return Throwables.getCausalChain(e).stream().anyMatch(PrimitiveChecker::isPrimitiveMismatch)

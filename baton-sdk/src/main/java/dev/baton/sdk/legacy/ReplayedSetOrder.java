@@ -1,9 +1,9 @@
-package dev.baton.sdk.runtime;
+package dev.baton.sdk.legacy;
 
-import static dev.baton.sdk.runtime.BodyArrays.compareArrays;
-import static dev.baton.sdk.runtime.BodyArrays.listArrays;
-import static dev.baton.sdk.runtime.BodyArrays.normalizeJson;
-import static dev.baton.sdk.runtime.BodyArrays.parseBody;
+import static dev.baton.sdk.legacy.BodyArrays.compareArrays;
+import static dev.baton.sdk.legacy.BodyArrays.listArrays;
+import static dev.baton.sdk.legacy.BodyArrays.normalizeJson;
+import static dev.baton.sdk.legacy.BodyArrays.parseBody;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.HashMultiset;
@@ -12,7 +12,6 @@ import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.json.InvalidJsonException;
 import dev.baton.protocol.json.JsonCodec;
-import dev.baton.protocol.json.SetOrder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -37,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: each repetition adds a recorded order, selects the hash order, gets further, or
  * uses up a candidate of a {@link Search}, so they end.
  */
-final class ReplayedSetOrder implements SetOrder {
+public final class ReplayedSetOrder implements SetOrder {
   /** Bounds the replays for one array. The candidates are the sets that were mapped last. */
   private static final int MAX_CANDIDATE_COUNT = 32;
 
@@ -75,7 +74,7 @@ final class ReplayedSetOrder implements SetOrder {
   private int candidateIndex;
   private boolean hasMappedSet;
 
-  ReplayedSetOrder() {
+  public ReplayedSetOrder() {
     this(Map.of(), Map.of(), null);
   }
 
@@ -106,7 +105,7 @@ final class ReplayedSetOrder implements SetOrder {
    * Returns the order for another replay after {@code difference}, or null if none is left. The
    * bodies are empty unless the mismatch is between two requests.
    */
-  @Nullable ReplayedSetOrder findNextOrder(
+  public @Nullable ReplayedSetOrder findNextOrder(
       String difference,
       int unmatchedStepCount,
       ByteString recordedBody,
@@ -168,7 +167,7 @@ final class ReplayedSetOrder implements SetOrder {
   }
 
   /** The hash order is a guess, so a mismatch that it causes is not the one to report. */
-  String selectDifference(String latestDifference) {
+  public String selectDifference(String latestDifference) {
     return originalDifference == null ? latestDifference : originalDifference;
   }
 

@@ -1,4 +1,4 @@
-package dev.baton.protocol.json;
+package dev.baton.sdk.mapping;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,13 +9,15 @@ import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.protobuf.ByteString;
-import dev.baton.testsupport.ExpectedFailure;
+import dev.baton.protocol.json.InvalidJsonException;
+import dev.baton.protocol.json.JsonCodec;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,8 +25,16 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Compares the codecs of task code with {@link JsonCodec#PAYLOAD}, the mapping of 866e7f8. */
 class MappingDifferentialTest {
-  private static final List<JsonCodec> CODECS =
-      List.of(JsonCodec.TYPED_VALUE, JsonCodec.GETTER_CHECKED_VALUE, JsonCodec.LENIENT_VALUE);
+  private static final List<ValueReader> CODECS =
+      List.of(LegacyReaders.PROBED, LegacyReaders.GETTER_CHECKED, LegacyReaders.LENIENT);
+
+  private static final Set<Class<?>> REFUSED_TYPES =
+      Set.of(
+          MappingSamples.InnerReply.class,
+          RequiredPrimitivesTest.WriteOnlyPayment.class,
+          RequiredPrimitivesTest.ForwardingPayment.class,
+          RequiredPrimitivesTest.WriteOnlyOrder.class,
+          RequiredPrimitivesTest.Invoice.class);
 
   static Stream<MappingSamples.Sample> listSamples() {
     return MappingSamples.SAMPLES.stream();
@@ -55,17 +65,37 @@ class MappingDifferentialTest {
   @MethodSource("listSamples")
   void differsOnlyByRefusingAMissingPrimitive(MappingSamples.Sample sample) {
     JsonNode root = JsonCodec.PAYLOAD.readTree(encodeJson(sample.json()));
-    // See PresentPrimitivesTest.absentComponentWithAConverterIsZeroOnlyInTasksThatBeganSo.
-    List<JsonCodec> codecs =
+    // See PresentPrimitivesTest.absentComponentWithAConverterDependsOnTheMapping.
+    List<ValueReader> codecs =
         sample.type() == PresentPrimitivesTest.Fare.class
-            ? List.of(JsonCodec.TYPED_VALUE, JsonCodec.LENIENT_VALUE)
+            ? List.of(LegacyReaders.PROBED, LegacyReaders.LENIENT)
             : CODECS;
     for (JsonNode mutation : listMutations(root)) {
       codecs.forEach(codec -> compareMappings(codec, mutation, sample.type()));
     }
   }
 
-  private static void compareMappings(JsonCodec codec, JsonNode document, Class<?> type) {
+  @ParameterizedTest
+  @MethodSource("listSamples")
+  void newTaskRefusesTheTypeOrDiffersOnlyByRefusingAMissingPrimitive(MappingSamples.Sample sample) {
+    ByteString json = encodeJson(sample.json());
+    if (REFUSED_TYPES.contains(sample.type())) {
+      assertThatThrownBy(() -> ValueMapping.INSTANCE.checkType(sample.type()))
+          .hasMessageContaining("box the property");
+      return;
+    }
+    assertSameValue(
+        ValueMapping.INSTANCE.readValue(json, sample.type()),
+        JsonCodec.PAYLOAD.readValue(json, sample.type()));
+    for (JsonNode mutation : listMutations(JsonCodec.PAYLOAD.readTree(json))) {
+      // See PresentPrimitivesTest.absentComponentWithAConverterDependsOnTheMapping.
+      if (sample.type() != PresentPrimitivesTest.Fare.class || !mutation.isEmpty()) {
+        compareMappings(ValueMapping.INSTANCE, mutation, sample.type());
+      }
+    }
+  }
+
+  private static void compareMappings(ValueReader codec, JsonNode document, Class<?> type) {
     ByteString json = JsonCodec.PAYLOAD.writeValue(document);
     Object expected;
     try {
@@ -78,7 +108,7 @@ class MappingDifferentialTest {
     try {
       assertSameValue(codec.readValue(json, type), expected);
     } catch (InvalidJsonException e) {
-      assertThat(codec).isNotSameAs(JsonCodec.LENIENT_VALUE);
+      assertThat(codec).isNotSameAs(LegacyReaders.LENIENT);
       assertThat(e)
           .as("%s", document)
           .hasMessageFindingMatch("Expected one value of type (long|int|boolean|double|\\[[JI]) ");
@@ -112,7 +142,7 @@ class MappingDifferentialTest {
     for (String json :
         List.of("{'inner':{'price':{'cents':1}}}", "{'empty':{'contact':null}}", "{}")) {
       assertThatThrownBy(
-              () -> JsonCodec.TYPED_VALUE.readValue(encodeJson(json), MappingSamples.Reply.class))
+              () -> LegacyReaders.PROBED.readValue(encodeJson(json), MappingSamples.Reply.class))
           .hasMessageContaining("/amount");
     }
   }
@@ -133,26 +163,26 @@ class MappingDifferentialTest {
   @ParameterizedTest
   @MethodSource("listIncompleteSamples")
   void refusesAMissingPrimitiveWhoseNameHasAValueElsewhere(MappingSamples.Sample sample) {
-    for (JsonCodec codec : List.of(JsonCodec.TYPED_VALUE, JsonCodec.GETTER_CHECKED_VALUE)) {
+    for (ValueReader codec :
+        List.of(ValueMapping.INSTANCE, LegacyReaders.PROBED, LegacyReaders.GETTER_CHECKED)) {
       assertThatThrownBy(() -> codec.readValue(encodeJson(sample.json()), sample.type()))
           .hasMessageContaining("Expected one value of type long");
     }
   }
 
   @Test
-  @ExpectedFailure("K44")
   void refusesAMissingPrimitiveAfterAPrimitiveTypeId() {
     record Order(MappingSamples.Discriminated item, long total) {}
     ByteString json = encodeJson("{'item':{'value':{'cents':1}}}");
 
-    assertThatThrownBy(() -> JsonCodec.TYPED_VALUE.readValue(json, Order.class))
+    assertThatThrownBy(() -> ValueMapping.INSTANCE.readValue(json, Order.class))
         .hasMessageContaining("/total");
   }
 
   @Test
   void mapsANullDeclaredAsEmptyToAHashMap() {
     ByteString json = encodeJson("{'centsByDate':null}");
-    for (JsonCodec codec : CODECS) {
+    for (ValueReader codec : CODECS) {
       assertThat(codec.readValue(json, MappingSamples.EmptyCalendar.class).centsByDate())
           .isExactlyInstanceOf(HashMap.class);
     }
@@ -160,7 +190,7 @@ class MappingDifferentialTest {
 
   @Test
   void refusesANullElementOfAPrimitiveArray() {
-    assertThatThrownBy(() -> JsonCodec.TYPED_VALUE.readValue(encodeJson("[null]"), long[].class))
+    assertThatThrownBy(() -> ValueMapping.INSTANCE.readValue(encodeJson("[null]"), long[].class))
         .isInstanceOf(InvalidJsonException.class);
   }
 }

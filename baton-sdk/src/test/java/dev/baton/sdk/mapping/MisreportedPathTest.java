@@ -1,4 +1,4 @@
-package dev.baton.protocol.json;
+package dev.baton.sdk.mapping;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,9 +11,9 @@ import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.google.protobuf.ByteString;
-import dev.baton.protocol.json.MappingSamples.Amount;
-import dev.baton.protocol.json.MappingSamples.Sample;
-import dev.baton.testsupport.ExpectedFailure;
+import dev.baton.protocol.json.JsonCodec;
+import dev.baton.sdk.mapping.MappingSamples.Amount;
+import dev.baton.sdk.mapping.MappingSamples.Sample;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
@@ -26,6 +26,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Documents for which Jackson's path to a missing primitive can lead to another value. */
 class MisreportedPathTest {
+  private static final List<ValueReader> READERS =
+      List.of(ValueMapping.INSTANCE, LegacyReaders.PROBED);
+
   record Refund(Amount fee, boolean paid) {}
 
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
@@ -42,7 +45,7 @@ class MisreportedPathTest {
           @JsonSubTypes({
             @JsonSubTypes.Type(value = Amount.class, name = "record"),
             @JsonSubTypes.Type(value = MappingSamples.Price.class, name = "bean"),
-            @JsonSubTypes.Type(value = RequiredPrimitivesTest.Invoice.class, name = "builder"),
+            @JsonSubTypes.Type(value = RequiredPrimitivesTest.Ticket.class, name = "builder"),
             @JsonSubTypes.Type(value = Fare.class, name = "fare"),
             @JsonSubTypes.Type(value = Refund.class, name = "refund"),
             @JsonSubTypes.Type(value = Discount.class, name = "discount")
@@ -112,8 +115,10 @@ class MisreportedPathTest {
   void refusesAMissingPrimitive(Sample sample) {
     ByteString json = encodeJson(sample.json());
 
-    assertThatThrownBy(() -> JsonCodec.TYPED_VALUE.readValue(json, sample.type()))
-        .hasMessageFindingMatch("Expected one value of type (long|boolean)");
+    for (ValueReader reader : READERS) {
+      assertThatThrownBy(() -> reader.readValue(json, sample.type()))
+          .hasMessageFindingMatch("Expected one value of type (long|boolean)");
+    }
   }
 
   @ParameterizedTest
@@ -121,7 +126,7 @@ class MisreportedPathTest {
   void keepsTheMappingOfTasksThatBeganWithoutTheProbe(Sample sample) {
     ByteString json = encodeJson(sample.json());
 
-    for (JsonCodec codec : List.of(JsonCodec.PATH_CHECKED_VALUE, JsonCodec.GETTER_CHECKED_VALUE)) {
+    for (ValueReader codec : List.of(LegacyReaders.PATH_CHECKED, LegacyReaders.GETTER_CHECKED)) {
       assertThat((Object) codec.readValue(json, sample.type()))
           .usingRecursiveComparison()
           .isEqualTo(JsonCodec.PAYLOAD.readValue(json, sample.type()));
@@ -146,36 +151,35 @@ class MisreportedPathTest {
   void mapsACompleteDocument(Sample sample) {
     ByteString json = encodeJson(sample.json());
 
-    assertThat((Object) JsonCodec.TYPED_VALUE.readValue(json, sample.type()))
-        .isEqualTo(JsonCodec.PAYLOAD.readValue(json, sample.type()));
+    for (ValueReader reader : READERS) {
+      assertThat((Object) reader.readValue(json, sample.type()))
+          .isEqualTo(JsonCodec.PAYLOAD.readValue(json, sample.type()));
+    }
   }
 
   @Test
-  @ExpectedFailure("K44")
   void refusesAMissingPrimitiveWithItsOwnDeserializer() {
     ByteString json = encodeJson("{'type':'fare','cents':199,'details':{}}");
 
-    assertThatThrownBy(() -> JsonCodec.TYPED_VALUE.readValue(json, Order.class))
+    assertThatThrownBy(() -> ValueMapping.INSTANCE.readValue(json, Order.class))
         .hasMessageContaining("Expected one value of type long");
   }
 
   @Test
-  @ExpectedFailure("K44")
   void refusesAMissingPrimitiveAfterManyMaps() {
     ByteString json =
         encodeJson(
             "{'type':'record','cents':199,%s,'details':{}}".formatted(createTaxesJson(1_000)));
 
-    assertThatThrownBy(() -> JsonCodec.TYPED_VALUE.readValue(json, Order.class))
+    assertThatThrownBy(() -> ValueMapping.INSTANCE.readValue(json, Order.class))
         .hasMessageContaining("Expected one value of type long");
   }
 
   @Test
-  @ExpectedFailure("K44")
   void refusesAMissingPrimitiveInAMergedObject() {
     ByteString json = encodeJson("{'price':{},'count':1}");
 
-    assertThatThrownBy(() -> JsonCodec.TYPED_VALUE.readValue(json, MappingSamples.Merged.class))
+    assertThatThrownBy(() -> ValueMapping.INSTANCE.readValue(json, MappingSamples.Merged.class))
         .hasMessageContaining("Expected one value of type long");
   }
 }
