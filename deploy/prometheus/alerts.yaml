@@ -49,6 +49,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.provider }} contradicts the saved outcome of {{ $value }} effects."
+      - alert: BatonHeldTasks
+        expr: sum(baton_held_tasks) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} tasks have survived a data loss, and send nothing until an operator releases them."
       - alert: BatonCompensationFailed
         expr: sum(baton_compensation_failed_tasks) > 0
         for: 1m

@@ -67,6 +67,37 @@ class ClientCommandsTest {
   }
 
   @Test
+  void resendSubmitsOnlyThePreviewedEffectsAndOnlyAfterConfirmation() {
+    String preview =
+        "{'results':[{'effect':{'effect_key':'k1','provider':'card'}},{'effect_key':'k2','code':'OUTCOME_CONFLICT'}]}";
+    addReply(200, preview);
+    assertThat(runClient("effect resend k1 k2 --reason lost").errors()).contains("Add --yes");
+    assertThat(requests).singleElement().asString().contains("\"dry_run\":true");
+
+    addReply(200, preview);
+    addReply(200, "{'results':[{'effect_key':'k1','saved':true,'repeated':false}]}");
+    Result result = runClient("effect resend k1 k2 --reason lost --sender-off --yes");
+
+    assertThat(requests.getLast())
+        .contains("\"effect_keys\":[\"k1\"]", "\"sender_off\":true", "\"dry_run\":false");
+    assertThat(result.output())
+        .contains("Saved the request to resend 1 effects", "OUTCOME_CONFLICT");
+    assertThat(result.exitCode()).isEqualTo(4);
+  }
+
+  @Test
+  void releaseAllSelectsTheHeldTasks() {
+    addReply(200, "{'tasks':[{'id':'trip'}]}");
+    addReply(200, "{'results':[{'id':'trip','result':'changed'}]}");
+
+    assertThat(runClient("task release-all --reason checked --yes").exitCode()).isZero();
+
+    assertThat(requests.getLast())
+        .startsWith("POST /v1/bulk/release ")
+        .contains("\"filter\":{\"held\":true}", "\"task_ids\":[\"trip\"]");
+  }
+
+  @Test
   void startReportsLabelsThatWereNotSaved() {
     addReply(200, "{'id':'trip','labels_saved':false}");
 

@@ -117,6 +117,31 @@ public final class BatonClient implements AutoCloseable {
     httpClient.sendRequest("POST", createTaskPath(taskId) + "/cancel", ByteString.EMPTY);
   }
 
+  /**
+   * States that no attempt of an unresolved effect up to {@code attempt} was applied, and has it
+   * sent once more with the same key and bytes. It needs an operator's token.
+   *
+   * @throws BatonException with the code {@code CALL_IN_FLIGHT} while an attempt can still arrive
+   */
+  public void resendEffect(String effectKey, int attempt, String reason)
+      throws InterruptedException {
+    httpClient.sendRequest(
+        "POST",
+        PathTemplate.expandPath("/v1/effects/{key}/resend", List.of(effectKey)),
+        JsonCodec.ENVELOPE.writeValue(Map.of("attempt", attempt, "reason", reason)));
+  }
+
+  /**
+   * Lets a task that has survived a data loss send its further effects. It needs an operator's
+   * token.
+   */
+  public void releaseTask(String taskId, String reason) throws InterruptedException {
+    httpClient.sendRequest(
+        "POST",
+        createTaskPath(taskId) + "/release",
+        JsonCodec.ENVELOPE.writeValue(Map.of("reason", reason)));
+  }
+
   public TaskStatus getStatus(String taskId) throws InterruptedException {
     return fetchStatus(createTaskPath(taskId));
   }

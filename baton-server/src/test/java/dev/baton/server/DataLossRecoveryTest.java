@@ -57,6 +57,30 @@ class DataLossRecoveryTest extends ServerTestBase {
     assertThat(client.awaitResult("later", Integer.class, TIMEOUT)).isEqualTo(2);
     assertThat(cluster.fetchPath("b1", "/v1/tasks/survivor").body()).contains("\"data_loss\"");
     assertThat(receivedKeys).hasSize(2).doesNotHaveDuplicates();
+
+    assertThat(cluster.fetchPath("b1", "/v1/providers").body()).contains("\"held_task_count\":1");
+    assertThat(cluster.fetchPath("b1", "/v1/tasks?held=true").body())
+        .contains("survivor")
+        .doesNotContain("later");
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> {
+              var metrics = new StringBuilder();
+              for (String name : List.of("a1", "b1", "c1")) {
+                metrics.append(cluster.fetchPath(name, "/metrics").body());
+              }
+              return metrics.indexOf("baton_held_tasks 1.0") >= 0;
+            });
+    String release = "{\"filter\": {\"held\": true}, \"dry_run\": false, \"reason\": \"Checked\"}";
+    assertThat(cluster.sendRequest("c1", "POST", "/v1/bulk/release", release).body())
+        .contains("\"changed\"");
+    try (var operator = new BatonClient(cluster.createEndpoint("a1", "operator"), TIMEOUT)) {
+      operator.releaseTask("survivor", "Checked");
+    }
+    assertThat(cluster.fetchPath("b1", "/v1/providers").body()).contains("\"held_task_count\":0");
+    assertThat(cluster.fetchPath("b1", "/v1/tasks/survivor").body()).contains("\"data_loss\"");
+    assertThat(receivedKeys).hasSize(2);
   }
 
   @Test

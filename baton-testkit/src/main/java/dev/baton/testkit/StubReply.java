@@ -75,6 +75,11 @@ public final class StubReply {
     return createReply(AttemptStatus.ATTEMPT_STATUS_NOT_APPLIED, statusCode, Map.of());
   }
 
+  /** The provider does not apply the call and no reply arrives, so that the outcome is unknown. */
+  public static StubReply loseRequest() {
+    return refuseWith(503).withLostReply();
+  }
+
   /** A 202 reply. The step waits for {@link #withWebhook} or {@link TestTask#resolveEffect}. */
   public static StubReply acceptWith(Object body) {
     return createReply(AttemptStatus.ATTEMPT_STATUS_ACCEPTED, 202, body);

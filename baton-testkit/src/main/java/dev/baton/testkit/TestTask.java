@@ -4,9 +4,13 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.baton.protocol.Attribution;
 import dev.baton.protocol.CancelTask;
 import dev.baton.protocol.Command;
+import dev.baton.protocol.DataLoss;
 import dev.baton.protocol.EffectProgressed;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.Outcome;
+import dev.baton.protocol.ReleaseTask;
+import dev.baton.protocol.ResendEffect;
 import dev.baton.protocol.ResolveEffect;
 import dev.baton.protocol.RetryTask;
 import dev.baton.protocol.SignalTask;
@@ -14,12 +18,14 @@ import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.StepScheduled;
 import dev.baton.protocol.StepState;
+import dev.baton.protocol.TaskSnapshot;
 import dev.baton.protocol.TaskState;
 import dev.baton.protocol.TerminateTask;
 import dev.baton.sdk.runtime.Payloads;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** A task of a {@link TaskTestEnvironment}, with the actions of clients and operators. */
 public final class TestTask {
@@ -66,7 +72,10 @@ public final class TestTask {
                 TerminateTask.newBuilder().setTaskId(taskId).setAttribution(ATTRIBUTION)));
   }
 
-  /** Supplies the outcome of an unresolved or accepted effect, as an operator or a webhook does. */
+  /**
+   * Supplies the outcome of an unresolved or accepted effect, as an operator or a webhook does. For
+   * a call that was not applied, time first advances until it cannot arrive any more.
+   */
   public void resolveEffect(String stepName, StubReply outcome) {
     StepScheduled effect =
         listSteps().stream()
@@ -76,7 +85,48 @@ public final class TestTask {
                 () ->
                     new AssertionError(
                         "Step \"" + stepName + "\" is not unresolved or accepted: " + this));
+    if (outcome.getResult().getOutcome() == Outcome.OUTCOME_NOT_APPLIED) {
+      awaitDeliveryDeadline(stepName);
+    }
     shard.executeCommand(createResolution(effect, outcome));
+  }
+
+  /** Advances time until the unresolved effect cannot arrive any more, and has it sent again. */
+  public void resendEffect(String stepName) {
+    awaitDeliveryDeadline(stepName);
+    EffectSummary effect =
+        findUnresolvedEffect(stepName)
+            .orElseThrow(
+                () -> new AssertionError("Step \"" + stepName + "\" is not unresolved: " + this));
+    shard.executeCommand(
+        Command.newBuilder()
+            .setResendEffect(
+                ResendEffect.newBuilder()
+                    .setStep(effect.getStep())
+                    .setAttempt(effect.getAttemptCount())
+                    .setAttribution(ATTRIBUTION)));
+  }
+
+  /** Holds this task and all earlier ones, as an accepted data loss does. No write is lost. */
+  public void surviveDataLoss() {
+    TaskSnapshot task = shard.getTask(taskId);
+    shard.executeCommand(
+        Command.newBuilder()
+            .setRecordDataLoss(
+                DataLoss.newBuilder()
+                    .setAccepted(true)
+                    .setLastInstance(task.getSummary().getInstance())
+                    .setTimeMillis(task.getEventsList().getLast().getTimeMillis())));
+    // Only a release at a later time counts for this loss.
+    shard.runUntil(() -> false, Duration.ofMillis(1));
+  }
+
+  /** Lets a task that has survived a data loss send its further effects. */
+  public void release() {
+    shard.executeCommand(
+        Command.newBuilder()
+            .setReleaseTask(
+                ReleaseTask.newBuilder().setTaskId(taskId).setAttribution(ATTRIBUTION)));
   }
 
   /**
@@ -152,6 +202,21 @@ public final class TestTask {
                         .setStepIndex(effect.getStepIndex()))
                 .setResult(outcome.getResult())
                 .setAttribution(ATTRIBUTION));
+  }
+
+  private Optional<EffectSummary> findUnresolvedEffect(String stepName) {
+    return shard.getTask(taskId).getUnresolvedEffectsList().stream()
+        .filter(effect -> effect.getStepName().equals(stepName))
+        .findFirst();
+  }
+
+  private void awaitDeliveryDeadline(String stepName) {
+    shard.runUntil(
+        () ->
+            findUnresolvedEffect(stepName)
+                .map(effect -> effect.getInFlightUntilMillis() == 0)
+                .orElse(true),
+        DEFAULT_TIMEOUT);
   }
 
   private boolean awaitsOutcome(StepScheduled step) {

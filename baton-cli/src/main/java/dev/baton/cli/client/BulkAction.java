@@ -27,6 +27,7 @@ final class BulkAction {
   private int changedCount;
   private int skippedCount;
   private String lastFailure = "";
+  private String lastSkipDetail = "";
 
   BulkAction(BulkOptions options, String action, @Nullable Integer toTypeVersion) {
     checkArgument(
@@ -37,7 +38,8 @@ final class BulkAction {
     this.action = action;
     path = ApiPath.of("/v1/bulk/{action}", action);
     request = options.reason.createBody().put("to_type_version", toTypeVersion).removeNulls();
-    request.set("filter", options.filter.createFilter());
+    ObjectNode filter = options.filter.createFilter();
+    request.set("filter", action.equals("release") ? filter.put("held", true) : filter);
     output = options.client.createOutput();
   }
 
@@ -51,9 +53,9 @@ final class BulkAction {
         preview.printText(output, action);
       }
       int exitCode = ExitCodes.SUCCESS;
-      if (options.isDryRun || taskIds.isEmpty()) {
+      if (options.confirmation.isDryRun || taskIds.isEmpty()) {
         output.printDocument(document, () -> {});
-      } else if (!options.confirmAction(action, taskIds.size())) {
+      } else if (!options.confirmation.confirmAction(action, taskIds.size(), "tasks")) {
         output.printDocument(document, () -> {});
         output.printWarning("No task was changed. Add --yes to proceed.");
         return ExitCodes.FAILURE;
@@ -100,7 +102,10 @@ final class BulkAction {
     for (JsonNode result : client.sendJson("POST", path, body).path("results")) {
       switch (result.path("result").asText()) {
         case "changed" -> changedCount++;
-        case "skipped" -> skippedCount++;
+        case "skipped" -> {
+          skippedCount++;
+          lastSkipDetail = result.path("detail").asText();
+        }
         default -> {
           unconfirmedIds.add(result.path("id").asText());
           lastFailure = result.path("code").asText() + ": " + result.path("detail").asText();
@@ -118,6 +123,9 @@ final class BulkAction {
             .put("unconfirmed_count", unconfirmedCount),
         "Saved the request to %s %d tasks. Skipped %d that had changed since the preview."
             .formatted(action, changedCount, skippedCount));
+    if (skippedCount > 0) {
+      output.printWarning("The last task that was skipped: " + lastSkipDetail);
+    }
     if (unconfirmedCount == 0) {
       return ExitCodes.SUCCESS;
     }

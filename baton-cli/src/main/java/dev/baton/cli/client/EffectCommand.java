@@ -24,12 +24,24 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "effect",
     addMethodSubcommands = false,
-    description = "Lists and resolves provider calls with unknown outcomes.")
+    description = "Lists, resolves and resends provider calls with unknown outcomes.")
 public final class EffectCommand {
   private static final Splitter KEY_SPLITTER =
       Splitter.on(CharMatcher.whitespace().or(CharMatcher.is('\uFEFF'))).omitEmptyStrings();
   private static final List<String> LIST_COLUMNS =
-      List.of("effect_key", "provider", "task_id", "step_name", "reason", "unresolved_at");
+      List.of(
+          "effect_key",
+          "provider",
+          "task_id",
+          "step_name",
+          "reason",
+          "unresolved_at",
+          "attempt_count",
+          "in_flight_until");
+  private static final String KEY_SYNTAX =
+      "An effect key, or @FILE or @- with one key on each line.";
+  private static final String SENDER_OFF =
+      "States that the unreachable server which sent the call is off, so the call cannot arrive any more.";
   private static final List<String> RESULT_COLUMNS =
       List.of("effect_key", "saved", "task_id", "code", "detail");
   private static final List<String> STEP_FIELDS =
@@ -100,10 +112,7 @@ public final class EffectCommand {
       description = "Saves the outcome that the provider's records show. It cannot be changed.")
   int resolveEffects(
       @Mixin ClientOptions options,
-      @Parameters(
-              paramLabel = "KEY",
-              arity = "1..*",
-              description = "An effect key, or @FILE or @- with one key on each line.")
+      @Parameters(paramLabel = "KEY", arity = "1..*", description = KEY_SYNTAX)
           List<String> arguments,
       @Option(
               names = "--outcome",
@@ -122,9 +131,13 @@ public final class EffectCommand {
               defaultValue = "null",
               description = "The reply that the task sees: " + Arguments.JSON_SYNTAX)
           String body,
+      @Option(names = "--sender-off", description = SENDER_OFF) @Nullable Boolean isSenderOff,
       @Mixin ReasonOption reason)
       throws IOException, InterruptedException {
     ObjectNode request = reason.createBody().put("outcome", outcome).put("status_code", statusCode);
+    if (isSenderOff != null) {
+      request.put("sender_off", isSenderOff);
+    }
     request.set("body", Arguments.readJson("--body", body));
     List<String> effectKeys = readKeys(arguments);
     ObjectNode report = ApiClient.createObject();
@@ -143,6 +156,37 @@ public final class EffectCommand {
         output.printDocument(report, () -> output.printTable(results, RESULT_COLUMNS));
       }
     }
+    return computeExitCode(results);
+  }
+
+  @Command(
+      name = "resend",
+      description =
+          "Sends calls again that the provider's records lack, with the same key and bytes.")
+  int resendEffects(
+      @Mixin ClientOptions options,
+      @Parameters(paramLabel = "KEY", arity = "1..*", description = KEY_SYNTAX)
+          List<String> arguments,
+      @Option(
+              names = "--attempt",
+              paramLabel = "NUMBER",
+              description =
+                  "The effect's attempt_count. Required for a second resend of an effect.")
+          @Nullable Integer attempt,
+      @Option(names = "--sender-off", description = SENDER_OFF) boolean isSenderOff,
+      @Mixin ReasonOption reason,
+      @Mixin ConfirmationOptions confirmation)
+      throws IOException, InterruptedException {
+    ObjectNode request =
+        reason.createBody().put("attempt", attempt).put("sender_off", isSenderOff).removeNulls();
+    List<String> effectKeys = readKeys(arguments);
+    try (ApiClient client = options.openClient()) {
+      return new ResendAction(client, options.createOutput(), request)
+          .runAction(effectKeys, confirmation);
+    }
+  }
+
+  static int computeExitCode(ArrayNode results) {
     return results.findValuesAsText("code").stream()
         .mapToInt(ExitCodes::convertErrorCode)
         .max()

@@ -32,6 +32,7 @@ public final class TaskCommand {
           "reason",
           "cancel_requested",
           "timed_out",
+          "held",
           "labels",
           "owner_region",
           "owner_epoch",
@@ -199,6 +200,22 @@ public final class TaskCommand {
       @Mixin ReasonOption reason)
       throws InterruptedException {
     submitAction(options, id, "terminate", reason.createBody());
+  }
+
+  @Command(
+      name = "release",
+      description = "Lets a task that has survived a data loss send its further effects.")
+  void releaseTask(
+      @Mixin ClientOptions options,
+      @Parameters(paramLabel = "ID") String id,
+      @Mixin ReasonOption reason)
+      throws InterruptedException {
+    submitAction(options, id, "release", reason.createBody());
+  }
+
+  @Command(name = "release-all", description = "Releases every held task that matches the filter.")
+  int releaseTasks(@Mixin BulkOptions options) throws InterruptedException {
+    return new BulkAction(options, "release", /* toTypeVersion= */ null).runAction();
   }
 
   @Command(name = "retry-all", description = "Retries every task that matches the filter.")

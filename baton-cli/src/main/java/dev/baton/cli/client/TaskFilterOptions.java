@@ -34,6 +34,9 @@ final class TaskFilterOptions {
   @Option(names = "--started-before", paramLabel = "TIME", description = "Before this time.")
   private @Nullable String startedBefore;
 
+  @Option(names = "--held", description = "Held after a data loss.")
+  private @Nullable Boolean isHeld;
+
   ApiPath createListingPath() {
     ApiPath path = ApiPath.of("/v1/tasks");
     for (Map.Entry<String, JsonNode> field : createScalarFields().properties()) {
@@ -67,6 +70,7 @@ final class TaskFilterOptions {
         .put("type_version", typeVersion)
         .put("started_from", startedFrom)
         .put("started_before", startedBefore)
+        .put("held", isHeld)
         .removeNulls();
   }
 }

@@ -5,6 +5,7 @@ import dev.baton.server.http.endpoint.BulkTaskEndpoints;
 import dev.baton.server.http.endpoint.ClusterEndpoints;
 import dev.baton.server.http.endpoint.DataLossEndpoints;
 import dev.baton.server.http.endpoint.MembershipEndpoints;
+import dev.baton.server.http.endpoint.ResendEndpoints;
 import dev.baton.server.http.endpoint.ShardClient;
 import dev.baton.server.http.endpoint.TaskCommandEndpoints;
 import dev.baton.server.http.exchange.AccessControl;
@@ -76,7 +77,7 @@ public final class HttpApi {
             pipeline, reads, ReadEndpoints.createEndpoints(redactedShards, () -> providerNames));
     routes.addTaskRoutes(new TaskCommandEndpoints(shards, backend.gateway()));
     routes.addBulkRoutes(new BulkTaskEndpoints(shards));
-    routes.addEffectRoutes(reads.effects());
+    routes.addEffectRoutes(reads.effects(), new ResendEndpoints(shards));
     routes.addProviderRoutes(reads.providers());
     routes.addMembershipRoutes(new MembershipEndpoints(backend.membership()));
     routes.addDataLossRoutes(new DataLossEndpoints(shards, backend.lossAcceptor()));

@@ -2,6 +2,7 @@ package dev.baton.server.http;
 
 import static com.google.common.collect.Sets.immutableEnumSet;
 import static dev.baton.protocol.TaskAction.TASK_ACTION_CANCEL;
+import static dev.baton.protocol.TaskAction.TASK_ACTION_RELEASE;
 import static dev.baton.protocol.TaskAction.TASK_ACTION_RETRY;
 import static dev.baton.protocol.TaskAction.TASK_ACTION_TERMINATE;
 import static dev.baton.server.config.Role.CLIENT;
@@ -23,6 +24,7 @@ import dev.baton.server.http.endpoint.DataLossEndpoints;
 import dev.baton.server.http.endpoint.EffectEndpoints;
 import dev.baton.server.http.endpoint.MembershipEndpoints;
 import dev.baton.server.http.endpoint.ProviderEndpoints;
+import dev.baton.server.http.endpoint.ResendEndpoints;
 import dev.baton.server.http.endpoint.TaskCommandEndpoints;
 import dev.baton.server.http.endpoint.TokenEndpoint;
 import dev.baton.server.http.exchange.ApiException;
@@ -80,6 +82,7 @@ final class RouteTable {
     addEndpoint(POST, "/v1/tasks/:id/retry", OPERATORS, commands::retryTask);
     addEndpoint(POST, "/v1/tasks/:id/terminate", OPERATORS, commands::terminateTask);
     addEndpoint(POST, "/v1/tasks/:id/reset", OPERATORS, commands::resetTask);
+    addEndpoint(POST, "/v1/tasks/:id/release", OPERATORS, commands::releaseTask);
     addEndpoint(POST, "/v1/tasks/:id/delete-payloads", OPERATORS, commands::deletePayloads);
     addRead("/v1/tasks/:id/events", TASK_READERS, reads -> reads.tasks()::streamEvents);
     addRead("/v1/tasks/:id/history", PAYLOAD_READERS, reads -> reads.tasks()::exportHistory);
@@ -96,13 +99,20 @@ final class RouteTable {
         "/v1/bulk/terminate",
         OPERATORS,
         request -> bulk.runAction(TASK_ACTION_TERMINATE, request));
+    addEndpoint(
+        POST,
+        "/v1/bulk/release",
+        OPERATORS,
+        request -> bulk.runAction(TASK_ACTION_RELEASE, request));
   }
 
-  void addEffectRoutes(EffectEndpoints effects) {
+  void addEffectRoutes(EffectEndpoints effects, ResendEndpoints resends) {
     addRead("/v1/effects", CLUSTER_READERS, reads -> reads.effects()::listEffects);
     addEndpoint(POST, "/v1/effects/outcomes", OPERATORS, effects::resolveEffects);
+    addEndpoint(POST, "/v1/effects/resends", OPERATORS, resends::resendEffects);
     addRead("/v1/effects/:effect_key", CLUSTER_READERS, reads -> reads.effects()::getEffect);
     addEndpoint(PUT, "/v1/effects/:effect_key/outcome", OUTCOME_WRITERS, effects::resolveEffect);
+    addEndpoint(POST, "/v1/effects/:effect_key/resend", OPERATORS, resends::resendEffect);
     addEndpoint(
         POST, "/v1/effects/:effect_key/acknowledge", OPERATORS, effects::acknowledgeConflict);
   }

@@ -35,6 +35,7 @@ final class StaticFiles {
           "overview.js",
           "page.js",
           "paged-table.js",
+          "release.js",
           "resolution.js",
           "session.js",
           "task-actions.js",

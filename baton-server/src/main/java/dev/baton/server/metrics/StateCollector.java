@@ -155,6 +155,11 @@ public final class StateCollector implements MultiCollector {
         Labels.EMPTY,
         summaries.stream().filter(ShardSummary::getDataLossSuspected).count());
     samples.addGauge(
+        "baton_held_tasks",
+        "Tasks that wait for a release after a data loss, in the shards that this server leads.",
+        Labels.EMPTY,
+        summaries.stream().mapToLong(ShardSummary::getHeldTaskCount).sum());
+    samples.addGauge(
         "baton_live_tasks",
         "Unfinished tasks in the shards that this server leads.",
         Labels.EMPTY,

@@ -20,6 +20,7 @@ paths:
         - {name: type, in: query, schema: {type: string}}
         - {name: type_version, in: query, description: Requires type., schema: {type: integer}}
         - $ref: "#/components/parameters/Label"
+        - {name: held, in: query, description: Only true is allowed., schema: {type: boolean}}
         - {name: started_from, in: query, schema: {type: string, format: date-time}}
         - {name: started_before, in: query, schema: {type: string, format: date-time}}
         - $ref: "#/components/parameters/PageSize"
@@ -200,6 +201,23 @@ paths:
           description: The request is saved.
           content: {application/json: {schema: {$ref: "#/components/schemas/TaskReference"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/tasks/{id}/release:
+    post:
+      operationId: releaseTask
+      tags: [tasks]
+      summary: Lets a task that has survived a data loss send its further effects.
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/TaskId"
+        - $ref: "#/components/parameters/RequestId"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/OperatorRequest"}}}
+      responses:
+        "202":
+          description: The request is saved.
+          content: {application/json: {schema: {$ref: "#/components/schemas/TaskReference"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/tasks/{id}/delete-payloads:
     post:
       operationId: deletePayloads
@@ -258,6 +276,22 @@ paths:
           description: tasks for a dry run, and otherwise results.
           content: {application/json: {schema: {$ref: "#/components/schemas/BulkTaskPage"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/bulk/release:
+    post:
+      operationId: releaseTasks
+      tags: [tasks]
+      summary: Releases one page of the held tasks that match a filter.
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/RequestId"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/BulkTaskRequest"}}}
+      responses:
+        "200":
+          description: tasks for a dry run, and otherwise results.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BulkTaskPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/effects:
     get:
       operationId: listEffects
@@ -283,6 +317,20 @@ paths:
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/BulkOutcomeRequest"}}}
+      responses:
+        "200":
+          description: One result for each distinct key.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BulkOutcomeResult"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/effects/resends:
+    post:
+      operationId: resendEffects
+      tags: [effects]
+      summary: Resends many effects.
+      x-roles: [operator]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/BulkResendRequest"}}}
       responses:
         "200":
           description: One result for each distinct key.
@@ -317,6 +365,22 @@ paths:
           description: >-
             The effect has this outcome. saved is false if the provider's own reply had completed
             it, and differs from the supplied one.
+          content: {application/json: {schema: {$ref: "#/components/schemas/OutcomeResult"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/effects/{effect_key}/resend:
+    post:
+      operationId: resendEffect
+      tags: [effects]
+      summary: Sends a call that never arrived once more, with the same key and bytes.
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/EffectKey"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ResendRequest"}}}
+      responses:
+        "202":
+          description: The request is saved.
           content: {application/json: {schema: {$ref: "#/components/schemas/OutcomeResult"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/effects/{effect_key}/acknowledge:
@@ -584,7 +648,7 @@ components:
       properties:
         conflict:
           type: string
-          enum: [late_success, late_acceptance, late_decline]
+          enum: [late_success, late_acceptance, late_decline, duplicate_success]
           description: >-
             The conflict that the operator has read. Another one is not removed. It is required for
             a late_success that follows an earlier late reply.
@@ -605,7 +669,7 @@ components:
         type_version: {type: integer}
     TaskFilter:
       type: object
-      description: Needs at least one of state, type and labels. No value may be null or empty.
+      description: Needs at least one of state, type, labels and held. No value may be null or empty.
       properties:
         state: {$ref: "#/components/schemas/TaskState"}
         type: {type: string}
@@ -613,6 +677,7 @@ components:
         labels: {type: object, additionalProperties: {type: string}}
         started_from: {type: string, format: date-time}
         started_before: {type: string, format: date-time}
+        held: {type: boolean, description: Only true is allowed.}
     BulkTaskRequest:
       type: object
       required: [filter, dry_run]
@@ -649,6 +714,23 @@ components:
         status_code: {type: integer, minimum: 100, maximum: 599}
         body: {description: Any JSON value., nullable: true}
         reason: {type: string}
+        sender_off: {type: boolean, default: false, description: An operator states that the unreachable server which sent the call is off.}
+    ResendRequest:
+      type: object
+      required: [attempt, reason]
+      properties:
+        attempt: {type: integer, minimum: 0, description: The effect's attempt_count. No attempt up to it was applied.}
+        reason: {type: string}
+        sender_off: {type: boolean, default: false, description: An operator states that the unreachable server which sent the call is off.}
+    BulkResendRequest:
+      type: object
+      required: [effect_keys, dry_run]
+      properties:
+        effect_keys: {type: array, items: {type: string}, minItems: 1, maxItems: 500}
+        dry_run: {type: boolean}
+        attempt: {type: integer, minimum: 0, description: "Without it, only an effect's first resend applies."}
+        reason: {type: string, description: Required unless dry_run is true.}
+        sender_off: {type: boolean, default: false, description: An operator states that the unreachable server which sent the call is off.}
     BulkOutcomeRequest:
       type: object
       required: [effect_keys, outcome, reason]
@@ -658,6 +740,7 @@ components:
         status_code: {type: integer, minimum: 100, maximum: 599}
         body: {description: Any JSON value., nullable: true}
         reason: {type: string}
+        sender_off: {type: boolean, default: false, description: An operator states that the unreachable server which sent the call is off.}
     TaskReference:
       type: object
       required: [id]
@@ -689,6 +772,7 @@ components:
         labels: {type: object, additionalProperties: {type: string}}
         started_at: {type: string, format: date-time}
         finished_at: {type: string, format: date-time}
+        held: {type: boolean, description: A data loss holds its further effects until an operator releases it.}
     TaskStatus:
       allOf:
         - $ref: "#/components/schemas/TaskSummary"
@@ -781,6 +865,7 @@ components:
         requested_by: {$ref: "#/components/schemas/Attribution"}
         resolved_by: {$ref: "#/components/schemas/Attribution"}
         reported_by: {$ref: "#/components/schemas/Attribution"}
+        resent_by: {$ref: "#/components/schemas/Attribution"}
       additionalProperties: true
     TaskPage:
       type: object
@@ -802,6 +887,7 @@ components:
         unresolved_at: {type: string, format: date-time}
         attempt_count: {type: integer}
         last_status_code: {type: integer}
+        in_flight_until: {type: string, format: date-time, description: Present while an attempt that has ended can still arrive.}
         saved_outcome: {$ref: "#/components/schemas/Outcome"}
     EffectPage:
       type: object
@@ -825,6 +911,8 @@ components:
       properties:
         effect_key: {type: string}
         saved: {type: boolean, nullable: true, description: Null if the commit is unknown.}
+        repeated: {type: boolean, description: The same resend had been saved before.}
+        effect: {$ref: "#/components/schemas/EffectSummary"}
         task_id: {type: string}
         code: {type: string}
         detail: {type: string}
@@ -850,6 +938,7 @@ components:
         live_task_count: {type: integer, format: int64}
         suspended_task_count: {type: integer, format: int64}
         compensation_failed_task_count: {type: integer, format: int64}
+        held_task_count: {type: integer, format: int64}
         unconfirmed_shard_count: {type: integer, format: int64}
         tasks_without_worker:
           type: array

@@ -45,12 +45,16 @@ class AuthorizationTest {
       POST /v1/tasks/{id}/retry operator
       POST /v1/tasks/{id}/terminate operator
       POST /v1/tasks/{id}/reset operator
+      POST /v1/tasks/{id}/release operator
       POST /v1/tasks/{id}/delete-payloads operator
       POST /v1/bulk/retry operator
       POST /v1/bulk/cancel operator
       POST /v1/bulk/terminate operator
+      POST /v1/bulk/release operator
       GET /v1/effects observer viewer operator
       POST /v1/effects/outcomes operator
+      POST /v1/effects/resends operator
+      POST /v1/effects/{effect_key}/resend operator
       GET /v1/effects/{effect_key} observer viewer operator
       PUT /v1/effects/{effect_key}/outcome webhook operator
       POST /v1/effects/{effect_key}/acknowledge operator

@@ -12,6 +12,7 @@ import dev.baton.protocol.Outcome;
 import dev.baton.protocol.Query;
 import dev.baton.protocol.ResolveEffect;
 import dev.baton.protocol.ResultCode;
+import dev.baton.protocol.ShardSummary;
 import dev.baton.protocol.SignalTask;
 import dev.baton.protocol.TaskSnapshot;
 import dev.baton.server.config.SecurityConfig.Mode;
@@ -117,6 +118,44 @@ class ConsoleTest {
     assertThat(resolution.getResult().getResponse().getBody().toStringUtf8())
         .isEqualTo("{\"amount\":19.90}");
     assertThat(resolution.getAttribution().getReason()).isEqualTo("settlement report");
+  }
+
+  @Test
+  void resendsTheSelectedEffectsWithTheirListedAttempts() throws Exception {
+    api.cluster.effects = Samples.createEffects(TASK_ID, 600);
+    browser.openPage(api.resolvePath("/#unresolved"));
+    browser.waitForText("1 to 50 of 600");
+
+    browser.clickLabel("Select all 600");
+    browser.clickLabel("Resend 600 selected");
+    browser.typeText("dialog [name=reason]", "no record");
+    browser.clickLabel("Confirm");
+    browser.waitUntil(() -> assertThat(browser.countElements("dialog")).isZero());
+
+    assertThat(api.cluster.commands)
+        .hasSize(600)
+        .allMatch(
+            command ->
+                command.getResendEffect().hasAttempt()
+                    && !command.getResendEffect().getSenderOff());
+  }
+
+  @Test
+  void showsAndReleasesHeldTasks() throws Exception {
+    api.cluster.summaryFields = ShardSummary.newBuilder().setHeldTaskCount(1).build();
+    browser.openPage(api.resolvePath("/#overview"));
+    String notice = "Tasks held after a data loss: " + FakeCluster.SHARD_COUNT;
+    browser.waitForText(notice);
+
+    browser.clickLabel(notice);
+    browser.clickLabel("Release all");
+    browser.typeText("dialog [name=reason]", "checked");
+    browser.clickLabel("Confirm");
+    browser.waitUntil(() -> assertThat(browser.countElements("dialog")).isZero());
+
+    assertThat(api.cluster.commands)
+        .isNotEmpty()
+        .allMatch(command -> command.getReleaseTask().getCondition().getHeld());
   }
 
   @Test

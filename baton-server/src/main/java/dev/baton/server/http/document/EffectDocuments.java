@@ -22,6 +22,7 @@ public final class EffectDocuments {
     json.writeOptionalTime("unresolved_at", effect.getListedAtMillis());
     json.writeNumberField("attempt_count", effect.getAttemptCount());
     json.writeOptionalNumber("last_status_code", effect.getLastStatusCode());
+    json.writeOptionalTime("in_flight_until", effect.getInFlightUntilMillis());
     if (effect.getSavedOutcome() != Outcome.OUTCOME_UNSPECIFIED) {
       json.writeStringField("saved_outcome", EnumNames.OUTCOMES.getName(effect.getSavedOutcome()));
     }

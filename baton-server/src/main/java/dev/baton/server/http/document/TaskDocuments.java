@@ -20,6 +20,9 @@ public final class TaskDocuments {
     json.writeTextMap("labels", task.getLabelsMap());
     json.writeOptionalTime("started_at", task.getStartedAtMillis());
     json.writeOptionalTime("finished_at", task.getFinishedAtMillis());
+    if (task.getHeld()) {
+      json.writeBooleanField("held", true);
+    }
   }
 
   static String describeReason(TaskSummary task, StateChanged lastChange) {

@@ -1,5 +1,6 @@
 package dev.baton.server.http.endpoint;
 
+import static dev.baton.protocol.TaskAction.TASK_ACTION_RELEASE;
 import static dev.baton.protocol.TaskAction.TASK_ACTION_RETRY;
 
 import com.google.common.collect.Lists;
@@ -25,8 +26,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * Retries, cancels or terminates one page of the tasks that match a filter. Each command carries
- * the filter as its condition, so a task that has changed since it was listed is skipped.
+ * Retries, cancels, terminates or releases one page of the tasks that match a filter. Each command
+ * carries the filter as its condition, so a task that has changed since it was listed is skipped.
  */
 public final class BulkTaskEndpoints {
   /** The number of tasks that one request may change. */
@@ -63,10 +64,19 @@ public final class BulkTaskEndpoints {
                 .setTaskId(taskId)
                 .setCondition(filter)
                 .setAttribution(attribution);
+        case TASK_ACTION_RELEASE ->
+            command
+                .getReleaseTaskBuilder()
+                .setTaskId(taskId)
+                .setCondition(filter)
+                .setAttribution(attribution);
         default -> throw new IllegalStateException("action=" + filter.getAction());
       }
-      // A task that was suspended again must not be retried by a repeat of the same request.
-      return command.hasRetryTask() ? request.addRequestId(command) : command;
+      // A task that was suspended or held again must not be changed by a repeat of the same
+      // request.
+      return command.hasRetryTask() || command.hasReleaseTask()
+          ? request.addRequestId(command)
+          : command;
     }
   }
 

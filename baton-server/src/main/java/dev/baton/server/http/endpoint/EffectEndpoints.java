@@ -13,6 +13,7 @@ import dev.baton.protocol.ResolveEffect;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.StepResult;
 import dev.baton.protocol.TaskSnapshot;
+import dev.baton.server.config.Role;
 import dev.baton.server.http.document.EffectDocuments;
 import dev.baton.server.http.document.EnumNames;
 import dev.baton.server.http.document.JsonOutput;
@@ -26,9 +27,7 @@ import dev.baton.server.security.Principal;
 import io.vertx.core.Future;
 import java.io.IOException;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -100,7 +99,8 @@ public final class EffectEndpoints {
 
   public Future<ApiResponse> resolveEffect(ApiRequest request) {
     String effectKey = request.getPathParameter("effect_key");
-    JsonBody body = request.parseFields(List.of("outcome", "status_code", "body", "reason"));
+    JsonBody body =
+        request.parseFields(List.of("outcome", "status_code", "body", "reason", "sender_off"));
     ResolveEffect resolution = parseResolution(request, body, body.getOptionalText("reason"));
     var resolver = new EffectResolver(shards, resolution);
     return resolver
@@ -159,7 +159,8 @@ public final class EffectEndpoints {
   /** Gives many effects the same outcome. Each succeeds or fails by itself. */
   public Future<ApiResponse> resolveEffects(ApiRequest request) {
     JsonBody body =
-        request.parseFields(List.of("effect_keys", "outcome", "status_code", "body", "reason"));
+        request.parseFields(
+            List.of("effect_keys", "outcome", "status_code", "body", "reason", "sender_off"));
     List<String> effectKeys = body.getTextList("effect_keys", MAX_BULK_EFFECT_COUNT);
     ResolveEffect resolution = parseResolution(request, body, body.getText("reason"));
     long totalBytes = (long) body.getPayload("body").source().size() * effectKeys.size();
@@ -171,25 +172,10 @@ public final class EffectEndpoints {
     }
     var resolver = new EffectResolver(shards, resolution);
     EffectFinder finder = resolver.findEffects(effectKeys);
-    Map<String, Future<EffectResolver.Result>> results = new LinkedHashMap<>();
-    for (String effectKey : effectKeys) {
-      results.computeIfAbsent(
-          effectKey, key -> finder.getEffect(key).compose(resolver::resolveEffect));
-    }
-    return Future.join(List.copyOf(results.values()))
-        // A client tries another server only if the whole request is refused.
-        .recover(
-            failure ->
-                results.values().stream().allMatch(ShardClient::lacksQuorum)
-                    ? Future.failedFuture(failure)
-                    : Future.succeededFuture())
-        .map(
-            _ ->
-                ApiResponse.createJson(
-                    200,
-                    json ->
-                        json.writeObjects(
-                            "results", results.entrySet(), EffectEndpoints::writeBulkResult)));
+    return EffectResults.runForEach(
+        effectKeys,
+        key -> finder.getEffect(key).compose(resolver::resolveEffect),
+        EffectEndpoints::writeResolved);
   }
 
   private Future<EffectSummary> findEffect(String effectKey) {
@@ -214,7 +200,12 @@ public final class EffectEndpoints {
     if (body.hasField("body")) {
       response.setBody(body.getPayload("body").source());
     }
+    boolean isSenderOff = body.getOptionalBoolean("sender_off");
+    if (isSenderOff && !request.getPrincipal().roles().contains(Role.OPERATOR)) {
+      throw new ApiException(ErrorCode.FORBIDDEN, "Only an operator may set sender_off");
+    }
     return ResolveEffect.newBuilder()
+        .setSenderOff(isSenderOff)
         .setResult(StepResult.newBuilder().setOutcome(outcome).setResponse(response))
         .setAttribution(request.createAttribution(reason))
         .build();
@@ -246,30 +237,7 @@ public final class EffectEndpoints {
     json.writeBooleanField("saved", result.isSaved());
     json.writeStringField("task_id", result.step().getTaskId());
     if (!result.isSaved()) {
-      writeRefusal(json, EffectResolver.rejectResponse());
-    }
-  }
-
-  private static void writeRefusal(JsonOutput json, ApiException refusal) throws IOException {
-    json.writeStringField("code", refusal.getCode().name());
-    json.writeStringField("detail", refusal.getMessage());
-  }
-
-  private static void writeBulkResult(
-      JsonOutput json, Map.Entry<String, Future<EffectResolver.Result>> entry) throws IOException {
-    Future<EffectResolver.Result> result = entry.getValue();
-    if (result.succeeded()) {
-      writeResolved(json, entry.getKey(), result.result());
-    } else if (result.cause() instanceof ApiException refusal) {
-      json.writeStringField("effect_key", entry.getKey());
-      if (refusal.getCode() == ErrorCode.COMMIT_UNKNOWN) {
-        json.writeNullField("saved");
-      } else {
-        json.writeBooleanField("saved", false);
-      }
-      writeRefusal(json, refusal);
-    } else {
-      throw new IllegalStateException("Cannot resolve effectKey=" + entry.getKey(), result.cause());
+      EffectResults.writeRefusal(json, EffectResolver.rejectResponse());
     }
   }
 }

@@ -15,7 +15,8 @@ import java.util.List;
 /** Selects the conflict that an acknowledgement may remove. */
 final class ExpectedConflicts {
   private static final List<String> REASONS =
-      List.of(LateReports.SUCCESS, LateReports.ACCEPTANCE, LateReports.DECLINE);
+      List.of(
+          LateReports.SUCCESS, LateReports.ACCEPTANCE, LateReports.DECLINE, LateReports.DUPLICATE);
 
   private ExpectedConflicts() {}
 

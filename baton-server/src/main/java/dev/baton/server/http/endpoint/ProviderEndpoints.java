@@ -106,6 +106,7 @@ public final class ProviderEndpoints {
     json.writeNumberField(
         "compensation_failed_task_count",
         results.sumCounts(ShardSummary::getCompensationFailedTaskCount));
+    json.writeNumberField("held_task_count", results.sumCounts(ShardSummary::getHeldTaskCount));
     json.writeObjects(
         "tasks_without_worker",
         results.countTasksWithoutWorker().entrySet(),

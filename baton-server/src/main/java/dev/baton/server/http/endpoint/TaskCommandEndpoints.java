@@ -8,6 +8,7 @@ import dev.baton.protocol.CancelTask;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.DeletePayloads;
 import dev.baton.protocol.GetTask;
+import dev.baton.protocol.ReleaseTask;
 import dev.baton.protocol.ResetPlan;
 import dev.baton.protocol.RetryTask;
 import dev.baton.protocol.SignalTask;
@@ -134,6 +135,16 @@ public final class TaskCommandEndpoints {
             .setTaskId(taskId)
             .setAttribution(request.createAttribution(reason));
     return submitAction(taskId, Command.newBuilder().setTerminateTask(terminate));
+  }
+
+  public Future<ApiResponse> releaseTask(ApiRequest request) {
+    String taskId = request.getPathParameter("id");
+    String reason = request.parseFields(List.of("reason")).getText("reason");
+    var release =
+        ReleaseTask.newBuilder()
+            .setTaskId(taskId)
+            .setAttribution(request.createAttribution(reason));
+    return submitAction(taskId, request.addRequestId(Command.newBuilder().setReleaseTask(release)));
   }
 
   public Future<ApiResponse> resetTask(ApiRequest request) {

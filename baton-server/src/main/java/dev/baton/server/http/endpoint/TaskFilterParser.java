@@ -22,7 +22,8 @@ final class TaskFilterParser {
   private TaskFilterParser() {}
 
   private static List<String> listNames(String labelName) {
-    return List.of("state", "type", "type_version", labelName, "started_from", "started_before");
+    return List.of(
+        "state", "type", "type_version", labelName, "started_from", "started_before", "held");
   }
 
   static TaskFilter parseQuery(ApiRequest request) {
@@ -46,14 +47,16 @@ final class TaskFilterParser {
     TaskFilter.Builder filter =
         parseScalars(
             name ->
-                name.equals("type_version") && body.hasField(name)
+                (name.equals("type_version") || name.equals("held")) && body.hasField(name)
                     ? body.getPayload(name).source().toStringUtf8()
                     : body.getOptionalText(name));
     filter.putAllLabels(body.getOptionalNameMap("labels", LabelRules.MAX_LABEL_COUNT));
     if (filter.getState() == TASK_STATE_UNSPECIFIED
         && filter.getType().isEmpty()
-        && filter.getLabelsCount() == 0) {
-      throw ApiException.rejectRequest("filter must have at least one of state, type and labels");
+        && filter.getLabelsCount() == 0
+        && !filter.getHeld()) {
+      throw ApiException.rejectRequest(
+          "filter must have at least one of state, type, labels and held");
     }
     return filter;
   }
@@ -65,6 +68,11 @@ final class TaskFilterParser {
     if (!state.isEmpty()) {
       filter.setState(ApiRequest.parseConstant("state", state, EnumNames.TASK_STATES));
     }
+    String held = values.apply("held");
+    if (!held.isEmpty() && !held.equals("true")) {
+      throw ApiRequest.rejectChoice("held", held, List.of("true"));
+    }
+    filter.setHeld(!held.isEmpty());
     String version = values.apply("type_version");
     if (!version.isEmpty()) {
       if (filter.getType().isEmpty()) {

@@ -21,6 +21,12 @@ export async function getJson(path, query = {}) {
   return parseJson((await sendRequest("GET", `${path}?${parameters}`)).text);
 }
 
+/** Splits `items` into the batches of a bulk request. */
+export const partition = (items, size) =>
+  Array.from({ length: Math.ceil(items.length / size) }, (_, index) =>
+    items.slice(index * size, (index + 1) * size),
+  );
+
 export async function postJson(path, body) {
   return parseJson((await sendRequest("POST", path, JSON.stringify(body))).text);
 }

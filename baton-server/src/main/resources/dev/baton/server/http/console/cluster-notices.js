@@ -42,6 +42,9 @@ export function renderTaskNotices(counts) {
           'the calls that are unsafe to repeat. If no disk was restored, run "baton cluster ' +
           'confirm-disks". Otherwise run "baton cluster accept-data-loss".',
       ),
+    createCountNotice("Tasks held after a data loss", counts.held_task_count, "tasks", {
+      held: "true",
+    }),
     createCountNotice("Suspended tasks", counts.suspended_task_count, "tasks", {
       state: "suspended",
     }),

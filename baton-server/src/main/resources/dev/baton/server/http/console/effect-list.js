@@ -19,6 +19,7 @@ import { createEffectLink } from "./effect.js";
 import { PagedTable } from "./paged-table.js";
 import {
   createAcknowledgeButton,
+  createResendButton,
   createResolveButton,
   mayAcknowledgeConflicts,
   mayResolveEffects,
@@ -162,6 +163,9 @@ class EffectList {
           className: "primary",
           disabled,
         }),
+        createResendButton(`Resend ${formatCount(selected.length)} selected`, selected, {
+          disabled,
+        }),
       ),
     );
   }
@@ -176,6 +180,7 @@ class EffectList {
       Reason: (effect) => [
         effect.reason,
         effect.last_status_code && ` (${effect.last_status_code})`,
+        effect.in_flight_until && [", can arrive until ", createTime(effect.in_flight_until)],
       ],
       Attempts: (effect) => effect.attempt_count,
       Since: (effect) => createTime(effect.unresolved_at),

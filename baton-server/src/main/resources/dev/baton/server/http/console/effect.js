@@ -11,7 +11,12 @@ import {
   formatAttribution,
   updateChildren,
 } from "./dom.js";
-import { convertStepToEffect, createAcknowledgeButton, createResolveButton } from "./resolution.js";
+import {
+  convertStepToEffect,
+  createAcknowledgeButton,
+  createResendButton,
+  createResolveButton,
+} from "./resolution.js";
 import { isPermitted } from "./session.js";
 import { Timeline, formatRequest, renderResult, renderStepState } from "./timeline.js";
 
@@ -60,6 +65,7 @@ function renderSummary(taskId, step, conflict) {
     createToolbar(
       step.state !== "completed" &&
         createResolveButton("Resolve", [effect], { className: "primary" }),
+      step.state === "unresolved" && createResendButton("Resend", [effect]),
       step.conflicted && createAcknowledgeButton(effect, conflict),
     ),
   ];

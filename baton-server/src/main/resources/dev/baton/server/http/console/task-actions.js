@@ -14,6 +14,7 @@ import {
   updateChildren,
 } from "./dom.js";
 import { createPreviewTable } from "./paged-table.js";
+import { openReleaseDialog } from "./release.js";
 import { isPermitted } from "./session.js";
 import { formatRequest, renderResult, renderStepState } from "./timeline.js";
 
@@ -43,6 +44,13 @@ const ACTIONS = [
     openDialog: openResetDialog,
   },
   {
+    label: "Release task",
+    operationId: "releaseTask",
+    states: ["running", "suspended", "compensating", "compensation_failed"],
+    isApplicable: (task) => task.held === true,
+    openDialog: openReleaseDialog,
+  },
+  {
     label: "Terminate task",
     operationId: "terminateTask",
     states: ["running", "suspended", "compensating", "compensation_failed"],
@@ -64,7 +72,8 @@ const PREVIEW_COLUMNS = {
 /** A button outlives a refresh, so it calls `getTask` for the latest status. */
 export function createActionButtons(getTask) {
   return ACTIONS.filter(
-    (action) => isPermitted(action.operationId) && action.states.includes(getTask().state),
+    ({ operationId, states, isApplicable = () => true }) =>
+      isPermitted(operationId) && states.includes(getTask().state) && isApplicable(getTask()),
   ).map((action) => createButton(action.label, () => action.openDialog(getTask())));
 }
 

@@ -16,6 +16,7 @@ import {
   formatLabels,
   updateChildren,
 } from "./dom.js";
+import { createReleaseAllButton } from "./release.js";
 
 const TASKS_PER_PAGE = 100;
 const STATES = [
@@ -36,8 +37,10 @@ const COLUMNS = {
   Started: (task) => createTime(task.started_at),
 };
 
-export function showTaskList(page, { state = "", type = "", type_version = "", label = "" }) {
-  const query = { state, type, type_version, label, page_size: TASKS_PER_PAGE, page_token: "" };
+export function showTaskList(page, parameters) {
+  const { state = "", type = "", type_version = "", label = "", held = "" } = parameters;
+  const filter = { state, type, type_version, label, held };
+  const query = { ...filter, page_size: TASKS_PER_PAGE, page_token: "" };
   const listedAtMillis = Date.now();
   const tasks = [];
   const unreachableShards = [];
@@ -61,6 +64,7 @@ export function showTaskList(page, { state = "", type = "", type_version = "", l
     updateChildren(
       results,
       createIncompleteNotice(unreachableShards),
+      held !== "" && tasks.length > 0 && createReleaseAllButton(page, filter),
       createTable(tasks, COLUMNS, "No task matches."),
       createElement(
         "p",
@@ -75,7 +79,7 @@ export function showTaskList(page, { state = "", type = "", type_version = "", l
   page.runTask(loadTasks);
 }
 
-function createSearchForm({ state, type, type_version, label }) {
+function createSearchForm({ state, type, type_version, label, held }) {
   const stateLabels = new Map([["", "any"], ...STATES.map((name) => [name, name])]);
   const onsubmit = (event) => {
     event.preventDefault();
@@ -103,6 +107,10 @@ function createSearchForm({ state, type, type_version, label }) {
       createField(
         "Label",
         createElement("input", { name: "label", value: label, placeholder: "key=value" }),
+      ),
+      createField(
+        "Held",
+        createElement("input", { name: "held", type: "checkbox", value: "true", checked: !!held }),
       ),
       createElement("button", { className: "primary" }, "Search"),
     ),

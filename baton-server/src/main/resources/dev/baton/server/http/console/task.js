@@ -61,6 +61,7 @@ function renderSummary(task, actionButtons) {
       State: [
         createBadge(task.state),
         task.timed_out ? " timed out" : task.cancel_requested && " cancellation requested",
+        task.held && " held after a data loss",
       ],
       Reason: task.reason,
       Type: [task.type, task.type_version && ` v${task.type_version}`],

@@ -25,6 +25,7 @@ const DESCRIPTIONS = {
     renderStepState(event),
     event.status_code && ` (${event.status_code})`,
     `, attempt ${event.attempt}`,
+    event.resent_by && ". An operator has it sent again.",
   ],
   signal_received: (event) => [event.signal, event.signal_id && ` (${event.signal_id})`],
   cancel_requested: (event) => event.timed_out && "The task's timeout expired.",
@@ -96,7 +97,7 @@ export class Timeline {
 
   #renderDetails(event) {
     const attribution = formatAttribution(
-      event.resolved_by ?? event.requested_by ?? event.reported_by,
+      event.resolved_by ?? event.resent_by ?? event.requested_by ?? event.reported_by,
     );
     const payloadLabel = mayReadPayloads() && PAYLOAD_LABELS[event.event]?.(event);
     return [
