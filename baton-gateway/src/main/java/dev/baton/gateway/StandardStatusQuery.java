@@ -44,7 +44,7 @@ final class StandardStatusQuery implements StatusQuery {
             statusCode.intValue(),
             Map.of(),
             requireNonNullElse(body, ByteString.EMPTY),
-            body == null);
+            body == null || reply.bodyOmitted());
     Classification classification =
         classifier.classifyStoredReply(
             document.hasNonNull("body")

@@ -172,6 +172,19 @@ class ReplyCompletenessTest {
   }
 
   @Test
+  void savesTheSmallValuesOfAReplyOverPayloadLimit() {
+    fixture.configureProvider(provider.getUrl());
+    String template = "{\"voucher\":\"%s\",\"id\":\"r1\"}";
+    provider.setHandler(
+        arrival -> arrival.sendReply(200, template.formatted("x".repeat(2_200_000))));
+
+    var response = fixture.sendCall("/holds").getResponse();
+
+    assertThat(response.getBodyOmitted()).isTrue();
+    assertThat(response.getBody().toStringUtf8()).isEqualTo(template.formatted("baton:omitted"));
+  }
+
+  @Test
   @ExpectedFailure("K45")
   void savesBodyOfReplyOverPayloadLimit() {
     fixture.configureProvider(provider.getUrl());

@@ -11,6 +11,9 @@ public final class Limits {
   public static final int MAX_STEP_COUNT = 10_000;
   public static final int MAX_HISTORY_BYTES = 64 << 20;
 
+  /** The size up to which a JSON reply over the payload limit is saved without its large values. */
+  public static final int MAX_ABRIDGED_REPLY_BYTES = 16 << 20;
+
   /** The history size up to which replies to steps that were admitted below the limit are saved. */
   public static final int MAX_HISTORY_BYTES_WITH_REPLIES = 80 << 20;
 

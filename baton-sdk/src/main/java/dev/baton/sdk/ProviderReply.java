@@ -12,8 +12,9 @@ import java.util.Optional;
  * A provider's reply as received. Use it as the reply type to read a body that is not JSON.
  *
  * @param statusCode 0 if an operator or a webhook supplied the outcome without one
- * @param bodyOmitted the body exceeded the payload or history limit, or was truncated, and was not
- *     saved
+ * @param bodyOmitted the body exceeded the payload or history limit, or was truncated. {@code body}
+ *     is then empty, or is JSON with the string {@code "baton:omitted"} in place of each large
+ *     value
  * @param headers those that the request named, by lower-case name
  */
 public record ProviderReply(
@@ -36,10 +37,13 @@ public record ProviderReply(
     return Optional.ofNullable(headers.get(Ascii.toLowerCase(name)));
   }
 
-  /** Maps the JSON body to {@code type}. */
+  /** Maps the JSON body to {@code type}. Throws if that reads an omitted value. */
   public <T> T readBody(Class<T> type) {
     checkState(
-        !bodyOmitted, "The reply body exceeded the payload or history limit, or was truncated");
-    return Payloads.decodeValue(body, type);
+        !(bodyOmitted && body.isEmpty()),
+        "The reply body exceeded the payload or history limit, or was truncated");
+    return bodyOmitted
+        ? Payloads.decodeAbridgedValue(body, type)
+        : Payloads.decodeValue(body, type);
   }
 }

@@ -76,7 +76,8 @@ public final class HistoryReplayer {
         }
         StateChanged change = message.getUpdate().getStateChange();
         if (change.getState() == TaskState.TASK_STATE_SUSPENDED) {
-          throw new AssertionError(change.getReason());
+          throw new AssertionError(
+              (change.getReason() + "\n" + TestTask.readException(change)).strip());
         }
       }
     }

@@ -160,6 +160,17 @@ public final class TestTask {
     return getLastStateChange().getReason();
   }
 
+  /** Returns the exception that has suspended the task, with its messages, or an empty string. */
+  public String getException() {
+    return readException(getLastStateChange());
+  }
+
+  static String readException(StateChanged change) {
+    return change.getState() == TaskState.TASK_STATE_SUSPENDED && !change.getResult().isEmpty()
+        ? Payloads.decodeValue(change.getResult(), String.class)
+        : "";
+  }
+
   public List<String> getStepNames() {
     return listSteps().stream().map(step -> step.getDefinition().getName()).toList();
   }
@@ -181,8 +192,15 @@ public final class TestTask {
 
   @Override
   public String toString() {
-    return "task id=%s state=%s reason=\"%s\" steps=%s unresolved=%s"
-        .formatted(taskId, getState(), getReason(), getStepNames(), getUnresolvedStepNames());
+    return "task id=%s state=%s reason=\"%s\" steps=%s unresolved=%s\n%s"
+        .formatted(
+            taskId,
+            getState(),
+            getReason(),
+            getStepNames(),
+            getUnresolvedStepNames(),
+            getException())
+        .strip();
   }
 
   void receiveWebhook(String effectKey, StubReply outcome) {

@@ -6,9 +6,14 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.baton.sdk.EffectRequest;
 import dev.baton.sdk.TaskDefinition;
 import dev.baton.sdk.TaskFailedException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.sql.SQLException;
 import java.time.LocalDate;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -39,6 +44,39 @@ class PayloadRedactionTest extends EnvironmentFixture {
                     "parse",
                     Integer.class,
                     () -> new ObjectMapper().readValue(input, Integer.class))),
+        new Failure(
+            "SQLState 23505",
+            (context, input) ->
+                context.runLocalStep(
+                    "insert",
+                    Void.class,
+                    () -> {
+                      throw new SQLException(
+                          "Key (number)=(" + input + ") already exists", "23505");
+                    })),
+        new Failure(
+            "PayloadRedactionTest.java",
+            (context, input) -> {
+              throw new IllegalStateException("No seat for " + input);
+            }),
+        new Failure(
+            "IOException",
+            (context, input) -> {
+              throw new UncheckedIOException(new IOException("GET /cards/" + input));
+            }),
+        new Failure(
+            "NullPointerException", (context, input) -> Objects.requireNonNull(null, input)),
+        new Failure(
+            "AssertionError",
+            (context, input) -> {
+              throw new AssertionError(input);
+            }),
+        new Failure(
+            "Duplicate: [redacted]",
+            (context, input) -> {
+              var cause = new SQLException(input);
+              throw new TaskFailedException("Duplicate: " + cause.getMessage(), cause);
+            }),
         new Failure(
             "Invalid card",
             (context, input) -> {
@@ -71,5 +109,18 @@ class PayloadRedactionTest extends EnvironmentFixture {
     task.awaitStop();
 
     assertThat(task.getReason()).contains(failure.expectedReason()).doesNotContain(CARD_NUMBER);
+  }
+
+  @Test
+  void suspensionSavesTheMessagesAsAPayload() {
+    TestTask task =
+        startTask(
+            (context, input) -> {
+              throw new IllegalStateException("No seat", new SQLException(CARD_NUMBER));
+            });
+
+    task.awaitStop();
+
+    assertThat(task.getException()).contains("IllegalStateException: No seat", CARD_NUMBER);
   }
 }

@@ -13,6 +13,7 @@ import dev.baton.gateway.limit.ReplyMemory;
 import dev.baton.gateway.spi.OutboundRequest;
 import dev.baton.gateway.spi.ProviderReply;
 import dev.baton.protocol.Limits;
+import dev.baton.protocol.json.AbridgedJson;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.io.EOFException;
@@ -148,10 +149,9 @@ final class Exchange {
 
   /** Returns false if the body has exceeded a limit, which finishes the exchange. */
   boolean appendBody(ByteBuf chunk) {
-    if (body.size() + chunk.readableBytes() > Limits.MAX_PAYLOAD_BYTES) {
-      finishWithoutBody();
-    } else if (!tryReserveMemory(body.size() + chunk.readableBytes())) {
-      finishTruncated();
+    int bodyBytes = body.size() + chunk.readableBytes();
+    if (bodyBytes > Limits.MAX_ABRIDGED_REPLY_BYTES || !tryReserveMemory(bodyBytes)) {
+      finishIncompleteBody(bodyBytes);
     } else {
       body = body.concat(UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(chunk)));
     }
@@ -206,7 +206,7 @@ final class Exchange {
         encoding.equals(DEFLATE_ENCODING)
             ? new InflaterInputStream(body.newInput())
             : new GZIPInputStream(body.newInput())) {
-      content = input.readNBytes(Limits.MAX_PAYLOAD_BYTES + 1);
+      content = input.readNBytes(Limits.MAX_ABRIDGED_REPLY_BYTES + 1);
     } catch (IOException e) {
       if (e instanceof EOFException || !isEndMarked) {
         finishTruncated();
@@ -215,10 +215,8 @@ final class Exchange {
       }
       return;
     }
-    if (content.length > Limits.MAX_PAYLOAD_BYTES) {
-      finishWithoutBody();
-    } else if (!tryReserveMemory(content.length)) {
-      finishTruncated();
+    if (content.length > Limits.MAX_ABRIDGED_REPLY_BYTES || !tryReserveMemory(content.length)) {
+      finishIncompleteBody(content.length);
     } else {
       finishWithBody(UnsafeByteOperations.unsafeWrap(content));
     }
@@ -246,7 +244,10 @@ final class Exchange {
   }
 
   private void finishWithBody(ByteString content) {
-    finishWithReply(new ProviderReply(statusCode, headers, content, false), /* truncated= */ false);
+    boolean isOverLimit = content.size() > Limits.MAX_PAYLOAD_BYTES;
+    ByteString savedBody = isOverLimit ? AbridgedJson.abridgeDocument(content) : content;
+    finishWithReply(
+        new ProviderReply(statusCode, headers, savedBody, isOverLimit), /* truncated= */ false);
   }
 
   private void finishWithoutBody() {
@@ -255,8 +256,14 @@ final class Exchange {
   }
 
   private void finishTruncated() {
+    finishIncompleteBody(body.size());
+  }
+
+  /** A body over the payload limit would not have been saved whole, so it is not truncated. */
+  private void finishIncompleteBody(int bodyBytes) {
     finishWithReply(
-        new ProviderReply(statusCode, headers, ByteString.EMPTY, true), /* truncated= */ true);
+        new ProviderReply(statusCode, headers, ByteString.EMPTY, true),
+        /* truncated= */ bodyBytes <= Limits.MAX_PAYLOAD_BYTES);
   }
 
   private void finishWithReply(ProviderReply reply, boolean truncated) {

@@ -8,7 +8,8 @@ import java.util.Map;
  * An HTTP response.
  *
  * @param headers by lower-case name; a repeated header has its first value
- * @param bodyOmitted the body exceeded a limit or was cut off, and {@code body} is empty
+ * @param bodyOmitted the body exceeded a limit or was cut off, and {@code body} is empty, or is
+ *     JSON without its large values
  */
 public record ProviderReply(
     int statusCode, Map<String, String> headers, ByteString body, boolean bodyOmitted) {

@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import dev.baton.protocol.Limits;
 import dev.baton.protocol.RequestValues;
 import dev.baton.protocol.ValueReference;
+import dev.baton.protocol.json.AbridgedJson;
 import dev.baton.protocol.json.InvalidJsonException;
 import dev.baton.protocol.json.JsonCodec;
 import dev.baton.sdk.JsonPayload;
@@ -50,7 +52,9 @@ final class ReferenceResolver {
   }
 
   private void selectValues(String stepName) {
-    JsonNode result = parseResult(stepName);
+    Object stepResult = requireNonNull(futuresByStepName.get(stepName)).get();
+    boolean isAbridged = stepResult instanceof ProviderReply reply && reply.bodyOmitted();
+    JsonNode result = parseResult(stepName, stepResult);
     for (ValueReference reference : references) {
       if (reference.getStepName().equals(stepName)) {
         JsonNode node = result.at(reference.getPointer());
@@ -59,7 +63,13 @@ final class ReferenceResolver {
             "the result of step \"%s\" has no value at \"%s\"",
             stepName,
             reference.getPointer());
-        int sizeBytes = JsonCodec.PAYLOAD.writeValue(node).size();
+        ByteString json = JsonCodec.PAYLOAD.writeValue(node);
+        checkArgument(
+            !(isAbridged && AbridgedJson.hasMarker(json)),
+            "the value at \"%s\" was omitted from the reply of step \"%s\", because it was too large",
+            reference.getPointer(),
+            stepName);
+        int sizeBytes = json.size();
         selectedBytes += sizeBytes;
         checkTotalSize(selectedBytes);
         selectedValues.put(reference, new SelectedValue(node, sizeBytes));
@@ -67,12 +77,11 @@ final class ReferenceResolver {
     }
   }
 
-  private JsonNode parseResult(String stepName) {
-    Object result = requireNonNull(futuresByStepName.get(stepName)).get();
+  private JsonNode parseResult(String stepName, Object result) {
     try {
       if (result instanceof ProviderReply reply) {
         checkArgument(
-            !reply.bodyOmitted(),
+            !(reply.bodyOmitted() && reply.body().isEmpty()),
             "the reply body of step \"%s\" was omitted, because it was too large or truncated",
             stepName);
         return JsonCodec.PAYLOAD.readTree(reply.body());

@@ -1,10 +1,12 @@
 package dev.baton.sdk.runtime;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.Limits;
+import dev.baton.protocol.json.AbridgedJson;
 import dev.baton.protocol.json.InvalidJsonException;
 import dev.baton.protocol.json.JsonCodec;
 import dev.baton.protocol.plan.Plan;
@@ -93,6 +95,18 @@ public final class Payloads {
 
   public static <T> T decodeValue(ByteString json, Class<T> type) {
     return decodeValue(json, type, UnaryOperator.identity());
+  }
+
+  /** Throws if {@code type} reads a value that was omitted from {@code json}. */
+  public static <T> T decodeAbridgedValue(ByteString json, Class<T> type) {
+    checkState(type != JsonPayload.class, "The reply body exceeded the payload limit");
+    T value = decodeValue(json, type);
+    // Only a property that accepts text can have received the marker.
+    checkState(
+        !AbridgedJson.hasMarker(JsonCodec.PAYLOAD.writeValue(value)),
+        "%s has a property whose value was omitted, because the reply exceeded the payload limit",
+        type.getName());
+    return value;
   }
 
   @SuppressWarnings("NullAway") // Null is the only value of Void.

@@ -1,20 +1,35 @@
 package dev.baton.sdk.runtime;
 
 import com.fasterxml.jackson.core.JacksonException;
+import com.google.common.base.Ascii;
+import com.google.common.base.Preconditions;
 import com.google.common.collect.Sets;
-import java.io.IOException;
+import dev.baton.protocol.json.InvalidJsonException;
+import dev.baton.sdk.TaskCancelledException;
+import dev.baton.sdk.TaskFailedException;
+import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A copy of an exception from task code, for a log or a task's reason. The JDK and Jackson quote
- * the value that they refuse, so their messages are removed, also where a wrapping exception
- * repeats them. The types and the stack traces remain.
+ * A copy of an exception from task code, for a log or a task's reason. Any message may quote a
+ * payload, so only those of the SDK, of the JVM and of a {@link TaskFailedException} are kept. The
+ * types, the stack traces and a database's error codes remain.
  */
 final class RedactedException extends Exception {
   private static final long serialVersionUID = 1;
   private static final String PLACEHOLDER = "[redacted]";
+  private static final int MAX_CAUSE_COUNT = 8;
+  private static final int MAX_MESSAGE_LENGTH = 2_000;
+  private static final Pattern SQL_STATE = Pattern.compile("[0-9A-Z]{5}");
+  private static final List<String> SDK_PACKAGE_PREFIXES =
+      List.of("dev.baton.sdk.", "dev.baton.protocol.");
 
   private final String typeName;
 
@@ -41,28 +56,34 @@ final class RedactedException extends Exception {
   /** Returns the types and the redacted messages of {@code original} and its causes. */
   static String describeException(Throwable original) {
     var description = new StringBuilder();
-    for (Throwable copy = copyException(original); copy != null; copy = copy.getCause()) {
+    for (Throwable copy : listCauses(copyException(original))) {
       description.append(description.isEmpty() ? "" : "; caused by ").append(copy);
-      if (PLACEHOLDER.equals(copy.getMessage())) {
-        Arrays.stream(copy.getStackTrace())
-            .filter(frame -> !isLibraryFrame(frame))
-            .findFirst()
-            .ifPresent(frame -> description.append(" at ").append(frame));
+      if (copy.getMessage() == null || copy.getMessage().startsWith(PLACEHOLDER)) {
+        findThrowingFrame(copy).ifPresent(frame -> description.append(" at ").append(frame));
       }
     }
     return description.toString();
   }
 
+  /** Returns a line for {@code original} and each of its causes. The text is a payload. */
+  static String describeUnredacted(Throwable original) {
+    return listCauses(original).stream()
+        .limit(MAX_CAUSE_COUNT)
+        .map(cause -> Ascii.truncate(cause.toString(), MAX_MESSAGE_LENGTH, "..."))
+        .collect(Collectors.joining("\nCaused by: "));
+  }
+
   static String redactMessage(Throwable original) {
-    if (mayQuoteValue(original)) {
-      return PLACEHOLDER;
+    if (!hasPublicMessage(original)) {
+      return original instanceof SQLException failure
+              && SQL_STATE.matcher(String.valueOf(failure.getSQLState())).matches()
+          ? "%s (SQLState %s, error code %d)"
+              .formatted(PLACEHOLDER, failure.getSQLState(), failure.getErrorCode())
+          : PLACEHOLDER;
     }
     String message = String.valueOf(original.getMessage());
-    Set<Throwable> visited = Sets.newIdentityHashSet();
-    for (Throwable cause = original.getCause();
-        cause != null && visited.add(cause);
-        cause = cause.getCause()) {
-      if (mayQuoteValue(cause)) {
+    for (Throwable cause : listCauses(original)) {
+      if (!hasPublicMessage(cause)) {
         message = removeText(message, cause.getMessage());
         if (cause instanceof JacksonException jacksonFailure) {
           message = removeText(message, jacksonFailure.getOriginalMessage());
@@ -84,24 +105,41 @@ final class RedactedException extends Exception {
     return text == null || text.isEmpty() ? message : message.replace(text, PLACEHOLDER);
   }
 
-  private static boolean mayQuoteValue(Throwable failure) {
-    if (failure instanceof JacksonException) {
+  /** Returns {@code failure} and its causes, which may form a cycle. */
+  private static List<Throwable> listCauses(Throwable failure) {
+    Set<Throwable> visited = Sets.newIdentityHashSet();
+    return Stream.iterate(
+            failure, cause -> cause != null && visited.add(cause), Throwable::getCause)
+        .toList();
+  }
+
+  /** The message of a {@link TaskFailedException} is the reason that the code declares. */
+  private static boolean hasPublicMessage(Throwable failure) {
+    if (failure instanceof TaskFailedException
+        || failure instanceof TaskCancelledException
+        || failure instanceof VirtualMachineError
+        || failure instanceof NoSuchMethodError
+        || failure instanceof InvalidJsonException) {
       return true;
     }
-    // These describe a connection, a file, a variable or the JVM.
-    if (failure instanceof IOException
-        || failure instanceof NullPointerException
-        || failure instanceof Error) {
-      return false;
-    }
-    StackTraceElement[] frames = failure.getStackTrace();
-    return frames.length > 0 && isLibraryFrame(frames[0]);
+    return Arrays.stream(failure.getStackTrace())
+        .filter(frame -> !frame.getClassName().equals(Preconditions.class.getName()))
+        .findFirst()
+        .filter(frame -> SDK_PACKAGE_PREFIXES.stream().anyMatch(frame.getClassName()::startsWith))
+        .isPresent();
+  }
+
+  private static Optional<StackTraceElement> findThrowingFrame(Throwable failure) {
+    return Arrays.stream(failure.getStackTrace())
+        .filter(frame -> !isLibraryFrame(frame))
+        .findFirst();
   }
 
   private static boolean isLibraryFrame(StackTraceElement frame) {
     String module = String.valueOf(frame.getModuleName());
     return module.startsWith("java.")
         || module.startsWith("jdk.")
-        || frame.getClassName().startsWith("com.fasterxml.jackson.");
+        || frame.getClassName().startsWith("com.fasterxml.jackson.")
+        || frame.getClassName().startsWith("com.google.common.");
   }
 }

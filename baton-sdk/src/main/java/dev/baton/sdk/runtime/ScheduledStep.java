@@ -6,9 +6,11 @@ import dev.baton.protocol.Outcome;
 import dev.baton.protocol.ProviderResponse;
 import dev.baton.protocol.ReplyHeaders;
 import dev.baton.protocol.StepResult;
+import dev.baton.protocol.json.AbridgedJson;
 import dev.baton.protocol.json.InvalidJsonException;
 import dev.baton.sdk.EffectDeclinedException;
 import dev.baton.sdk.EffectNotAppliedException;
+import dev.baton.sdk.InvalidSignalException;
 import dev.baton.sdk.JsonPayload;
 import dev.baton.sdk.ProviderReply;
 import dev.baton.sdk.StepFuture;
@@ -45,11 +47,22 @@ record ScheduledStep<T>(StepScheduler scheduler, Step step, Class<T> valueType)
       return valueType.cast(new JsonPayload(payload, describeUnreadableValue(OMISSION_CAUSE)));
     }
     try {
-      return Payloads.decodeValue(payload, valueType);
+      return isOmitted && !payload.isEmpty()
+          ? decodeAbridgedReply(payload)
+          : Payloads.decodeValue(payload, valueType);
     } catch (InvalidJsonException e) {
-      throw new IllegalStateException(
-          describeUnreadableValue(isOmitted ? OMISSION_CAUSE : e.getMessage()), e);
+      String message = describeUnreadableValue(isOmitted ? OMISSION_CAUSE : e.getMessage());
+      throw result.hasResponse()
+          ? new IllegalStateException(message, e)
+          : new InvalidSignalException(message);
     }
+  }
+
+  /** An effect must stay reversible, so its compensation function sees an omitted value as null. */
+  private T decodeAbridgedReply(ByteString json) {
+    return scheduler.getCompensatedStepName() == null
+        ? Payloads.decodeAbridgedValue(json, valueType)
+        : Payloads.decodeValue(AbridgedJson.replaceMarkersWithNull(json), valueType);
   }
 
   @Override

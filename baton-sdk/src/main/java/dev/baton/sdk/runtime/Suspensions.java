@@ -1,6 +1,7 @@
 package dev.baton.sdk.runtime;
 
 import dev.baton.protocol.Messages;
+import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.TaskState;
 import dev.baton.protocol.json.JsonCodec;
 import org.jspecify.annotations.Nullable;
@@ -13,12 +14,20 @@ final class Suspensions {
 
   private Suspensions() {}
 
-  /** Appends {@code cause} to {@code summary}. Does nothing if the execution has already ended. */
+  /**
+   * Appends {@code cause} to {@code summary} without its messages, which are saved as a payload.
+   * Does nothing if the execution has already ended.
+   */
   static void suspendTask(Execution execution, String summary, @Nullable Throwable cause) {
     if (!execution.isEnded()) {
       String reason =
           cause == null ? summary : summary + " " + RedactedException.describeException(cause);
-      execution.finish(StateChanges.createChange(TaskState.TASK_STATE_SUSPENDED, reason));
+      StateChanged.Builder change =
+          StateChanges.createChange(TaskState.TASK_STATE_SUSPENDED, reason).toBuilder();
+      if (cause != null) {
+        change.setResult(JsonCodec.PAYLOAD.writeValue(RedactedException.describeUnredacted(cause)));
+      }
+      execution.finish(change.build());
       if (Messages.isSample(execution.getId())) {
         return;
       }

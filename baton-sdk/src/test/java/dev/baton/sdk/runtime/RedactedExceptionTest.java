@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.base.Throwables;
+import dev.baton.sdk.TaskFailedException;
 import java.time.DayOfWeek;
 import org.junit.jupiter.api.Test;
 
@@ -25,9 +26,9 @@ class RedactedExceptionTest {
   }
 
   @Test
-  void keepsTheApplicationsMessagesOnOneLineEvenInACycleOfCauses() {
-    var cause = new IllegalStateException("No seats\nWARN forged");
-    var failure = new IllegalArgumentException("Sold out", cause);
+  void keepsDeclaredReasonsOnOneLineEvenInACycleOfCauses() {
+    var cause = new TaskFailedException("No seats\nWARN forged");
+    var failure = new TaskFailedException("Sold out", cause);
     cause.initCause(failure);
 
     assertThat(printCopy(failure)).contains("Sold out", "No seats\\nWARN forged");

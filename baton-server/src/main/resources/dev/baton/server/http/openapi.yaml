@@ -784,6 +784,7 @@ components:
             timed_out: {type: boolean, description: The task's timeout caused the cancellation.}
             input: {description: Any JSON value., nullable: true}
             result: {description: Any JSON value., nullable: true}
+            exception: {type: string, description: "The exception that has suspended the task, with its messages. It is a payload."}
             steps: {type: array, items: {$ref: "#/components/schemas/Step"}}
             unresolved_effects: {type: array, items: {$ref: "#/components/schemas/EffectSummary"}}
     Step:

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.TaskSnapshot;
+import dev.baton.protocol.TaskState;
 import java.io.IOException;
 import java.util.List;
 
@@ -92,7 +93,8 @@ public final class StatusView {
     }
     if (steps.includePayloads()) {
       json.writeValidatedJson("input", input);
-      json.writePayload("result", lastChange.getResult());
+      boolean isSuspended = lastChange.getState() == TaskState.TASK_STATE_SUSPENDED;
+      json.writePayload(isSuspended ? "exception" : "result", lastChange.getResult());
     }
     steps.writeField(json, task.getUnresolvedEffectsList());
     json.writeObjects(
