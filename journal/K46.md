@@ -1,5 +1,7 @@
 # K46: a call can arrive long after its last check (partly open)
 
+[Operator decisions](operator-decisions.md) has since replaced the refusal of the table's last row by a journaled deadline, which was rejected below while retransmission had no bound.
+
 - **Found by:** the history checker, in a fault scenario.
 - **Symptom:** a call reached the provider 13.7 s after a takeover. After an operator's `not_applied`, such a call is a second booking.
 
@@ -18,7 +20,7 @@ A client that repeats it without a new lookup can still miss an attempt that arr
 **What no sender can prevent.** The check and the write are two steps, and a process can be frozen between them for any time. A proxy can also
 hold a request. To the other servers, a frozen sender looks exactly like a destroyed one. They must either refuse `not_applied` for ever,
 which leaves a destroyed machine's effects unresolvable, or accept it while the call can still arrive. Only the provider can refuse that call, by `Baton-Owner-Epoch`.
-If the sender survives, its report lists the effect as conflicted. `EffectListingTest.savesNoNotAppliedWhileAnAttemptCanStillArrive` is expected to fail.
+If the sender survives, its report lists the effect as conflicted. 
 
 **Also open.** These tests in `LateDeliveryTest` are expected to fail:
 
