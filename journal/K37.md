@@ -18,5 +18,7 @@
 | **Declared names, and standard ones such as `X-API-Key`** | Chosen. The value's length, the outcome and the reply's labels do not decide what is secret. |
 
 - **Tests:** `ReplyConfidentialityTest.masksShortApiKeyInSuccess` failed before. `masksDeclaredSecretWhateverItsNameOrContext` replaces two expected failures.
-- **Cost:** An undeclared `X-Key` is no longer masked after a label, so the server warns of it. An account's ID under a standard name is masked in successes too.
+- **Wrong first version:** It masked an undeclared `X-Key` nowhere and only warned, so an unchanged configuration exposed what version 0.1.0 had masked.
+  Without `secret_names`, such names now keep that version's rule (`SuspectedCredential`). A declaration turns it off.
+- **Cost:** An undeclared `X-Key` without a label is still saved. An account's ID under a standard name is masked in successes too.
   A secret under 8 characters stays readable inside a longer word, because masking `k1` there would damage IDs.

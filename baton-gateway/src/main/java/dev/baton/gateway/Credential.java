@@ -9,6 +9,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.protobuf.ByteString;
 import java.util.Comparator;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** A secret value, which a reply can contain as it is or with JSON, URL or XML escapes. */
@@ -16,9 +17,10 @@ final class Credential {
   /**
    * A shorter value would occur by chance inside words and IDs, so it must be a word of its own.
    */
-  private static final int MIN_SUBSTRING_LENGTH = 8;
+  static final int MIN_SUBSTRING_LENGTH = 8;
 
   private static final int MAX_MASK_LENGTH = 8;
+  private static final int MAX_LABEL_DISTANCE = 128;
   private static final String WORD_START = "(?:(?<!\\p{Alnum})|(?<=%\\p{XDigit}{2}|\\\\[nrt]))";
   private static final String WORD_END = "(?!\\p{Alnum})";
   private static final CharMatcher ESCAPABLE =
@@ -50,14 +52,33 @@ final class Credential {
     return value.length();
   }
 
+  boolean mayOccurIn(String text) {
+    return text.contains(invariantPart);
+  }
+
   /** {@code text} holds one character for each byte, and does not become longer. */
   String maskOccurrences(String text) {
-    return text.contains(invariantPart)
-        ? pattern
-            .get()
-            .matcher(text)
-            .replaceAll("*".repeat(Math.min(value.length(), MAX_MASK_LENGTH)))
-        : text;
+    return mayOccurIn(text) ? pattern.get().matcher(text).replaceAll(getMask()) : text;
+  }
+
+  /** Masks only the occurrences that directly follow a match of {@code label}. */
+  String maskLabelledOccurrences(String text, Pattern label) {
+    if (!mayOccurIn(text)) {
+      return text;
+    }
+    Matcher labels = label.matcher(text).useTransparentBounds(true);
+    return pattern
+        .get()
+        .matcher(text)
+        .replaceAll(
+            match ->
+                labels.region(Math.max(0, match.start() - MAX_LABEL_DISTANCE), match.start()).find()
+                    ? getMask()
+                    : Matcher.quoteReplacement(match.group()));
+  }
+
+  private String getMask() {
+    return "*".repeat(Math.min(value.length(), MAX_MASK_LENGTH));
   }
 
   private Pattern compilePattern() {

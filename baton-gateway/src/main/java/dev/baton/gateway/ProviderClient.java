@@ -26,6 +26,7 @@ import dev.baton.gateway.spi.ResponseClassifier;
 import dev.baton.gateway.spi.StatusQuery;
 import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.AttemptStatus;
+import dev.baton.protocol.Outcome;
 import dev.baton.protocol.ProviderRequest;
 import dev.baton.protocol.ProviderResponse;
 import dev.baton.protocol.StepResult;
@@ -262,7 +263,7 @@ final class ProviderClient {
     if (truncated && (needsWholeReply || canQueryDecline)) {
       result.setReason(AttemptResults.RESPONSE_TRUNCATED);
     }
-    ProviderResponse response = redactor.redactResponse(result.getResponse());
+    ProviderResponse response = redactor.redactResponse(result.getResponse(), isPositive(outcome));
     replyMemory.retainBody(response.getBody());
     return result.setResponse(response).build();
   }
@@ -305,7 +306,9 @@ final class ProviderClient {
       StatusQueryResult result = requireNonNull(statusQuery.parseReply(effectKey, reply));
       if (result instanceof StatusQueryResult.Completed(StepResult stepResult)
           && stepResult.hasResponse()) {
-        ProviderResponse response = redactor.redactResponse(stepResult.getResponse());
+        ProviderResponse response =
+            redactor.redactResponse(
+                stepResult.getResponse(), stepResult.getOutcome() == Outcome.OUTCOME_SUCCEEDED);
         replyMemory.retainBody(response.getBody());
         return new StatusQueryResult.Completed(
             stepResult.toBuilder().setResponse(response).build());

@@ -40,7 +40,7 @@ final class RequestSubmitter {
   RequestSubmitter(ProviderConfig config, @Nullable RequestAuthenticator authenticator) {
     this.config = config;
     this.authenticator = authenticator;
-    redactor = CredentialRedactor.createRedactor(config);
+    redactor = new CredentialRedactor(config);
   }
 
   // The request is built on the event loop, because the caller is a shard's thread.

@@ -29,8 +29,10 @@ final class SecretNames {
   private static final Pattern NON_SECRET_VALUE = Pattern.compile("(?i)|true|false");
 
   private final Set<String> declaredNames;
+  private final boolean hasDeclaration;
 
   SecretNames(@Nullable List<String> declaredNames) {
+    hasDeclaration = declaredNames != null;
     this.declaredNames = copyIgnoringCase(requireNonNullElse(declaredNames, List.of()));
   }
 
@@ -38,8 +40,13 @@ final class SecretNames {
     return isSecretName(name) && !NON_SECRET_VALUE.matcher(value).matches();
   }
 
+  /** Returns whether only a declaration could tell if the setting is a secret. */
+  boolean isSuspected(String name) {
+    return !hasDeclaration && !isSecretName(name) && AMBIGUOUS_NAME.matcher(name).matches();
+  }
+
   /** Refuses a misspelled declaration, and warns of a missing one. */
-  void checkSettingNames(ProviderConfig config, Set<String> settingNames) {
+  void checkSettingNames(ProviderConfig config, List<String> settingNames) {
     Set<String> knownNames = copyIgnoringCase(settingNames);
     for (String name : declaredNames) {
       // A plug-in can add headers and query parameters of any name.
@@ -48,13 +55,10 @@ final class SecretNames {
           "secret_names contains %s, expected a name in headers or in the query of status_query.path",
           name);
     }
-    List<String> ambiguousNames =
-        knownNames.stream()
-            .filter(name -> !isSecretName(name) && AMBIGUOUS_NAME.matcher(name).matches())
-            .toList();
-    if (config.secretNames() == null && !ambiguousNames.isEmpty()) {
+    List<String> ambiguousNames = knownNames.stream().filter(this::isSuspected).toList();
+    if (!ambiguousNames.isEmpty()) {
       logger.warn(
-          "Replies from {} are saved with any echo of the settings {}. List the secret ones in secret_names, or set it to []",
+          "Replies from {} can be saved with an unlabelled echo of the settings {}. List the secret ones in secret_names, or set it to []",
           config.baseUrl(),
           ambiguousNames);
     }

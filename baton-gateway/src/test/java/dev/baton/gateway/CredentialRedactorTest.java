@@ -25,7 +25,8 @@ class CredentialRedactorTest {
   void masksEscapedCredential(String echo) {
     var redactor = createRedactor("headers: {X-API-Key: 'AQEy/hm+f&x=='}");
 
-    assertThat(redactor.redactResponse(createReply("é " + echo + " 19.90")))
+    assertThat(
+            redactor.redactResponse(createReply("é " + echo + " 19.90"), /* isSuccessful= */ false))
         .isEqualTo(createReply("é ******** 19.90"));
   }
 
@@ -43,15 +44,23 @@ class CredentialRedactorTest {
       headers: {X-Api-Key: k1}                                               | k1 ok1 k12 a%20k1 | ** ok1 k12 a%20**
       headers: {X-Api-Key: abcdefgh, X-Secret: abcdefgh-1234}                | abcdefgh-1234 | ********
       headers: {X-Api-Key: two words}                                        | two words, words | ********, words
-      headers: {X-Merchant-Key: MERCH001}                                    | key=MERCH001 | key=MERCH001
+      headers: {X-Api-Key: Token abcdefgh}                                   | abcdefgh | ********
+      headers: {X-Token: abcdefgh}                                           | abcdefgh | ********
+      headers: {X-Auth: Basic bWVyY2hhbnQxOnBhc3N3b3JkMQ==}                  | password1 | ********
+      headers: {Authorization: 'Token token="abcdefgh", user=merchant1'}     | abcdefgh merchant1 | ******** merchant1
       plugin: {jar_file: a, class_name: A, settings: {verify_signature: true, password: ''}} | true | true
+      headers: {X-Merchant-Key: MERCH001}                                    | MERCH001 key=MERCH001 | MERCH001 key=********
       headers: {X-Merchant-Account: ZimloECOM, X-Key: abc}                   | ZimloECOM abc | ZimloECOM abc
       oauth2: {token_url: 'https://a.test', client_id: a, client_secret: geheimnis-é} | geheimnis-é | ********
       plugin: {jar_file: a, class_name: A, settings: {api_key: abcdefgh, site: zimlo.test}} | abcdefgh zimlo.test | ******** zimlo.test
       status_query: {path: '/orders?key=booking-{key}&access_token=abcd%2Fefgh'} | booking-7 abcd/efgh | booking-7 ********
       """)
   void masksOnlyCredentialsOfConfiguration(String settings, String body, String expectedBody) {
-    assertThat(createRedactor(settings).redactResponse(createReply(body)).getBody().toStringUtf8())
+    assertThat(
+            createRedactor(settings)
+                .redactResponse(createReply(body), /* isSuccessful= */ false)
+                .getBody()
+                .toStringUtf8())
         .isEqualTo(expectedBody);
   }
 
@@ -68,9 +77,9 @@ class CredentialRedactorTest {
     ProviderResponse reply = createReply("offer123 querykey apikey12 f00df00d 1799460000 " + KEY);
 
     assertThat(
-            createRedactor("plugin: {jar_file: a, class_name: A}\nsecret_names: [key, token]")
+            createRedactor("")
                 .withRequestCredentials(request, authenticatedRequest)
-                .redactResponse(reply))
+                .redactResponse(reply, /* isSuccessful= */ false))
         .isEqualTo(createReply("offer123 ******** ******** ******** 1799460000 " + KEY));
   }
 
@@ -85,19 +94,32 @@ class CredentialRedactorTest {
       headers: {Authorization: Basic bWVyY2hhbnQxOnBhc3N3b3JkMQ==}           | password1
       oauth2: {token_url: 'https://a.test', client_id: a, client_secret: geheimnis-1} | geheimnis-1
       """)
-  void masksWholeValueOrPartOfCredential(String settings, String echo) {
-    assertThat(createRedactor(settings).redactResponse(createReply(echo)))
+  void masksUnambiguousCredentialInSuccess(String settings, String echo) {
+    assertThat(createRedactor(settings).redactResponse(createReply(echo), /* isSuccessful= */ true))
         .isEqualTo(createReply("********"));
   }
 
   @Test
-  void masksOnlySecretSettingsOfPlugin() {
+  void masksOnlyLabelledSecretsOfPluginInSuccess() {
     var redactor =
         createRedactor(
             "plugin: {jar_file: a, class_name: A, settings: {api_key: abcdefgh, account_key: zimlotravel}}");
 
-    assertThat(redactor.redactResponse(createReply("api_key=abcdefgh&account_key=zimlotravel")))
+    assertThat(
+            redactor.redactResponse(
+                createReply("api_key=abcdefgh&account_key=zimlotravel"), /* isSuccessful= */ true))
         .isEqualTo(createReply("api_key=********&account_key=zimlotravel"));
+  }
+
+  @Test
+  void keepsFieldOfSuccessWhoseNameOnlyResemblesHeaderName() {
+    var redactor = createRedactor("headers: {Account-Key: zimlotravel}");
+
+    assertThat(
+            redactor.redactResponse(
+                createReply("account_key=zimlotravel&HTTP_ACCOUNT_KEY=zimlotravel"),
+                /* isSuccessful= */ true))
+        .isEqualTo(createReply("account_key=zimlotravel&HTTP_ACCOUNT_KEY=********"));
   }
 
   @Test
@@ -115,12 +137,15 @@ class CredentialRedactorTest {
             .setBody(prefix.concat(ByteString.copyFromUtf8("abcdefghi")))
             .build();
 
-    assertThat(createRedactor("headers: {X-Api-Key: abcdefghi}").redactResponse(reply).getBody())
+    assertThat(
+            createRedactor("headers: {X-Api-Key: abcdefghi}")
+                .redactResponse(reply, /* isSuccessful= */ false)
+                .getBody())
         .isEqualTo(prefix.concat(ByteString.copyFromUtf8("********")));
   }
 
   private static CredentialRedactor createRedactor(String settings) {
-    return CredentialRedactor.createRedactor(
+    return new CredentialRedactor(
         GatewayFixture.parseConfig("base_url: https://provider.test\n" + settings));
   }
 

@@ -240,6 +240,41 @@ class ReplyConfidentialityTest {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      200 | X-Key     | {"headers": {"X-Key": "%s"}}
+      200 | X-Api-Key | {"headers": {"x-api-key": ["%s"]}}
+      202 | X-Token   | {"HTTP_X_TOKEN": "%s"}
+      200 | X-Key     | {"request": "POST /captures\\r\\nX-Key: %s"}
+      200 | X-Key     | <header name="X-Key">%s</header>
+      400 | X-Key     | {"headers": {"X-Key": "%s"}}
+      400 | X-Key     | {"error": "Invalid API key provided: %s"}
+      400 | X-Key     | {"error": "The token '%s' has expired"}
+      """)
+  void masksShortOrAmbiguousCredentialThatTheReplyLabels(
+      int statusCode, String headerName, String bodyFormat) {
+    fixture.configureProvider(provider.getUrl(), "headers: {%s: s3cr3t-42}".formatted(headerName));
+    provider.setHandler(
+        arrival -> arrival.sendReply(statusCode, bodyFormat.replace("%s", "s3cr3t-42")));
+
+    assertThat(fixture.sendCall("/captures").getResponse().getBody().toStringUtf8())
+        .isEqualTo(bodyFormat.replace("%s", "********"));
+  }
+
+  @Test
+  void keepsLabelledValueThatTheDeclarationLeavesOut() {
+    String body = "{\"X-Key\": \"zimlotravel\"}";
+    fixture.configureProvider(
+        provider.getUrl(), "headers: {X-Key: zimlotravel}", "secret_names: []");
+    provider.setHandler(arrival -> arrival.sendReply(400, body));
+
+    assertThat(fixture.sendCall("/captures").getResponse().getBody().toStringUtf8())
+        .isEqualTo(body);
+  }
+
+  @ParameterizedTest
   @CsvSource({"Qv7mTz2LpW9x, ********", "Qv7m, ****", "481516, ******"})
   void masksShortApiKeyInSuccess(String value, String expectedMask) {
     fixture.configureProvider(provider.getUrl(), "headers: {X-API-Key: '%s'}".formatted(value));
