@@ -29,7 +29,7 @@ Removing that evidence failed four tests in `BacklogTest`. Removing the skip or 
 
 ## Results
 
-Single runs on the machine of [Performance](../docs/performance.md), at 30,000 calls/s. The changes were not measured separately.
+Single runs on the machine of `docs/performance.md` at `ea5cedf`, at 30,000 calls/s. The changes were not measured separately.
 
 | Commit | Outage, payloads | First shard led | All caught up | Stalls | Resident GiB, returned / others | Next takeover |
 |---|---|---|---|---|---|---|

@@ -2,7 +2,7 @@
 
 **Problem.** The runs of [peak-load.md](peak-load.md) had 150-byte requests and replies. With 1,000 bytes,
 three regions write 400 to 800 MB/s to their shared disk, and two regions have almost no idle CPU.
-The first loss of a region now takes seconds; a second one soon after a restart does not. [Performance](../docs/performance.md) describes the machine.
+The first loss of a region now takes seconds; a second one soon after a restart does not. `docs/performance.md` at `ea5cedf` describes the machine.
 
 ## Attempts
 
@@ -212,7 +212,7 @@ Single runs with `retention: 15s`, on a machine with 24 GiB of disk. None violat
 
 ## After the change to the worker's heap
 
-[Performance](../docs/performance.md#targets) has these runs, and [worker-cost.md](worker-cost.md#a-heap-that-shrinks) the change. Further details:
+`docs/performance.md` at `ea5cedf` has these runs, and [worker-cost.md](worker-cost.md#a-heap-that-shrinks) the change. Further details:
 
 - The twelve takeovers at `ad1e61a` were 1.72, 1.17, 1.84, 1.54, 1.27 and 1.63 s for crashes, and 1.78, 1.72, 0, 1.47, 2.11 and 0 s for isolations. The host took 0.1 cores.
   The short hold-down stayed, because none of the returns stalled.

@@ -63,7 +63,7 @@ A collection of the old generation that starts too late would explain it. The ru
 
 ## Long runs
 
-Both use three servers and an `id_retention` of one minute. **Both missed their scenario's limits.** A [later lossy run](../docs/performance.md#targets) on one machine passed.
+Both use three servers and an `id_retention` of one minute. **Both missed their scenario's limits.** A later lossy run on one machine passed (`docs/performance.md` at `ea5cedf`).
 
 | | `peak-lossy-network` | `peak-two-regions` at half rate |
 |---|---|---|

@@ -30,7 +30,7 @@ The changes act on different threads, but were not run separately.
 | HTTP API | 0.78 | 0.83 | A canonical form without a string for each token showed no gain at this payload size |
 
 The machine's own speed varies more than that. Within ten minutes, nearly the same code used 496 and 374 µs a call. Only the alternating runs in
-[Performance](../docs/performance.md) compare whole builds.
+`docs/performance.md` at `ea5cedf` compare whole builds.
 
 ## What write-behind broke
 

@@ -1,0 +1,105 @@
+# The port of 86bc872's data path and features
+
+**The port passed `main-job` three times of three, and 0.1.0 none. It missed its goal of 0.75 of 0.1.0's CPU per call:** it needs 0.84 before the first fault, and 0.80 over the whole run.
+
+## Problem
+
+0.1.0 (`ea5cedf`) passed two of eight runs of `main-job`. Two regions need about 90% of their cores, so any disturbance overloads them.
+The unshipped `86bc872` needed 25% to 43% less CPU per call and had more features. It had been given up over failures that were blamed on the worker's heap,
+but came from event loops that stopped polling their sockets under epoll. It also lacked 0.1.0's fixes: 23 of 41 recovery cases failed on it, and one lost acknowledged writes.
+
+## Options
+
+| Option | Cost | Decision |
+|---|---|---|
+| Continue from `86bc872`, and repeat the fixes | Any fix that is missed can lose data. | Rejected |
+| Port slices onto 0.1.0, each passing CI | Each can be measured alone. But the CPU gain is spread over storage, HTTP, gateway and worker, and the slices share files and formats. | Not tried |
+| One three-way merge, resolved by module | 356 files conflict in 791 hunks, of which an estimated 100 need a design decision. 22 Protobuf field numbers clash. Hunks without a conflict can undo a fix, so each module's whole difference must be read. | **Chosen**, because the modules can be resolved in parallel |
+
+Where behaviour differs, 0.1.0's stands, and so do its field numbers. The price of the merge is that no change has a measured gain of its own.
+
+Left out:
+
+- **The Raft core and its driver.** They account for at most a tenth of the CPU difference, and replace the rejoin protocol that holds the fixes for data loss.
+- **The shorter takeover and the partial index,** which need that driver. The index's run at the peak had no verdict.
+- **The placement policy.** It left a slow disk sooner, but moved 88,997 tasks in an overload.
+- **`86bc872`'s own clock, data-loss and format mechanisms,** and its variants of fixes that 0.1.0 has too.
+
+## Runs
+
+`benchmarks/main-job CHECKOUT --seed SEED --region REGION` ran `ea5cedf` and the port (`ed416c5`) alternately, on one virtual machine with 32 AMD EPYC cores and 128 GiB that had been written once.
+Seeds 61001 to 61003 go with regions a, b and c. These are all the runs.
+
+Each commit ran its own harness and scenario with the default options, which differ in two ways. The port's clients fail over as the SDK's does.
+**A worker's heap is 3,700 MiB in the port, and about 7,700 MiB in `ea5cedf`.** The host was more contended in `ea5cedf`'s runs, which favours the port.
+
+| Figure | `ea5cedf`, a | b | c | Port, a | b | c |
+|---|---|---|---|---|---|---|
+| Result | **Failed** | **Failed** | **Failed** | Passed | Passed | Passed |
+| Violations of P6; none of P1 to P5 | 1,946 | 9,129 | 2,352 | 0 | 0 | 0 |
+| Calls/s, at least 28,500 to pass | 27,758 | 24,874 | 27,435 | 29,579 | 29,367 | 29,759 |
+| CPU µs a call before the crash | 630 | 647 | 650 | 543 | 557 | 532 |
+| The same on two regions, after the last stall | 475 | 489 | 441 | 447 | 455 | 449 |
+| The same in the whole run | 658 | 750 | 670 | 532 | 568 | 536 |
+| Call delay p50/p99 ms before the crash | 104/381 | 182/708 | 168/922 | 76/178 | 79/200 | 74/175 |
+| The same on two regions | 140/508 | 351/957 | 136/773 | 119/426 | 162/612 | 91/681 |
+| Crash: takeover s (stalls) | 7.3 (8) | 32.4 (26) | 35.5 (11) | 5.2 (4) | 4.5 (3) | 2.9 (2) |
+| Return: takeover s (stalls) | 121 (11) | 157 (32) | 131 (10) | 65 (5) | 63 (3) | 0 |
+| Isolation: takeover s (stalls) | 41 (1) | 77 (1) | 52 (1) | 21 (6) | 32 (2) | 16 (2) |
+| Peak call delay s: crash | 3.1 | 4.5 | 4.7 | 3.1 | 3.0 | 2.6 |
+| Return | 38 | 76 | 43 | 1.9 | 1.7 | 0.9 |
+| Isolation | 38 | 66 | 42 | 3.9 | 4.8 | 3.5 |
+| Starts acknowledged within 15 s | 88.1% | 71.1% | 86.9% | 98.8% | 97.0% | 100% |
+| Refusals for overload | 143,771 | 331,344 | 152,497 | 25,843 | 57,566 | 62 |
+| Disk bytes for a payload byte, before the crash | 2.69 | 2.72 | 2.71 | 1.66 | 1.65 | 1.65 |
+| Largest server, resident MiB | 7,721 | 8,618 | 8,727 | 5,240 | 5,581 | 6,814 |
+| Largest worker | 7,791 | 8,197 | 8,171 | 3,484 | 3,470 | 3,491 |
+| Share of the time in which the providers lagged | 6.3% | 10.6% | 8.4% | 4.9% | 7.4% | 4.9% |
+| Time that the virtual CPUs waited for the host, s | 74 | 390 | 76 | 6 | 86 | 3 |
+
+## Where the time goes
+
+Medians of the three runs. Triples of times are when half, 90% and all of the 24 shards had finished.
+
+| Phase | Limit, and how it is counted | `ea5cedf` | Port |
+|---|---|---|---|
+| Call delay before the crash, p50/p99 | 41 to 61 ms: a round trip and a sync | 168/708 ms | 76/178 ms |
+| The same on two regions | 41 to 81 ms, by the failed region | 140/773 ms | 119/612 ms |
+| Peak call delay: crash; isolation | About 0.5 s: a timeout of 300 ms and three round trips | 4.5; 42 s | 3.0; 3.9 s |
+| Last exposed call resolved: crash; isolation | The providers' longest latency, up to 20 s | 19; 52 s | 18; 20 s |
+| Backlogs applied after the restart | About 3 s: 45 s of log at the least CPU cost | Only 22, 18 and 19 shards in the whole run | 29/54/64 s |
+| The returned server leads its first shard | About 5 s | 19 and 17 s; not recorded in run b | 68 s |
+| Peak call delay on the return | 0.16 s: two round trips | 43 s | 1.7 s |
+| Cores computing / idle / waiting for the disk, on three regions | | 79/13/4% | 67/30/3% |
+| The same on two regions | | 94/5/1% | 85/14/1% |
+| The same in the returned region's first 30 s | | 77/18/2% | 62/33/4% |
+| Threads waiting for a core in each region: three; two regions | 0 | 8.7; 13 | 2.8; 5.5 |
+| CPU a call on three regions | 150 µs: the sum of prototypes of each part | 647 µs | 543 µs |
+
+Sending counts as computing. The elections' spread and the delay of the exposed calls were not measured.
+
+µs a call from the scheduler's counters, on three regions and on two. The last column is one earlier run on three regions, with a worker heap of 7,700 MiB,
+on another machine, where `ea5cedf`'s workers needed 112 µs.
+
+| Threads | `ea5cedf` | Port | `86bc872` |
+|---|---|---|---|
+| Workers, with their collector | 144; 145 | **147; 166** | 70 |
+| Shard threads | 149; 96 | 138; 94 | 117 |
+| HTTP API and worker sockets | 99; 73 | 70; 59 | 48 |
+| RocksDB's background threads and history reads and writes | 90; 77 | 21; 22 | 15 |
+| Gateway | 63; 47 | 48; 39 | 37 |
+| Peer I/O, Raft and log | 49; 25 | 56; 29 | 60 |
+| Servers' collector, and the rest | 46; 27 | 61; 32 | 29 |
+
+**Why the last were last.** Shards queue for admission to catch up, while a third of the returned region's cores is idle. The port's server takes its first shard about 5 s after its last backlog,
+so it had few of its shards when the next region was isolated, 80 s after the restart. That probably explains why the isolation costs more than the crash.
+`ea5cedf` had not caught up by then, and its calls were up to 76 s late.
+
+## What stands in the way
+
+**Wrong guess: that the port would have `86bc872`'s ratio of 0.57.** That was one run of each commit. In alternating runs `86bc872` needed 507 to 518 µs, against 695 in the only run of `ea5cedf` with a figure.
+The port gains in storage, HTTP and the gateway, but nothing in the workers. The goal needs 58 µs less. Two causes are likely, and neither was measured here:
+
+- **The worker's heap is half as large,** and its young generation is a sixteenth of it. The workers' cost rises on two regions, where each holds more tasks, while `ea5cedf`'s does not.
+  `--worker-java-option=-Xmx7700m` would test it.
+- **The SDK parses each value twice,** for 0.1.0's `PrimitiveChecker`. That cost 11 µs a call in a prototype.
