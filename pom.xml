@@ -20,6 +20,7 @@
     <module>baton-test-support</module>
     <module>baton-protocol</module>
     <module>baton-core</module>
+    <module>baton-raft</module>
     <module>baton-transport</module>
     <module>baton-storage</module>
     <module>baton-replica</module>
@@ -77,6 +78,11 @@
       <dependency>
         <groupId>dev.baton</groupId>
         <artifactId>baton-core</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.baton</groupId>
+        <artifactId>baton-raft</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -1,0 +1,98 @@
+package dev.baton.raft;
+
+import static com.google.common.base.Preconditions.checkState;
+
+/** Applies the term rules (section 3.3), and passes each message to the role that handles it. */
+record MessageDispatcher(ReplicaState state, CopySource copySource) {
+  void dispatchMessage(String senderName, Message message) {
+    Message.Body body = message.body();
+    if (body instanceof Message.RejoinBody rejoinBody) {
+      dispatchRejoinMessage(senderName, message.term(), rejoinBody);
+      return;
+    }
+    if (!state.hasJoined()) {
+      refuseVote(senderName, message);
+      return;
+    }
+    if (message.term() > state.getTerm()) {
+      state.saveHardState(state.getHardState().withVote(message.term(), null));
+      state.becomeFollower();
+    }
+    if (body instanceof Message.ReadResponse response) {
+      // A quorum has confirmed this index after the read began, so later terms do not affect it.
+      state.reads.confirmReads(response.readId(), response.readIndex());
+    } else if (body instanceof Message.Suspicion suspicion) {
+      dispatchSuspicion(senderName, message.term(), suspicion);
+    } else if (message.term() < state.getTerm()) {
+      rejectStaleMessage(senderName, message);
+    } else {
+      dispatchCurrentMessage(senderName, message);
+    }
+  }
+
+  private void dispatchCurrentMessage(String senderName, Message message) {
+    Message.Body body = message.body();
+    if (body instanceof Message.Append || body instanceof Message.InstallSnapshot) {
+      checkState(
+          !(state.role instanceof Leader),
+          "shard=%s has two leaders in term=%s",
+          state.shard,
+          state.getTerm());
+      if (state.role instanceof Candidate) {
+        state.becomeFollower();
+      }
+    }
+    if (state.role instanceof Follower follower) {
+      follower.handleMessage(senderName, body);
+    } else if (state.role instanceof Candidate candidate
+        && body instanceof Message.VoteResponse response) {
+      candidate.recordVote(senderName, response);
+    } else if (body instanceof Message.VoteRequest) {
+      refuseVote(senderName, message);
+    } else if (state.role instanceof Leader leader) {
+      leader.handleMessage(senderName, body);
+    }
+  }
+
+  private void dispatchSuspicion(String senderName, long term, Message.Suspicion suspicion) {
+    if (state.role instanceof Follower follower) {
+      follower.preVote.recordSuspicion(senderName, term, suspicion);
+    } else if (state.role instanceof Candidate candidate && term == state.getTerm()) {
+      candidate.recordSuspicion(senderName, suspicion);
+    } else if (state.role instanceof Leader leader) {
+      leader.requestProbe(senderName, suspicion.hasState());
+    }
+  }
+
+  private void dispatchRejoinMessage(String senderName, long term, Message.RejoinBody body) {
+    if (body instanceof Message.PositionQuery query) {
+      copySource.answerQuery(senderName, query);
+      if (state.role instanceof Leader leader) {
+        leader.awaitRejoin(senderName);
+      }
+    } else if (body instanceof Message.CopyRequest request) {
+      copySource.serveCopy(senderName, request);
+    } else if (state.role instanceof Rejoiner rejoiner) {
+      rejoiner.handleResponse(senderName, term, body);
+    }
+  }
+
+  /** The term of the reply makes an outdated leader or candidate step down. */
+  private void rejectStaleMessage(String senderName, Message message) {
+    if (message.body() instanceof Message.Append) {
+      // No generation is negative, so the sender cannot apply this to a later term of its own.
+      state.sendMessage(senderName, new Message.AppendRejection(-1, LogPosition.EMPTY));
+    }
+    refuseVote(senderName, message);
+  }
+
+  private void refuseVote(String senderName, Message message) {
+    if (message.body() instanceof Message.VoteRequest request) {
+      var refusal =
+          new Message.VoteResponse(request.campaignId(), false, state.log.getLastPosition());
+      // A rejoining replica may have a lower term, and the candidate would ignore that.
+      long term = Math.max(state.getTerm(), message.term());
+      state.server.getPeer(senderName).enqueueMessage(new Message(state.shard, term, refusal));
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package dev.baton.raft;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The link to one other server: its failure detector, and the batch of messages for it.
+ *
+ * <p>A heartbeat renews all of a server's claims at once, so an idle shard sends nothing. Nothing
+ * here affects safety.
+ */
+final class Peer {
+  enum Health {
+    ALIVE,
+    SUSPECTED,
+    FAILED
+  }
+
+  /** The caller's policy finds this server too slow to lead. */
+  boolean isDistrusted;
+
+  private final String name;
+  private final ServerContext server;
+  private final List<Message> messages = new ArrayList<>();
+  private final Stopwatch sinceSend;
+  private final Stopwatch sinceReceipt;
+
+  /** Runs from the latest proof that the peer receives this server's envelopes. */
+  private final Stopwatch sinceEcho;
+
+  private Health health = Health.ALIVE;
+  private Envelope.Claims claims = new Envelope.Claims(0, Map.of());
+  private long incarnation = -1;
+  private long receivedSequence;
+  private long echoedSequence;
+  private long echoedClaimsVersion;
+  private long sentClaimsVersion;
+
+  Peer(String name, ServerContext server) {
+    this.name = name;
+    this.server = server;
+    sinceSend = new Stopwatch(server);
+    sinceReceipt = Stopwatch.createStarted(server);
+    sinceEcho = Stopwatch.createStarted(server);
+  }
+
+  Health getHealth() {
+    return health;
+  }
+
+  boolean hasFailed() {
+    return health == Health.FAILED;
+  }
+
+  /** Returns whether the peer last stated that it leads or campaigns in {@code term}. */
+  boolean hasClaim(int shard, long term) {
+    Long claimedTerm = claims.termByShard().get(shard);
+    return claimedTerm != null && claimedTerm == term;
+  }
+
+  void enqueueMessage(Message message) {
+    messages.add(message);
+  }
+
+  /** Reads the header of {@code envelope}, and returns whether the health or a claim changed. */
+  boolean recordEnvelope(Envelope envelope) {
+    if (envelope.incarnation() == incarnation && envelope.sequence() <= receivedSequence) {
+      return false;
+    }
+    incarnation = envelope.incarnation();
+    receivedSequence = envelope.sequence();
+    echoedClaimsVersion = envelope.echoedClaimsVersion();
+    sinceReceipt.restart();
+    if (envelope.echoedSequence() != echoedSequence) {
+      echoedSequence = envelope.echoedSequence();
+      sinceEcho.restart();
+    }
+    long previousVersion = claims.version();
+    if (envelope.claims() != null) {
+      claims = envelope.claims();
+    }
+    boolean hasHealthChanged = updateHealth();
+    return hasHealthChanged || claims.version() != previousVersion;
+  }
+
+  /** Applies the timeouts, and returns whether the health changed. */
+  boolean updateHealth() {
+    Health previousHealth = health;
+    if (isSilentFor(server.options.failureTimeoutMillis())) {
+      health = Health.FAILED;
+    } else {
+      health =
+          isSilentFor(server.options.suspicionTimeoutMillis()) ? Health.SUSPECTED : Health.ALIVE;
+    }
+    return health != previousHealth;
+  }
+
+  /** Returns the next envelope, or null if there is nothing to send and no heartbeat is due. */
+  @Nullable Envelope takeEnvelope(Envelope.Claims localClaims) {
+    if (messages.isEmpty()
+        && sentClaimsVersion == localClaims.version()
+        && !sinceSend.isDue(server.options.heartbeatIntervalMillis())) {
+      return null;
+    }
+    var envelope =
+        new Envelope(
+            server.name,
+            name,
+            server.incarnation,
+            server.generateId(),
+            receivedSequence,
+            echoedClaimsVersion == localClaims.version() ? null : localClaims,
+            claims.version(),
+            List.copyOf(messages));
+    messages.clear();
+    sentClaimsVersion = localClaims.version();
+    sinceSend.restart();
+    return envelope;
+  }
+
+  private boolean isSilentFor(long timeoutMillis) {
+    // An echo suffers the jitter and loss of both directions, so its timeout is longer.
+    return sinceReceipt.hasReached(timeoutMillis)
+        || sinceEcho.hasReached(timeoutMillis + server.options.failureTimeoutMillis());
+  }
+}

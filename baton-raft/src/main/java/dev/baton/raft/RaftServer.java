@@ -1,0 +1,195 @@
+package dev.baton.raft;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.ImmutableMap;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * The replicas of one server. One thread owns it: it passes in any number of inputs, then calls
+ * {@link #flush} and carries out the output. All shards share that output's sync and envelopes.
+ *
+ * <p>After a failed write, the caller must not report that batch or a later one as synced. An
+ * {@link IllegalStateException} is a violated invariant. In both cases it must discard this object.
+ */
+public final class RaftServer {
+  private static final long MAX_INCARNATION = 1L << 62;
+
+  private final ServerContext context;
+  private final Map<Integer, Replica> replicasByShard = new TreeMap<>();
+
+  /** The replicas with an input since their last poll. */
+  private final Set<Replica> changedReplicas = new LinkedHashSet<>();
+
+  /** The replicas that wait for a timeout or a sync. No other is visited by a tick or a sync. */
+  private final Set<Replica> waitingReplicas = new LinkedHashSet<>();
+
+  private final Map<Integer, Long> claimedTermByShard = new TreeMap<>();
+  private Envelope.Claims claims;
+  private boolean haveClaimsChanged;
+
+  /**
+   * Creates a server without replicas.
+   *
+   * @param incarnation a random value from 0 to 2^62, drawn anew for each instance. Nonces count up
+   *     from it, so that no reply to an earlier instance is accepted.
+   * @param nowMillis the time on a monotonic clock
+   */
+  public RaftServer(String name, RaftOptions options, long incarnation, long nowMillis) {
+    checkArgument(
+        incarnation >= 0 && incarnation <= MAX_INCARNATION,
+        "incarnation=%s must be between 0 and 2^62",
+        incarnation);
+    context = new ServerContext(name, options, incarnation, nowMillis);
+    claims = new Envelope.Claims(context.generateId(), Map.of());
+  }
+
+  /**
+   * Starts a replica. Committed entries are reported from its snapshot on.
+   *
+   * @param hasState whether the caller can apply the entries that follow the snapshot
+   */
+  public Replica addReplica(
+      int shard, StoredLog storedLog, Assignment assignment, boolean hasState, long nowMillis) {
+    checkArgument(!replicasByShard.containsKey(shard), "shard=%s already has a replica", shard);
+    context.advanceTime(nowMillis);
+    var replica =
+        new Replica(
+            new ReplicaState(context, shard, storedLog, assignment, hasState),
+            changedReplicas::add);
+    replicasByShard.put(shard, replica);
+    changedReplicas.add(replica);
+    return replica;
+  }
+
+  /** Stops a replica. Its writes must be flushed and synced before the shard is added again. */
+  public void removeReplica(int shard) {
+    Replica replica = replicasByShard.remove(shard);
+    checkArgument(replica != null, "shard=%s has no replica", shard);
+    replica.markRemoved();
+    changedReplicas.remove(replica);
+    waitingReplicas.remove(replica);
+    updateClaim(shard, 0);
+  }
+
+  /** Ends the heartbeats to a server that has left the cluster. */
+  public void removePeer(String peerName) {
+    context.peersByName.remove(peerName);
+    wakeAllReplicas();
+  }
+
+  /**
+   * Treats {@code peerName} as a failed leader although it answers. Once a majority of a shard does
+   * so, it elects another leader, without the cooperation of that server. That server is elected
+   * again only if no other has been for {@link RaftOptions#replicaTimeoutMillis}.
+   */
+  public void setDistrusted(String peerName, boolean isDistrusted) {
+    checkArgument(!peerName.equals(context.name), "peerName=%s is this server", peerName);
+    context.getPeer(peerName).isDistrusted = isDistrusted;
+    wakeAllReplicas();
+  }
+
+  /** Returns whether {@code peerName} has not answered within the failure timeout. */
+  public boolean hasFailed(String peerName) {
+    return context.getPeer(peerName).hasFailed();
+  }
+
+  /** Advances the timeouts. Call it several times in each heartbeat interval. */
+  public void tick(long nowMillis) {
+    context.advanceTime(nowMillis);
+    changedReplicas.addAll(waitingReplicas);
+    for (Peer peer : context.peersByName.values()) {
+      if (peer.updateHealth()) {
+        wakeAllReplicas();
+      }
+    }
+  }
+
+  /** Handles an envelope that arrived at or before {@code nowMillis}. */
+  public void receiveEnvelope(Envelope envelope, long nowMillis) {
+    checkArgument(
+        envelope.recipientName().equals(context.name)
+            && !envelope.senderName().equals(context.name),
+        "server=%s cannot receive an envelope from senderName=%s to recipientName=%s",
+        context.name,
+        envelope.senderName(),
+        envelope.recipientName());
+    context.advanceTime(nowMillis);
+    Peer peer = context.getPeer(envelope.senderName());
+    if (peer.recordEnvelope(envelope)) {
+      wakeAllReplicas();
+    }
+    for (Message message : envelope.messages()) {
+      Replica replica = replicasByShard.get(message.shard());
+      if (replica != null) {
+        replica.receiveMessage(envelope.senderName(), message);
+      } else if (message.body() instanceof Message.VoteRequest request) {
+        // A candidate would otherwise wait for this live server as for a slow disk.
+        var refusal = new Message.VoteResponse(request.campaignId(), false, LogPosition.EMPTY);
+        peer.enqueueMessage(new Message(message.shard(), message.term(), refusal));
+      } else if (message.body() instanceof Message.CopyRequest request) {
+        var refusal = new Message.CopyRefusal(request.requestId());
+        peer.enqueueMessage(new Message(message.shard(), message.term(), refusal));
+      }
+    }
+  }
+
+  /** Records that the writes of all batches up to {@code batchId} are durable. */
+  public void completeSync(long batchId) {
+    checkArgument(batchId < context.openBatchId, "batchId=%s has not been flushed", batchId);
+    context.recordSync(batchId);
+    changedReplicas.addAll(waitingReplicas);
+  }
+
+  /** Returns the writes, envelopes and events that the inputs since the last call have caused. */
+  public Output flush() {
+    for (Replica replica : changedReplicas) {
+      if (replica.poll()) {
+        waitingReplicas.add(replica);
+      } else {
+        waitingReplicas.remove(replica);
+      }
+      updateClaim(replica.getShard(), replica.getClaimedTerm());
+    }
+    changedReplicas.clear();
+    var output =
+        new Output(
+            context.closeBatch(),
+            List.copyOf(context.writes),
+            takeEnvelopes(),
+            List.copyOf(context.events));
+    context.writes.clear();
+    context.events.clear();
+    return output;
+  }
+
+  private List<Envelope> takeEnvelopes() {
+    if (haveClaimsChanged) {
+      haveClaimsChanged = false;
+      claims = new Envelope.Claims(context.generateId(), ImmutableMap.copyOf(claimedTermByShard));
+    }
+    var envelopes = new ArrayList<Envelope>();
+    for (Peer peer : context.peersByName.values()) {
+      Envelope envelope = peer.takeEnvelope(claims);
+      if (envelope != null) {
+        envelopes.add(envelope);
+      }
+    }
+    return envelopes;
+  }
+
+  private void updateClaim(int shard, long term) {
+    Long previousTerm =
+        term == 0 ? claimedTermByShard.remove(shard) : claimedTermByShard.put(shard, term);
+    haveClaimsChanged |= term != (previousTerm == null ? 0 : previousTerm);
+  }
+
+  private void wakeAllReplicas() {
+    changedReplicas.addAll(replicasByShard.values());
+  }
+}

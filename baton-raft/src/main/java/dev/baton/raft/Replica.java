@@ -1,0 +1,191 @@
+package dev.baton.raft;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * One server's member of a shard's Raft group. It belongs to the thread that owns its {@link
+ * RaftServer}, and the effects of a call appear in that server's next output.
+ */
+public final class Replica {
+  private final ReplicaState state;
+  private final Consumer<Replica> changeListener;
+  private final CopySource copySource;
+  private final MessageDispatcher dispatcher;
+  private boolean isRemoved;
+
+  Replica(ReplicaState state, Consumer<Replica> changeListener) {
+    this.state = state;
+    this.changeListener = changeListener;
+    copySource = new CopySource(state);
+    dispatcher = new MessageDispatcher(state, copySource);
+  }
+
+  public int getShard() {
+    return state.shard;
+  }
+
+  /**
+   * Appends an entry if this replica leads in {@code expectedTerm}. Accepted entries are committed
+   * in order, but those after some point are lost if the leadership ends.
+   *
+   * <p>The proposal's time is the latest {@code nowMillis} that the server was given. A lease that
+   * the entry grants must not count from a later time.
+   */
+  public RequestResult proposeEntry(long expectedTerm, Payload payload) {
+    checkArgument(!(payload instanceof Configuration), "Use changeVoters for payload=%s", payload);
+    markChanged();
+    return state.role instanceof Leader leader && state.getTerm() == expectedTerm
+        ? leader.proposeEntry(payload)
+        : RequestResult.NOT_LEADER;
+  }
+
+  /**
+   * Starts a linearizable read on a leader or follower, and returns its ID for {@link
+   * Event.ReadsConfirmed}. It is retried across elections, so the caller needs its own deadline.
+   */
+  public long requestRead() {
+    markChanged();
+    return state.reads.addRead();
+  }
+
+  /** Pauses proposals, and asks {@code targetName} to campaign once it holds every entry. */
+  public RequestResult transferLeadership(String targetName) {
+    markChanged();
+    return state.role instanceof Leader leader
+        ? leader.transferLeadership(targetName)
+        : RequestResult.NOT_LEADER;
+  }
+
+  /** Makes a follower that is a voter campaign at once, without pre-votes. */
+  public void startElection() {
+    markChanged();
+    if (state.role instanceof Follower follower) {
+      follower.startElection();
+    }
+  }
+
+  /** Ends a leadership or candidacy. The other voters start an election without a timeout. */
+  public void stepDown() {
+    markChanged();
+    if (getClaimedTerm() != 0) {
+      state.becomeFollower();
+    }
+  }
+
+  /**
+   * Starts a change to {@code voterNames}, which ends with {@link Event.VotersChanged}. It must be
+   * repeated on each new leader. Passing the current voters cancels a change that is not in the
+   * log.
+   */
+  public RequestResult changeVoters(List<String> voterNames) {
+    checkArgument(!voterNames.isEmpty(), "voterNames must not be empty");
+    markChanged();
+    return state.role instanceof Leader leader
+        ? leader.changeVoters(new Configuration(voterNames))
+        : RequestResult.NOT_LEADER;
+  }
+
+  /**
+   * Sets the preference among successors. The reachable voter with the highest value is elected.
+   */
+  public void setPriority(int priority) {
+    markChanged();
+    state.priority = priority;
+  }
+
+  /** While this replica leads, it sends a suspended follower neither entries nor a snapshot. */
+  public void setSuspended(String followerName, boolean isSuspended) {
+    markChanged();
+    if (isSuspended) {
+      state.suspendedNames.add(followerName);
+    } else {
+      state.suspendedNames.remove(followerName);
+    }
+  }
+
+  /** Makes this replica a witness, or ends that. */
+  public void setHasState(boolean hasState) {
+    markChanged();
+    state.hasState = hasState;
+  }
+
+  /** Passes on a copy of the membership record. An older one than before is ignored. */
+  public void updateAssignment(Assignment assignment) {
+    markChanged();
+    if (state.assignment.position().isBefore(assignment.position())) {
+      state.assignment = assignment;
+    }
+  }
+
+  /**
+   * Lets the shard continue from the surviving log, and returns whether it was waiting for that.
+   */
+  public boolean acceptLoss() {
+    markChanged();
+    return state.role instanceof Rejoiner rejoiner && rejoiner.acceptLoss();
+  }
+
+  /** Records that the caller's durable state includes the entries up to {@code index}. */
+  public void saveSnapshot(long index, long storeIndex) {
+    markChanged();
+    state.log.saveSnapshot(index, storeIndex);
+  }
+
+  /**
+   * Stops reading the entries up to {@code index}, which a synced snapshot must cover. So that a
+   * witness's acknowledgement counts as a copy, two voters' states must include them.
+   */
+  public void releaseEntries(long index) {
+    markChanged();
+    state.log.releaseEntries(index);
+  }
+
+  /** Answers {@link Event.EntriesRequested}. Entries that were replaced meanwhile are ignored. */
+  public void supplyEntries(List<Entry> entries) {
+    markChanged();
+    state.loader.acceptEntries(entries);
+    copySource.resumeCopies();
+  }
+
+  public ReplicaStatus getStatus() {
+    return new ReplicaStatus(
+        state.hasJoined(),
+        state.hasState,
+        state.role instanceof Rejoiner rejoiner && rejoiner.isAwaitingLossAcceptance(),
+        state.getTerm(),
+        state.role.getLeaderName(),
+        state.log.getCommitIndex(),
+        state.log.getLastPosition(),
+        state.log.getConfiguration(),
+        state.log.getCachedBytes(),
+        state.role instanceof Leader leader ? leader.listFollowers() : List.of());
+  }
+
+  void receiveMessage(String senderName, Message message) {
+    markChanged();
+    dispatcher.dispatchMessage(senderName, message);
+  }
+
+  /** Produces the output, and returns whether the replica waits for a timeout or a sync. */
+  boolean poll() {
+    return state.poll();
+  }
+
+  /** Returns the term in which this replica leads or campaigns, or 0. */
+  long getClaimedTerm() {
+    return state.role instanceof Leader || state.role instanceof Candidate ? state.getTerm() : 0;
+  }
+
+  void markRemoved() {
+    isRemoved = true;
+  }
+
+  private void markChanged() {
+    checkState(!isRemoved, "The replica of shard=%s has been removed", state.shard);
+    changeListener.accept(this);
+  }
+}
