@@ -10,7 +10,8 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
- * The voters of a shard. It takes effect when it is appended, not when it is committed.
+ * The voters and the lineage of a shard. It takes effect when it is appended, not when it is
+ * committed.
  *
  * @param oldVoterNames empty unless the configuration is joint. A quorum is then a majority of each
  *     list (section 4.3).
@@ -18,7 +19,10 @@ import java.util.stream.Stream;
  *     yet, but a rejoining replica asks them too. See {@link VoterChange}.
  */
 public record Configuration(
-    List<String> voterNames, List<String> oldVoterNames, List<String> nextVoterNames)
+    List<String> voterNames,
+    List<String> oldVoterNames,
+    List<String> nextVoterNames,
+    Lineage lineage)
     implements Payload {
   /** The configuration of a replica that has yet to receive one. It has no quorum. */
   public static final Configuration UNKNOWN = new Configuration(List.of());
@@ -27,6 +31,11 @@ public record Configuration(
     voterNames = sortNames(voterNames);
     oldVoterNames = sortNames(oldVoterNames);
     nextVoterNames = sortNames(nextVoterNames);
+  }
+
+  public Configuration(
+      List<String> voterNames, List<String> oldVoterNames, List<String> nextVoterNames) {
+    this(voterNames, oldVoterNames, nextVoterNames, Lineage.EMPTY);
   }
 
   public Configuration(List<String> voterNames, List<String> oldVoterNames) {
@@ -40,6 +49,10 @@ public record Configuration(
   @Override
   public int getSizeBytes() {
     return 0;
+  }
+
+  public Configuration withLineage(Lineage newLineage) {
+    return new Configuration(voterNames, oldVoterNames, nextVoterNames, newLineage);
   }
 
   public boolean isJoint() {

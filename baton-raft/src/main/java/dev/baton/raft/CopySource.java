@@ -25,37 +25,32 @@ final class CopySource {
 
   static Message.PositionAnswer describeReplica(ReplicaState state, long nonce) {
     ReplicaLog log = state.log;
-    long assignmentIndex = state.assignment.position().index();
-    long commitIndex = Math.max(log.getCommitIndex(), assignmentIndex);
-    // A log that ends before the assignment's position can hold other entries at those indexes.
-    boolean isLogOutdated = log.getLastPosition().isBefore(state.assignment.position());
     return new Message.PositionAnswer(
         nonce,
-        isLogOutdated ? state.assignment.position() : log.getLastPosition(),
-        commitIndex,
-        commitIndex == assignmentIndex
-            ? new Configuration(state.assignment.voterNames())
-            : log.getConfigurationAt(commitIndex),
-        isLogOutdated ? List.of() : log.listChangesAfter(commitIndex),
+        log.getLastPosition(),
+        log.getConfigurationAt(log.getCommitIndex()),
+        log.listChangesAfter(log.getCommitIndex()),
+        state.assignment,
         state.hasJoined(),
         state.getHardState().hasLostRecords(),
-        state.getHardState().acceptedLossTerm());
+        state.getHardState().lossTerms());
   }
 
   void answerQuery(String peerName, Message.PositionQuery query) {
-    Rejoiner.saveAcceptedLoss(state, query.acceptedLossTerm());
     state.sendAfterSync(peerName, describeReplica(state, query.nonce()));
   }
 
   void serveCopy(String peerName, Message.CopyRequest request) {
     suspendedRequestsByPeer.remove(peerName);
-    LogPosition target = request.target();
+    LogPosition target = request.target().position();
     long previousIndex = log.findPossibleMatch(request.hint());
     boolean needsSnapshot = previousIndex < log.getBaseIndex();
     if (servedRequestIdByPeer.getOrDefault(peerName, 0L) == request.requestId()) {
       // The entries may still be in transit on a slow link, so only a new request repeats them.
       state.sendMessage(
           peerName, new Message.CopiedEntries(request.requestId(), request.hint(), List.of()));
+    } else if (log.getLineage().excludes(request.target())) {
+      state.sendMessage(peerName, new Message.CopyRefusal(request.requestId()));
     } else if (needsSnapshot && state.hasState && isSnapshotConsistent(target)) {
       state.sendMessage(
           peerName, new Message.CopiedSnapshot(request.requestId(), log.getSnapshot()));

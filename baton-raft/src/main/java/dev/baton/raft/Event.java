@@ -27,15 +27,15 @@ public sealed interface Event {
 
   /**
    * This replica has won an election, and leads until the next {@link LeaderChanged} that names
-   * another term or leader.
+   * another term or leader. If its log has an uncommitted branch, this event waits for that commit.
    *
    * @param firstIndex the first entry of {@code term}. Its commit also commits all earlier ones.
    * @param lastForeignEntryMillis no entry of an earlier term in this log was proposed later. See
    *     {@link Replica#proposeEntry}.
-   * @param acceptedLossTerm see {@link HardState}
+   * @param lossTerms the entries up to these terms may be followed by lost ones
    */
   record Elected(
-      int shard, long term, long firstIndex, long lastForeignEntryMillis, long acceptedLossTerm)
+      int shard, long term, long firstIndex, long lastForeignEntryMillis, LossTerms lossTerms)
       implements Event {}
 
   /** The reads up to {@code lastReadId} may be served once {@code readIndex} is applied. */
@@ -55,4 +55,13 @@ public sealed interface Event {
    * that fact. Once {@code assignment} is saved, the removed replicas may be deleted.
    */
   record VotersChanged(int shard, Assignment assignment) implements Event {}
+
+  /**
+   * The replica holds committed entries that the shard has given up, and has stopped. The caller
+   * must remove it, set its store aside, discard its log, and add it again.
+   */
+  record ReplicaDiverged(int shard, LineagePosition committed) implements Event {}
+
+  /** The replica has violated an invariant, and has stopped. The caller may remove and add it. */
+  record ReplicaFailed(int shard, RuntimeException cause) implements Event {}
 }

@@ -35,8 +35,9 @@ final class Follower implements Role {
   }
 
   /** Handles a message of the current term. */
-  void handleMessage(String senderName, Message.Body body) {
-    switch (body) {
+  void handleMessage(String senderName, Message message) {
+    Lineage lineage = message.committed().lineage();
+    switch (message.body()) {
       case Message.Append append -> handleAppend(senderName, append);
       case Message.InstallSnapshot(Snapshot snapshot) -> {
         leaderName = senderName;
@@ -44,8 +45,9 @@ final class Follower implements Role {
         matchIndex = Math.max(matchIndex, snapshot.position().index());
         isResponseDue = true;
       }
-      case Message.VoteRequest request -> handleVoteRequest(senderName, request);
-      case Message.ForwardedEntries forwarded -> preVote.storeForwardedEntries(forwarded);
+      case Message.VoteRequest request -> handleVoteRequest(senderName, request, lineage);
+      case Message.ForwardedEntries forwarded when !lineage.excludes(log.getEnd()) ->
+          preVote.storeForwardedEntries(forwarded);
       case Message.TimeoutNow() -> startElection();
       default -> {} // A late response to an earlier role.
     }
@@ -120,13 +122,19 @@ final class Follower implements Role {
   }
 
   /** Neither side has to be a voter in the local log, which may lack a change (section 4.1). */
-  private void handleVoteRequest(String candidateName, Message.VoteRequest request) {
+  private void handleVoteRequest(
+      String candidateName, Message.VoteRequest request, Lineage lineage) {
     String votedFor = state.getHardState().votedFor();
     boolean isVoteAvailable = votedFor == null || votedFor.equals(candidateName);
-    boolean isLogCurrent = !request.lastPosition().isBefore(log.getLastPosition());
+    boolean isLogCurrent =
+        !request.lastPosition().isBefore(log.getLastPosition())
+            && !lineage.excludes(log.getCommittedPosition());
     var response =
         new Message.VoteResponse(
-            request.campaignId(), isVoteAvailable && isLogCurrent, log.getLastPosition());
+            request.campaignId(),
+            isVoteAvailable && isLogCurrent,
+            log.getPosition(log.findLastSharedIndex(lineage)),
+            state.getHardState().lossTerms());
     if (!response.isGranted()) {
       state.sendMessage(candidateName, response);
     } else if (votedFor == null || !log.hasUnsyncedWrites()) {

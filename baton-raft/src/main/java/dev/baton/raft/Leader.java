@@ -17,6 +17,8 @@ final class Leader implements Role {
   /** The first entry of this term. Until it is committed, the commit index may be out of date. */
   private final long firstIndex;
 
+  private boolean isElectionReported;
+
   Leader(ReplicaState state) {
     this.state = state;
     this.log = state.log;
@@ -39,15 +41,36 @@ final class Leader implements Role {
       }
     }
     commitPreviousTerm(votesByName);
-    log.appendEntry(state.getTerm(), log.getConfiguration());
+    log.appendEntry(
+        state.getTerm(), log.getConfiguration().withLineage(chooseLineage(votesByName)));
     state.reportLeader();
-    state.server.events.add(
-        new Event.Elected(
-            state.shard,
-            state.getTerm(),
-            firstIndex,
-            state.lastForeignEntryMillis,
-            state.getHardState().acceptedLossTerm()));
+    reportElectionIfDue();
+  }
+
+  /** After a loss, every quorum has a voter that knows of it. See {@link Rejoiner}. */
+  private Lineage chooseLineage(Map<String, Message.VoteResponse> votesByName) {
+    LossTerms lossTerms =
+        votesByName.values().stream()
+            .map(Message.VoteResponse::lossTerms)
+            .reduce(state.getHardState().lossTerms(), LossTerms::mergeWith);
+    Lineage lineage = log.getLineage();
+    return lineage.branches().isEmpty() || !lineage.lossTerms().covers(lossTerms)
+        ? log.createBranch(lossTerms)
+        : lineage;
+  }
+
+  /** Proposals wait for the commit of the branch, so that each of them proves that commit. */
+  private void reportElectionIfDue() {
+    if (!isElectionReported && log.getLineage().getLastBranchIndex() <= log.getCommitIndex()) {
+      isElectionReported = true;
+      state.server.events.add(
+          new Event.Elected(
+              state.shard,
+              state.getTerm(),
+              firstIndex,
+              state.lastForeignEntryMillis,
+              log.getLineage().lossTerms()));
+    }
   }
 
   /**
@@ -83,6 +106,9 @@ final class Leader implements Role {
   }
 
   RequestResult proposeEntry(Payload payload) {
+    if (!isElectionReported) {
+      return RequestResult.NOT_LEADER;
+    }
     if (!state.hasState) {
       return RequestResult.NO_STATE;
     }
@@ -137,6 +163,7 @@ final class Leader implements Role {
   @Override
   public boolean poll() {
     advanceCommitIndex();
+    reportElectionIfDue();
     state.reads.sendRequestIfDue(
         state.getTerm(), readId -> readRounds.addRequest(state.server.name, readId));
     readRounds.startRoundIfRequested();

@@ -6,8 +6,9 @@ import java.util.List;
  * A message between two replicas of one shard. It may be lost, duplicated, delayed or reordered.
  *
  * @param term the sender's term
+ * @param committed the sender's last committed entry, with the lineage of its whole log
  */
-public record Message(int shard, long term, Body body) {
+public record Message(int shard, long term, LineagePosition committed, Body body) {
   /** The type and the fields of a message. */
   public sealed interface Body {}
 
@@ -60,9 +61,20 @@ public record Message(int shard, long term, Body body) {
   /** Asks for a vote. {@code campaignId} differs even if the candidate repeats a term. */
   public record VoteRequest(long campaignId, LogPosition lastPosition) implements Body {}
 
-  /** Answers a vote request. A new leader starts to replicate at {@code lastPosition}. */
-  public record VoteResponse(long campaignId, boolean isGranted, LogPosition lastPosition)
-      implements Body {}
+  /**
+   * Answers a vote request.
+   *
+   * @param lastPosition the sender's last entry that the candidate's lineage does not exclude. A
+   *     new leader starts to replicate there.
+   * @param lossTerms from the sender's {@link HardState}
+   */
+  public record VoteResponse(
+      long campaignId, boolean isGranted, LogPosition lastPosition, LossTerms lossTerms)
+      implements Body {
+    static VoteResponse createRefusal(VoteRequest request) {
+      return new VoteResponse(request.campaignId(), false, LogPosition.EMPTY, LossTerms.NONE);
+    }
+  }
 
   /** Asks the target of a leadership transfer to campaign at once (section 3.10). */
   public record TimeoutNow() implements Body {}
@@ -72,29 +84,33 @@ public record Message(int shard, long term, Body body) {
 
   public record ReadResponse(long readId, long readIndex) implements Body {}
 
-  public record PositionQuery(long nonce, long acceptedLossTerm) implements RejoinBody {}
+  /** Asks for the recipient's committed position, which every message carries. */
+  public record LineageQuery(long nonce) implements RejoinBody {}
+
+  public record LineageAnswer(long nonce) implements RejoinBody {}
+
+  public record PositionQuery(long nonce) implements RejoinBody {}
 
   /**
    * Describes a replica to one that rejoins.
    *
-   * @param lastPosition includes unsynced entries. It is at least the position of the sender's
-   *     {@link Assignment}.
-   * @param committedConfiguration the configuration at {@code commitIndex}
-   * @param laterConfigurations the entries after {@code commitIndex} that change the voters
+   * @param lastPosition includes unsynced entries
+   * @param committedConfiguration the configuration at the message's committed position
+   * @param laterConfigurations the entries after that position that change the configuration
    */
   public record PositionAnswer(
       long nonce,
       LogPosition lastPosition,
-      long commitIndex,
       Configuration committedConfiguration,
       List<Entry> laterConfigurations,
+      Assignment assignment,
       boolean hasJoined,
       boolean hasLostRecords,
-      long acceptedLossTerm)
+      LossTerms lossTerms)
       implements RejoinBody {}
 
   /** Asks for the entries up to {@code target}. {@code hint} is as in {@link AppendRejection}. */
-  public record CopyRequest(long requestId, LogPosition target, LogPosition hint)
+  public record CopyRequest(long requestId, LineagePosition target, LogPosition hint)
       implements RejoinBody {}
 
   /** Without entries, it answers a repeated request whose entries have already been sent. */

@@ -6,13 +6,24 @@ import static com.google.common.base.Preconditions.checkState;
 record MessageDispatcher(ReplicaState state, CopySource copySource) {
   void dispatchMessage(String senderName, Message message) {
     Message.Body body = message.body();
-    if (body instanceof Message.RejoinBody rejoinBody) {
-      dispatchRejoinMessage(senderName, message.term(), rejoinBody);
+    if (body instanceof Message.LineageQuery(long nonce)) {
+      state.sendMessage(senderName, new Message.LineageAnswer(nonce));
+    }
+    if (state.divergenceDetector.recordMessage(senderName, message)) {
+      return;
+    }
+    if (body instanceof Message.RejoinBody) {
+      dispatchRejoinMessage(senderName, message);
       return;
     }
     if (!state.hasJoined()) {
       refuseVote(senderName, message);
       return;
+    }
+    if (message.committed().conflictsWith(state.log.getEnd())) {
+      // With a later term, the entries of a lost log would make this replica refuse every
+      // candidate.
+      discardExcludedEntries(message);
     }
     if (message.term() > state.getTerm()) {
       state.saveHardState(state.getHardState().withVote(message.term(), null));
@@ -33,6 +44,10 @@ record MessageDispatcher(ReplicaState state, CopySource copySource) {
   private void dispatchCurrentMessage(String senderName, Message message) {
     Message.Body body = message.body();
     if (body instanceof Message.Append || body instanceof Message.InstallSnapshot) {
+      if (message.committed().lineage().excludes(state.log.getCommittedPosition())) {
+        return;
+      }
+      discardExcludedEntries(message);
       checkState(
           !(state.role instanceof Leader),
           "shard=%s has two leaders in term=%s",
@@ -43,7 +58,7 @@ record MessageDispatcher(ReplicaState state, CopySource copySource) {
       }
     }
     if (state.role instanceof Follower follower) {
-      follower.handleMessage(senderName, body);
+      follower.handleMessage(senderName, message);
     } else if (state.role instanceof Candidate candidate
         && body instanceof Message.VoteResponse response) {
       candidate.recordVote(senderName, response);
@@ -51,6 +66,13 @@ record MessageDispatcher(ReplicaState state, CopySource copySource) {
       refuseVote(senderName, message);
     } else if (state.role instanceof Leader leader) {
       leader.handleMessage(senderName, body);
+    }
+  }
+
+  /** Afterward, equal positions in the two logs are equal entries. */
+  private void discardExcludedEntries(Message message) {
+    if (state.log.discardExcludedEntries(message.committed().lineage())) {
+      state.becomeFollower();
     }
   }
 
@@ -64,7 +86,8 @@ record MessageDispatcher(ReplicaState state, CopySource copySource) {
     }
   }
 
-  private void dispatchRejoinMessage(String senderName, long term, Message.RejoinBody body) {
+  private void dispatchRejoinMessage(String senderName, Message message) {
+    Message.Body body = message.body();
     if (body instanceof Message.PositionQuery query) {
       copySource.answerQuery(senderName, query);
       if (state.role instanceof Leader leader) {
@@ -73,7 +96,7 @@ record MessageDispatcher(ReplicaState state, CopySource copySource) {
     } else if (body instanceof Message.CopyRequest request) {
       copySource.serveCopy(senderName, request);
     } else if (state.role instanceof Rejoiner rejoiner) {
-      rejoiner.handleResponse(senderName, term, body);
+      rejoiner.handleResponse(senderName, message);
     }
   }
 
@@ -88,11 +111,14 @@ record MessageDispatcher(ReplicaState state, CopySource copySource) {
 
   private void refuseVote(String senderName, Message message) {
     if (message.body() instanceof Message.VoteRequest request) {
-      var refusal =
-          new Message.VoteResponse(request.campaignId(), false, state.log.getLastPosition());
+      var refusal = Message.VoteResponse.createRefusal(request);
       // A rejoining replica may have a lower term, and the candidate would ignore that.
       long term = Math.max(state.getTerm(), message.term());
-      state.server.getPeer(senderName).enqueueMessage(new Message(state.shard, term, refusal));
+      state
+          .server
+          .getPeer(senderName)
+          .enqueueMessage(
+              new Message(state.shard, term, state.log.getCommittedPosition(), refusal));
     }
   }
 }

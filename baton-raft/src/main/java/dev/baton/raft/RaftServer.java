@@ -14,8 +14,9 @@ import java.util.TreeMap;
  * The replicas of one server. One thread owns it: it passes in any number of inputs, then calls
  * {@link #flush} and carries out the output. All shards share that output's sync and envelopes.
  *
- * <p>After a failed write, the caller must not report that batch or a later one as synced. An
- * {@link IllegalStateException} is a violated invariant. In both cases it must discard this object.
+ * <p>After a failed write, the caller must not report that batch or a later one as synced, and must
+ * discard this object. A violated invariant stops only its replica: see {@link
+ * Event.ReplicaFailed}.
  */
 public final class RaftServer {
   private static final long MAX_INCARNATION = 1L << 62;
@@ -52,16 +53,24 @@ public final class RaftServer {
   /**
    * Starts a replica. Committed entries are reported from its snapshot on.
    *
-   * @param hasState whether the caller can apply the entries that follow the snapshot
+   * <p>A store that is ahead of the log becomes the snapshot. The replica is a witness if the store
+   * is behind the snapshot.
+   *
+   * @param store describes the last entry that the caller's store includes, or is {@link
+   *     Snapshot#EMPTY}. See {@link StoredLog#conflictsWith}.
    */
   public Replica addReplica(
-      int shard, StoredLog storedLog, Assignment assignment, boolean hasState, long nowMillis) {
+      int shard, StoredLog storedLog, Snapshot store, Assignment assignment, long nowMillis) {
+    checkArgument(
+        !storedLog.conflictsWith(store),
+        "store=%s conflicts with the log of shard=%s",
+        store,
+        shard);
     checkArgument(!replicasByShard.containsKey(shard), "shard=%s already has a replica", shard);
     context.advanceTime(nowMillis);
     var replica =
         new Replica(
-            new ReplicaState(context, shard, storedLog, assignment, hasState),
-            changedReplicas::add);
+            new ReplicaState(context, shard, storedLog, store, assignment), changedReplicas::add);
     replicasByShard.put(shard, replica);
     changedReplicas.add(replica);
     return replica;
@@ -130,11 +139,13 @@ public final class RaftServer {
         replica.receiveMessage(envelope.senderName(), message);
       } else if (message.body() instanceof Message.VoteRequest request) {
         // A candidate would otherwise wait for this live server as for a slow disk.
-        var refusal = new Message.VoteResponse(request.campaignId(), false, LogPosition.EMPTY);
-        peer.enqueueMessage(new Message(message.shard(), message.term(), refusal));
+        var refusal = Message.VoteResponse.createRefusal(request);
+        peer.enqueueMessage(
+            new Message(message.shard(), message.term(), LineagePosition.EMPTY, refusal));
       } else if (message.body() instanceof Message.CopyRequest request) {
         var refusal = new Message.CopyRefusal(request.requestId());
-        peer.enqueueMessage(new Message(message.shard(), message.term(), refusal));
+        peer.enqueueMessage(
+            new Message(message.shard(), message.term(), LineagePosition.EMPTY, refusal));
       }
     }
   }

@@ -10,6 +10,10 @@ import org.jspecify.annotations.Nullable;
  * the peer that received it. So it asks all other voters, adopts their highest term without a vote
  * to give, and copies the most advanced log, the target. None of this needs a leader. A new shard
  * and a new learner start in the same way.
+ *
+ * <p>If a majority rejoins, the target may lack entries that only their earlier disks held. The
+ * first of them to join saves {@link LossTerms}, and the others copy those from its answer. Every
+ * later election includes one of them, so its winner starts a branch of the {@link Lineage}.
  */
 final class Rejoiner implements Role {
   private final ReplicaState state;
@@ -18,6 +22,9 @@ final class Rejoiner implements Role {
   private TargetQuery query;
   private @Nullable TargetCopy copy;
 
+  /** It is not saved, so that it cannot apply to a later loss. */
+  private boolean isLossAccepted;
+
   Rejoiner(ReplicaState state) {
     this.state = state;
     this.log = state.log;
@@ -25,34 +32,23 @@ final class Rejoiner implements Role {
     query = new TargetQuery(state);
   }
 
-  /** The delay hides a new shard's first moments, when an answer can predate its first entry. */
+  /** The delay hides a moment in which an answer predates the local assignment or a peer's join. */
   boolean isAwaitingLossAcceptance() {
     return sinceLossDetection.hasReached(state.options.replicaTimeoutMillis());
   }
 
   boolean acceptLoss() {
-    TargetQuery.RejoinTarget target = query.findTarget();
-    if (target == null || !isAwaitingLossAcceptance()) {
-      return false;
-    }
-    saveAcceptedLoss(state, target.position().term());
-    return true;
+    isLossAccepted |= isAwaitingLossAcceptance();
+    return isAwaitingLossAcceptance();
   }
 
-  static void saveAcceptedLoss(ReplicaState state, long lossTerm) {
-    if (lossTerm > state.getHardState().acceptedLossTerm()) {
-      state.saveHardState(state.getHardState().withAcceptedLoss(lossTerm));
-    }
-  }
-
-  void handleResponse(String senderName, long term, Message.RejoinBody body) {
+  void handleResponse(String senderName, Message message) {
     // Invariant: the term is at least the one in which any copied entry was created or committed.
-    adoptTerm(term);
+    state.adoptTerm(message.term());
     if (copy != null) {
-      copy.handleResponse(body);
-    } else if (body instanceof Message.PositionAnswer answer) {
-      query.recordAnswer(senderName, answer);
-      saveAcceptedLoss(state, answer.acceptedLossTerm());
+      copy.handleResponse(message.body());
+    } else if (message.body() instanceof Message.PositionAnswer answer) {
+      query.recordAnswer(senderName, message.committed(), answer);
     }
   }
 
@@ -60,45 +56,61 @@ final class Rejoiner implements Role {
   public boolean poll() {
     if (copy == null) {
       TargetQuery.RejoinTarget target = query.findTarget();
-      if (target == null || isBlockedByLoss(target)) {
+      boolean isBlocked = target != null && target.needsAcceptance() && !isLossAccepted;
+      sinceLossDetection.setRunning(isBlocked);
+      if (target == null || isBlocked) {
         query.sendQueries();
         return true;
       }
+      saveLoss(target);
       copy = new TargetCopy(state, target);
     }
-    if (!log.getLastPosition().isBefore(copy.target.position())) {
-      joinGroup(copy.target);
-    } else if (!copy.sendRequestIfDue()) {
-      copy = null;
-      query = new TargetQuery(state);
+    TargetQuery.RejoinTarget target = copy.target;
+    if (log.getLastPosition().isBefore(target.end().position())) {
+      if (!copy.sendRequestIfDue()) {
+        restartQuery();
+      }
+    } else if (target.lostAssignment() != null) {
+      appendAssignedVoters(target.lostAssignment());
+      restartQuery();
+    } else {
+      joinGroup(target);
     }
     return true;
   }
 
-  /** Every voter saves an acceptance before a lost one joins, so that any leader reports it. */
-  private boolean isBlockedByLoss(TargetQuery.RejoinTarget target) {
-    long lastTerm = target.position().term();
-    // Without any entry, the shard is new.
-    boolean isLossPossible = target.hasMajorityLostRecords() && lastTerm > 0;
-    sinceLossDetection.setRunning(
-        isLossPossible && state.getHardState().acceptedLossTerm() < lastTerm);
-    return isLossPossible && target.minAcceptedLossTerm() < lastTerm;
+  private void restartQuery() {
+    copy = null;
+    query = new TargetQuery(state);
   }
 
-  private void adoptTerm(long term) {
-    if (term > state.getTerm()) {
-      state.saveHardState(state.getHardState().withVote(term, null));
+  private void saveLoss(TargetQuery.RejoinTarget target) {
+    long lastTerm = target.end().position().term();
+    var ownTerms =
+        new LossTerms(
+            target.needsAcceptance() ? lastTerm : 0, target.isLossPossible() ? lastTerm : 0, 0);
+    state.saveHardState(state.getHardState().withLoss(target.lossTerms()).withLoss(ownTerms));
+    if (!ownTerms.equals(LossTerms.NONE)) {
+      // A running leader or candidate would continue without a branch.
+      state.adoptTerm(state.getTerm() + 1);
     }
+  }
+
+  /**
+   * Repeats the result of the moves that every log has lost. The voters that the log names may be
+   * gone, so the entry is committed without them.
+   */
+  private void appendAssignedVoters(Assignment assignment) {
+    state.adoptTerm(Math.max(state.getTerm(), assignment.position().term()) + 1);
+    Lineage lineage = log.createBranch(state.getHardState().lossTerms());
+    log.appendEntry(
+        state.getTerm(), new Configuration(assignment.voterNames()).withLineage(lineage));
+    state.commitEntries(log.getLastIndex());
   }
 
   private void joinGroup(TargetQuery.RejoinTarget target) {
     state.commitEntries(target.commitIndex());
     discardUncommittedEntriesOfNonVoter();
-    long acceptedLossTerm = state.getHardState().acceptedLossTerm();
-    if (acceptedLossTerm > 0) {
-      // Only a leader of a later term can tell the surviving entries from its own.
-      adoptTerm(acceptedLossTerm + 1);
-    }
     HardState hardState = state.getHardState().withLostRecords(false);
     if (hardState.votedFor() == null) {
       // It may have voted in this term. A vote for itself, which nobody counts, prevents another.

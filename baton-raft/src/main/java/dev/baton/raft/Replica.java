@@ -113,12 +113,30 @@ public final class Replica {
     state.hasState = hasState;
   }
 
-  /** Passes on a copy of the membership record. An older one than before is ignored. */
+  /** Passes on a copy of the membership record. It replaces the previous one. */
   public void updateAssignment(Assignment assignment) {
     markChanged();
-    if (state.assignment.position().isBefore(assignment.position())) {
-      state.assignment = assignment;
-    }
+    state.assignment = assignment;
+  }
+
+  /**
+   * Records that only an operator's statement made the log current. The next leader that this
+   * replica votes for starts a branch, so that a wrong statement cannot mix two logs.
+   */
+  public void recordDiskConfirmation() {
+    markChanged();
+    long lastTerm = state.log.getLastPosition().term();
+    state.saveHardState(state.getHardState().withLoss(new LossTerms(0, 0, lastTerm)));
+  }
+
+  /**
+   * Returns whether the synced log holds the entry at {@code position} as committed, or has
+   * released it. Only then may a peer's store at that position replace the local one.
+   */
+  public boolean hasCommitted(LineagePosition position) {
+    return position.position().index()
+            <= Math.min(state.log.getCommitIndex(), state.log.getSyncedIndex())
+        && !state.log.getLineage().excludes(position);
   }
 
   /**
@@ -156,9 +174,10 @@ public final class Replica {
         state.hasJoined(),
         state.hasState,
         state.role instanceof Rejoiner rejoiner && rejoiner.isAwaitingLossAcceptance(),
+        state.divergenceDetector.listConflictingNames(),
         state.getTerm(),
         state.role.getLeaderName(),
-        state.log.getCommitIndex(),
+        state.log.getCommittedPosition(),
         state.log.getLastPosition(),
         state.log.getConfiguration(),
         state.log.getCachedBytes(),
@@ -167,12 +186,23 @@ public final class Replica {
 
   void receiveMessage(String senderName, Message message) {
     markChanged();
-    dispatcher.dispatchMessage(senderName, message);
+    try {
+      if (!(state.role instanceof Stopped)) {
+        dispatcher.dispatchMessage(senderName, message);
+      }
+    } catch (RuntimeException e) {
+      state.stopReplica(new Event.ReplicaFailed(state.shard, e));
+    }
   }
 
   /** Produces the output, and returns whether the replica waits for a timeout or a sync. */
   boolean poll() {
-    return state.poll();
+    try {
+      return !(state.role instanceof Stopped) && state.poll();
+    } catch (RuntimeException e) {
+      state.stopReplica(new Event.ReplicaFailed(state.shard, e));
+      return false;
+    }
   }
 
   /** Returns the term in which this replica leads or campaigns, or 0. */

@@ -33,7 +33,7 @@ final class ReplicaLog {
     this.shard = shard;
     long lastIndex = storedLog.lastIndex();
     snapshot = storedLog.snapshot();
-    terms = new TermIndex(storedLog.basePosition(), storedLog.termStarts(), lastIndex);
+    terms = storedLog.createTermIndex();
     cache = new EntryCache(lastIndex + 1);
     syncTracker = new SyncTracker(lastIndex);
     boolean isNewShard = lastIndex == 0 && assignment.position().index() == 0;
@@ -43,7 +43,7 @@ final class ReplicaLog {
     storedLog.configurationEntries().forEach(configurations::recordEntry);
     reportedIndex = snapshot.position().index();
 
-    commitIndex = Math.clamp(storedLog.hardState().commitIndex(), reportedIndex, lastIndex);
+    commitIndex = storedLog.getCommitIndex();
   }
 
   long getBaseIndex() {
@@ -64,6 +64,51 @@ final class ReplicaLog {
 
   long getCommitIndex() {
     return commitIndex;
+  }
+
+  Lineage getLineage() {
+    return getConfiguration().lineage();
+  }
+
+  LineagePosition getCommittedPosition() {
+    return new LineagePosition(getLineage(), getPosition(commitIndex));
+  }
+
+  LineagePosition getEnd() {
+    return new LineagePosition(getLineage(), getLastPosition());
+  }
+
+  /** Returns the lineage with a branch that starts at the next entry. */
+  Lineage createBranch(LossTerms lossTerms) {
+    var branch =
+        new Lineage.Branch(
+            server.random.nextLong(), getLastIndex() + 1, terms.listTermStarts(commitIndex + 1));
+    return getLineage().withBranch(branch, lossTerms);
+  }
+
+  /**
+   * Returns the last index that {@code lineage} does not exclude, and at least the commit index.
+   */
+  long findLastSharedIndex(Lineage lineage) {
+    long index = getLastIndex();
+    while (index > commitIndex
+        && lineage.excludes(new LineagePosition(getLineage(), getPosition(index)))) {
+      index--;
+    }
+    return index;
+  }
+
+  /**
+   * Removes the uncommitted entries that {@code lineage} excludes, and returns whether there were
+   * any.
+   */
+  boolean discardExcludedEntries(Lineage lineage) {
+    long lastSharedIndex = findLastSharedIndex(lineage);
+    if (lastSharedIndex == getLastIndex()) {
+      return false;
+    }
+    truncateSuffix(lastSharedIndex);
+    return true;
   }
 
   long getSyncedIndex() {
@@ -232,6 +277,10 @@ final class ReplicaLog {
       terms.appendPosition(entry.getPosition());
       configurations.recordEntry(entry);
       cache.appendEntry(entry);
+      if (!(entry.payload() instanceof Configuration)) {
+        // A proposal follows only a committed branch.
+        commitIndex = Math.max(commitIndex, getLineage().getLastBranchIndex());
+      }
     }
     server.writes.add(new Write.AppendEntries(shard, entries));
     syncTracker.recordWrite(server.openBatchId, getLastIndex());

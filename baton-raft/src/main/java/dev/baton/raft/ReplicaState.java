@@ -21,6 +21,7 @@ final class ReplicaState {
   final ReplicaLog log;
   final EntryLoader loader;
   final PendingReads reads;
+  final DivergenceDetector divergenceDetector;
 
   /** The followers to which a leader sends only probes. */
   final Set<String> suspendedNames = new HashSet<>();
@@ -51,27 +52,53 @@ final class ReplicaState {
   private Event.LeaderChanged reportedLeader;
 
   ReplicaState(
-      ServerContext server,
-      int shard,
-      StoredLog storedLog,
-      Assignment assignment,
-      boolean hasState) {
+      ServerContext server, int shard, StoredLog storedLog, Snapshot store, Assignment assignment) {
     this.server = server;
     this.options = server.options;
     this.shard = shard;
     this.assignment = assignment;
-    this.hasState = hasState;
+
     hardState = storedLog.hardState();
     lastForeignEntryMillis = server.getMonotonicMillis();
     reportedLeader = new Event.LeaderChanged(shard, hardState.term(), null);
     log = new ReplicaLog(server, shard, storedLog, assignment);
     loader = new EntryLoader(server, shard, log);
     reads = new PendingReads(server, shard);
+    divergenceDetector = new DivergenceDetector(this);
     if (hardState.commitIndex() > log.getLastIndex()) {
       // The caller has cut a damaged log. After an accepted loss, other entries get those indexes.
       saveHardState(hardState.withCommitIndex(log.getLastIndex()));
     }
-    role = storedLog.isCurrent() ? new Follower(this) : new Rejoiner(this);
+    if (log.coversPosition(store.position())
+        && !log.getLineage().excludes(store.getLineagePosition())) {
+      commitEntries(store.position().index());
+    } else {
+      continueFromStore(store, storedLog.isCurrent());
+    }
+    hasState = store.storeIndex() >= log.getSnapshot().storeIndex();
+    role =
+        storedLog.isCurrent() && !hardState.hasLostRecords()
+            ? new Follower(this)
+            : new Rejoiner(this);
+  }
+
+  /**
+   * A store holds only committed entries, so it can stand for those that the log lacks. If they
+   * were given up, its lineage shows that as a log's would.
+   */
+  private void continueFromStore(Snapshot store, boolean isLogCurrent) {
+    if (isLogCurrent) {
+      // No store is ahead of its own log, so the marker or the operator is wrong.
+      saveHardState(hardState.withLostRecords(true));
+    }
+    adoptTerm(store.position().term());
+    Snapshot snapshot =
+        store.configuration().equals(Configuration.UNKNOWN)
+            ? new Snapshot(
+                store.position(), new Configuration(assignment.voterNames()), store.storeIndex())
+            : store;
+    log.resetToSnapshot(snapshot);
+    writePromise(new Write.SaveSnapshot(shard, snapshot, true));
   }
 
   long getTerm() {
@@ -83,7 +110,7 @@ final class ReplicaState {
   }
 
   boolean hasJoined() {
-    return !(role instanceof Rejoiner);
+    return !(role instanceof Rejoiner || role instanceof Stopped);
   }
 
   boolean isSelf(String name) {
@@ -103,6 +130,19 @@ final class ReplicaState {
       lastForeignEntryMillis = server.getMonotonicMillis();
     }
     role = new Follower(this);
+  }
+
+  void stopReplica(Event reason) {
+    role = new Stopped();
+    reportLeader();
+    server.events.add(reason);
+  }
+
+  /** Enters {@code term} without a vote, if it is later. The role stays. */
+  void adoptTerm(long term) {
+    if (term > getTerm()) {
+      saveHardState(hardState.withVote(term, null));
+    }
   }
 
   void saveHardState(HardState newState) {
@@ -151,9 +191,13 @@ final class ReplicaState {
     }
   }
 
+  Message createMessage(Message.Body body) {
+    return new Message(shard, getTerm(), log.getCommittedPosition(), body);
+  }
+
   /** Sends a message that promises nothing about the local disk. */
   void sendMessage(String peerName, Message.Body body) {
-    server.getPeer(peerName).enqueueMessage(new Message(shard, getTerm(), body));
+    server.getPeer(peerName).enqueueMessage(createMessage(body));
   }
 
   /** Sends a message once the current term, vote, snapshot and marker are durable. */
@@ -164,13 +208,16 @@ final class ReplicaState {
     }
     // Dropping is safe, because each of these messages answers a request that is repeated.
     if (withheldMessages.size() < MAX_WITHHELD_MESSAGE_COUNT) {
-      withheldMessages.add(
-          new WithheldMessage(promiseBatchId, peerName, new Message(shard, getTerm(), body)));
+      withheldMessages.add(new WithheldMessage(promiseBatchId, peerName, createMessage(body)));
     }
   }
 
   /** See {@link Replica#poll}. */
   boolean poll() {
+    if (divergenceDetector.hasDiverged()) {
+      stopReplica(new Event.ReplicaDiverged(shard, log.getCommittedPosition()));
+      return false;
+    }
     log.recordSync();
     while (!withheldMessages.isEmpty()
         && withheldMessages.getFirst().batchId() <= server.syncedBatchId) {
@@ -183,6 +230,7 @@ final class ReplicaState {
       polledRole = role;
       needsTick = polledRole.poll();
     } while (!role.equals(polledRole));
+    needsTick |= divergenceDetector.poll();
     reportLeader();
     if (hasJoined()) {
       log.reportCommittedEntries();

@@ -3,7 +3,9 @@ package dev.baton.raft;
 /** Whether a leader has taken a request. After any result but the first, nothing has changed. */
 public enum RequestResult {
   ACCEPTED,
-  /** The replica does not lead, or not in the expected term. */
+  /**
+   * The replica has not reported {@link Event.Elected} for the expected term, or no longer leads.
+   */
   NOT_LEADER,
   /** The leader is a witness. It transfers the leadership by itself. */
   NO_STATE,

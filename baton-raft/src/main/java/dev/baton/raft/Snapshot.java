@@ -8,4 +8,8 @@ package dev.baton.raft;
  */
 public record Snapshot(LogPosition position, Configuration configuration, long storeIndex) {
   public static final Snapshot EMPTY = new Snapshot(LogPosition.EMPTY, Configuration.UNKNOWN, 0);
+
+  public LineagePosition getLineagePosition() {
+    return new LineagePosition(configuration.lineage(), position);
+  }
 }

@@ -34,4 +34,47 @@ public record StoredLog(
         basePosition.index(),
         lastIndex);
   }
+
+  /**
+   * Returns whether {@code store} includes entries that this log has replaced. The caller must then
+   * set the store aside, and start the replica without one.
+   */
+  public boolean conflictsWith(Snapshot store) {
+    TermIndex terms = createTermIndex();
+    long storeIndex = store.position().index();
+    long trustedIndex = isCurrent ? lastIndex : getCommitIndex();
+    Lineage lineage =
+        configurationEntries.isEmpty()
+            ? snapshot.configuration().lineage()
+            : getLineage(configurationEntries.getLast());
+    return new LineagePosition(lineage, terms.getPosition(trustedIndex))
+            .conflictsWith(store.getLineagePosition())
+        || (storeIndex >= basePosition.index()
+            && storeIndex <= trustedIndex
+            && !terms.containsPosition(store.position()));
+  }
+
+  TermIndex createTermIndex() {
+    return new TermIndex(basePosition, termStarts, lastIndex);
+  }
+
+  /**
+   * Returns the last index that the log shows as committed. A proposal follows only a committed
+   * branch.
+   */
+  long getCommitIndex() {
+    long commitIndex = Math.clamp(hardState.commitIndex(), snapshot.position().index(), lastIndex);
+    long lastProposalIndex = lastIndex;
+    for (Entry entry : configurationEntries.reversed()) {
+      if (entry.index() < lastProposalIndex) {
+        return Math.max(commitIndex, getLineage(entry).getLastBranchIndex());
+      }
+      lastProposalIndex--;
+    }
+    return commitIndex;
+  }
+
+  private static Lineage getLineage(Entry configurationEntry) {
+    return ((Configuration) configurationEntry.payload()).lineage();
+  }
 }

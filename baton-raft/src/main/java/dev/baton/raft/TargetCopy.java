@@ -35,6 +35,7 @@ final class TargetCopy {
     sourceNames = new ArrayDeque<>(target.sourceNames());
     sinceRequest = new Stopwatch(state.server);
     sinceResponse = new Stopwatch(state.server);
+    log.discardExcludedEntries(target.end().lineage());
     hint = log.getLastPosition();
     startNextRequest();
   }
@@ -53,12 +54,12 @@ final class TargetCopy {
     if (!log.hasUnsyncedWrites() && sinceRequest.isDue(state.options.retryIntervalMillis())) {
       sinceRequest.restart();
       state.sendMessage(
-          sourceNames.getFirst(), new Message.CopyRequest(requestId, target.position(), hint));
+          sourceNames.getFirst(), new Message.CopyRequest(requestId, target.end(), hint));
     }
     return true;
   }
 
-  void handleResponse(Message.RejoinBody body) {
+  void handleResponse(Message.Body body) {
     switch (body) {
       case Message.CopiedEntries copied when copied.entries().isEmpty() -> {
         if (copied.requestId() == requestId) {

@@ -25,26 +25,56 @@ final class TargetQuery {
    * The result of a query.
    *
    * @param sourceNames the peers that answered, the most advanced first
-   * @param hasMajorityLostRecords the target may lack committed entries
-   * @param minAcceptedLossTerm the lowest value among the voters
+   * @param lossTerms the highest values among the answers
+   * @param isLossPossible no disk that is known to be current shows that the target is complete
+   * @param hasMajorityLostRecords this replica belongs to a majority that has lost records
+   * @param lostAssignment an assignment that every log lacks, and that this replica has to repeat
    */
   record RejoinTarget(
-      LogPosition position,
+      LineagePosition end,
       long commitIndex,
       List<String> sourceNames,
+      LossTerms lossTerms,
+      boolean isLossPossible,
       boolean hasMajorityLostRecords,
-      long minAcceptedLossTerm) {}
+      @Nullable Assignment lostAssignment) {
+    boolean needsAcceptance() {
+      return hasMajorityLostRecords || lostAssignment != null;
+    }
+  }
+
+  private record Answer(LineagePosition committed, Message.PositionAnswer body) {
+    long getCommitIndex() {
+      return committed.position().index();
+    }
+
+    LogPosition getLastPosition() {
+      return body.lastPosition();
+    }
+
+    LineagePosition getEnd() {
+      return new LineagePosition(committed.lineage(), body.lastPosition());
+    }
+
+    /**
+     * The leader of an assignment's term has committed its position, so every later log holds it.
+     */
+    boolean holdsAssignment(Assignment assignment) {
+      return !getLastPosition().isBefore(assignment.position())
+          && !committed.lineage().excludes(assignment.getLineagePosition());
+    }
+  }
 
   private final ReplicaState state;
 
-  /** Proves that an answer was given after this replica had started. */
-  private final long nonce;
-
   /** The latest answer of each peer, and a description of this replica. */
-  private final Map<String, Message.PositionAnswer> answersByName = new TreeMap<>();
+  private final Map<String, Answer> answersByName = new TreeMap<>();
 
   private final Set<String> queriedNames = new HashSet<>();
   private final Stopwatch sinceQuery;
+
+  /** Proves that an answer was given after this replica had started. */
+  private final long nonce;
 
   TargetQuery(ReplicaState state) {
     this.state = state;
@@ -52,65 +82,154 @@ final class TargetQuery {
     sinceQuery = new Stopwatch(state.server);
   }
 
-  void recordAnswer(String peerName, Message.PositionAnswer answer) {
+  void recordAnswer(String peerName, LineagePosition committed, Message.PositionAnswer answer) {
     if (answer.nonce() == nonce) {
-      answersByName.put(peerName, answer);
+      answersByName.put(peerName, new Answer(committed, answer));
     }
   }
 
   /** Asks each newly named server at once, and all of them again after the retry interval. */
   void sendQueries() {
+    var names = new TreeSet<String>();
+    for (Answer answer : answersByName.values()) {
+      names.addAll(answer.body().assignment().voterNames());
+      List<Configuration> configurations =
+          listConfigurations(
+              answer.body().committedConfiguration(), answer.getCommitIndex(), answer);
+      streamMemberNames(configurations).forEach(names::add);
+    }
     if (sinceQuery.isDue(state.options.retryIntervalMillis())) {
       sinceQuery.restart();
       queriedNames.clear();
-    }
-    var names = new TreeSet<>(state.assignment.voterNames());
-    for (Message.PositionAnswer answer : answersByName.values()) {
-      listConfigurations(answer, answer).forEach(voters -> names.addAll(voters.listAllMembers()));
+      if (hasConflictingAnswers()) {
+        // The sender of one may be gone, and no longer be a voter.
+        answersByName.clear();
+      }
     }
     for (String name : names) {
       if (!state.isSelf(name) && queriedNames.add(name)) {
-        state.sendMessage(
-            name, new Message.PositionQuery(nonce, state.getHardState().acceptedLossTerm()));
+        state.sendMessage(name, new Message.PositionQuery(nonce));
       }
     }
   }
 
-  /** Returns null while a required answer is missing. */
+  /** Returns null while a required answer is missing, or two answers conflict. */
   @Nullable RejoinTarget findTarget() {
-    answersByName.put(state.server.name, CopySource.describeReplica(state, nonce));
-    Collection<Message.PositionAnswer> answers = answersByName.values();
-    Message.PositionAnswer committed =
-        Collections.max(answers, Comparator.comparingLong(Message.PositionAnswer::commitIndex));
-    Message.PositionAnswer holder =
-        Collections.max(answers, Comparator.comparing(Message.PositionAnswer::lastPosition));
-    List<Configuration> configurations = listConfigurations(committed, holder);
-    if (holder.lastPosition().index() < committed.commitIndex()
-        || !hasRequiredAnswers(configurations)) {
+    recordAnswer(
+        state.server.name,
+        state.log.getCommittedPosition(),
+        CopySource.describeReplica(state, nonce));
+    if (hasConflictingAnswers()) {
       return null;
     }
+    Collection<Answer> answers = answersByName.values();
+    Answer committed = Collections.max(answers, Comparator.comparingLong(Answer::getCommitIndex));
+    Assignment assignment = findLatestAssignment(committed);
+    Answer holder =
+        answers.stream()
+            .filter(answer -> !answer.getEnd().conflictsWith(committed.committed()))
+            .max(
+                Comparator.comparing((Answer answer) -> answer.holdsAssignment(assignment))
+                    .thenComparing(Answer::getLastPosition))
+            .orElseThrow();
+    if (holder.getLastPosition().index() < committed.getCommitIndex()) {
+      return null;
+    }
+    if (!holder.holdsAssignment(assignment)) {
+      return isFirstRejoiningVoter(assignment)
+          ? createTarget(holder, 0, List.of(new Configuration(assignment.voterNames())), assignment)
+          : null;
+    }
+    // Release 0.1.0 repeated a lost move without a branch, and possibly at a lower index.
+    long assignmentIndex =
+        assignment.position().index() <= holder.getLastPosition().index()
+            ? assignment.position().index()
+            : 0;
+    List<Configuration> configurations =
+        assignmentIndex >= committed.getCommitIndex()
+            ? listConfigurations(
+                new Configuration(assignment.voterNames()), assignmentIndex, holder)
+            : listConfigurations(
+                committed.body().committedConfiguration(), committed.getCommitIndex(), holder);
+    long commitIndex = Math.max(assignmentIndex, getCommitIndexOfPrefixes(holder));
+    return hasRequiredAnswers(configurations)
+        ? createTarget(holder, commitIndex, configurations, null)
+        : null;
+  }
+
+  private RejoinTarget createTarget(
+      Answer holder,
+      long commitIndex,
+      List<Configuration> configurations,
+      @Nullable Assignment lostAssignment) {
     return new RejoinTarget(
-        holder.lastPosition(),
-        getCommitIndexInTerm(holder.lastPosition().term()),
+        holder.getEnd(),
+        commitIndex,
         listSourceNames(),
+        mergeLossTerms(answersByName.values().stream().map(answer -> answer.body().lossTerms())),
+        configurations.stream().anyMatch(voters -> voters.hasAnyMajority(name -> !hasJoined(name)))
+            || hasReturnedBeforeBranch(holder),
         hasLostRecords(state.server.name)
             && configurations.stream()
                 .anyMatch(voters -> voters.hasAnyMajority(this::hasLostRecords)),
-        streamMemberNames(configurations)
-            .map(answersByName::get)
-            .mapToLong(answer -> answer == null ? 0 : answer.acceptedLossTerm())
-            .min()
-            .orElse(0));
+        lostAssignment);
+  }
+
+  private boolean hasConflictingAnswers() {
+    Collection<Answer> answers = answersByName.values();
+    return answers.stream()
+        .anyMatch(
+            first ->
+                answers.stream()
+                    .anyMatch(second -> first.committed().conflictsWith(second.committed())));
+  }
+
+  /** The membership record outlasts a loss, so it can name a move that the shard has given up. */
+  private Assignment findLatestAssignment(Answer committed) {
+    return answersByName.values().stream()
+        .map(answer -> answer.body().assignment())
+        .filter(assignment -> !assignment.getLineagePosition().conflictsWith(committed.committed()))
+        .max(Comparator.comparing(Assignment::position))
+        .orElseGet(
+            () ->
+                new Assignment(
+                    committed.body().committedConfiguration().voterNames(),
+                    LogPosition.EMPTY,
+                    Lineage.EMPTY));
+  }
+
+  /** Only one voter may repeat a lost assignment, because two would commit conflicting branches. */
+  private boolean isFirstRejoiningVoter(Assignment assignment) {
+    return answersByName.keySet().containsAll(assignment.voterNames())
+        && assignment.voterNames().stream()
+            .filter(name -> !hasJoined(name))
+            .limit(1)
+            .anyMatch(state::isSelf);
+  }
+
+  /**
+   * Returns whether the voters await a branch, and only a rejoining replica holds the target. That
+   * may be a part of the lost log, with a branch of its own that seems to follow the same loss.
+   */
+  private boolean hasReturnedBeforeBranch(Answer holder) {
+    List<Answer> joined =
+        answersByName.values().stream().filter(answer -> answer.body().hasJoined()).toList();
+    LossTerms branchedTerms =
+        mergeLossTerms(
+            joined.stream()
+                .map(answer -> answer.body().committedConfiguration().lineage().lossTerms()));
+    return joined.stream().noneMatch(answer -> answer.getEnd().equals(holder.getEnd()))
+        && joined.stream().anyMatch(answer -> !branchedTerms.covers(answer.body().lossTerms()));
   }
 
   /**
    * The answers date from different times, so the target can lack a commit that another one
    * reports. Only a log that ends in the target's term is a prefix of the target's log.
    */
-  private long getCommitIndexInTerm(long lastTerm) {
+  private long getCommitIndexOfPrefixes(Answer holder) {
     return answersByName.values().stream()
-        .filter(answer -> answer.lastPosition().term() == lastTerm)
-        .mapToLong(Message.PositionAnswer::commitIndex)
+        .filter(answer -> answer.getLastPosition().term() == holder.getLastPosition().term())
+        .mapToLong(Answer::getCommitIndex)
         .max()
         .orElseThrow();
   }
@@ -126,8 +245,8 @@ final class TargetQuery {
   }
 
   private List<String> listSourceNames() {
-    Comparator<Map.Entry<String, Message.PositionAnswer>> byPosition =
-        Comparator.comparing(answer -> answer.getValue().lastPosition());
+    Comparator<Map.Entry<String, Answer>> byPosition =
+        Comparator.comparing(answer -> answer.getValue().getLastPosition());
     return answersByName.entrySet().stream()
         .sorted(byPosition.reversed())
         .map(Map.Entry::getKey)
@@ -136,20 +255,24 @@ final class TargetQuery {
   }
 
   private boolean hasJoined(String name) {
-    Message.PositionAnswer answer = answersByName.get(name);
-    return answer != null && answer.hasJoined();
+    Answer answer = answersByName.get(name);
+    return answer != null && answer.body().hasJoined();
   }
 
   private boolean hasLostRecords(String name) {
-    Message.PositionAnswer answer = answersByName.get(name);
-    return answer != null && answer.hasLostRecords();
+    Answer answer = answersByName.get(name);
+    return answer != null && answer.body().hasLostRecords();
+  }
+
+  private static LossTerms mergeLossTerms(Stream<LossTerms> terms) {
+    return terms.reduce(LossTerms.NONE, LossTerms::mergeWith);
   }
 
   private static List<Configuration> listConfigurations(
-      Message.PositionAnswer committed, Message.PositionAnswer holder) {
-    var configurations = new ArrayList<>(List.of(committed.committedConfiguration()));
-    for (Entry change : holder.laterConfigurations()) {
-      if (change.index() > committed.commitIndex()) {
+      Configuration committed, long commitIndex, Answer holder) {
+    var configurations = new ArrayList<>(List.of(committed));
+    for (Entry change : holder.body().laterConfigurations()) {
+      if (change.index() > commitIndex) {
         configurations.add((Configuration) change.payload());
       }
     }

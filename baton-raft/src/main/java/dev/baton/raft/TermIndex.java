@@ -44,6 +44,16 @@ final class TermIndex {
     return new LogPosition(termStarts.get(i).term(), index);
   }
 
+  /** Returns the first position of each term among the entries from {@code firstIndex} on. */
+  List<LogPosition> listTermStarts(long firstIndex) {
+    var starts = new ArrayList<LogPosition>();
+    if (firstIndex <= lastIndex) {
+      starts.add(getPosition(firstIndex));
+      termStarts.stream().filter(start -> start.index() > firstIndex).forEach(starts::add);
+    }
+    return starts;
+  }
+
   boolean containsPosition(LogPosition position) {
     return position.index() >= getBaseIndex()
         && position.index() <= lastIndex

@@ -67,7 +67,7 @@ final class VoterChange {
       if (current.voterNames().contains(state.server.name)) {
         appendConfiguration(new Configuration(current.voterNames()));
       }
-    } else if (current.equals(target)) {
+    } else if (target != null && current.voterNames().equals(target.voterNames())) {
       reportChangeIfSaved(current);
     } else if (target != null && haveLearnersCaughtUp(current, target)) {
       appendConfiguration(new Configuration(current.voterNames(), List.of(), target.voterNames()));
@@ -115,13 +115,15 @@ final class VoterChange {
         && readRounds.getConfirmedRound() >= requiredReadRound) {
       target = null;
       log.reportCommittedEntries();
-      var assignment = new Assignment(current.voterNames(), log.getPosition(log.getCommitIndex()));
+      var assignment =
+          new Assignment(
+              current.voterNames(), log.getPosition(log.getCommitIndex()), current.lineage());
       state.server.events.add(new Event.VotersChanged(state.shard, assignment));
     }
   }
 
   private void appendConfiguration(Configuration configuration) {
-    log.appendEntry(state.getTerm(), configuration);
+    log.appendEntry(state.getTerm(), configuration.withLineage(log.getLineage()));
     replicators.updateMembers(List.of());
   }
 }

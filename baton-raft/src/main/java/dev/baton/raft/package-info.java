@@ -13,6 +13,7 @@
  *   <li>New voters are announced first, and a leader never removes itself ({@code VoterChange}).
  *   <li>A learner receives only committed entries ({@code Replicator}).
  *   <li>A disk may be old or empty ({@code Rejoiner}).
+ *   <li>Committed entries may be lost, and a disk that holds them may return ({@code Lineage}).
  * </ul>
  *
  * <p>Safety depends on no timer, and on no order or delivery of messages.
