@@ -1,4 +1,4 @@
-Not shipped: this describes the code of commit 86bc872. The fixes that were taken from it have their own files, named by bug ID.
+This ships. Unlike in commit 86bc872, on which the figures were measured, a bulk retry and a reset carry the request ID of `Baton-Request-Id`, and plan histories are never compacted.
 
 # Bulk actions, reset and personal data
 
@@ -47,10 +47,13 @@ Three cases were found by reading:
 - After a data loss, an effect is recognized by its name and index. A reset shifts indexes, so it is refused.
 - A consumed signal would vanish. Queueing it again would repeat the suspension when its value was the cause, so the operator must ask for it to be discarded.
 
+An effect that timed out without an attempt can still get a success from an operator or a webhook, which is listed as a conflict. Such an effect is not discarded either.
+
 ## Deleting payloads
 
 Rewriting events without their payloads would keep the status, but replicas copy histories on the assumption that events never change. The deletion is an early
 expiry instead. The task's key in the expiry queue holds a log time that the task does not store, so the key stays, and later queues the ID as usual.
+An outcome that a gateway may still contradict stays until then, as after an expiry. It holds no payload.
 A marker tells a replica that catches up to drop a copy of the history that was in flight.
 
 ## The observer

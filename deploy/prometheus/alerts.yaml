@@ -61,6 +61,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} tasks are suspended until an operator retries or terminates them."
+      - alert: BatonManyTasksSuspended
+        expr: sum by (type) (increase(baton_task_outcomes_total{state="suspended"}[10m])) >= 100 and on () sum(baton_suspended_tasks) >= 100
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanize }} tasks of type {{ $labels.type }} were suspended in 10 minutes. Check the latest deployment."
       - alert: BatonCertificateExpiring
         expr: baton_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

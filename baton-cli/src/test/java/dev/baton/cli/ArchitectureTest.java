@@ -25,7 +25,17 @@ class ArchitectureTest {
   void modulesDependOnlyOnTheModulesBelowThem() {
     var architecture = layeredArchitecture().consideringOnlyDependenciesInLayers();
     for (String module :
-        List.of("protocol", "core", "journal", "gateway", "server", "sdk", "harness", "cli")) {
+        List.of(
+            "protocol",
+            "core",
+            "transport",
+            "storage",
+            "replica",
+            "gateway",
+            "server",
+            "sdk",
+            "harness",
+            "cli")) {
       architecture = architecture.layer(module).definedBy("dev.baton." + module + "..");
     }
     architecture
@@ -33,12 +43,17 @@ class ArchitectureTest {
         .mayNotAccessAnyLayer()
         .whereLayer("core")
         .mayOnlyAccessLayers("protocol")
-        .whereLayer("journal")
+        .whereLayer("transport")
+        .mayOnlyAccessLayers("protocol")
+        .whereLayer("storage")
         .mayOnlyAccessLayers("core", "protocol")
+        .whereLayer("replica")
+        .mayOnlyAccessLayers("storage", "transport", "core", "protocol")
         .whereLayer("gateway")
         .mayOnlyAccessLayers("core", "protocol")
         .whereLayer("server")
-        .mayOnlyAccessLayers("journal", "gateway", "core", "protocol")
+        .mayOnlyAccessLayers(
+            "replica", "storage", "transport", "gateway", "core", "protocol")
         .whereLayer("sdk")
         .mayOnlyAccessLayers("protocol")
         .whereLayer("harness")

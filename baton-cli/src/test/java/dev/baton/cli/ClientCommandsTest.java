@@ -216,6 +216,34 @@ class ClientCommandsTest {
     assertThat(requests).hasSize(2).last().asString().contains("\"effect_keys\":[\"c\"]");
   }
 
+  @ParameterizedTest
+  @CsvSource({"--dry-run --yes, 0", "--max-per-second 5, 1"})
+  void bulkActionOnlyPreviewsUnlessItIsConfirmed(String option, int expectedExitCode) {
+    addReply(200, "{'tasks':[{'id':'trip-7','type':'booking','state':'running'}]}");
+
+    Result result = runClient("task terminate-all --type booking --reason test " + option);
+
+    assertThat(result.exitCode()).isEqualTo(expectedExitCode);
+    assertThat(result.output()).contains("1 tasks to terminate", "trip-7");
+    assertThat(requests).singleElement().asString().contains("\"dry_run\":true");
+  }
+
+  @Test
+  void bulkActionChangesThePreviewedTasksAndRepeatsUnconfirmedOnes() {
+    addReply(200, "{'tasks':[{'id':'a'}],'next_page_token':'t'}");
+    addReply(200, "{'tasks':[{'id':'b'}],'unreachable_shards':[4]}");
+    addReply(200, "{'results':[{'id':'a','result':'skipped'},{'id':'b','result':'unconfirmed'}]}");
+    addReply(200, "{'results':[{'id':'b','result':'changed'}]}");
+
+    Result result = runClient("task retry-all --label k=v=w --reason test --yes --json");
+
+    assertThat(requests).allMatch(request -> request.contains("{\"labels\":{\"k\":\"v=w\"}}"));
+    assertThat(requests).hasSize(4).last().asString().contains("\"task_ids\":[\"b\"]");
+    assertThat(result.output()).hasLineCount(1).contains("\"changed_count\":1,\"skipped_count\":1");
+    assertThat(result.errors()).contains("1 of 2 tasks", "2 of 2 tasks", "shards [4]");
+    assertThat(result.exitCode()).isEqualTo(6);
+  }
+
   @Test
   void clusterStatusNamesTheFailedRegion() {
     addReply(200, "{'nodes':[{'region':'a','reachable':true,'ready':true},{'region':'b'}]}");
@@ -224,6 +252,21 @@ class ClientCommandsTest {
 
     assertThat(result.output()).contains(": region b is unreachable\n");
     assertThat(result.exitCode()).isEqualTo(1);
+  }
+
+  @Test
+  void clusterStatusShowsReleasesAndTasksWithoutAWorker() {
+    addReply(
+        200,
+        "{'nodes':[{'reachable':true,'ready':true,'version':'1.2.3'}],'workers':[{'version':'4.5.6'}]}");
+    addReply(200, "{'tasks_without_worker':[{'type':'trip','type_version':2,'task_count':7}]}");
+
+    Result result = runClient("cluster status");
+
+    assertThat(result.output())
+        .contains("1.2.3", "4.5.6", "tasks without a worker for type trip version 2: 7")
+        .doesNotContain("healthy");
+    assertThat(result.exitCode()).isZero();
   }
 
   @Test

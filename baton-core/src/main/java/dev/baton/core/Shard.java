@@ -19,12 +19,14 @@ import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.port.ShardSettings;
 import dev.baton.core.port.StateStore;
 import dev.baton.core.port.WorkerSession;
+import dev.baton.core.query.PreparedQuery;
 import dev.baton.core.query.QueryPlanner;
 import dev.baton.core.state.ShardState;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.LogEntry;
+import dev.baton.protocol.Messages;
 import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.ShardSummary;
@@ -34,7 +36,6 @@ import dev.baton.protocol.WorkerMessage;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,7 @@ public final class Shard {
 
   private final ShardLeader.ReplicaParts replica;
   private final HistoryLoader historyLoader;
+  private final SampleSender samples;
   private WorkerDirectory workers;
   private @Nullable LoadedState loaded;
   private @Nullable ShardLeader leader;
@@ -64,6 +66,7 @@ public final class Shard {
             new StartAdmission(),
             new SuspectTasks());
     historyLoader = new HistoryLoader(environment);
+    samples = new SampleSender(settings, historyLoader, environment.monotonicClock().getNanos());
     workers = new WorkerDirectory(settings.region(), List.of());
   }
 
@@ -85,7 +88,6 @@ public final class Shard {
       return;
     }
     stopLeading();
-
     requireNonNull(loaded).followerStateMachine().applyEntry(index, term, entry);
   }
 
@@ -160,6 +162,9 @@ public final class Shard {
     startPendingTerm();
     if (leader != null) {
       leader.tick();
+      samples.stopWarmUps();
+    } else if (loaded != null && samples.isActive()) {
+      samples.sendSampleIfDue(loaded.state(), replica.environment().monotonicClock().getNanos());
     }
     replica.outbox().sendReport(leader == null ? 0 : leader.getTerm());
     historyLoader.tick();
@@ -178,8 +183,8 @@ public final class Shard {
   }
 
   /**
-   * Reads the applied state, and calls {@code callback} once, on any thread. For a linearizable
-   * result the caller first waits for the read index.
+   * Reads the applied state, and calls {@code callback} once, on any thread and possibly before
+   * returning. For a linearizable result the caller first waits for the read index.
    */
   public void submitQuery(Query query, Consumer<QueryResult> callback) {
     if (loaded == null) {
@@ -188,13 +193,38 @@ public final class Shard {
               RESULT_CODE_NO_QUORUM, "The replica has not loaded its state."));
       return;
     }
-    Supplier<QueryResult> read = QueryPlanner.prepareQuery(loaded.state(), query);
+    PreparedQuery read;
     try {
-      replica.environment().readExecutor().execute(() -> callback.accept(read.get()));
+      read = QueryPlanner.prepareQuery(loaded.state(), query);
+    } catch (RuntimeException e) {
+      callback.accept(reportQueryFailure(e));
+      return;
+    }
+    if (read.isInline()) {
+      callback.accept(runRead(read));
+      return;
+    }
+    try {
+      replica.environment().readExecutor().execute(() -> callback.accept(runRead(read)));
     } catch (RejectedExecutionException e) {
       callback.accept(
           QueryPlanner.buildFailure(RESULT_CODE_OVERLOADED, "The server's read queue is full."));
     }
+  }
+
+  private QueryResult runRead(PreparedQuery read) {
+    try {
+      return read.readResult();
+    } catch (RuntimeException e) {
+      return reportQueryFailure(e);
+    }
+  }
+
+  /** The store is being replaced by a snapshot or repaired, and another replica can answer. */
+  private QueryResult reportQueryFailure(RuntimeException cause) {
+    replica.environment().metrics().recordQueryFailure(replica.settings().shard(), cause);
+    return QueryPlanner.buildFailure(
+        RESULT_CODE_NO_QUORUM, "The replica's store cannot be read: " + cause);
   }
 
   /** Returns the log entry format that a replica needs for the applied state, or 0 without one. */
@@ -216,9 +246,18 @@ public final class Shard {
   /** Sets the sessions that may own groups: those with a valid lease that are not draining. */
   public void setWorkers(List<? extends WorkerSession> sessions) {
     workers = new WorkerDirectory(replica.settings().region(), List.copyOf(sessions));
+    samples.setWorkers(sessions);
+    sessions.stream()
+        .flatMap(session -> session.getHello().getTaskTypesList().stream())
+        .forEach(type -> replica.environment().metrics().recordOfferedType(type.getName()));
     if (leader != null) {
       leader.setWorkers(workers);
     }
+  }
+
+  /** Returns whether a new worker of this region still replays samples of this shard's tasks. */
+  public boolean isWarmingUpWorkers() {
+    return loaded != null && samples.isActive();
   }
 
   /** Returns whether {@code session} still owns a group of this shard. */
@@ -239,7 +278,9 @@ public final class Shard {
   }
 
   private void submitUpdate(WorkerSession session, TaskUpdate update) {
-    if (leader == null) {
+    if (Messages.isSample(update.getExecution())) {
+      samples.finishSample(session, update.getExecution());
+    } else if (leader == null) {
       replica.environment().metrics().recordFencedUpdate();
     } else {
       leader.submitUpdate(session, update);
@@ -247,6 +288,10 @@ public final class Shard {
   }
 
   private void answerLoad(WorkerSession session, ExecutionId execution, boolean isIsolated) {
+    if (loaded != null && Messages.isSample(execution)) {
+      samples.answerLoad(loaded.state(), session, execution);
+      return;
+    }
     TaskHistory.Builder history = TaskHistory.newBuilder().setExecution(execution);
     LoadDecision decision =
         leader == null ? null : leader.recordLoad(session, execution, isIsolated);

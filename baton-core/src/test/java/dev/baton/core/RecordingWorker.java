@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.baton.core.port.WorkerSession;
 import dev.baton.protocol.ExecutionId;
+import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.Hello;
 import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.TaskHistory;
@@ -23,16 +24,23 @@ final class RecordingWorker implements WorkerSession {
   final List<TaskHistory> histories = new ArrayList<>();
   long queueingDelayMillis;
   boolean failsToSend;
+  long availableLoadBytes = Long.MAX_VALUE;
   private final Map<String, ExecutionId> executions = new HashMap<>();
   private final Hello hello;
 
   RecordingWorker(String name, String region, int version) {
-    hello =
+    this(
         Hello.newBuilder()
+            .setFormatVersion(FormatVersions.WORKER_PROTOCOL.newest())
             .setWorkerName(name)
             .setRegion(region)
+            .setReplaysSamples(true)
             .addTaskTypes(TaskType.newBuilder().setName(TASK_TYPE).setVersion(version))
-            .build();
+            .build());
+  }
+
+  RecordingWorker(Hello hello) {
+    this.hello = hello;
   }
 
   ExecutionId getExecution(String taskId) {
@@ -47,6 +55,15 @@ final class RecordingWorker implements WorkerSession {
   @Override
   public long getQueueingDelayMillis() {
     return queueingDelayMillis;
+  }
+
+  @Override
+  public Runnable tryReserveLoad(long historyBytes) {
+    if (historyBytes > availableLoadBytes) {
+      return null;
+    }
+    availableLoadBytes -= historyBytes;
+    return () -> availableLoadBytes += historyBytes;
   }
 
   @Override

@@ -18,6 +18,7 @@ import dev.baton.protocol.CancelTask;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.EffectSummary;
+import dev.baton.protocol.ExpireTasks;
 import dev.baton.protocol.FindEffects;
 import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.GetTask;
@@ -64,9 +65,12 @@ abstract class ShardFixture {
   final List<LogEntry> committedEntries = new ArrayList<>();
   final List<Command> forwardedCommands = new ArrayList<>();
   final Set<Long> liveLeaderTerms = new HashSet<>();
+  final List<RuntimeException> queryFailures = new ArrayList<>();
+  final List<String> taskMetrics = new ArrayList<>();
   RecordingWorker worker;
   Shard shard;
   InMemoryStateStore store = new InMemoryStateStore();
+  ObservedStore observedStore;
   long term;
   int readCount;
   int historyReadFailureCount;
@@ -74,6 +78,8 @@ abstract class ShardFixture {
   LossTerms lossTerms = LossTerms.NONE;
   long wallClockOffsetMillis = INITIAL_WALL_MILLIS;
   Duration historyRetention = HISTORY_RETENTION;
+
+  /** A format that no leader writes any more is simulated by converting each proposed entry. */
   int commonEntryFormat = FormatVersions.LOG_ENTRY;
 
   /** The error of the wall clock of each other region that answers. */
@@ -116,16 +122,53 @@ abstract class ShardFixture {
                   public void recordHistoryReadFailure(int shardIndex, RuntimeException cause) {
                     historyReadFailureCount++;
                   }
+
+                  @Override
+                  public void recordQueryFailure(int shardIndex, RuntimeException cause) {
+                    queryFailures.add(cause);
+                  }
+
+                  @Override
+                  public void recordTaskStart(String type) {
+                    taskMetrics.add("started");
+                  }
+
+                  @Override
+                  public void recordTaskOutcome(String type, TaskState state, long ageMillis) {
+                    taskMetrics.add(state + " " + ageMillis);
+                  }
                 }));
-    shard.loadState(store);
+    observedStore = new ObservedStore(store);
+    shard.loadState(observedStore);
     replaceWorker(1);
     startNextTerm();
   }
 
   void startNextTerm() {
     shard.startLeading(
-        (unusedTerm, entry) -> proposedEntries.add(entry),
+        (unusedTerm, entry) -> proposedEntries.add(convertEntry(entry)),
         new Election(++term, nowNanos, areAllVotersAlive, liveLeaderTerms::contains, lossTerms));
+  }
+
+  /** Returns {@code entry} as a leader of the release with {@code commonEntryFormat} wrote it. */
+  private LogEntry convertEntry(LogEntry entry) {
+    int format = Math.max(commonEntryFormat, shard.getFormatVersion());
+    if (format >= FormatVersions.OLDEST_WRITTEN_LOG_ENTRY) {
+      return entry;
+    }
+    LogEntry.Builder converted = entry.toBuilder().setFormatVersion(format);
+    if (format == 3) {
+      converted.clearClockOffsets();
+      for (Command.Builder command : converted.getCommandsBuilderList()) {
+        if (command.hasExpireTasks()) {
+          // Format 3 deducts the history retention from the ID retention.
+          ExpireTasks.Builder expiry = command.getExpireTasksBuilder();
+          expiry.setIdRetentionMillis(
+              expiry.getIdRetentionMillis() + expiry.getHistoryRetentionMillis());
+        }
+      }
+    }
+    return converted.build();
   }
 
   void takeOver() {
@@ -162,10 +205,14 @@ abstract class ShardFixture {
 
   /** Runs the queued callbacks and proposes their commands, but commits nothing. */
   void proposeCommands() {
+    runQueuedCallbacks();
+    shard.tick();
+  }
+
+  void runQueuedCallbacks() {
     while (!shardQueue.isEmpty()) {
       shardQueue.remove().run();
     }
-    shard.tick();
   }
 
   void commitEntries() {
@@ -216,6 +263,19 @@ abstract class ShardFixture {
         .setTaskId(taskId)
         .setDigest(ByteString.copyFromUtf8("digest"))
         .setSpecification(TaskSpecification.newBuilder().setType(RecordingWorker.TASK_TYPE));
+  }
+
+  void commitFormat3Command(Duration delay, Command.Builder command) {
+    advanceClock(delay);
+    LogEntry last = committedEntries.getLast();
+    commitEntry(
+        last.toBuilder()
+            .setFormatVersion(3)
+            .setSequence(last.getSequence() + 1)
+            .setTimeMillis(last.getTimeMillis() + delay.toMillis())
+            .clearCommands()
+            .addCommands(command)
+            .build());
   }
 
   ResultCode startTask(String taskId) {

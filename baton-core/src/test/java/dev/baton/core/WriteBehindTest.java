@@ -6,6 +6,7 @@ import static dev.baton.protocol.TaskState.TASK_STATE_COMPLETED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.baton.core.port.EventRun;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.Mutation;
 import dev.baton.core.port.StateStore;
@@ -60,6 +61,11 @@ class WriteBehindTest extends ShardFixture {
     public void scan(
         Keyspace keyspace, byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
       store.scan(keyspace, fromKey, toKey, visitor);
+    }
+
+    @Override
+    public void appendEvents(List<EventRun> runs) {
+      store.appendEvents(runs);
     }
 
     @Override

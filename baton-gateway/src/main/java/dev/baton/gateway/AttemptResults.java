@@ -8,7 +8,9 @@ import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.AttemptStatus;
 import dev.baton.protocol.Limits;
 import dev.baton.protocol.Outcome;
+import dev.baton.protocol.ProviderRequest;
 import dev.baton.protocol.ProviderResponse;
+import dev.baton.protocol.ReplyHeaders;
 import dev.baton.protocol.StepResult;
 import io.netty.handler.codec.DateFormatter;
 import java.time.Duration;
@@ -31,11 +33,12 @@ final class AttemptResults {
    * The result is journaled. Of a reply that is no outcome it holds only the status code, because
    * an error page can echo the request and its credentials.
    */
-  static AttemptResult createResult(Classification classification, ProviderReply reply) {
+  static AttemptResult createResult(
+      Classification classification, ProviderRequest request, ProviderReply reply) {
     ProviderResponse response =
         classification == Classification.NOT_APPLIED || classification == Classification.UNKNOWN
             ? ProviderResponse.newBuilder().setStatusCode(reply.statusCode()).build()
-            : reply.toResponse();
+            : buildResponse(request, reply);
     AttemptResult.Builder result =
         AttemptResult.newBuilder()
             .setResponse(response)
@@ -56,6 +59,15 @@ final class AttemptResults {
     return result.build();
   }
 
+  private static ProviderResponse buildResponse(ProviderRequest request, ProviderReply reply) {
+    ProviderResponse response = reply.toResponse();
+    return request.getReplyHeaderNamesCount() == 0
+        ? response
+        : response.toBuilder()
+            .addAllHeaders(ReplyHeaders.selectHeaders(request, reply.headers()))
+            .build();
+  }
+
   /**
    * The decline is final if {@code answer} has the stored decline or shows that there is none.
    * Otherwise the attempt is unknown, so that reconciliation repeats the status query.
@@ -65,7 +77,8 @@ final class AttemptResults {
     if (answer instanceof StatusQueryResult.Completed(StepResult stored)
         && stored.getOutcome() == Outcome.OUTCOME_DECLINED) {
       if (!stored.getResponse().getBody().isEmpty()) {
-        result.setResponse(stored.getResponse());
+        result.setResponse(
+            stored.getResponse().toBuilder().addAllHeaders(decline.getResponse().getHeadersList()));
       }
       return result.clearReason().build();
     }

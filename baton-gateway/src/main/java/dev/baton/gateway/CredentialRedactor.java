@@ -91,7 +91,11 @@ final class CredentialRedactor {
     // ISO 8859-1 maps bytes to characters one to one, so the rest of the body is unchanged.
     String body = response.getBody().toString(ISO_8859_1);
     String maskedBody = maskText(body, isSuccessful);
-    return response.toBuilder()
+    ProviderResponse.Builder masked = response.toBuilder();
+    masked
+        .getHeadersBuilderList()
+        .forEach(header -> header.setValue(maskText(header.getValue(), isSuccessful)));
+    return masked
         .setContentType(maskText(response.getContentType(), isSuccessful))
         .setBody(
             maskedBody.equals(body)

@@ -3,6 +3,8 @@ package dev.baton.gateway;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.baton.core.port.EffectGateway;
@@ -16,9 +18,11 @@ import dev.baton.gateway.limit.RateCoordinatorClient;
 import dev.baton.gateway.limit.ReplyMemory;
 import dev.baton.protocol.ProviderRequest;
 import dev.baton.protocol.ProviderResponse;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends a server's provider calls and status queries over HTTP, on its own threads. */
 public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
-  private static final int MAX_THREAD_COUNT = 4;
+  private static final int MAX_THREAD_COUNT = 8;
 
   /** Each thread adds its own wake-ups. See journal/provider-http-client.md. */
   private static final int PROCESSORS_PER_THREAD = 4;
@@ -51,19 +55,22 @@ public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
   /** Throws IllegalArgumentException if a file or class that a provider names cannot be used. */
   public HttpEffectGateway(
       Map<String, ProviderConfig> configs, RateCoordinatorClient coordinatorClient) {
-    this(configs, coordinatorClient, Runtime.getRuntime().maxMemory() / 4);
+    this(
+        configs,
+        coordinatorClient,
+        Runtime.getRuntime().maxMemory() / 4,
+        Math.clamp(
+            Runtime.getRuntime().availableProcessors() / PROCESSORS_PER_THREAD,
+            1,
+            MAX_THREAD_COUNT));
   }
 
   HttpEffectGateway(
       Map<String, ProviderConfig> configs,
       RateCoordinatorClient coordinatorClient,
-      long maxReplyBytes) {
+      long maxReplyBytes,
+      int threadCount) {
     replyMemory = new ReplyMemory(maxReplyBytes);
-    int threadCount =
-        Math.clamp(
-            Runtime.getRuntime().availableProcessors() / PROCESSORS_PER_THREAD,
-            1,
-            MAX_THREAD_COUNT);
     eventLoops =
         new MultiThreadIoEventLoopGroup(
             threadCount,
@@ -94,10 +101,12 @@ public final class HttpEffectGateway implements EffectGateway, AutoCloseable {
    */
   public synchronized void reloadProviders(Map<String, ProviderConfig> configs) {
     Map<String, ProviderClient> clients = new TreeMap<>();
+    List<EventLoop> loops = Lists.newArrayList(Iterables.filter(eventLoops, EventLoop.class));
     configs.forEach(
         (name, config) -> {
+          Collections.rotate(loops, 1); // Spreads the providers' primary senders.
           try {
-            clients.put(name, new ProviderClient(config, eventLoops.next(), replyMemory));
+            clients.put(name, new ProviderClient(config, loops, replyMemory));
           } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException("providers." + name + ": " + e.getMessage(), e);
           }

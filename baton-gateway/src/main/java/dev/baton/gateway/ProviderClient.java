@@ -15,6 +15,7 @@ import dev.baton.gateway.http.ExchangeResult;
 import dev.baton.gateway.http.GrpcStatus;
 import dev.baton.gateway.http.HostResolver;
 import dev.baton.gateway.http.HttpSender;
+import dev.baton.gateway.http.SenderGroup;
 import dev.baton.gateway.limit.ReplyMemory;
 import dev.baton.gateway.spi.Classification;
 import dev.baton.gateway.spi.OutboundRequest;
@@ -33,6 +34,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -55,16 +57,16 @@ final class ProviderClient {
   private final StatusQuery statusQuery;
   private final RequestSubmitter submitter;
   private final List<HttpSender> senders = new ArrayList<>();
-  private final HttpSender callSender;
+  private final SenderGroup callSenders;
   // Status queries have a quarter of the connections, so that neither kind of backlog delays the
   // other.
-  private final HttpSender querySender;
+  private final SenderGroup querySenders;
   private final @Nullable OAuth2Authenticator oauth2;
 
   /**
    * Throws IllegalArgumentException if a file or class that {@code config} names cannot be used.
    */
-  ProviderClient(ProviderConfig config, EventLoop eventLoop, ReplyMemory replyMemory) {
+  ProviderClient(ProviderConfig config, List<EventLoop> eventLoops, ReplyMemory replyMemory) {
     this.replyMemory = replyMemory;
     this.config = config;
     policy = ProviderPolicies.createPolicy(config);
@@ -74,15 +76,14 @@ final class ProviderClient {
             config.baseUrl(), config.httpVersion(), config, HostResolver.SYSTEM);
     int queryConnectionCount =
         config.statusQuery() == null ? 0 : Math.ceilDiv(endpoint.maxConnectionCount() - 1, 4);
-    callSender =
-        new HttpSender(
-            eventLoop,
-            endpoint.withMaxConnectionCount(endpoint.maxConnectionCount() - queryConnectionCount));
-    querySender =
+    callSenders =
+        new SenderGroup(eventLoops, endpoint, endpoint.maxConnectionCount() - queryConnectionCount);
+    querySenders =
         queryConnectionCount == 0
-            ? callSender
-            : new HttpSender(eventLoop, endpoint.withMaxConnectionCount(queryConnectionCount));
-    senders.addAll(List.of(callSender, querySender));
+            ? callSenders
+            : new SenderGroup(eventLoops, endpoint, queryConnectionCount);
+    senders.addAll(callSenders.getSenders());
+    senders.addAll(querySenders.getSenders());
 
     Object plugin = config.plugin() == null ? null : PluginLoader.loadPlugin(config.plugin());
     classifier =
@@ -98,7 +99,7 @@ final class ProviderClient {
           "oauth2 cannot be combined with a RequestAuthenticator plug-in");
       var tokenSender =
           new HttpSender(
-              eventLoop,
+              eventLoops.getFirst(),
               Endpoint.createEndpoint(
                   config.oauth2().tokenUrl(), null, config, HostResolver.SYSTEM));
       senders.add(tokenSender);
@@ -107,7 +108,7 @@ final class ProviderClient {
               config.oauth2(), tokenSender, replyMemory.createQuota(/* isEffect= */ false));
       authenticator = oauth2;
     }
-    submitter = new RequestSubmitter(config, eventLoop, authenticator);
+    submitter = new RequestSubmitter(config, authenticator);
   }
 
   /** Keeps a reload from depending on the token endpoint. */
@@ -126,38 +127,42 @@ final class ProviderClient {
   }
 
   boolean isReachable() {
-    return listRequiredSenders().stream().allMatch(HttpSender::isReachable)
-        && querySender.isReachable();
+    return callSenders.isReachable()
+        && querySenders.isReachable()
+        && findRequiredTokenSender().map(HttpSender::isReachable).orElse(true);
   }
 
   boolean isResponding() {
-    return listRequiredSenders().stream().allMatch(HttpSender::isResponding);
+    return callSenders.isResponding()
+        && findRequiredTokenSender().map(HttpSender::isResponding).orElse(true);
   }
 
-  /** Lists the senders that the next call depends on. */
-  private List<HttpSender> listRequiredSenders() {
-    return oauth2 != null && oauth2.needsToken()
-        ? List.of(callSender, oauth2.getSender())
-        : List.of(callSender);
+  /** Returns the sender to the token endpoint if the next call depends on it. */
+  private Optional<HttpSender> findRequiredTokenSender() {
+    return Optional.ofNullable(oauth2)
+        .filter(OAuth2Authenticator::needsToken)
+        .map(OAuth2Authenticator::getSender);
   }
 
   long getMaxOpenCallCount() {
-    // The excess covers the reservations whose permits are still being committed.
-    long connectionCapacity = Math.ceilDiv(callSender.getMaxRequestCount() * 9, 8);
-    return Math.min(config.maxConcurrentCallsPerServer(), connectionCapacity);
+    return Math.min(config.maxConcurrentCallsPerServer(), getMaxOpenRequestCount(callSenders));
   }
 
   long getMaxOpenQueryCount() {
-    // The excess covers the queries that wait for the rate limit.
-    return Math.ceilDiv(querySender.getMaxRequestCount() * 9, 8);
+    return getMaxOpenRequestCount(querySenders);
+  }
+
+  private static long getMaxOpenRequestCount(SenderGroup group) {
+    // The excess covers the requests that wait for their permit or a rate limit.
+    return Math.ceilDiv(group.getMaxRequestCount() * 9, 8);
   }
 
   boolean canSendCall() {
-    return callSender.isReachable() && !callSender.isSaturated();
+    return callSenders.isReachable() && !callSenders.isSaturated();
   }
 
   boolean canQueryStatus() {
-    return querySender.isReachable() && !querySender.isSaturated();
+    return querySenders.isReachable() && !querySenders.isSaturated();
   }
 
   @Nullable String findRequestError(ProviderRequest request, boolean isEffect) {
@@ -171,7 +176,7 @@ final class ProviderClient {
 
   void sendCall(ProviderCall call, SendPermit permit, Consumer<AttemptResult> callback) {
     submitter.submitRequest(
-        callSender,
+        callSenders.selectSender(),
         () -> requestFactory.createCallRequest(call),
         permit,
         replyMemory.createQuota(!call.effectKey().isEmpty()),
@@ -195,7 +200,7 @@ final class ProviderClient {
       SendPermit permit,
       BiConsumer<StatusQueryResult, @Nullable ProviderReply> callback) {
     submitter.submitRequest(
-        querySender,
+        querySenders.selectSender(),
         () -> createStatusRequest(effectKey),
         permit,
         replyMemory.createQuota(/* isEffect= */ true),
@@ -211,7 +216,8 @@ final class ProviderClient {
   }
 
   void probeEndpoint() {
-    listRequiredSenders().forEach(HttpSender::probeEndpoint);
+    callSenders.getPrimarySender().probeEndpoint();
+    findRequiredTokenSender().ifPresent(HttpSender::probeEndpoint);
   }
 
   void stopProbing() {
@@ -247,7 +253,7 @@ final class ProviderClient {
         };
     AttemptResult.Builder result =
         AttemptResults.createResult(
-            truncated && needsWholeReply ? Classification.UNKNOWN : outcome, reply)
+            truncated && needsWholeReply ? Classification.UNKNOWN : outcome, call.request(), reply)
             .toBuilder();
     boolean canQueryDecline = ReplyClassifier.isDecline(outcome) && config.statusQuery() != null;
     if (truncated && (needsWholeReply || canQueryDecline)) {

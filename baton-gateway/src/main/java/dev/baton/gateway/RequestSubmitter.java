@@ -10,7 +10,6 @@ import dev.baton.gateway.limit.ReplyMemory;
 import dev.baton.gateway.spi.OutboundRequest;
 import dev.baton.gateway.spi.ProviderReply;
 import dev.baton.gateway.spi.RequestAuthenticator;
-import io.netty.channel.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BiConsumer;
@@ -35,14 +34,11 @@ final class RequestSubmitter {
   private static final long AUTHENTICATION_TIMEOUT_MILLIS = 10_000;
 
   private final ProviderConfig config;
-  private final EventLoop eventLoop;
   private final @Nullable RequestAuthenticator authenticator;
   private final CredentialRedactor redactor;
 
-  RequestSubmitter(
-      ProviderConfig config, EventLoop eventLoop, @Nullable RequestAuthenticator authenticator) {
+  RequestSubmitter(ProviderConfig config, @Nullable RequestAuthenticator authenticator) {
     this.config = config;
-    this.eventLoop = eventLoop;
     this.authenticator = authenticator;
     redactor = new CredentialRedactor(config);
   }
@@ -56,7 +52,7 @@ final class RequestSubmitter {
       ReplyMemory.Quota quota,
       BiConsumer<ExchangeResult, CredentialRedactor> callback) {
     try {
-      eventLoop.execute(
+      sender.prepareRequest(
           () -> {
             OutboundRequest request;
             try {

@@ -36,6 +36,7 @@ import java.util.stream.IntStream;
 final class GatewayFixture implements AutoCloseable {
   static final String PROVIDER = "card";
   static final String KEY = "k7f3k7f3k7f3k7f3k7f3";
+  static final int THREAD_COUNT = 2;
   static final SendPermit VALID_PERMIT = () -> SendPermit.Decision.SEND;
 
   private static final long MAX_REPLY_BYTES = 256 << 20;
@@ -56,12 +57,12 @@ final class GatewayFixture implements AutoCloseable {
   }
 
   GatewayFixture(long maxReplyBytes) {
-    gateway = new HttpEffectGateway(Map.of(), this::handleRateRequest, maxReplyBytes);
+    gateway = new HttpEffectGateway(Map.of(), this::handleRateRequest, maxReplyBytes, THREAD_COUNT);
     gateway.startRateCoordination();
   }
 
   private GatewayFixture(RateCoordinatorClient coordinatorClient) {
-    gateway = new HttpEffectGateway(Map.of(), coordinatorClient, MAX_REPLY_BYTES);
+    gateway = new HttpEffectGateway(Map.of(), coordinatorClient, MAX_REPLY_BYTES, THREAD_COUNT);
   }
 
   /**

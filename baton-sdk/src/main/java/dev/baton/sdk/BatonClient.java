@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.protocol.PathTemplate;
+import dev.baton.protocol.TraceParents;
 import dev.baton.protocol.json.InvalidJsonException;
 import dev.baton.protocol.json.JsonCodec;
 import dev.baton.sdk.runtime.Payloads;
@@ -21,8 +22,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A thread-safe client of the HTTP API. Every request is idempotent, so after a failure or a
- * timeout it is repeated at the next server. Refusals are thrown as {@link BatonException}.
+ * A thread-safe client of the HTTP API. Every request is idempotent, so after a failure or a few
+ * normal latencies it is repeated at the next server. Refusals are thrown as {@link
+ * BatonException}.
  */
 public final class BatonClient implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(BatonClient.class);
@@ -77,8 +79,13 @@ public final class BatonClient implements AutoCloseable {
     if (options.typeVersion() != 0) {
       body.put("type_version", options.typeVersion());
     }
+    String traceParent = options.traceParent();
     HttpResponse<byte[]> reply =
-        httpClient.sendRequest("PUT", createTaskPath(taskId), JsonCodec.ENVELOPE.writeValue(body));
+        httpClient.sendRequest(
+            "PUT",
+            createTaskPath(taskId),
+            traceParent == null ? Map.of() : Map.of(TraceParents.HEADER_NAME, traceParent),
+            JsonCodec.ENVELOPE.writeValue(body));
     return reply.statusCode() == HttpURLConnection.HTTP_CREATED || Map.of().equals(options.labels())
         ? LabelStatus.SAVED
         : parseLabelStatus(reply.body());

@@ -1,10 +1,14 @@
 package dev.baton.sdk;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import com.google.common.collect.Comparators;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
+import dev.baton.sdk.failover.FailoverPolicy;
+import dev.baton.sdk.failover.FailoverRequest;
+import dev.baton.sdk.failover.ReplyKind;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -17,152 +21,209 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The attempts of one request, at most one open at each server. A slow attempt stays open while the
- * next server is tried: cancelling it would discard the work of a server that is overloaded.
- */
+/** Runs one {@link FailoverRequest} over HTTP, on the calling thread. */
 final class RequestAttempts implements AutoCloseable {
-  private static final Set<Integer> RETRYABLE_STATUS_CODES = Set.of(429, 502, 503, 504);
+  private static final int TOO_MANY_REQUESTS = 429;
+  private static final Set<Integer> UNAVAILABLE_STATUS_CODES = Set.of(502, 503, 504);
+
+  /** A larger body can take longer to upload than a server takes to answer. */
+  private static final int MAX_SMALL_BODY_BYTES = 64 << 10;
 
   private final HttpClient httpClient;
+  private final ClusterEndpoint endpoint;
+  private final HttpRequest.Builder request;
+  private final String path;
   private final Duration stallTimeout;
-  private final Map<URI, CompletableFuture<HttpResponse<byte[]>>> openAttemptsByServer =
-      new HashMap<>();
-  private final BlockingQueue<URI> finishedServers = new LinkedBlockingQueue<>();
+  private final Map<Integer, Attempt> openAttemptsByServer = new HashMap<>();
+
+  /** The attempts that have finished, or whose server has passed a readiness check. */
+  private final BlockingQueue<Attempt> changedAttempts = new LinkedBlockingQueue<>();
+
+  /** A server's refusal does not replace the failure of an attempt that may have been saved. */
   private final Map<URI, String> failuresByServer = new LinkedHashMap<>();
-  private final Set<URI> serversWithProgress = ConcurrentHashMap.newKeySet();
-  private final Map<URI, Long> lastReadNanosByServer = new ConcurrentHashMap<>();
-  private final Map<URI, RetryAfter> retryAftersByServer = new HashMap<>();
 
-  private record RetryAfter(Duration delay, long receivedAtNanos) {}
+  private final class Attempt {
+    final int serverIndex;
+    final CompletableFuture<HttpResponse<byte[]>> response;
 
-  /** A reply that repeating the request would not change. */
-  record DefiniteReply(URI serverUrl, HttpResponse<byte[]> response) {}
+    /** When a part of the reply last arrived, or the server passed a readiness check. */
+    volatile @Nullable Long progressNanos;
 
-  RequestAttempts(HttpClient httpClient, Duration stallTimeout) {
+    Attempt(int serverIndex) {
+      this.serverIndex = serverIndex;
+      response = httpClient.sendAsync(buildRequest(serverIndex), head -> createBodySubscriber());
+    }
+
+    private BodySubscriber<byte[]> createBodySubscriber() {
+      List<byte[]> chunks = new ArrayList<>();
+      progressNanos = System.nanoTime();
+      return BodySubscribers.mapping(
+          BodySubscribers.ofByteArrayConsumer(
+              chunk -> {
+                chunk.ifPresent(chunks::add);
+                progressNanos = System.nanoTime();
+              }),
+          unused -> Bytes.concat(chunks.toArray(byte[][]::new)));
+    }
+  }
+
+  /** An attempt whose reply body stalls for {@code stallTimeout} is cancelled. */
+  RequestAttempts(
+      HttpClient httpClient,
+      ClusterEndpoint endpoint,
+      HttpRequest.Builder request,
+      String path,
+      Duration stallTimeout) {
     this.httpClient = httpClient;
+    this.endpoint = endpoint;
+    this.request = request;
+    this.path = path;
     this.stallTimeout = stallTimeout;
   }
 
-  /** Cancels an open attempt whose reply body has stalled, so that a later call replaces it. */
-  void startAttemptUnlessOpen(URI serverUrl, HttpRequest request) {
-    var openAttempt = openAttemptsByServer.get(serverUrl);
-    if (openAttempt != null) {
-      // A request's own timeout ends with the head of its reply.
-      Long readAtNanos = lastReadNanosByServer.get(serverUrl);
-      if (readAtNanos != null && System.nanoTime() - readAtNanos > stallTimeout.toNanos()) {
-        openAttempt.cancel(true);
-      }
-    } else {
-      lastReadNanosByServer.remove(serverUrl);
-      serversWithProgress.remove(serverUrl);
-      var response = httpClient.sendAsync(request, responseInfo -> createBodySubscriber(serverUrl));
-      openAttemptsByServer.put(serverUrl, response);
-      failuresByServer.putIfAbsent(serverUrl, "no reply");
-      var unused = response.whenComplete((reply, failure) -> finishedServers.add(serverUrl));
-    }
-  }
-
-  /**
-   * Returns null after {@code timeout}, or once the attempt at {@code awaitedServer} has failed.
-   */
-  @Nullable DefiniteReply awaitReply(Duration timeout, @Nullable URI awaitedServer)
+  /** Returns a reply that a repetition would not change, or null if no server gave one. */
+  @Nullable HttpResponse<byte[]> awaitDefiniteReply(FailoverPolicy policy, Duration retryTimeout)
       throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    for (URI serverUrl;
-        (serverUrl = finishedServers.poll(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS))
-            != null; ) {
-      try {
-        HttpResponse<byte[]> response =
-            requireNonNull(openAttemptsByServer.remove(serverUrl)).get();
-        if (!RETRYABLE_STATUS_CODES.contains(response.statusCode())) {
-          return new DefiniteReply(serverUrl, response);
-        }
-        failuresByServer.put(serverUrl, BatonException.parseProblem(response).getCode());
-        Duration delay =
-            response
-                .headers()
-                .firstValue("Retry-After")
-                .map(Longs::tryParse)
-                .map(Duration::ofSeconds)
-                .orElse(Duration.ZERO);
-        retryAftersByServer.put(serverUrl, new RetryAfter(delay, System.nanoTime()));
-      } catch (ExecutionException e) {
-        failuresByServer.put(serverUrl, String.valueOf(e.getCause()));
-      } catch (CancellationException e) {
-        failuresByServer.put(serverUrl, "incomplete reply");
-      }
-      if (serverUrl.equals(awaitedServer)) {
-        break;
+    FailoverRequest<Optional<HttpResponse<byte[]>>> failover = createFailover(policy, retryTimeout);
+    while (failover.advance(System.nanoTime())) {
+      Attempt attempt =
+          changedAttempts.poll(failover.getWakeUpNanos() - System.nanoTime(), NANOSECONDS);
+      openAttemptsByServer.values().forEach(open -> checkProgress(failover, open));
+      if (attempt != null
+          && attempt.response.isDone()
+          && openAttemptsByServer.remove(attempt.serverIndex, attempt)) {
+        finishAttempt(failover, attempt);
       }
     }
-    return null;
-  }
-
-  /** Sends {@code probe} on another connection. A 200 reply counts as the attempt's progress. */
-  void startProbe(URI serverUrl, HttpRequest probe) {
-    var unused =
-        httpClient
-            .sendAsync(probe, HttpResponse.BodyHandlers.discarding())
-            .thenAccept(
-                response -> {
-                  if (response.statusCode() == 200) {
-                    serversWithProgress.add(serverUrl);
-                  }
-                });
-  }
-
-  boolean isOpen(URI serverUrl) {
-    return openAttemptsByServer.containsKey(serverUrl);
-  }
-
-  /**
-   * Returns whether the attempt is open, and body bytes or a probe's 200 reply have arrived since
-   * the previous call.
-   */
-  boolean pollProgress(URI serverUrl) {
-    return serversWithProgress.remove(serverUrl) && isOpen(serverUrl);
-  }
-
-  /** Returns what remains of the delay that {@code serverUrl} has requested, or zero. */
-  Duration getRetryAfter(URI serverUrl) {
-    RetryAfter retryAfter = retryAftersByServer.get(serverUrl);
-    if (retryAfter == null) {
-      return Duration.ZERO;
-    }
-    Duration elapsed = Duration.ofNanos(System.nanoTime() - retryAfter.receivedAtNanos());
-    return Comparators.max(retryAfter.delay(), elapsed).minus(elapsed);
+    return failover.hasDefiniteReply() ? requireNonNull(failover.getResult()).orElseThrow() : null;
   }
 
   String describeFailures() {
-    return failuresByServer.toString();
+    Map<URI, String> failures = new LinkedHashMap<>(failuresByServer);
+    openAttemptsByServer.keySet().forEach(index -> failures.put(getServerUrl(index), "no reply"));
+    return failures.toString();
   }
 
   @Override
   public void close() {
-    openAttemptsByServer.values().forEach(response -> response.cancel(true));
+    openAttemptsByServer.values().forEach(attempt -> attempt.response.cancel(true));
   }
 
-  private BodySubscriber<byte[]> createBodySubscriber(URI serverUrl) {
-    List<byte[]> chunks = new ArrayList<>();
-    lastReadNanosByServer.put(serverUrl, System.nanoTime());
-    return BodySubscribers.mapping(
-        BodySubscribers.ofByteArrayConsumer(
-            chunk -> {
-              chunk.ifPresent(chunks::add);
-              lastReadNanosByServer.put(serverUrl, System.nanoTime());
-              serversWithProgress.add(serverUrl);
-            }),
-        unused -> Bytes.concat(chunks.toArray(byte[][]::new)));
+  private <R> FailoverRequest<R> createFailover(FailoverPolicy policy, Duration retryTimeout) {
+    long startNanos = System.nanoTime();
+    FailoverRequest.RetryRule retryRule =
+        backoff ->
+            retryTimeout.minusNanos(System.nanoTime() - startNanos).compareTo(backoff) > 0
+                ? backoff
+                : null;
+    HttpRequest sample = buildRequest(0);
+    var failover =
+        new FailoverRequest<R>(
+            policy, !sample.method().equals("GET"), retryRule, this::startAttempt, startNanos);
+    if (sample.bodyPublisher().stream()
+        .anyMatch(body -> body.contentLength() > MAX_SMALL_BODY_BYTES)) {
+      failover.markLargeUpload(
+          serverIndex -> {
+            if (retryRule.findBackoff(Duration.ZERO) != null) {
+              startReadinessCheck(requireNonNull(openAttemptsByServer.get(serverIndex)));
+            }
+          });
+    }
+    return failover;
+  }
+
+  private URI getServerUrl(int serverIndex) {
+    return endpoint.getServerUrls().get(serverIndex);
+  }
+
+  private HttpRequest buildRequest(int serverIndex) {
+    return request.uri(URI.create(getServerUrl(serverIndex) + path)).build();
+  }
+
+  private void startAttempt(int serverIndex) {
+    var attempt = new Attempt(serverIndex);
+    openAttemptsByServer.put(serverIndex, attempt);
+    var unused = attempt.response.whenComplete((reply, failure) -> changedAttempts.add(attempt));
+  }
+
+  /** Reads {@code /readyz} on another connection. A 200 reply counts as the attempt's progress. */
+  private void startReadinessCheck(Attempt attempt) {
+    HttpRequest.Builder check =
+        HttpRequest.newBuilder(URI.create(getServerUrl(attempt.serverIndex) + "/readyz"))
+            .timeout(FailoverRequest.FAILOVER_DELAY);
+    endpoint.getHeaders().forEach(check::header);
+    var unused =
+        httpClient
+            .sendAsync(check.build(), HttpResponse.BodyHandlers.discarding())
+            .thenAccept(
+                response -> {
+                  if (response.statusCode() == HttpURLConnection.HTTP_OK) {
+                    attempt.progressNanos = System.nanoTime();
+                    changedAttempts.add(attempt);
+                  }
+                });
+  }
+
+  private void checkProgress(FailoverRequest<?> failover, Attempt attempt) {
+    Long progressNanos = attempt.progressNanos;
+    if (progressNanos == null) {
+      return;
+    }
+    failover.recordProgress(attempt.serverIndex, progressNanos);
+    // A request's own timeout ends with the head of its reply.
+    if (System.nanoTime() - progressNanos > stallTimeout.toNanos()) {
+      attempt.response.cancel(true);
+    }
+  }
+
+  private void finishAttempt(
+      FailoverRequest<Optional<HttpResponse<byte[]>>> failover, Attempt attempt)
+      throws InterruptedException {
+    int serverIndex = attempt.serverIndex;
+    URI serverUrl = getServerUrl(serverIndex);
+    HttpResponse<byte[]> response;
+    try {
+      response = attempt.response.get();
+    } catch (ExecutionException | CancellationException e) {
+      failuresByServer.put(
+          serverUrl,
+          e instanceof CancellationException ? "incomplete reply" : String.valueOf(e.getCause()));
+      failover.recordReply(serverIndex, ReplyKind.UNKNOWN, Optional.empty(), System.nanoTime());
+      return;
+    }
+    ReplyKind kind = classifyResponse(response);
+    if (kind == ReplyKind.UNKNOWN) {
+      failuresByServer.put(serverUrl, BatonException.parseProblem(response).getCode());
+    } else if (!kind.isDefinite()) {
+      failuresByServer.putIfAbsent(serverUrl, BatonException.parseProblem(response).getCode());
+    }
+    failover.recordReply(serverIndex, kind, Optional.of(response), System.nanoTime());
+    response
+        .headers()
+        .firstValue("Retry-After")
+        .map(Longs::tryParse)
+        .map(Duration::ofSeconds)
+        .ifPresent(delay -> failover.deferRetry(serverIndex, delay, System.nanoTime()));
+  }
+
+  private static ReplyKind classifyResponse(HttpResponse<byte[]> response) {
+    if (response.statusCode() == TOO_MANY_REQUESTS) {
+      return ReplyKind.OVERLOADED;
+    }
+    if (UNAVAILABLE_STATUS_CODES.contains(response.statusCode())) {
+      return BatonException.parseProblem(response).getCode().equals("NO_QUORUM")
+          ? ReplyKind.NO_QUORUM
+          : ReplyKind.UNKNOWN;
+    }
+    return response.statusCode() / 100 == 2 ? ReplyKind.SUCCESS : ReplyKind.REJECTION;
   }
 }

@@ -68,6 +68,41 @@ class BatonClientTest extends ServerFixture {
   }
 
   @Test
+  void doesNotReportNoQuorumForAServerThatMayHaveSavedTheRequest() {
+    String url =
+        startRecordingServer(
+            503,
+            () ->
+                "{\"code\":\"%s\"}"
+                    .formatted(requests.size() == 1 ? "COMMIT_UNKNOWN" : "NO_QUORUM"));
+
+    try (var client = new BatonClient(ClusterEndpoint.of(url), Duration.ofSeconds(2))) {
+      assertThatThrownBy(() -> client.startTask("trip", "book", 1))
+          .hasMessageContainingAll(BatonException.UNAVAILABLE, "COMMIT_UNKNOWN")
+          .hasMessageNotContaining("NO_QUORUM");
+    }
+  }
+
+  @Test
+  void sendsTheTraceParentOfAStart() throws Exception {
+    String traceParent = "00-" + "a1".repeat(16) + "-" + "b2".repeat(8) + "-01";
+    String url =
+        startServer(
+            request -> {
+              requests.add(request.getHeader("traceparent"));
+              request.response().setStatusCode(201).end("{}");
+            });
+
+    try (var client = new BatonClient(ClusterEndpoint.of(url))) {
+      client.startTask("trip", "book", 1, StartOptions.DEFAULT.withTraceParent(traceParent));
+    }
+
+    assertThat(requests).containsOnly(traceParent);
+    assertThatThrownBy(() -> StartOptions.DEFAULT.withTraceParent("00-0-0-01"))
+        .hasMessageContaining("traceParent must be");
+  }
+
+  @Test
   void sendsTheStartOptions() throws Exception {
     String url = startRecordingServer(201, () -> "{}");
 
@@ -167,25 +202,32 @@ class BatonClientTest extends ServerFixture {
         });
   }
 
+  /** FailoverRequestTest covers an upload that lasts until the attempt's timeout. */
   @Test
   void doesNotFailOverWhileARequestBodyIsBeingRead() throws Exception {
+    // Checks are at least 1 s apart, so a single deferral of 2.5 s ends before the last one.
+    var remainingCheckCount = new AtomicInteger(6);
+    var uploads = new LinkedBlockingQueue<HttpServerRequest>();
     String slowUrl =
         startServer(
             request -> {
-              if (request.path().equals("/readyz")) {
-                request.response().end();
+              if (!request.path().equals("/readyz")) {
+                request.pause().endHandler(unused -> request.response().setStatusCode(201).end());
+                uploads.add(request);
                 return;
               }
-              request.pause().endHandler(unused -> request.response().setStatusCode(201).end());
-              // At 8 KiB for each chunk, the body takes about 4 s.
-              Vertx.currentContext().owner().setPeriodic(50, unused -> request.fetch(1));
+              request.response().end();
+              if (remainingCheckCount.decrementAndGet() <= 0) {
+                uploads.forEach(HttpServerRequest::resume);
+              }
             });
     String nextUrl = startRecordingServer(201, () -> "{}");
 
     try (var client = new BatonClient(ClusterEndpoint.of(slowUrl, nextUrl))) {
-      client.startTask("trip", "book", "x".repeat(650_000));
+      client.startTask("trip", "book", "x".repeat(1_900_000));
     }
     assertThat(requests.size()).as("requests at the next server").isZero();
+    assertThat(uploads).hasSize(1);
   }
 
   @Test

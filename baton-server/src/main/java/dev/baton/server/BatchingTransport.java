@@ -8,14 +8,19 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.nio.NioIoHandler;
 import io.vertx.core.impl.transports.NioTransport;
 import io.vertx.core.net.TcpConfig;
 import io.vertx.core.transport.Transport;
+import java.nio.channels.spi.SelectorProvider;
+import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Vert.x's NIO transport, on event loops with the {@link BatchingSelectStrategy}. */
 public final class BatchingTransport implements Transport {
+  private static final Duration MIN_ITERATION_INTERVAL = Duration.ofMillis(2);
+
   private final Consumer<Channel> channelInitializer;
 
   /** {@code channelInitializer} runs for each accepted channel, before Vert.x adds its handlers. */
@@ -43,7 +48,9 @@ public final class BatchingTransport implements Transport {
     return new NioTransport() {
       @Override
       public IoHandlerFactory ioHandlerFactory() {
-        return BatchingSelectStrategy.createIoHandlerFactory();
+        return NioIoHandler.newFactory(
+            SelectorProvider.provider(),
+            BatchingSelectStrategy.createFactory(MIN_ITERATION_INTERVAL));
       }
 
       @Override

@@ -6,12 +6,14 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.io.Closer;
+import com.google.common.net.HostAndPort;
 import dev.baton.core.Shard;
 import dev.baton.core.port.MinimumCommitLatency;
 import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.port.ShardSettings;
 import dev.baton.gateway.HttpEffectGateway;
 import dev.baton.protocol.CallCounters;
+import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.Membership;
 import dev.baton.protocol.NodeStatus;
 import dev.baton.replica.Journal;
@@ -88,6 +90,7 @@ public final class BatonServer implements Closeable {
   private final HttpEffectGateway gateway;
   private final LeaderMetrics leaderMetrics;
   private final WorkerEndpoint workers;
+  private final Journal journal;
   private final NodeMonitor monitor;
   private final ServerSecurity security;
   private final HttpApi api;
@@ -114,6 +117,7 @@ public final class BatonServer implements Closeable {
     this.resources = resources;
     recordRequestTimeouts(config);
     node = config.getNode(options.nodeName());
+    HostAndPort listenAddress = options.resolveListenAddress(node);
     membership =
         new LocalMembership(
             InitialMembership.createProposal(config.nodes(), config.shardCount()),
@@ -131,7 +135,7 @@ public final class BatonServer implements Closeable {
                 config.clusterName(),
                 config.shardCount(),
                 node.name(),
-                NodeAddresses.toPeerAddress(node.address()),
+                NodeAddresses.toPeerAddress(listenAddress),
                 security.getPeerTls(),
                 membership));
     resources.register(transport::close);
@@ -148,7 +152,7 @@ public final class BatonServer implements Closeable {
     resources.register(gateway::close);
     workers = new WorkerEndpoint(node.name(), shards);
 
-    Journal journal = Journal.open(createJournalOptions(options), transport);
+    journal = Journal.open(createJournalOptions(options), transport);
     resources.register(journal::close);
     monitor =
         new NodeMonitor(
@@ -157,7 +161,7 @@ public final class BatonServer implements Closeable {
             directory,
             exchange,
             new DelaySampler(shards, leaderMetrics.getCommitLatency()),
-            createStatusSupplier(journal),
+            createStatusSupplier(),
             membership::findClusterConflict);
     metrics
         .getRegistry()
@@ -185,8 +189,13 @@ public final class BatonServer implements Closeable {
                 metrics.getRegistry()),
             config,
             security);
-    resources.register(new HttpListener(api)).startListening(node.address());
-    logger.info("Started node={} region={} address={}", node.name(), node.region(), node.address());
+    resources.register(new HttpListener(api)).startListening(listenAddress);
+    logger.info(
+        "Started node={} region={} address={} listen_address={}",
+        node.name(),
+        node.region(),
+        node.address(),
+        listenAddress);
   }
 
   /** Adopts the certificates, tokens and providers of {@code newConfig}. This call blocks. */
@@ -253,6 +262,11 @@ public final class BatonServer implements Closeable {
     return shards;
   }
 
+  @VisibleForTesting
+  Journal getJournal() {
+    return journal;
+  }
+
   // Each has its own thread, because most block. They must stop before the router's timeouts do.
   private void startMembershipTasks(
       MembershipClient client, LocalShards.ReplicaDependencies dependencies) {
@@ -317,7 +331,7 @@ public final class BatonServer implements Closeable {
             leaderMetrics));
   }
 
-  private Supplier<NodeStatus> createStatusSupplier(Journal journal) {
+  private Supplier<NodeStatus> createStatusSupplier() {
     // Sampled, because every change of the status is sent to every server.
     Supplier<CallCounters> callCounters =
         Suppliers.memoizeWithExpiration(
@@ -325,13 +339,15 @@ public final class BatonServer implements Closeable {
             SAMPLING_INTERVAL);
     return () ->
         NodeStatus.newBuilder()
+            .setRelease(FormatVersions.RELEASE)
             .addAllWorkers(workers.listWorkers())
+            .setWarmingUp(shards.isWarmingUpWorkers())
             .addAllUnreachableProviders(
                 gateway.getUnreachableProviders().stream().sorted().toList())
             .addAllRespondingProviders(gateway.getRespondingProviders().stream().sorted().toList())
             .setRegion(node.region())
             .setAddress(node.address().toString())
-            .setIncompleteReplicaCount(countIncompleteReplicas(journal))
+            .setIncompleteReplicaCount(countIncompleteReplicas())
             .putAllCertificateExpiriesMillis(
                 Maps.transformValues(security.getCertificateExpiries(), Instant::toEpochMilli))
             .setSlowDisk(journal.isDiskSlow())
@@ -339,7 +355,7 @@ public final class BatonServer implements Closeable {
             .build();
   }
 
-  private int countIncompleteReplicas(Journal journal) {
+  private int countIncompleteReplicas() {
     Placement placement = membership.getPlacement();
     return (int)
         placement.listShards(node.name()).stream()

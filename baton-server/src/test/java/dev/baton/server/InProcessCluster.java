@@ -3,6 +3,7 @@ package dev.baton.server;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
+import com.google.common.net.HostAndPort;
 import dev.baton.harness.system.LoopbackPorts;
 import dev.baton.sdk.ClusterEndpoint;
 import dev.baton.server.config.ClusterConfig;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Real servers with TLS and tokens in this process, on loopback ports. */
 final class InProcessCluster implements AutoCloseable {
@@ -80,9 +82,15 @@ final class InProcessCluster implements AutoCloseable {
   }
 
   void startServer(String nodeName, ClusterConfig serverConfig) throws IOException {
+    startServer(nodeName, serverConfig, /* listenAddress= */ null);
+  }
+
+  void startServer(
+      String nodeName, ClusterConfig serverConfig, @Nullable HostAndPort listenAddress)
+      throws IOException {
     var options =
         new ServerOptions(
-            nodeName, getDataDirectory(nodeName), directory.resolve("markers"), false);
+            nodeName, getDataDirectory(nodeName), directory.resolve("markers"), false, listenAddress);
     servers.put(nodeName, BatonServer.start(serverConfig, options));
   }
 

@@ -1,7 +1,6 @@
 package dev.baton.simulation;
 
 import dev.baton.core.port.PeerSampler;
-import dev.baton.protocol.FormatVersions;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -24,12 +23,5 @@ record SimulatedSampler(Cluster cluster, int localRegion) implements PeerSampler
       }
     }
     return samples;
-  }
-
-  @Override
-  public int getCommonEntryFormat() {
-    return cluster.scheduler.getMillis() < cluster.upgradeMillis
-        ? FormatVersions.OLDEST_LOG_ENTRY
-        : FormatVersions.LOG_ENTRY;
   }
 }

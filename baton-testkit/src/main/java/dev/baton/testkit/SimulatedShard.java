@@ -96,6 +96,11 @@ final class SimulatedShard implements AutoCloseable {
     checkResultCode(future.resultNow().getCode(), future.resultNow().getMessage());
   }
 
+  /** For an action of the clock. A rejection is ignored, as a provider ignores it. */
+  void submitCommand(Command.Builder command) {
+    shard.submitCommand(command.build(), result -> {});
+  }
+
   TaskSnapshot getTask(String taskId) {
     var future = new CompletableFuture<QueryResult>();
     shard.submitQuery(

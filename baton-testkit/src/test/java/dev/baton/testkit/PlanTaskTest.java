@@ -14,7 +14,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class PlanTaskTest extends EnvironmentFixture {
-
   private String getLastBody() {
     return provider.getReceivedCalls().getLast().request().getBody().toStringUtf8();
   }
@@ -63,7 +62,7 @@ class PlanTaskTest extends EnvironmentFixture {
   }
 
   @Test
-  void sendsTheOriginalBodiesAfterReplaysOfCompactHistories() {
+  void sendsTheOriginalBodiesAfterReplays() {
     environment.forceTakeoverAtEveryStep();
     provider.stubReply("POST /capture", DECLINE).stubReply("POST /refund", DECLINE);
     TestTask task =
@@ -181,5 +180,25 @@ class PlanTaskTest extends EnvironmentFixture {
     assertThat(task.awaitStop()).isEqualTo(TASK_STATE_FAILED);
     assertThat(task.getReason()).contains("pay");
     assertThat(listAppliedEffects()).containsExactly("POST /seat", "POST /room");
+  }
+
+  @Test
+  void continuesPastACompensationWhoseValueIsMissing() {
+    provider.stubReply("POST /capture", DECLINE);
+    TestTask task =
+        startPlan(
+            """
+        {"steps": [
+          {"name": "seat", "effect": {"provider": "shop", "path": "/seat"},
+           "compensation": {"provider": "shop", "method": "DELETE", "path": "/seat-1"}},
+          {"name": "room", "effect": {"provider": "shop", "path": "/room"},
+           "compensation": {"provider": "shop", "method": "DELETE", "path": "/{id}",
+                            "path_values": {"id": {"step": "room", "pointer": "/absent"}}}},
+          {"name": "pay", "effect": {"provider": "shop", "path": "/capture"}}]}
+        """);
+
+    assertThat(task.awaitStop()).isEqualTo(TASK_STATE_COMPENSATION_FAILED);
+    assertThat(task.getReason()).contains("\"room\" has no value at \"/absent\"");
+    assertThat(listAppliedEffects()).containsExactly("POST /seat", "POST /room", "DELETE /seat-1");
   }
 }

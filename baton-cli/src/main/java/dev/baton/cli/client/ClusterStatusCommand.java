@@ -26,6 +26,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
           "name",
           "region",
           "address",
+          "version",
           "state",
           "reachable",
           "ready",
@@ -70,7 +71,8 @@ final class ClusterStatusCommand implements Callable<Integer> {
                 cluster.path("observer").asText(),
                 problems.isEmpty() ? "healthy" : String.join("; ", problems)));
     output.printSection(cluster.path("nodes"), NODE_COLUMNS);
-    output.printSection(cluster.path("workers"), List.of("name", "region", "task_types", "nodes"));
+    output.printSection(
+        cluster.path("workers"), List.of("name", "region", "version", "task_types", "nodes"));
     if (cluster.path("workers").isEmpty()) {
       output.printLine("No worker is connected, so no task can make progress.");
     }
@@ -93,6 +95,14 @@ final class ClusterStatusCommand implements Callable<Integer> {
         counts.path("unconfirmed_shard_count"));
     addCount(warnings, "suspended tasks", counts.path("suspended_task_count"));
     addCount(warnings, "failed compensations", counts.path("compensation_failed_task_count"));
+    for (JsonNode waiting : counts.path("tasks_without_worker")) {
+      String version =
+          waiting.has("type_version") ? " version " + waiting.path("type_version") : "";
+      addCount(
+          warnings,
+          "tasks without a worker for type " + waiting.path("type").asText() + version,
+          waiting.path("task_count"));
+    }
     for (JsonNode provider : counts.path("providers")) {
       addCount(
           warnings,

@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -48,9 +47,10 @@ public final class TaskCommand {
           "result/status_code",
           "provider",
           "effect_key",
-          "reason");
+          "reason",
+          "discarded");
   private static final List<String> LIST_COLUMNS =
-      List.of("id", "type", "state", "owner_region", "started_at", "labels");
+      List.of("id", "type", "type_version", "state", "owner_region", "started_at", "labels");
 
   @Command(name = "start", description = "Starts a task. Repeating it with the same ID is safe.")
   int startTask(
@@ -103,15 +103,7 @@ public final class TaskCommand {
   @Command(name = "list", description = "Lists the tasks that match every filter.")
   int listTasks(
       @Mixin ClientOptions options,
-      @Option(
-              names = "--state",
-              paramLabel = "STATE",
-              description = "Such as running or suspended.")
-          @Nullable String state,
-      @Option(names = "--type", paramLabel = "NAME", description = "A task type.")
-          @Nullable String type,
-      @Option(names = "--label", paramLabel = "KEY=VALUE", description = "A label. Repeatable.")
-          @Nullable List<String> labels,
+      @Mixin TaskFilterOptions filter,
       @Option(
               names = "--limit",
               paramLabel = "COUNT",
@@ -119,12 +111,9 @@ public final class TaskCommand {
               description = "Default: ${DEFAULT-VALUE}.")
           int limit)
       throws InterruptedException {
-    ApiPath path = ApiPath.of("/v1/tasks").withQuery("state", state).withQuery("type", type);
-    for (String label : Objects.requireNonNullElse(labels, List.<String>of())) {
-      path = path.withQuery("label", label);
-    }
+
     try (ApiClient client = options.openClient()) {
-      JsonNode listing = client.getListing(path, "tasks", limit);
+      JsonNode listing = client.getListing(filter.createListingPath(), "tasks", limit);
       return options.createOutput().printListing(listing, "tasks", LIST_COLUMNS);
     }
   }
@@ -210,6 +199,55 @@ public final class TaskCommand {
       @Mixin ReasonOption reason)
       throws InterruptedException {
     submitAction(options, id, "terminate", reason.createBody());
+  }
+
+  @Command(name = "retry-all", description = "Retries every task that matches the filter.")
+  int retryTasks(
+      @Mixin BulkOptions options,
+      @Option(
+              names = "--to-type-version",
+              paramLabel = "NUMBER",
+              description = "Moves the tasks to this version of their code.")
+          @Nullable Integer toTypeVersion)
+      throws InterruptedException {
+    return new BulkAction(options, "retry", toTypeVersion).runAction();
+  }
+
+  @Command(name = "cancel-all", description = "Cancels every task that matches the filter.")
+  int cancelTasks(@Mixin BulkOptions options) throws InterruptedException {
+    return new BulkAction(options, "cancel", /* toTypeVersion= */ null).runAction();
+  }
+
+  @Command(name = "terminate-all", description = "Terminates every task that matches the filter.")
+  int terminateTasks(@Mixin BulkOptions options) throws InterruptedException {
+    return new BulkAction(options, "terminate", /* toTypeVersion= */ null).runAction();
+  }
+
+  @Command(
+      name = "reset",
+      description =
+          "Resumes a suspended task at an earlier step, unless that would repeat an effect.")
+  void resetTask(
+      @Mixin ClientOptions options,
+      @Parameters(paramLabel = "ID") String id,
+      @Mixin ResetOptions reset)
+      throws InterruptedException {
+    submitAction(options, id, "reset", reset.createBody());
+  }
+
+  @Command(
+      name = "delete-payloads",
+      description = "Deletes a finished task's history. Its ID stays remembered.")
+  void deletePayloads(
+      @Mixin ClientOptions options,
+      @Parameters(paramLabel = "ID") String id,
+      @Mixin ReasonOption reason)
+      throws InterruptedException {
+    options.submitChange(
+        "POST",
+        ApiPath.of("/v1/tasks/{id}/delete-payloads", id),
+        reason.createBody(),
+        "Deleted the payloads of task " + id);
   }
 
   @Command(name = "export", description = "Saves a task's history for replay in the test kit.")

@@ -8,7 +8,6 @@ import static dev.baton.protocol.Outcome.OUTCOME_DECLINED;
 import static dev.baton.protocol.StepKind.STEP_KIND_QUERY;
 import static dev.baton.protocol.StepState.STEP_STATE_ACCEPTED;
 
-import dev.baton.core.port.Keyspace;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.StateKeys;
@@ -25,8 +24,6 @@ import dev.baton.protocol.SendPolicy;
 import dev.baton.protocol.SetProviderPaused;
 import dev.baton.protocol.StepCompleted;
 import dev.baton.protocol.StepResult;
-import java.util.Comparator;
-import java.util.List;
 
 /** Applies the commands that open and end the attempts of effects and queries. */
 final class CallApplier {
@@ -117,13 +114,10 @@ final class CallApplier {
   }
 
   CommandResult applyPermitExpiry(ExpirePermits command) {
-    List<OpenStep> expiredSteps =
-        state.getSteps().getCalls().stream()
-            .filter(step -> step.getRecord().getOpenPermitTerm() == command.getTerm())
-            // The events of one task must be appended in the same order on every replica.
-            .sorted(Comparator.comparingInt(OpenStep::getIndex))
-            .toList();
-    for (OpenStep step : expiredSteps) {
+    for (OpenStep step :
+        state
+            .getSteps()
+            .listCalls(call -> call.getRecord().getOpenPermitTerm() == command.getTerm())) {
       steps.updateCall(
           step,
           step.getRecord().toBuilder().clearOpenPermitTerm().setReason("gateway_unreachable"));
@@ -173,9 +167,9 @@ final class CallApplier {
     } else if (result.getStatus() == ATTEMPT_STATUS_DECLINED) {
       record.setHasProvisionalDecline(true);
       state
-          .getTransaction()
+          .getAttachments()
           .putValue(
-              Keyspace.INDEX,
+              step.getTask(),
               StateKeys.encodeProvisionalDeclineKey(step),
               StepResult.newBuilder()
                   .setOutcome(OUTCOME_DECLINED)

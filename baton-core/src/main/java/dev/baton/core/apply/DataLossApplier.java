@@ -11,7 +11,6 @@ import dev.baton.protocol.DecideDataLoss;
 import dev.baton.protocol.OpenStepRecord;
 import dev.baton.protocol.ShardRecord;
 import dev.baton.protocol.StepKind;
-import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -97,12 +96,7 @@ final class DataLossApplier {
   }
 
   private void updateOpenEffects() {
-    // The events of one task must be appended in the same order on every replica.
-    List<OpenStep> calls =
-        state.getSteps().getCalls().stream()
-            .sorted(Comparator.comparingInt(OpenStep::getIndex))
-            .toList();
-    for (OpenStep step : calls) {
+    for (OpenStep step : state.getSteps().listCalls(call -> true)) {
       OpenStepRecord.Builder record = step.getRecord().toBuilder();
       int lostIndex = record.getUncertainAttemptsList().indexOf(LOST_ATTEMPT);
       if (lostIndex >= 0) {

@@ -13,7 +13,6 @@ import dev.baton.core.port.Keyspace;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.StateKeys;
-import dev.baton.core.state.StateTransaction;
 import dev.baton.core.state.StoredValues;
 import dev.baton.core.state.Task;
 import dev.baton.protocol.CommandResult;
@@ -161,27 +160,24 @@ final class OutcomeApplier {
     if (!isNewEvidence(saved.getReason(), reason, isFirstReport)) {
       return;
     }
-    byte[] conflict =
+    EffectSummary conflict =
         saved.toBuilder()
             .setReason(reason)
             .setListedAtMillis(state.getCalendarMillis())
             .setLastStatusCode(event.getResponse().getStatusCode())
-            .build()
-            .toByteArray();
+            .build();
     StepId stepId = saved.getStep();
-    StateTransaction transaction = state.getTransaction();
-    boolean isListed = transaction.getIndexValue(encodeConflictKey(stepId)) != null;
-    transaction.putValue(Keyspace.INDEX, encodeConflictKey(stepId), conflict);
+    boolean isNew = state.getConflicts().putConflict(conflict);
     byte[] outcomeKey = encodeOutcomeKey(stepId);
     Task task = findTask(stepId);
     if (task == null) {
-      transaction.deleteValue(Keyspace.INDEX, outcomeKey);
+      state.getTransaction().deleteValue(Keyspace.INDEX, outcomeKey);
     } else {
-      transaction.putValue(Keyspace.INDEX, outcomeKey, conflict);
+      state.getAttachments().putValue(task, outcomeKey, conflict.toByteArray());
       if (!state.isFormat3()) {
         event.setResponse(steps.fitToHistory(task, event.getResponse()));
       }
-      appendConflictEvent(task, event.setStepIndex(stepId.getStepIndex()), isListed ? 0 : 1);
+      appendConflictEvent(task, event.setStepIndex(stepId.getStepIndex()), isNew ? 1 : 0);
     }
   }
 
@@ -246,11 +242,9 @@ final class OutcomeApplier {
 
   /** Returns false if the effect is not listed. A conflict can be newer than its task's expiry. */
   private boolean acknowledgeConflict(ResolveEffect command) {
-    byte[] key = encodeConflictKey(command.getStep());
-    if (state.getTransaction().getIndexValue(key) == null) {
+    if (!state.getConflicts().removeConflict(command.getStep())) {
       return false;
     }
-    state.getTransaction().deleteValue(Keyspace.INDEX, key);
     Task task = findTask(command.getStep());
     if (task != null) {
       appendConflictEvent(

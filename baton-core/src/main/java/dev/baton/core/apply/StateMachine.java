@@ -2,7 +2,7 @@ package dev.baton.core.apply;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import dev.baton.core.state.ShardState;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
@@ -46,10 +46,6 @@ public final class StateMachine {
         "The log entry at index=%s has format_version=%s, which this release cannot apply.",
         index,
         entry.getFormatVersion());
-    // An expiry scans the store, which must then have the same contents on every replica.
-    if (Iterables.any(entry.getCommandsList(), Command::hasExpireTasks)) {
-      state.saveChanges();
-    }
     ShardRecord.Builder record = state.editRecord();
     long expectedSequence = term == record.getLastTerm() ? record.getLastSequence() + 1 : 1;
     if (entry.getSequence() == expectedSequence) {
@@ -66,6 +62,9 @@ public final class StateMachine {
           .setLastSequence(expectedSequence)
           .setSendLeaseExtensionMillis(entry.getSendLeaseExtensionMillis())
           .setTimeMillis(Math.max(record.getTimeMillis(), entry.getTimeMillis()));
+      state
+          .getTasks()
+          .prefetchTasks(Lists.transform(entry.getCommandsList(), StateMachine::getTaskId));
       for (Command command : entry.getCommandsList()) {
         CommandResult result = requests.applyOnce(command, this::applyCommand);
         state.getTasks().finishCommand(state.getTimeMillis());
@@ -73,6 +72,16 @@ public final class StateMachine {
       }
     }
     state.finishEntry(index);
+  }
+
+  /** Returns an empty string for all but the frequent commands. */
+  private static String getTaskId(Command command) {
+    return switch (command.getKindCase()) {
+      case UPDATE_TASK -> command.getUpdateTask().getUpdate().getExecution().getTaskId();
+      case REPORT_ATTEMPT -> command.getReportAttempt().getStep().getTaskId();
+      case FIRE_TIMER -> command.getFireTimer().getStep().getTaskId();
+      default -> command.getSignalTask().getTaskId();
+    };
   }
 
   private CommandResult applyCommand(Command command) {
@@ -86,6 +95,7 @@ public final class StateMachine {
       case EXPIRE_PERMITS -> calls.applyPermitExpiry(command.getExpirePermits());
       case RELEASE_SEND_LEASE -> ownership.applyLeaseRelease();
       case EXPIRE_TASKS -> expiry.applyExpiry(command.getExpireTasks());
+      case DELETE_PAYLOADS -> expiry.applyDeletion(command.getDeletePayloads());
       case BIND_VERSION -> ownership.applyVersionBinding(command.getBindVersion());
       case RECORD_DATA_LOSS -> losses.applyLoss(command.getRecordDataLoss());
       case DECIDE_DATA_LOSS -> losses.applyDecision(command.getDecideDataLoss());

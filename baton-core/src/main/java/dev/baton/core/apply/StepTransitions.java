@@ -14,7 +14,6 @@ import static dev.baton.protocol.StepState.STEP_STATE_UNRESOLVED;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import dev.baton.core.port.Keyspace;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.StateKeys;
@@ -147,9 +146,9 @@ public final class StepTransitions {
       // Apply never reads the history, so this record is what a late report is compared with.
       // Only a resolution can contradict the provider's own success, and it describes the effect.
       state
-          .getTransaction()
+          .getAttachments()
           .putValue(
-              Keyspace.INDEX,
+              task,
               StateKeys.encodeSavedOutcomeKey(task.getInstance(), step.getIndex()),
               step.buildSummary().toBuilder()
                   .clearReason()
@@ -178,6 +177,9 @@ public final class StepTransitions {
       return response.getBody().isEmpty() || task.hasHistoryCapacity(response.getBody().size());
     }
     int replyBytes = response.getBody().size() + response.getContentTypeBytes().size();
+    for (int index = 0; index < response.getHeadersCount(); index++) {
+      replyBytes += response.getHeaders(index).getSerializedSize();
+    }
     int maxBytes =
         task.getHeader().getIgnoresReplies()
             ? Limits.MAX_HISTORY_BYTES
@@ -194,7 +196,7 @@ public final class StepTransitions {
 
   private ProviderResponse omitBody(ProviderResponse response) {
     ProviderResponse.Builder omitted = response.toBuilder().clearBody().setBodyOmitted(true);
-    return (state.isFormat3() ? omitted : omitted.clearContentType()).build();
+    return (state.isFormat3() ? omitted : omitted.clearContentType().clearHeaders()).build();
   }
 
   void recordCompletion(Task task, StepKind kind, StepCompleted completion, long receivedAtMillis) {

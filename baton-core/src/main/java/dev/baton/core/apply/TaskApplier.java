@@ -1,6 +1,7 @@
 package dev.baton.core.apply;
 
 import static dev.baton.protocol.Interruption.INTERRUPTION_TASK_STOPPING;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_STALE_COMMAND;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_TASK_ID_CONFLICT;
 import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
 import static dev.baton.protocol.TaskState.TASK_STATE_CANCELLED;
@@ -14,6 +15,7 @@ import com.google.protobuf.ByteString;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.Task;
+import dev.baton.core.state.TaskFilters;
 import dev.baton.core.state.TaskTable;
 import dev.baton.protocol.Attribution;
 import dev.baton.protocol.CancelRequested;
@@ -23,6 +25,7 @@ import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.RetryTask;
 import dev.baton.protocol.StartTask;
 import dev.baton.protocol.StateChanged;
+import dev.baton.protocol.TaskFilter;
 import dev.baton.protocol.TaskHeader;
 import dev.baton.protocol.TaskProgress;
 import dev.baton.protocol.TaskProgressOrBuilder;
@@ -39,6 +42,7 @@ final class TaskApplier {
   private final ApplyObserver observer;
   private final StepTransitions steps;
   private final OwnershipApplier ownership;
+  private final ResetApplier resets;
 
   TaskApplier(
       ShardState state, ApplyObserver observer, StepTransitions steps, OwnershipApplier ownership) {
@@ -47,6 +51,7 @@ final class TaskApplier {
     this.observer = observer;
     this.steps = steps;
     this.ownership = ownership;
+    resets = new ResetApplier(state, steps);
   }
 
   /** Adds an unsigned duration to a time, without overflow. */
@@ -59,7 +64,7 @@ final class TaskApplier {
   CommandResult applyStart(StartTask command) {
     Task existing = tasks.findTask(command.getTaskId());
     if (existing != null) {
-      return existing.getHeader().getDigest().equals(command.getDigest())
+      return existing.hasDigest(command.getDigest())
           ? CommandResults.DUPLICATE
           : CommandResults.buildRejection(
               RESULT_CODE_TASK_ID_CONFLICT,
@@ -73,14 +78,14 @@ final class TaskApplier {
         TaskHeader.newBuilder()
             .setTaskId(command.getTaskId())
             .setInstance(instance)
-            .setType(specification.getType())
+            .setType(specification.getType().intern())
 
             // A copy, because the command shares the memory of its whole entry.
             .setDigest(ByteString.copyFrom(command.getDigest().asReadOnlyByteBuffer()))
             .setStartedAtMillis(state.getCalendarMillis())
-            .setIgnoresReplies(specification.getIgnoresReplies() && !state.isFormat3())
             .setTraceParent(specification.getTraceParent())
-            .setInputBytes(specification.getInput().size());
+            .setInputBytes(specification.getInput().size())
+            .setIgnoresReplies(specification.getIgnoresReplies() && !state.isFormat3());
     specification.getLabelsMap().forEach(header::putLabels);
     if (specification.getTimeoutMillis() != 0) {
       header.setTimeoutAtMillis(
@@ -90,21 +95,31 @@ final class TaskApplier {
     if (!state.isFormat3()) {
       tasks.editProgress(task).setLastResultAtMillis(state.getTimeMillis());
     }
+    if (!state.isBeforeFormat7()) {
+      tasks.editProgress(task).setAttachmentKeySuffixes(ByteString.EMPTY);
+    }
     state.appendEvent(task, HistoryEvent.newBuilder().setStarted(specification));
     observer.onTaskStarted(task, specification);
     return CommandResults.OK;
   }
 
   CommandResult applyCancel(CancelTask command) {
-    return applyToTask(command.getTaskId(), task -> cancelTask(task, command.getRequest()));
+    return applyToTask(
+        command.getTaskId(),
+        command.getCondition(),
+        task -> cancelTask(task, command.getRequest()));
   }
 
   CommandResult applyRetry(RetryTask command) {
-    return applyToTask(command.getTaskId(), task -> retryTask(task, command));
+    return applyToTask(
+        command.getTaskId(), command.getCondition(), task -> retryTask(task, command));
   }
 
   CommandResult applyTerminate(TerminateTask command) {
-    return applyToTask(command.getTaskId(), task -> terminateTask(task, command.getAttribution()));
+    return applyToTask(
+        command.getTaskId(),
+        command.getCondition(),
+        task -> terminateTask(task, command.getAttribution()));
   }
 
   /**
@@ -150,7 +165,8 @@ final class TaskApplier {
   private static boolean hasInterruptedEffect(Task task) {
     return task.getProgress().getHasDroppedEffect()
         || task.getOpenSteps().stream()
-            .anyMatch(step -> step.getRecord().getKind() == STEP_KIND_EFFECT);
+            .map(OpenStep::getRecord)
+            .anyMatch(step -> step.getKind() == STEP_KIND_EFFECT && !step.getUninterruptible());
   }
 
   /** The owner replays the task's code up to its last recorded step, and then compensates. */
@@ -185,11 +201,19 @@ final class TaskApplier {
       interruptTask(task, Set.of());
     }
     state.appendEvent(task, HistoryEvent.newBuilder().setStateChanged(change));
+    observer.onStateChanged(task);
   }
 
-  private CommandResult applyToTask(String taskId, Function<Task, CommandResult> applier) {
+  private CommandResult applyToTask(
+      String taskId, TaskFilter condition, Function<Task, CommandResult> applier) {
     Task task = tasks.findRetainedTask(taskId);
-    return task == null ? CommandResults.rejectUnknownTask(taskId) : applier.apply(task);
+    if (task == null) {
+      return CommandResults.rejectUnknownTask(taskId);
+    }
+    return TaskFilters.matchesTask(condition, task)
+        ? applier.apply(task)
+        : CommandResults.buildRejection(
+            RESULT_CODE_STALE_COMMAND, "The task with id=%s does not match the filter.", taskId);
   }
 
   private CommandResult cancelTask(Task task, CancelRequested request) {
@@ -222,6 +246,13 @@ final class TaskApplier {
   }
 
   private CommandResult retryTask(Task task, RetryTask command) {
+    if (command.hasReset()) {
+      CommandResult result =
+          resets.discardSteps(task, command.getReset(), command.getAttribution());
+      if (!CommandResults.isOk(result)) {
+        return result;
+      }
+    }
     boolean changesVersion =
         command.getTypeVersion() != 0
             && command.getTypeVersion() != task.getProgress().getTypeVersion();
@@ -293,7 +324,7 @@ final class TaskApplier {
   private boolean mayContinue(OpenStep step) {
     Task task = step.getTask();
     if (!task.isFinished()) {
-      return step.getRecord().getCompensation();
+      return step.getRecord().getCompensation() || step.getRecord().getUninterruptible();
     }
     // A cancellation or the start of the compensations has already interrupted what it must.
     boolean continuesEffects =

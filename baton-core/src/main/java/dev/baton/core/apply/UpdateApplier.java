@@ -10,6 +10,7 @@ import static dev.baton.protocol.StepKind.STEP_KIND_SIGNAL;
 import static dev.baton.protocol.StepKind.STEP_KIND_SLEEP;
 import static dev.baton.protocol.StepState.STEP_STATE_PENDING;
 
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
@@ -19,12 +20,14 @@ import dev.baton.protocol.EffectKeys;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.InputBodies;
+import dev.baton.protocol.LabelRules;
 import dev.baton.protocol.Limits;
 import dev.baton.protocol.OpenStepRecord;
 import dev.baton.protocol.SendPolicy;
 import dev.baton.protocol.StepCompleted;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepResult;
+import dev.baton.protocol.StepRules;
 import dev.baton.protocol.StepScheduled;
 import dev.baton.protocol.StepScheduledOrBuilder;
 import dev.baton.protocol.TaskUpdate;
@@ -85,6 +88,9 @@ final class UpdateApplier {
       refuseUpdate(task, command, refusal);
       return CommandResults.buildRejection(RESULT_CODE_LIMIT_EXCEEDED, "%s", refusal);
     }
+    if (update.getLabelsCount() > 0) {
+      state.getTasks().putLabels(task, update.getLabelsMap());
+    }
     long timerStartMillis = computeTimerStartMillis(task, update);
     int permitIndex = 0;
     for (StepDefinition definition : update.getStepsList()) {
@@ -126,6 +132,12 @@ final class UpdateApplier {
   }
 
   private @Nullable String findLimitError(Task task, TaskUpdate update) {
+    if (update.getLabelsCount() > 0
+        && Sets.union(task.getHeader().getLabelsMap().keySet(), update.getLabelsMap().keySet())
+                .size()
+            > LabelRules.MAX_LABEL_COUNT) {
+      return "The task would exceed the limit of " + LabelRules.MAX_LABEL_COUNT + " labels.";
+    }
     boolean usesReserve = usesCompensationReserve(task);
     int maxStepCount = usesReserve ? Limits.MAX_COMPENSATING_STEP_COUNT : Limits.MAX_STEP_COUNT;
     if (update.getFirstStepIndex() + update.getStepsCount() > maxStepCount) {
@@ -192,7 +204,7 @@ final class UpdateApplier {
     // A start in format 3 has its log time in the header instead.
     long runnableAtMillis =
         state.isFormat3() || lastResultAtMillis == 0
-            ? Math.max(task.getHeader().getStartedAtMillis(), lastResultAtMillis)
+            ? Math.max(task.getStartedAtMillis(), lastResultAtMillis)
             : lastResultAtMillis;
     return isOnlySleeping
         ? Math.min(state.getTimeMillis(), runnableAtMillis + MAX_SLEEP_START_DELAY_MILLIS)
@@ -212,7 +224,7 @@ final class UpdateApplier {
           EffectKeys.deriveKey(
               clusterName,
               task.buildStepId(stepIndex),
-              task.getHeader().getStartedAtMillis(),
+              task.getStartedAtMillis(),
               definition.getName()));
     }
     int sequence = state.appendEvent(task, HistoryEvent.newBuilder().setStepScheduled(scheduled));
@@ -231,7 +243,7 @@ final class UpdateApplier {
 
   private @Nullable StepResult takeImmediateResult(Task task, StepDefinition definition) {
     if (definition.getKind() == STEP_KIND_LOCAL) {
-      return StepTransitions.buildValueResult(definition.getLocalValue());
+      return StepRules.buildLocalResult(definition);
     }
     if (isInterrupted(task, definition) && !losses.mayHaveSent(task, definition.getKind())) {
       return StepTransitions.buildInterruptedResult(INTERRUPTION_TASK_STOPPING);
@@ -244,7 +256,7 @@ final class UpdateApplier {
   }
 
   private static boolean isInterrupted(Task task, StepDefinition definition) {
-    return task.isStopping() && !definition.getCompensation();
+    return task.isStopping() && !definition.getCompensation() && !definition.getUninterruptible();
   }
 
   private void openStep(
@@ -261,6 +273,7 @@ final class UpdateApplier {
             .setState(STEP_STATE_PENDING)
             .setScheduledAtMillis(state.getTimeMillis())
             .setCompensation(definition.getCompensation())
+            .setUninterruptible(definition.getUninterruptible())
             .setSignalName(definition.getSignalName());
     if (definition.hasDurationMillis() || definition.getKind() == STEP_KIND_SLEEP) {
       record.setDueAtMillis(

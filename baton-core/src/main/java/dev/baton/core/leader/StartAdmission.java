@@ -1,25 +1,19 @@
 package dev.baton.core.leader;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import dev.baton.protocol.Command;
 import dev.baton.protocol.LogEntry;
 import java.time.Duration;
 
 /**
- * Limits a shard's start rate while its commits are delayed. Most of a task's cost comes after its
- * start, so a surge must be refused at the first sign of queueing, while the usual rate is refused
- * only under a long delay. See journal/overload-control.md.
+ * Limits a shard's start rate by its {@link Load}. Most of a task's cost comes after its start, so
+ * a surge must be refused at the first sign of queueing, while the usual rate is refused only near
+ * the load's limit. See journal/overload-control.md.
  */
 public final class StartAdmission {
-  private static final long MIN_LIMITING_DELAY_NANOS = MILLISECONDS.toNanos(100);
+  private static final double MIN_LIMITING_LOAD_RATIO = 0.2;
 
-  /**
-   * The limit falls linearly from this multiple of the usual rate, to zero at the maximum delay.
-   */
+  /** The limit falls linearly from this multiple of the usual rate, to zero at full load. */
   private static final double MAX_RATE_MULTIPLE = 4;
-
-  private static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(500);
 
   /** Lower rates are too irregular to compare. */
   private static final double MIN_USUAL_STARTS_PER_SECOND = 2;
@@ -36,13 +30,13 @@ public final class StartAdmission {
     }
   }
 
-  /** {@code queueingDelayNanos} is the commit latency in excess of what the network needs. */
-  boolean tryAdmitStart(long queueingDelayNanos, long nowMillis) {
+  /** An admitted start counts toward the rate limit. */
+  boolean tryAdmitStart(Load load, long nowMillis) {
     double maxRate =
         Math.max(usualRate.getRatePerSecond(nowMillis), MIN_USUAL_STARTS_PER_SECOND)
             * MAX_RATE_MULTIPLE
-            * (1 - (double) queueingDelayNanos / MAX_DELAY_NANOS);
-    if (queueingDelayNanos >= MIN_LIMITING_DELAY_NANOS
+            * (1 - load.getRatio());
+    if (load.getRatio() >= MIN_LIMITING_LOAD_RATIO
         && currentRate.getRatePerSecond(nowMillis) >= maxRate) {
       return false;
     }

@@ -13,7 +13,6 @@ import dev.baton.core.state.ShardState;
 import dev.baton.core.state.StateKeys;
 import dev.baton.core.state.StoredValues;
 import dev.baton.core.state.Task;
-import dev.baton.core.state.TaskTable;
 import dev.baton.protocol.EffectKeys;
 import dev.baton.protocol.EffectPage;
 import dev.baton.protocol.EffectSummary;
@@ -24,6 +23,7 @@ import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.StepCompleted;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.StepScheduled;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,8 +42,12 @@ final class EffectSearch {
     }
   }
 
+  /** An open effect, whose request is in the event {@code scheduledSequence}. */
+  private record OpenEffect(EffectSummary summary, HistoryReader history, int scheduledSequence) {}
+
   private final StateReader store;
-  private final boolean needsHistory;
+  private final FindEffects query;
+  private final List<OpenEffect> openEffects = new ArrayList<>();
 
   private final SetMultimap<Integer, String> missingKeysBySlot = LinkedHashMultimap.create();
   private final ListMultimap<Integer, Candidate> candidatesBySlot = ArrayListMultimap.create();
@@ -51,17 +55,18 @@ final class EffectSearch {
 
   EffectSearch(ShardState state, FindEffects query) {
     store = state.getStore();
-    needsHistory = query.getIncludeRequestContentType();
+    this.query = query;
 
     query.getEffectKeysList().stream()
         .filter(EffectKeys::isWellFormed)
         .forEach(key -> missingKeysBySlot.put(EffectKeys.getSlot(key), key));
     for (int slot : List.copyOf(missingKeysBySlot.keySet())) {
-      searchOpenSteps(state.getTasks(), slot);
+      searchOpenSteps(state, slot);
     }
   }
 
   QueryResult readEffects() {
+    openEffects.forEach(this::addOpenEffect);
     List.copyOf(missingKeysBySlot.keySet()).forEach(this::searchHistories);
     if (!missingKeysBySlot.isEmpty()) {
       searchConflicts();
@@ -69,18 +74,37 @@ final class EffectSearch {
     return QueryPlanner.startResult().setEffects(effects).build();
   }
 
-  private void searchOpenSteps(TaskTable tasks, int slot) {
+  private void searchOpenSteps(ShardState state, int slot) {
     Set<String> missingKeys = missingKeysBySlot.get(slot);
     byte[] prefix = StateKeys.encodeSlotPrefix(slot);
     for (Task task :
-        tasks.getLiveTasks().subMap(prefix, StateKeys.computePrefixEnd(prefix)).values()) {
+        state
+            .getTasks()
+            .getLiveTasks()
+            .subMap(prefix, StateKeys.computePrefixEnd(prefix))
+            .values()) {
+      var candidate = new Candidate(task.buildStepId(0), new HistoryReader(state, task));
       for (OpenStep step : task.getOpenSteps()) {
-        if (!needsHistory && missingKeys.remove(step.getRecord().getEffectKey())) {
-          effects.addEffects(step.buildSummary());
+        if (missingKeys.remove(step.getRecord().getEffectKey())) {
+          openEffects.add(
+              new OpenEffect(
+                  step.buildSummary(),
+                  candidate.history(),
+                  step.getRecord().getScheduledSequence()));
         }
       }
-      candidatesBySlot.put(slot, new Candidate(store, task));
+      candidatesBySlot.put(slot, candidate);
     }
+  }
+
+  private void addOpenEffect(OpenEffect effect) {
+    EffectSummary.Builder summary = effect.summary().toBuilder();
+    if (query.getIncludeRequestContentType()) {
+      HistoryEvent event = effect.history().omitPayloads().readEvent(effect.scheduledSequence());
+      summary.setRequestContentType(
+          event.getStepScheduled().getDefinition().getRequest().getContentType());
+    }
+    effects.addEffects(summary);
   }
 
   private void searchHistories(int slot) {
@@ -94,14 +118,18 @@ final class EffectSearch {
         (key, value) -> candidates.add(new Candidate(store, Task.parseArchivedTask(value))));
     // An expired task has no events, and the first event is no step.
     for (Candidate task :
-        Iterables.filter(candidates, candidate -> candidate.history().getEventCount() > 1)) {
+        Iterables.filter(
+            candidates,
+            candidate -> !missingKeys.isEmpty() && candidate.history().getEventCount() > 1)) {
       searchHistory(task, missingKeys);
     }
   }
 
+  /** Reads no payload other than the replies of the effects that it finds. */
   private void searchHistory(Candidate task, Set<String> missingKeys) {
     Map<Integer, EffectSummary.Builder> effectsByStepIndex = new HashMap<>();
-    for (HistoryEvent event : task.history().readEvents(1, task.history().getEventCount())) {
+    for (HistoryEvent event :
+        task.history().omitPayloads().readEvents(1, task.history().getEventCount())) {
       StepScheduled step = event.getStepScheduled();
       if (missingKeys.remove(step.getEffectKey())) {
         effectsByStepIndex.put(
@@ -114,9 +142,10 @@ final class EffectSearch {
                 .setRequestContentType(step.getDefinition().getRequest().getContentType())
                 .setProvider(step.getDefinition().getRequest().getProvider()));
       }
-      StepCompleted completion = event.getStepCompleted();
-      EffectSummary.Builder effect = effectsByStepIndex.get(completion.getStepIndex());
+      EffectSummary.Builder effect =
+          effectsByStepIndex.get(event.getStepCompleted().getStepIndex());
       if (event.hasStepCompleted() && effect != null) {
+        StepCompleted completion = task.history().readEvent(event.getSequence()).getStepCompleted();
         ProviderResponse response = completion.getResult().getResponse();
         effect
             .setSavedOutcome(completion.getResult().getOutcome())

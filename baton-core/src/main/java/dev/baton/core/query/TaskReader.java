@@ -8,7 +8,6 @@ import dev.baton.core.state.DataLosses;
 import dev.baton.core.state.HistoryReader;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
-import dev.baton.core.state.StateKeys;
 import dev.baton.core.state.Task;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.GetTask;
@@ -24,42 +23,44 @@ import org.jspecify.annotations.Nullable;
 final class TaskReader {
   private TaskReader() {}
 
-  static Supplier<QueryResult> prepareSnapshot(ShardState state, GetTask query) {
+  static PreparedQuery prepareSnapshot(ShardState state, GetTask query) {
     StateReader store = state.getStore();
     Task heapTask = state.getTasks().findTaskOnHeap(query.getTaskId());
     if (heapTask != null) {
-      return captureTask(store, heapTask, listUnresolvedEffects(state, heapTask), query);
+      return captureTask(
+          heapTask,
+          new HistoryReader(state, heapTask),
+          query.getOmitUnresolvedEffects() ? List.of() : listUnresolvedEffects(state, heapTask),
+          query);
     }
-    Supplier<@Nullable Task> lookup = prepareLookup(state, query.getTaskId());
-    return () -> {
-      Task task = lookup.get();
-      return task == null || task.isExpired()
-          ? rejectUnknownTask(query.getTaskId())
-          : captureTask(store, task, /* unresolvedEffects= */ List.of(), query).get();
-    };
+    Supplier<@Nullable Task> taskRead = state.getTasks().prepareStoredTaskRead(query.getTaskId());
+    return PreparedQuery.createStoreRead(
+        () -> {
+          Task task = taskRead.get();
+          return task == null || task.isExpired()
+              ? rejectUnknownTask(query.getTaskId())
+              : captureTask(
+                      task,
+                      new HistoryReader(store, task),
+                      /* unresolvedEffects= */ List.of(),
+                      query)
+                  .readResult();
+        });
   }
 
-  static Supplier<QueryResult> prepareStartLookup(ShardState state, StartTask start) {
-    Supplier<@Nullable Task> lookup = prepareLookup(state, start.getTaskId());
-    return () -> {
-      Task task = lookup.get();
-      return task != null && task.getHeader().getDigest().equals(start.getDigest())
-          ? QueryPlanner.startResult().build()
-          : rejectUnknownTask(start.getTaskId());
-    };
-  }
-
-  /** Of a task on the heap, another thread may read only the header. */
-  private static Supplier<@Nullable Task> prepareLookup(ShardState state, String taskId) {
-    Task heapTask = state.getTasks().findTaskOnHeap(taskId);
+  static PreparedQuery prepareStartLookup(ShardState state, StartTask start) {
+    Task heapTask = state.getTasks().findTaskOnHeap(start.getTaskId());
     if (heapTask != null) {
-      return () -> heapTask;
+      return QueryPlanner.wrapResult(matchStart(heapTask, start));
     }
-    var archiveRead = state.getTransaction().prepareIndexRead(StateKeys.encodeArchiveKey(taskId));
-    return () -> {
-      byte[] value = archiveRead.get();
-      return value == null ? null : Task.parseArchivedTask(value);
-    };
+    Supplier<@Nullable Task> taskRead = state.getTasks().prepareStoredTaskRead(start.getTaskId());
+    return PreparedQuery.createStoreRead(() -> matchStart(taskRead.get(), start));
+  }
+
+  private static QueryResult matchStart(@Nullable Task task, StartTask start) {
+    return task != null && task.hasDigest(start.getDigest())
+        ? QueryPlanner.startResult().build()
+        : rejectUnknownTask(start.getTaskId());
   }
 
   private static List<EffectSummary> listUnresolvedEffects(ShardState state, Task task) {
@@ -69,25 +70,36 @@ final class TaskReader {
         .toList();
   }
 
-  private static Supplier<QueryResult> captureTask(
-      StateReader store, Task task, List<EffectSummary> unresolvedEffects, GetTask query) {
+  private static PreparedQuery captureTask(
+      Task task, HistoryReader fullHistory, List<EffectSummary> unresolvedEffects, GetTask query) {
     TaskSnapshot.Builder snapshot =
         TaskSnapshot.newBuilder()
             .setSummary(task.buildSummary())
             .setOpenStepCount(task.getOpenSteps().size())
             .addAllUnresolvedEffects(unresolvedEffects);
-    var history = new HistoryReader(store, task);
+    HistoryReader history = query.getOmitPayloads() ? fullHistory.omitPayloads() : fullHistory;
+    boolean restoresBodies = !query.getOmitInputBodies() && !query.getOmitPayloads();
     long firstSequence = Integer.toUnsignedLong(query.getFirstSequence());
     int maxEventCount = query.getMaxEventCount() > 0 ? query.getMaxEventCount() : Integer.MAX_VALUE;
     long endSequence = Math.min(history.getEventCount(), firstSequence + maxEventCount);
-    return () -> {
-      if (firstSequence < endSequence) {
-        for (HistoryEvent event : history.readEvents((int) firstSequence, (int) endSequence)) {
-          snapshot.addEvents(query.getOmitInputBodies() ? event : history.restoreBody(event));
-        }
-      }
-      return QueryPlanner.startResult().setTask(snapshot).build();
-    };
+    long pageBytes = query.getPageBytes() > 0 ? query.getPageBytes() : Long.MAX_VALUE;
+    boolean isInline =
+        firstSequence >= endSequence
+            || (!restoresBodies && history.isShortHeapRead((int) firstSequence));
+    return new PreparedQuery(
+        () -> {
+          if (firstSequence < endSequence) {
+            for (HistoryEvent event :
+                history.readPage(
+                    (int) firstSequence, (int) endSequence, pageBytes, restoresBodies)) {
+              snapshot.addEvents(restoresBodies ? history.restoreBody(event) : event);
+            }
+            snapshot.setRemainingEventCount(
+                (int) (endSequence - firstSequence) - snapshot.getEventsCount());
+          }
+          return QueryPlanner.startResult().setTask(snapshot).build();
+        },
+        isInline);
   }
 
   private static QueryResult rejectUnknownTask(String taskId) {

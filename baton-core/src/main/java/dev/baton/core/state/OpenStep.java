@@ -37,6 +37,12 @@ public final class OpenStep extends IntrusiveSet.Element {
   private final Task task;
   private final int index;
   OpenStepRecord record;
+  TimerQueue.@Nullable Timer timer;
+
+  /** Whether {@code Keyspace.LIVE} has a key for this step, and whether its value is current. */
+  boolean isStored;
+
+  boolean isSaved;
 
   /** Derived from the record and the log time by {@link StepTable}. */
   boolean isListed;
@@ -172,6 +178,10 @@ public final class OpenStep extends IntrusiveSet.Element {
         .setLastStatusCode(record.getLastStatusCode())
         .setCursor(ByteString.copyFrom(encodeListingKey()))
         .build();
+  }
+
+  byte[] encodeKey() {
+    return StateKeys.encodeOpenStepKey(task.getInstance(), index);
   }
 
   byte[] encodeListingKey() {

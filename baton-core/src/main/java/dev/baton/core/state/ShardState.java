@@ -20,21 +20,30 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated state of one shard. Only the appliers of committed entries change it. */
 public final class ShardState {
-  /** One write for many entries stores each task once. See journal/write-behind.md. */
-  private static final long SAVE_INTERVAL_MILLIS = 2_000;
+  /**
+   * The log makes the state durable, and one write for many entries stores each task once. Under
+   * load, a snapshot usually comes before these limits. See journal/write-behind.md.
+   */
+  private static final long SAVE_INTERVAL_MILLIS = 20_000;
 
-  private static final long MAX_UNSAVED_EVENT_BYTES = 4 << 20;
+  /** Bounds the time for which a save occupies the shard's thread. */
+  private static final int MAX_UNSAVED_RECORD_COUNT = 25_000;
+
+  /** Applies to events and to other values, separately. */
+  private static final int MAX_UNSAVED_BYTES = 4 << 20;
 
   private final StateStore store;
   private final StateTransaction transaction;
   private final TimerQueue timers = new TimerQueue();
+  private final EventBuffer events = new EventBuffer();
   private final OwnershipTable ownership;
   private final TaskTable tasks;
   private final StepTable steps;
+  private final ConflictTable conflicts;
+  private final AttachmentTable attachments;
   private final ShardRecord.Builder record =
       ShardRecord.newBuilder().setFormatVersion(FormatVersions.OLDEST_LOG_ENTRY);
   private long unsavedIndex;
-  private long unsavedEventBytes;
   private long savedAtMillis;
 
   /** Loads the metadata of the live tasks in {@code store}. */
@@ -43,8 +52,10 @@ public final class ShardState {
 
     transaction = new StateTransaction(store);
     ownership = new OwnershipTable(transaction);
-    tasks = new TaskTable(transaction, ownership, timers);
+    tasks = new TaskTable(transaction, ownership, timers, events);
     steps = new StepTable(transaction, timers, tasks);
+    conflicts = new ConflictTable(store, transaction);
+    attachments = new AttachmentTable(transaction, tasks);
     store.scan(
         Keyspace.LIVE,
         new byte[] {StateKeys.GROUP},
@@ -56,6 +67,10 @@ public final class ShardState {
   /** Returns the store, which lacks the changes since {@link #saveChanges}. */
   public StateReader getStore() {
     return store;
+  }
+
+  EventBuffer getEvents() {
+    return events;
   }
 
   public StateTransaction getTransaction() {
@@ -76,6 +91,19 @@ public final class ShardState {
 
   public StepTable getSteps() {
     return steps;
+  }
+
+  public ConflictTable getConflicts() {
+    return conflicts;
+  }
+
+  public AttachmentTable getAttachments() {
+    return attachments;
+  }
+
+  /** Lets the store read ahead what the next expiries need. */
+  public void prefetchExpiries() {
+    store.prefetchExpiries(record.getHistoryExpiryCursor().toByteArray());
   }
 
   public ShardRecordOrBuilder getRecord() {
@@ -99,6 +127,11 @@ public final class ShardState {
   /** Returns whether the current entry must be applied by the rules of formats 3 to 5. */
   public boolean isBeforeFormat6() {
     return record.getFormatVersion() < 6;
+  }
+
+  /** Returns whether the current entry must be applied by the rules of formats 3 to 6. */
+  public boolean isBeforeFormat7() {
+    return record.getFormatVersion() < 7;
   }
 
   /** Returns calendar time, which is shown to users and drives no timer, minus log time. */
@@ -147,20 +180,18 @@ public final class ShardState {
     int sequence = progress.getEventCount();
     long calendarMillis = getCalendarMillis(task);
     progress.setCalendarOffsetMillis(calendarMillis - getTimeMillis());
-    byte[] value =
+    HistoryEvent value =
         event
             .setSequence(sequence)
             .setTimeMillis(calendarMillis)
             .setOwnerEpoch(task.group.getEpoch())
-            .build()
-            .toByteArray();
+            .build();
     // Reads restore a body that is stored as a range, so it counts toward the history's limit.
     int eventBytes =
-        value.length
+        value.getSerializedSize()
             + InputBodies.getRemovedBytes(event.getStepScheduled().getDefinition().getRequest());
     progress.setEventCount(sequence + 1).setHistoryBytes(progress.getHistoryBytes() + eventBytes);
-    task.addUnsavedEvent(value);
-    unsavedEventBytes += value.length;
+    events.addEvent(task, value);
     return sequence;
   }
 
@@ -168,9 +199,12 @@ public final class ShardState {
   public void finishEntry(long appliedIndex) {
     steps.indexOverdueSteps(getTimeMillis());
     unsavedIndex = appliedIndex;
-    if (unsavedEventBytes >= MAX_UNSAVED_EVENT_BYTES
-        || getTimeMillis() - savedAtMillis >= SAVE_INTERVAL_MILLIS) {
+    if (getTimeMillis() - savedAtMillis >= SAVE_INTERVAL_MILLIS
+        || tasks.getUnsavedTaskCount() + transaction.getMutationCount() >= MAX_UNSAVED_RECORD_COUNT
+        || transaction.getValueBytes() >= MAX_UNSAVED_BYTES) {
       saveChanges();
+    } else if (events.getSizeBytes() >= MAX_UNSAVED_BYTES) {
+      events.moveEvents(store);
     }
   }
 
@@ -180,11 +214,11 @@ public final class ShardState {
    */
   public void saveChanges() {
     if (unsavedIndex != 0) {
+      events.moveEvents(store);
       transaction.putValue(Keyspace.LIVE, StateKeys.encodeShardKey(), record.build().toByteArray());
       transaction.commitMutations(unsavedIndex, tasks.listUnsavedChanges());
       tasks.markChangesSaved();
       unsavedIndex = 0;
-      unsavedEventBytes = 0;
       savedAtMillis = getTimeMillis();
     }
   }
@@ -217,6 +251,7 @@ public final class ShardState {
 
     private void loadProgress(TaskProgress progress) {
       task = tasks.addTask(requireNonNull(header), progress.toBuilder().clearLatestStep().build());
+      task.isStored = true;
       if (progress.hasLatestStep()) {
         steps.loadLatestStep(task, progress.getLatestStep());
       }

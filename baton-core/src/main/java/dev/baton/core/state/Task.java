@@ -10,6 +10,7 @@ import static dev.baton.protocol.TaskState.TASK_STATE_UNSPECIFIED;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.ArchivedTask;
 import dev.baton.protocol.ExecutionId;
+import dev.baton.protocol.GroupRecord;
 import dev.baton.protocol.Limits;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.TaskHeader;
@@ -27,13 +28,18 @@ import org.jspecify.annotations.Nullable;
  * The metadata of one task. Its payloads are in the history. It changes through {@link TaskTable}.
  */
 public final class Task extends IntrusiveSet.Element {
+  /** A collision answers a conflicting start as a repeated one. Neither runs a task. */
+  private static final int REMEMBERED_DIGEST_BYTES = 6;
+
   // Copied from the header, which most commands then need not load from memory.
   private final String id;
   private final long instance;
+  private final long startedAtMillis;
 
-  final TaskHeader header;
+  TaskHeader header;
   final TaskProgress.Builder progress;
   OwnershipGroup group;
+  TimerQueue.@Nullable Timer timeoutTimer;
 
   /** The step that was opened last, while it is open. It is stored with the progress. */
   @Nullable OpenStep latestStep;
@@ -41,20 +47,25 @@ public final class Task extends IntrusiveSet.Element {
   /** The other open steps, of which most tasks have none. */
   Map<Integer, OpenStep> earlierSteps = Map.of();
 
-  /** The last events of the history, which the store does not hold yet. */
-  List<byte[]> unsavedEvents = List.of();
+  /** Identifies the task's latest events in the {@link EventBuffer}. */
+  long eventRunNumber = -1;
+
+  /** This task's part of {@link TaskTable#getLiveHistoryBytes}. */
+  int countedHistoryBytes;
 
   boolean isArchived;
 
-  /** This task's part of {@link TaskTable#getLiveHistoryBytes}. */
-  long countedHistoryBytes;
-
   boolean isChangedByCommand;
   boolean isUnsaved;
+  boolean isHeaderUnsaved;
+
+  /** Whether {@code Keyspace.LIVE} has records of this task. */
+  boolean isStored;
 
   Task(TaskHeader header, TaskProgress progress, OwnershipGroup group) {
     id = header.getTaskId();
     instance = header.getInstance();
+    startedAtMillis = header.getStartedAtMillis();
     this.header = header;
     this.progress = progress.toBuilder();
     this.group = group;
@@ -69,13 +80,32 @@ public final class Task extends IntrusiveSet.Element {
   /** Decodes an archived task. Its group is a detached copy that keeps the last epoch and owner. */
   public static Task parseArchivedTask(byte[] value) {
     ArchivedTask archived = StoredValues.parseValue(ArchivedTask.parser(), value);
-    Task task =
-        new Task(
-            archived.getHeader(),
-            archived.getProgress(),
-            new OwnershipGroup(archived.getLastOwnership()));
+    return createArchivedTask(
+        archived.getHeader(), archived.getProgress(), archived.getLastOwnership());
+  }
+
+  static Task createExpiredTask(ByteString digest) {
+    return createArchivedTask(
+        TaskHeader.newBuilder().setDigest(digest).build(),
+        TaskProgress.getDefaultInstance(),
+        GroupRecord.getDefaultInstance());
+  }
+
+  private static Task createArchivedTask(
+      TaskHeader header, TaskProgress progress, GroupRecord lastOwnership) {
+    Task task = new Task(header, progress, new OwnershipGroup(lastOwnership));
     task.isArchived = true;
     return task;
+  }
+
+  static ByteString truncateDigest(ByteString digest) {
+    return digest.substring(0, Math.min(digest.size(), REMEMBERED_DIGEST_BYTES));
+  }
+
+  /** Returns whether a start with {@code digest} repeats this task's. */
+  public boolean hasDigest(ByteString digest) {
+    return header.getDigest().equals(digest)
+        || (isExpired() && header.getDigest().equals(truncateDigest(digest)));
   }
 
   public String getId() {
@@ -84,6 +114,10 @@ public final class Task extends IntrusiveSet.Element {
 
   public long getInstance() {
     return instance;
+  }
+
+  public long getStartedAtMillis() {
+    return startedAtMillis;
   }
 
   public TaskHeader getHeader() {
@@ -124,20 +158,18 @@ public final class Task extends IntrusiveSet.Element {
     earlierSteps.put(step.getIndex(), step);
   }
 
-  byte[] encodeProgress() {
-    if (latestStep != null) {
-      progress.setLatestStep(latestStep.getRecord());
+  void removeEarlierStep(OpenStep step) {
+    earlierSteps.remove(step.getIndex());
+    if (earlierSteps.isEmpty()) {
+      earlierSteps = Map.of();
     }
-    byte[] value = progress.build().toByteArray();
-    progress.clearLatestStep();
-    return value;
   }
 
-  void addUnsavedEvent(byte[] event) {
-    if (unsavedEvents.isEmpty()) {
-      unsavedEvents = new ArrayList<>();
-    }
-    unsavedEvents.add(event);
+  byte[] encodeProgress() {
+    // A copy, because a reference written to an old object costs the garbage collector more.
+    return (latestStep == null ? progress : progress.clone().setLatestStep(latestStep.record))
+        .build()
+        .toByteArray();
   }
 
   int getOpenStepCount() {
@@ -159,9 +191,15 @@ public final class Task extends IntrusiveSet.Element {
         || progress.getState() == TASK_STATE_COMPENSATING;
   }
 
-  /** Returns whether only compensations and local steps may still be scheduled. */
+  /** Returns whether only compensations, local and uninterruptible steps may still be scheduled. */
   public boolean isStopping() {
     return progress.getCancelRequested() || progress.getCompensating();
+  }
+
+  /** Returns whether no client has cancelled the task. It may have timed out. */
+  public boolean isNeverCancelled() {
+    return !progress.getCancelRequested()
+        || (progress.getTimedOut() && !progress.getCancelledAfterTimeout());
   }
 
   /** Returns the log time at which the task times out, or {@link Long#MAX_VALUE} for never. */
@@ -185,9 +223,14 @@ public final class Task extends IntrusiveSet.Element {
 
   /** Returns whether {@code execution} may still update the task. */
   public boolean isCurrentExecution(ExecutionId execution) {
+    return isActive() && isCurrentExecution(execution, group.getEpoch());
+  }
+
+  /** Returns whether {@code execution} is current once the task's group has {@code epoch}. */
+  public boolean isCurrentExecution(ExecutionId execution, long epoch) {
     return isActive()
         && execution.getInstance() == getInstance()
-        && execution.getEpoch() == group.getEpoch()
+        && execution.getEpoch() == epoch
         && execution.getGeneration() == progress.getGeneration();
   }
 

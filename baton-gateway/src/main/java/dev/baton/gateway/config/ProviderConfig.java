@@ -26,6 +26,7 @@ public record ProviderConfig(
     Duration idleTimeout,
     Map<String, String> headers,
     @Nullable ProviderTlsConfig tls,
+    @Nullable ProxyConfig proxy,
     @Nullable OAuth2Config oauth2,
     IdempotencyKeyConfig idempotencyKey,
     @Nullable DeduplicationConfig deduplication,

@@ -78,6 +78,11 @@ final class ConnectionPool {
   }
 
   /** Safe for use by any thread. */
+  int getExchangesPerConnection() {
+    return exchangesPerConnection;
+  }
+
+  /** Safe for use by any thread. */
   long getMaxExchangeCount() {
     return (long) endpoint.maxConnectionCount() * exchangesPerConnection;
   }

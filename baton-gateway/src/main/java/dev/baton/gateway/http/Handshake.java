@@ -2,6 +2,8 @@ package dev.baton.gateway.http;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.net.HostAndPort;
+import dev.baton.gateway.config.ProxyConfig;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -9,17 +11,23 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.proxy.HttpProxyHandler;
+import io.netty.handler.proxy.ProxyConnectionEvent;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Promise;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import javax.net.ssl.SSLSession;
 
 /**
- * The TCP handshake with one address, the TLS handshake and the HTTP/2 preface.
+ * The TCP handshake with one address, a proxy's tunnel, the TLS handshake and the HTTP/2 preface.
  *
  * <p>Invariant: no request is written, and no permit consumed, before all of these are complete.
  */
@@ -41,24 +49,51 @@ final class Handshake {
   /** It has no timeout. Cancelling the promise closes the socket. */
   static Promise<HttpConnection> connectAddress(
       EventLoop eventLoop, Endpoint endpoint, InetAddress address) {
-    ChannelFuture connected =
+    ProxyConfig proxy = endpoint.proxy();
+    var socketAddress = new InetSocketAddress(address, endpoint.getSocketPort());
+    Bootstrap bootstrap =
         new Bootstrap()
             .group(eventLoop)
-            .channel(NioSocketChannel.class)
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0)
-            .handler(new ChannelInboundHandlerAdapter())
-            .connect(address, endpoint.getPort());
+            .channel(
+                ((IoEventLoop) eventLoop).isIoType(NioIoHandler.class)
+                    ? NioSocketChannel.class
+                    : EpollSocketChannel.class)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0);
+    ChannelFuture connected =
+        proxy == null
+            ? bootstrap.handler(new ChannelInboundHandlerAdapter()).connect(socketAddress)
+            : openTunnel(bootstrap, endpoint, proxy, socketAddress);
     var handshake = new Handshake(connected.channel(), endpoint, eventLoop.newPromise());
     var _ =
         connected.addListener(
             _ -> {
               if (!connected.isSuccess()) {
                 handshake.result.tryFailure(connected.cause());
-              } else {
+              } else if (proxy == null) {
                 handshake.startProtocols();
+              } else {
+                handshake.channel.pipeline().addLast(handshake.new TunnelListener());
               }
             });
     return handshake.result.addListener(_ -> handshake.closeIfFailed());
+  }
+
+  /**
+   * The future completes with the TCP handshake. A plaintext provider is tunneled too: a proxy that
+   * forwards requests may repeat them, and its error replies could not be told from the provider's.
+   */
+  private static ChannelFuture openTunnel(
+      Bootstrap bootstrap, Endpoint endpoint, ProxyConfig proxy, InetSocketAddress proxyAddress) {
+    HttpProxyHandler tunnel =
+        proxy.username() == null
+            ? new HttpProxyHandler(proxyAddress)
+            : new HttpProxyHandler(proxyAddress, proxy.username(), proxy.password());
+    tunnel.setConnectTimeoutMillis(0); // ConnectAttempt enforces connect_timeout.
+    String host = HostAndPort.fromHost(endpoint.url().getHost()).getHost();
+    return bootstrap
+        .disableResolver()
+        .handler(tunnel)
+        .connect(InetSocketAddress.createUnresolved(host, endpoint.getPort()));
   }
 
   private void startProtocols() {
@@ -138,6 +173,25 @@ final class Handshake {
       if (channel.isOpen()) {
         var _ = channel.close();
       }
+    }
+  }
+
+  /**
+   * Netty passes on the bytes that follow the proxy's reply, such as an HTTP/2 server's preface,
+   * after this event but before it completes {@code connectFuture()}.
+   */
+  private final class TunnelListener extends ChannelInboundHandlerAdapter {
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (event instanceof ProxyConnectionEvent) {
+        context.pipeline().remove(this);
+        startProtocols();
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      result.tryFailure(cause);
     }
   }
 

@@ -30,7 +30,7 @@ final class HostAddresses {
       lookup = promise;
       // thenCompose turns an Error, such as a failed thread creation, into a failed lookup.
       var _ =
-          CompletableFuture.completedFuture(endpoint.url().getHost())
+          CompletableFuture.completedFuture(endpoint.getSocketHost())
               .thenCompose(endpoint.resolver()::resolveHost)
               .whenCompleteAsync(
                   (resolved, failure) -> {

@@ -11,7 +11,9 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
+import io.netty.handler.codec.http2.DefaultHttp2Connection;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.DefaultHttp2RemoteFlowController;
 import io.netty.handler.codec.http2.Http2Connection.PropertyKey;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2ConnectionHandlerBuilder;
@@ -19,8 +21,10 @@ import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2EventAdapter;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2HeadersEncoder;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
+import io.netty.handler.codec.http2.UniformStreamByteDistributor;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -32,6 +36,9 @@ import java.util.function.Consumer;
 final class Http2Connection extends HttpConnection {
   /** Bounds the outcomes that one lost connection makes unknown, and the cost of flow control. */
   static final int MAX_STREAM_COUNT = 128;
+
+  /** These calls can be resent. On fewer connections, more replies share a system call. */
+  private static final int MAX_DEDUPLICATED_STREAM_COUNT = 1_000;
 
   private static final int MAX_STREAM_ID = 1 << 30;
   private static final int MAX_HEADER_BYTES = 64 << 10;
@@ -47,6 +54,7 @@ final class Http2Connection extends HttpConnection {
   private final Http2ConnectionHandler codec;
   private final ChannelHandlerContext codecContext;
   private final PingSchedule pings = new PingSchedule();
+  private final int maxStreamCount;
   // They have timed out without a reset, and still count toward the server's stream limit.
   private final SequencedSet<Integer> abandonedStreamIds = new LinkedHashSet<>();
   // A stream's value is the last stream ID that existed once its request had been written.
@@ -64,26 +72,37 @@ final class Http2Connection extends HttpConnection {
   Http2Connection(Channel channel, Endpoint endpoint, Consumer<HttpConnection> settingsListener) {
     super(channel, endpoint, KEEP_ALIVE_INTERVAL_SECONDS);
     this.settingsListener = settingsListener;
+    maxStreamCount = endpoint.deduplicates() ? MAX_DEDUPLICATED_STREAM_COUNT : MAX_STREAM_COUNT;
     var listener = new FrameListener();
+    var connection = new DefaultHttp2Connection(/* server= */ false);
+    // The default distributor maintains a tree of stream priorities, which no request has.
+    connection
+        .remote()
+        .flowController(
+            new DefaultHttp2RemoteFlowController(
+                connection, new UniformStreamByteDistributor(connection)));
     codec =
         new Http2ConnectionHandlerBuilder()
-            .server(false)
+            .connection(connection)
             .initialSettings(
                 new Http2Settings()
                     .pushEnabled(false)
                     .initialWindowSize(RECEIVE_WINDOW_BYTES)
                     .maxHeaderListSize(MAX_HEADER_BYTES))
             .gracefulShutdownTimeoutMillis(0)
+            // Keys and paths never repeat, and would evict the rest of the table at every request.
+            .headerSensitivityDetector(Http2HeadersEncoder.ALWAYS_SENSITIVE)
             .frameListener(listener)
             .build();
     codec.connection().addListener(listener);
     requestEndKey = codec.connection().newKey();
+    EmptyFlushFilter.installHandler(channel);
     codecContext = channel.pipeline().addLast(codec, this).context(codec);
   }
 
   @Override
   int getMaxExchangeCount() {
-    return Math.clamp(codec.connection().local().maxActiveStreams(), 1, MAX_STREAM_COUNT);
+    return Math.clamp(codec.connection().local().maxActiveStreams(), 1, maxStreamCount);
   }
 
   @Override
@@ -111,7 +130,7 @@ final class Http2Connection extends HttpConnection {
     var connection = codec.connection();
     int sendWindowBytes =
         codec.encoder().flowController().windowSize(connection.connectionStream());
-    return connection.numActiveStreams() < MAX_STREAM_COUNT
+    return connection.numActiveStreams() < maxStreamCount
         && connection.local().canOpenStream()
         && connection.local().lastStreamCreated() < MAX_STREAM_ID
         && !connection.goAwayReceived()

@@ -4,7 +4,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.socket.nio.NioChannelOption;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.Promise;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -51,17 +53,24 @@ abstract sealed class HttpConnection extends ChannelInboundHandlerAdapter
     outputClosed = channel.eventLoop().newPromise();
     var _ = channel.closeFuture().addListener(_ -> outputClosed.trySuccess(true));
 
+    boolean isNio = channel instanceof NioSocketChannel;
     channel
         .config()
         .setOptions(
             Map.of(
                 ChannelOption.SO_KEEPALIVE,
                 true,
-                NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE),
+                isNio
+                    ? NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE)
+                    : EpollChannelOption.TCP_KEEPIDLE,
                 keepAliveIntervalSeconds,
-                NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL),
+                isNio
+                    ? NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL)
+                    : EpollChannelOption.TCP_KEEPINTVL,
                 keepAliveIntervalSeconds,
-                NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT),
+                isNio
+                    ? NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT)
+                    : EpollChannelOption.TCP_KEEPCNT,
                 KEEP_ALIVE_PROBE_COUNT));
   }
 

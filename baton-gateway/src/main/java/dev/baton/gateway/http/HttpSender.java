@@ -9,6 +9,7 @@ import dev.baton.gateway.spi.OutboundRequest;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**
@@ -28,6 +29,7 @@ public final class HttpSender {
   private final EventLoop eventLoop;
   private final ConnectionPool pool;
   private final Deque<Exchange> queue = new ArrayDeque<>();
+  private final AtomicInteger openRequestCount = new AtomicInteger();
   private boolean dispatchScheduled;
   private boolean tickScheduled;
   private volatile boolean saturated;
@@ -36,6 +38,19 @@ public final class HttpSender {
   public HttpSender(EventLoop eventLoop, Endpoint endpoint) {
     this.eventLoop = eventLoop;
     pool = new ConnectionPool(eventLoop, endpoint, this::scheduleDispatch);
+  }
+
+  /**
+   * Runs {@code task}, which builds a request for this sender, on the event loop. It counts as an
+   * open request while it is queued.
+   */
+  public void prepareRequest(Runnable task) {
+    openRequestCount.incrementAndGet();
+    eventLoop.execute(
+        () -> {
+          openRequestCount.decrementAndGet();
+          task.run();
+        });
   }
 
   /** Writes {@code request} at most once, directly after {@code permit} has allowed it. */
@@ -48,7 +63,13 @@ public final class HttpSender {
       eventLoop.execute(() -> sendRequest(request, permit, quota, callback));
       return;
     }
-    queue.add(new Exchange(request, permit, callback, quota));
+    openRequestCount.incrementAndGet();
+    Consumer<ExchangeResult> countingCallback =
+        result -> {
+          openRequestCount.decrementAndGet();
+          callback.accept(result);
+        };
+    queue.add(new Exchange(request, permit, countingCallback, quota));
     scheduleDispatch();
     scheduleTick();
   }
@@ -74,13 +95,21 @@ public final class HttpSender {
         });
   }
 
-  /** Returns how many requests the connections can carry at once. */
-  public long getMaxRequestCount() {
-    return pool.getMaxExchangeCount();
+  int getRequestsPerConnection() {
+    return pool.getExchangesPerConnection();
+  }
+
+  int getOpenRequestCount() {
+    return openRequestCount.get();
+  }
+
+  /** Returns whether a further request would wait for the end of an open one. */
+  boolean isFull() {
+    return openRequestCount.get() >= pool.getMaxExchangeCount();
   }
 
   /** Returns whether a request has been waiting for a connection for over a second. */
-  public boolean isSaturated() {
+  boolean isSaturated() {
     return saturated;
   }
 

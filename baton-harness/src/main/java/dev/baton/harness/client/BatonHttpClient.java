@@ -34,16 +34,30 @@ public final class BatonHttpClient implements TaskClient {
 
   private final HttpTransport transport;
   private final StartFormatter startFormatter;
+  private final ClientFailover failover;
 
   /**
    * A request to a region goes to a random one of its servers, with the credentials of {@code
    * endpoint}.
    */
   public BatonHttpClient(
-      List<List<URI>> serversByRegion, ClusterEndpoint endpoint, StartFormatter startFormatter) {
+      List<List<URI>> serversByRegion,
+      ClusterEndpoint endpoint,
+      StartFormatter startFormatter,
+      ClientFailover failover) {
     this.transport =
-        new HttpTransport(serversByRegion, endpoint.getHeaders(), endpoint.getTrustManagers());
+        new HttpTransport(
+            serversByRegion,
+            endpoint.getHeaders(),
+            endpoint.getTrustManagers(),
+            failover.getAttemptTimeout());
     this.startFormatter = startFormatter;
+    this.failover = failover;
+  }
+
+  @Override
+  public ClientFailover getFailover() {
+    return failover;
   }
 
   @Override

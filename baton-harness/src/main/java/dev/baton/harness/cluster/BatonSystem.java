@@ -99,7 +99,8 @@ public final class BatonSystem implements SystemUnderTest {
         (taskIndex, plan, calls) ->
             layout.spec().derivedRequests()
                 ? BatonJson.formatStartWithOrder(taskType, plan, calls)
-                : BatonJson.formatStart(taskType, taskIndex, plan, calls));
+                : BatonJson.formatStart(taskType, taskIndex, plan, calls),
+        layout.spec().clientFailover());
   }
 
   @Override

@@ -8,7 +8,6 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamWriteConstraints;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
-import com.fasterxml.jackson.core.util.JsonRecyclerPools;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.SerializationFeature;
@@ -76,9 +75,7 @@ public final class JsonCodec {
                 StreamReadConstraints.builder().maxNestingDepth(maxDepth).build())
             .streamWriteConstraints(
                 StreamWriteConstraints.builder().maxNestingDepth(maxDepth).build())
-            // The default pool is thread-local, which would retain buffers for every virtual
-            // thread. This one takes no lock, and grows only to the number of concurrent users.
-            .recyclerPool(JsonRecyclerPools.sharedConcurrentDequePool())
+            .recyclerPool(new BufferPool())
             .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8);
     primitiveChecker = null;
     parsers = new JsonParserFactory(settings);
@@ -147,21 +144,30 @@ public final class JsonCodec {
 
   /** As {@link #readValue(ByteString, Class)}. The codecs for task code apply {@code setOrder}. */
   public <T> T readValue(ByteString json, Class<T> type, @Nullable SetOrder setOrder) {
+    return readValue(json, type, setOrder, null);
+  }
+
+  /** As {@link #readValue(ByteString, Class, SetOrder)}, but shares the strings in {@code strings}. */
+  public <T> T readValue(
+      ByteString json, Class<T> type, @Nullable SetOrder setOrder, @Nullable StringCache strings) {
     if (primitiveChecker != null) {
       primitiveChecker.checkPrimitives(json, type);
     }
     try {
-      return mapValue(json, type, setOrder);
+      return mapValue(json, type, setOrder, strings);
     } catch (IOException | RuntimeException e) {
       // Jackson does not wrap the exception of a root value's deserializer.
       throw new InvalidJsonException(e);
     }
   }
 
-  <T> T mapValue(ByteString json, Class<T> type, @Nullable SetOrder setOrder) throws IOException {
-    try (JsonParser parser =
+  <T> T mapValue(
+      ByteString json, Class<T> type, @Nullable SetOrder setOrder, @Nullable StringCache strings)
+      throws IOException {
+    JsonParser exactParser =
         new ExactNumberParser(
-            createParser(json.toByteArray()), /* acceptsAnyExponent= */ equals(ENVELOPE))) {
+            createParser(json.toByteArray()), /* acceptsAnyExponent= */ equals(ENVELOPE));
+    try (JsonParser parser = strings == null ? exactParser : strings.wrapParser(exactParser)) {
       return setOrder == null
           ? mapper.readValue(parser, type)
           : mapper.reader().withAttribute(SetOrder.class, setOrder).readValue(parser, type);

@@ -3,14 +3,15 @@ package dev.baton.replica.catchup;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.Empty;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.core.port.Keyspace;
-import dev.baton.protocol.LogEntry;
 import dev.baton.replica.format.CheckpointManifest;
 import dev.baton.replica.format.CloseCheckpointRequest;
 import dev.baton.replica.format.OpenCheckpointRequest;
 import dev.baton.replica.format.ReadChunkRequest;
 import dev.baton.replica.format.ReadChunkResponse;
 import dev.baton.storage.format.SnapshotDescriptor;
+import dev.baton.storage.log.EntryCompression;
 import dev.baton.storage.log.EntryLocation;
 import dev.baton.storage.log.RecordType;
 import dev.baton.storage.log.ShardLog;
@@ -31,12 +32,15 @@ public final class CheckpointExporter {
   private final ShardLog log;
   private final StoreDirectory storeDirectory;
   private final BooleanSupplier hasState;
+  private final Runnable stateSaver;
   private final Map<Long, CheckpointReader> readersById = new ConcurrentHashMap<>();
 
-  public CheckpointExporter(ShardLog log, StoreDirectory storeDirectory, BooleanSupplier hasState) {
+  public CheckpointExporter(
+      ShardLog log, StoreDirectory storeDirectory, BooleanSupplier hasState, Runnable stateSaver) {
     this.log = log;
     this.storeDirectory = storeDirectory;
     this.hasState = hasState;
+    this.stateSaver = stateSaver;
   }
 
   /** Closes the checkpoints whose receivers have stopped reading. */
@@ -51,6 +55,7 @@ public final class CheckpointExporter {
 
   CheckpointManifest openCheckpoint(OpenCheckpointRequest request) throws IOException {
     checkState(hasState.getAsBoolean(), "The replica of shard=%s has no state", log.getShard());
+    stateSaver.run();
     long firstEntryTimeMillis = readFirstEntryTimeMillis();
     // Read before the view is opened, so that the view is at or after the snapshot.
     SnapshotDescriptor snapshot = log.getSnapshot();
@@ -99,7 +104,9 @@ public final class CheckpointExporter {
     for (long index = log.getFirstIndex(); index <= log.getLastIndex(); index++) {
       EntryLocation location = log.findEntry(index);
       if (location != null && location.type() == RecordType.DATA) {
-        return LogEntry.parseFrom(log.readPayload(index, location)).getTimeMillis();
+        return EntryCompression.decodeEntry(
+                UnsafeByteOperations.unsafeWrap(log.readPayload(index, location)))
+            .getTimeMillis();
       }
     }
     return Long.MAX_VALUE;

@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.google.common.base.Suppliers;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.storage.format.VoterConfiguration;
 import dev.baton.storage.log.EntryLocation;
@@ -17,11 +18,20 @@ import dev.baton.storage.log.ShardLog;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the library's entries in the {@link ShardLog}. */
-record LogStorageAdapter(ShardLog log, StorageGuard guard, EntryPrefetcher prefetcher)
+/**
+ * Keeps the library's entries in the {@link ShardLog}.
+ *
+ * @param appendListener receives the payload of each data entry before it is written
+ */
+record LogStorageAdapter(
+    ShardLog log,
+    StorageGuard guard,
+    EntryPrefetcher prefetcher,
+    Consumer<ByteString> appendListener)
     implements LogStorage {
   // The library adds the snapshot's configuration itself.
   @Override
@@ -90,6 +100,11 @@ record LogStorageAdapter(ShardLog log, StorageGuard guard, EntryPrefetcher prefe
   @Override
   public int appendEntries(List<LogEntry> entries) {
     List<LogRecord> records = entries.stream().map(this::createRecord).toList();
+    for (LogRecord record : records) {
+      if (record.type() == RecordType.DATA) {
+        appendListener.accept(record.payload());
+      }
+    }
     return guard.runOperation(() -> log.appendEntries(records)) ? entries.size() : 0;
   }
 

@@ -15,6 +15,7 @@ import dev.baton.core.rejoin.LogPosition;
 import dev.baton.protocol.LogEntry;
 import dev.baton.replica.Replica;
 import dev.baton.replica.rpc.RpcMethod;
+import dev.baton.storage.log.EntryCompression;
 import dev.baton.storage.store.RocksStateStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -126,7 +127,8 @@ public final class RaftNode implements Replica {
             new LogStorageAdapter(
                 context.log(),
                 storageGuard,
-                new EntryPrefetcher(context.log(), storageGuard, context.blockingExecutor())),
+                new EntryPrefetcher(context.log(), storageGuard, context.blockingExecutor()),
+                stateMachine::prefetchEntry),
             new MetaStorageAdapter(context.log(), storageGuard, pendingVotes),
             new SnapshotStorageAdapter(context.log(), stateMachine, storageGuard));
     var options = new LibraryOptions(node, context, stateMachine, storage);
@@ -233,6 +235,11 @@ public final class RaftNode implements Replica {
     }
   }
 
+  /** Completes once the listener has written the entries that it has applied to the store. */
+  public CompletableFuture<Void> saveState() {
+    return stateMachine.saveState();
+  }
+
   /** Saves a snapshot in the background. */
   public void saveSnapshot() {
     node.snapshot(_ -> {});
@@ -257,7 +264,7 @@ public final class RaftNode implements Replica {
     try {
       node.apply(
           new Task(
-              ByteBuffer.wrap(entry.toByteArray()),
+              ByteBuffer.wrap(EntryCompression.encodeEntry(entry).toByteArray()),
               new Proposal(term, entry, this::terminateLeadership),
               term));
     } catch (RuntimeException e) {

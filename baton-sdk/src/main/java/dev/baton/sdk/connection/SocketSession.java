@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.baton.protocol.Hello;
 import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.Welcome;
-import dev.baton.protocol.WorkerFrame;
 import dev.baton.protocol.WorkerMessage;
 import dev.baton.sdk.runtime.RuntimeSession;
 import dev.baton.sdk.runtime.TaskRuntime;
@@ -29,9 +28,6 @@ final class SocketSession implements WebSocket.Listener, AutoCloseable {
   private static final Duration WELCOME_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration IDLE_CHECK_INTERVAL = Duration.ofMillis(300);
 
-  /** Under load, the messages of one interval share a frame and a system call. */
-  private static final Duration MIN_FRAME_INTERVAL = Duration.ofMillis(1);
-
   /** Each fragment renews the lease, which a large frame would outlast on a slow link. */
   private static final int MAX_FRAGMENT_BYTES = 64 << 10;
 
@@ -54,17 +50,14 @@ final class SocketSession implements WebSocket.Listener, AutoCloseable {
   /** Writes frames until the connection ends, and returns the cause. */
   String runWriter(WebSocket socket) throws ExecutionException, InterruptedException {
     while (isAlive()) {
-      WorkerFrame frame = outbox.takeFrame(IDLE_CHECK_INTERVAL);
+      byte[] frame = outbox.takeFrame(IDLE_CHECK_INTERVAL);
       ByteBuffer ping = probe.takePing();
       if (ping != null) {
         awaitWrite(socket.sendPing(ping));
       }
       boolean isHeartbeatDue = hasUnreportedInput.getAndSet(false);
-      if (frame.getMessagesCount() > 0) {
-        writeFragments(socket, frame.toByteArray());
-        if (!Outbox.isFull(frame)) {
-          Thread.sleep(MIN_FRAME_INTERVAL);
-        }
+      if (frame.length > 0) {
+        writeFragments(socket, frame);
       } else if (isHeartbeatDue) {
         // Renews the lease while the server's pings are queued behind other input.
         awaitWrite(socket.sendPong(ByteBuffer.allocate(0)));

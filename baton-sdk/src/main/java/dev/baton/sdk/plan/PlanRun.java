@@ -18,7 +18,6 @@ import dev.baton.sdk.StepFuture;
 import dev.baton.sdk.TaskCancelledException;
 import dev.baton.sdk.TaskContext;
 import dev.baton.sdk.TaskFailedException;
-import dev.baton.sdk.runtime.ResumableCode;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,7 +29,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of a plan. It retains only later stages and results that requests refer to. */
-final class PlanRun implements ResumableCode {
+final class PlanRun {
 
   private final TaskContext context;
   private final boolean continueOnDecline;
@@ -42,19 +41,11 @@ final class PlanRun implements ResumableCode {
   private final Map<String, StepFuture<?>> referencedSteps = new HashMap<>();
   private final List<String> declinedStepNames = new ArrayList<>();
 
-  /** Of the current stage. Between calls of {@link #runUntilWait}, the first is being awaited. */
-  private final Queue<StartedStep> awaitedSteps = new ArrayDeque<>(1);
-
   private long retainedBytes;
 
-  /** The first failure of the current stage, which is thrown once all its steps have completed. */
-  private @Nullable RuntimeException stageFailure;
-
-  /** A scheduled step; {@code isRetained} if a reference keeps its result. */
-  private record StartedStep(StepFuture<?> future, boolean isRetained) {}
-
-  PlanRun(TaskContext context, Plan plan) {
+  PlanRun(TaskContext context, Plan plan, long retainedInputBytes) {
     this.context = context;
+    retainedBytes = retainedInputBytes;
     continueOnDecline = plan.continueOnDecline();
     referencedStepNames = plan.referencedStepNames();
     remainingStages = new ArrayDeque<>(plan.stages().size());
@@ -64,52 +55,49 @@ final class PlanRun implements ResumableCode {
     }
   }
 
-  @Override
-  public @Nullable StepFuture<?> runUntilWait() {
-    if (!awaitedSteps.isEmpty()) {
-      try {
-        handleResult(awaitedSteps.remove());
-      } catch (TaskFailedException | TaskCancelledException e) {
-        if (stageFailure == null) {
-          stageFailure = e;
-        }
-      }
+  PlanTask.Result runStages() {
+    while (!remainingStages.isEmpty()) {
+      runNextStage();
     }
-    while (awaitedSteps.isEmpty()) {
-      if (stageFailure != null) {
-        throw stageFailure;
-      }
-      if (remainingStages.isEmpty()) {
-        return null;
-      }
-      try {
-        startStage(remainingStages.remove());
-      } catch (TaskFailedException e) {
-        // A member's request cannot be built. The members before it are still awaited.
-        stageFailure = e;
-      }
-    }
-    context.reportRetainedBytes(retainedBytes);
-    return awaitedSteps.element().future();
-  }
-
-  @Override
-  public PlanTask.Result getResult() {
     return new PlanTask.Result(declinedStepNames);
   }
 
-  private void startStage(byte[] serializedStage) {
+  /** Throws the stage's first failure once all its started steps have completed. */
+  private void runNextStage() {
+    Queue<StepFuture<?>> futures = new ArrayDeque<>(1);
+    RuntimeException failure = null;
+    try {
+      startNextStage(futures);
+    } catch (TaskFailedException e) {
+      failure = e; // A member's request cannot be built.
+    }
+    while (!futures.isEmpty()) {
+      context.reportRetainedBytes(retainedBytes);
+      try {
+        awaitResult(futures.remove());
+      } catch (TaskFailedException | TaskCancelledException e) {
+        if (failure == null) {
+          failure = e;
+        }
+      }
+    }
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  /** Adds the steps that are not detached to {@code futures}. */
+  private void startNextStage(Queue<StepFuture<?>> futures) {
+    byte[] serializedStage = remainingStages.remove();
     PlanStage stage =
         Messages.parseWithoutCopy(
             PlanStage.parser(), UnsafeByteOperations.unsafeWrap(serializedStage));
-
     for (PlanStep step : stage.getStepsList()) {
       StepFuture<?> future = startStep(step);
       if (step.getDetached()) {
         future.detach();
       } else {
-        awaitedSteps.add(
-            new StartedStep(future, referencedStepNames.contains(future.getStepName())));
+        futures.add(future);
       }
     }
     retainedBytes -= serializedStage.length;
@@ -155,19 +143,20 @@ final class PlanRun implements ResumableCode {
     return future;
   }
 
-  private void handleResult(StartedStep step) {
+  private void awaitResult(StepFuture<?> future) {
     try {
-      Object result = step.future().get();
-      if (step.isRetained() && result instanceof ProviderReply reply) {
+      Object result = future.get();
+      boolean isRetained = referencedStepNames.contains(future.getStepName());
+      if (isRetained && result instanceof ProviderReply reply) {
         retainedBytes += reply.body().size();
-      } else if (step.isRetained() && result instanceof JsonPayload value) {
+      } else if (isRetained && result instanceof JsonPayload value) {
         retainedBytes += value.bytes().size();
       }
     } catch (EffectDeclinedException | EffectNotAppliedException e) {
       if (!continueOnDecline) {
         throw e;
       }
-      declinedStepNames.add(step.future().getStepName());
+      declinedStepNames.add(future.getStepName());
     }
   }
 

@@ -48,7 +48,8 @@ final class CarrierPool {
           CARRIER_CLASS_NAME);
       return;
     }
-    scheduler.setParallelism(scheduler.getParallelism() + change);
+    // The application may have lowered the parallelism since the last change.
+    scheduler.setParallelism(Math.max(1, scheduler.getParallelism() + change));
     // The scheduler starts a carrier thread only when work is submitted.
     Thread.startVirtualThread(() -> {});
   }

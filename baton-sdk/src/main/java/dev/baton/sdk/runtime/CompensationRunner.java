@@ -5,8 +5,11 @@ import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepRules;
 import dev.baton.sdk.EffectRequest;
+import dev.baton.sdk.LocalStep;
+import dev.baton.sdk.StepRequest;
 import dev.baton.sdk.runtime.CompensationStack.Compensation;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -14,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the compensations of a task's successful effects, one at a time and latest first.
+ * Runs the compensations of a task's successful steps, one at a time and latest first.
  *
  * <p>One that the provider does not apply defers the rest to an operator's retry. One whose request
  * cannot be built or sent does not, because no retry could correct it in a plan.
@@ -24,6 +27,7 @@ final class CompensationRunner {
 
   private final StepScheduler scheduler;
 
+  private final LocalStepRunner localSteps;
   private final RecordedCompensations recorded;
   private final List<Compensation> compensations;
   private final Set<String> effectNames;
@@ -31,9 +35,13 @@ final class CompensationRunner {
   private final List<String> failures = new ArrayList<>();
 
   CompensationRunner(
-      StepScheduler scheduler, RecordedCompensations recorded, List<Compensation> compensations) {
+      StepScheduler scheduler,
+      LocalStepRunner localSteps,
+      RecordedCompensations recorded,
+      List<Compensation> compensations) {
 
     this.scheduler = scheduler;
+    this.localSteps = localSteps;
     this.recorded = recorded;
     this.compensations = compensations;
     effectNames =
@@ -57,9 +65,14 @@ final class CompensationRunner {
       scheduler.reserveStepName(attempt.getName());
     }
     scheduler.awaitAll(recordedAttempts);
+    Set<String> supersededNames = new HashSet<>();
     for (Compensation compensation : compensations.reversed()) {
-      if (compensation.effect().hasSucceeded() && !runCompensation(compensation)) {
-        break;
+      Step effect = compensation.effect();
+      if (effect.hasSucceeded()) {
+        supersededNames.addAll(compensation.supersededNames());
+        if (!supersededNames.contains(effect.getName()) && !runCompensation(compensation)) {
+          break;
+        }
       }
     }
     return failures;
@@ -74,11 +87,10 @@ final class CompensationRunner {
       replayFunction(compensation);
       return hasSucceeded || checkAttempt(attempts.getLast());
     }
-    // A retry has a new key, which is safe because the last attempt had no effect.
+    // A retried effect has a new key, which is safe because its last attempt had no effect.
     Step attempt;
     try {
-      EffectRequest<?> request =
-          scheduler.buildCompensation(compensation, /* isRequestNeeded= */ true);
+      StepRequest request = scheduler.buildCompensation(compensation, /* isRequestNeeded= */ true);
       if (request == null) {
         return true;
       }
@@ -107,14 +119,24 @@ final class CompensationRunner {
     return !refusal.isEmpty();
   }
 
-  private Step startAttempt(String effectName, int attemptNumber, EffectRequest<?> request) {
+  private Step startAttempt(String effectName, int attemptNumber, StepRequest request) {
     String name = reserveAttemptName(effectName, attemptNumber);
-    StepDefinition definition =
-        StepDefinitions.createCall(name, StepKind.STEP_KIND_EFFECT, request)
-            .setCompensation(true)
-            .setCompensatedStepName(effectName)
-            .build();
-    return scheduler.getExecution().addStep(definition);
+    return switch (request) {
+      case EffectRequest<?> call ->
+          scheduler
+              .getExecution()
+              .addStep(
+                  linkAttempt(
+                      StepDefinitions.createCall(name, StepKind.STEP_KIND_EFFECT, call),
+                      effectName));
+      case LocalStep<?> localStep ->
+          localSteps.runCompensation(
+              linkAttempt(StepDefinitions.createLocalStep(name), effectName), localStep);
+    };
+  }
+
+  private static StepDefinition linkAttempt(StepDefinition.Builder attempt, String effectName) {
+    return attempt.setCompensation(true).setCompensatedStepName(effectName).build();
   }
 
   /** Skips each number whose name another step has, or another effect's first attempt needs. */

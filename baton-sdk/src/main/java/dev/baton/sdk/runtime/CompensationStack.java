@@ -1,8 +1,9 @@
 package dev.baton.sdk.runtime;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
-import dev.baton.sdk.EffectRequest;
+import dev.baton.sdk.StepRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -13,15 +14,39 @@ import org.jspecify.annotations.Nullable;
  * never run, so a waiting task drops them with their replies, and is replayed if it needs them.
  */
 final class CompensationStack {
-  /** {@code requestSupplier} returns null if there is nothing to reverse. */
-  record Compensation(Step effect, Supplier<@Nullable EffectRequest<?>> requestSupplier) {}
+  /**
+   * @param effect an effect or a local step
+   * @param requestSupplier builds the request that reverses it, or returns null if there is none
+   * @param supersededNames the earlier steps that are not compensated if {@code effect} succeeds
+   */
+  record Compensation(
+      Step effect, Supplier<@Nullable StepRequest> requestSupplier, List<String> supersededNames) {}
 
   private final List<Compensation> compensations = new ArrayList<>();
+  private final StepNameSet registeredNames = new StepNameSet();
   private boolean needsReplay;
 
-  void addCompensation(Step effect, Supplier<@Nullable EffectRequest<?>> requestSupplier) {
-    effect.markCompensable();
-    compensations.add(new Compensation(effect, requestSupplier));
+  void addCompensation(Compensation compensation) {
+    compensation.effect().markCompensable();
+    registeredNames.addName(compensation.effect().getName());
+    compensations.add(compensation);
+  }
+
+  void checkRegistered(String stepName) {
+    checkArgument(
+        registeredNames.containsName(stepName),
+        "No earlier step named \"%s\" has a compensation",
+        stepName);
+  }
+
+  /** Does nothing if the entry was dropped for a wait, since a replay then repeats this call. */
+  void replaceCompensation(String stepName, @Nullable StepRequest request) {
+    checkRegistered(stepName);
+    compensations.replaceAll(
+        entry ->
+            entry.effect().getName().equals(stepName)
+                ? new Compensation(entry.effect(), () -> request, entry.supersededNames())
+                : entry);
   }
 
   void dropCompletedEffects() {

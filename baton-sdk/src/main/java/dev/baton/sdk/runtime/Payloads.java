@@ -7,6 +7,7 @@ import dev.baton.protocol.Limits;
 import dev.baton.protocol.json.InvalidJsonException;
 import dev.baton.protocol.json.JsonCodec;
 import dev.baton.protocol.json.SetOrder;
+import dev.baton.protocol.json.StringCache;
 import dev.baton.sdk.JsonPayload;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -79,15 +80,20 @@ public final class Payloads {
     return json;
   }
 
-  @SuppressWarnings("NullAway") // Null is the only value of Void.
   public static <T> T decodeValue(ByteString json, Class<T> type) {
+    return decodeValue(json, type, null);
+  }
+
+  /** {@code strings} repays its look-ups only for a value that is retained, such as an input. */
+  @SuppressWarnings("NullAway") // Null is the only value of Void.
+  static <T> T decodeValue(ByteString json, Class<T> type, @Nullable StringCache strings) {
     if (type == JsonPayload.class) {
       return type.cast(new JsonPayload(json));
     }
     Mapping mapping = threadMapping.get();
     return type == Void.class
         ? type.cast(null)
-        : mapping.codec().readValue(json, type, mapping.setOrder());
+        : mapping.codec().readValue(json, type, mapping.setOrder(), strings);
   }
 
   /** Estimates the heap that the result of {@link #decodeValue} retains. */

@@ -1,6 +1,7 @@
 package dev.baton.sdk.runtime;
 
 import com.google.protobuf.ByteString;
+import dev.baton.protocol.DiscardedSteps;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.InputBodies;
 import dev.baton.protocol.StateChanged;
@@ -9,9 +10,11 @@ import dev.baton.protocol.TaskSpecification;
 import dev.baton.protocol.TaskState;
 import dev.baton.protocol.TaskType;
 import dev.baton.protocol.json.JsonCodec;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a loaded history that the task's code has not yet replayed. */
@@ -23,7 +26,9 @@ final class RecordedHistory {
    */
   record RecordedStep(StepDefinition definition, Step step, boolean isRequired) {}
 
-  private final TaskType taskType;
+  private final long startedAtMillis;
+  private final Set<String> startLabelKeys;
+  private TaskType taskType;
   private final Map<String, RecordedStep> stepsByName = new LinkedHashMap<>();
   private ByteString input;
   private long lastStepAtMillis;
@@ -37,7 +42,10 @@ final class RecordedHistory {
     TaskSpecification specification = events.getFirst().getStarted();
     taskType =
         TaskType.newBuilder().setName(specification.getType()).setVersion(typeVersion).build();
+    startedAtMillis = events.getFirst().getTimeMillis();
+    startLabelKeys = Set.copyOf(specification.getLabelsMap().keySet());
     input = specification.getInput();
+    BitSet discardedIndexes = DiscardedSteps.findStepIndexes(events);
     for (HistoryEvent event : events) {
       switch (event.getKindCase()) {
         case STEP_SCHEDULED -> {
@@ -45,10 +53,15 @@ final class RecordedHistory {
           StepDefinition definition =
               InputBodies.restoreBody(
                   event.getStepScheduled().getDefinition(), specification::getInput);
-          if (steps.getStepCount() == 0) {
+          int stepIndex = steps.getStepCount();
+          if (stepIndex == 0) {
+            // Also if a reset has discarded the step, because no later one has the flags.
             valueCodec = selectCodec(definition);
           }
-          addStep(definition, steps.addRecordedStep(definition));
+          Step step = steps.addRecordedStep(definition);
+          if (!discardedIndexes.get(stepIndex) && !LocalStepRunner.isStartMarker(definition)) {
+            addStep(definition, step);
+          }
         }
         case STEP_COMPLETED ->
             steps.completeStep(
@@ -64,8 +77,19 @@ final class RecordedHistory {
     }
   }
 
-  TaskType getTaskType() {
-    return taskType;
+  /** Returns the type once, so that a waiting task does not retain it. */
+  TaskType takeTaskType() {
+    TaskType taken = taskType;
+    taskType = TaskType.getDefaultInstance();
+    return taken;
+  }
+
+  long getStartedAtMillis() {
+    return startedAtMillis;
+  }
+
+  Set<String> getStartLabelKeys() {
+    return startLabelKeys;
   }
 
   /** Returns the input once, so that only the task's code retains it. */

@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.Outcome;
 import dev.baton.protocol.ProviderResponse;
+import dev.baton.protocol.ReplyHeaders;
 import dev.baton.protocol.StepResult;
 import dev.baton.protocol.json.InvalidJsonException;
 import dev.baton.sdk.EffectDeclinedException;
@@ -30,6 +31,10 @@ record ScheduledStep<T>(StepScheduler scheduler, Step step, Class<T> valueType)
     StepResult result = awaitSuccess();
     ByteString payload = result.hasResponse() ? result.getResponse().getBody() : result.getValue();
     scheduler.getExecution().addRetainedBytes(payload.size());
+    if (step.isLocal()) {
+      // Decoded on the first run too, so that the code sees the same value as on replay.
+      return Payloads.decodeValue(payload, valueType);
+    }
     if (valueType == ProviderReply.class) {
       return valueType.cast(convertReply(result));
     }
@@ -62,6 +67,10 @@ record ScheduledStep<T>(StepScheduler scheduler, Step step, Class<T> valueType)
   /** Returns the exception for a step that has completed without success. */
   static RuntimeException createFailure(Step step) {
     StepResult result = step.getResult();
+    if (step.isLocal()) {
+      return Payloads.decodeValue(result.getValue(), LocalFailure.class)
+          .createException(step.getName());
+    }
     if (result.getOutcome() == Outcome.OUTCOME_DECLINED) {
       return new EffectDeclinedException(step.getName(), convertReply(result));
     }
@@ -82,6 +91,10 @@ record ScheduledStep<T>(StepScheduler scheduler, Step step, Class<T> valueType)
     String contentType =
         response.getContentType().isEmpty() ? "application/json" : response.getContentType();
     return new ProviderReply(
-        response.getStatusCode(), contentType, response.getBody(), response.getBodyOmitted());
+        response.getStatusCode(),
+        contentType,
+        response.getBody(),
+        response.getBodyOmitted(),
+        ReplyHeaders.convertToMap(response));
   }
 }

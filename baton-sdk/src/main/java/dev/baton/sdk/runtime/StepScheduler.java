@@ -1,14 +1,12 @@
 package dev.baton.sdk.runtime;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static com.google.common.base.Preconditions.checkState;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.StepDefinition;
-import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepResult;
-import dev.baton.sdk.EffectRequest;
+import dev.baton.sdk.StepRequest;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -51,6 +49,7 @@ final class StepScheduler {
     waitListener = listener;
   }
 
+  @CanIgnoreReturnValue
   Step scheduleStep(StepDefinition definition) {
     Step recordedStep = matchRecordedStep(definition);
     return recordedStep != null ? recordedStep : execution.addStep(definition);
@@ -63,7 +62,7 @@ final class StepScheduler {
   }
 
   /** Calls a compensation function. Unless {@code isRequestNeeded}, it can only replay steps. */
-  @Nullable EffectRequest<?> buildCompensation(
+  @Nullable StepRequest buildCompensation(
       CompensationStack.Compensation compensation, boolean isRequestNeeded) {
     compensatedStepName = compensation.effect().getName();
     isLimitedToRecordedSteps = !isRequestNeeded;
@@ -87,26 +86,38 @@ final class StepScheduler {
 
   /** Returns the recorded value of a local step, or records the one that is supplied. */
   <T> T recordValue(String stepName, Class<T> type, Callable<?> supplier) {
-    StepDefinition.Builder definition =
-        StepDefinitions.createStep(stepName, StepKind.STEP_KIND_LOCAL, null);
-    Step step = matchRecordedStep(definition.build());
+    StepDefinition definition = StepDefinitions.createLocalStep(stepName).build();
+    Step step = matchRecordedStep(definition);
     if (step == null) {
-      runningLocalStepName = stepName;
-      try {
-        step =
-            execution.addStep(
-                definition.setLocalValue(Payloads.encodeLocalValue(supplier.call(), type)).build());
-      } catch (Throwable e) {
-        // The failure is not journaled, so code that caught it would diverge on replay.
-        Suspensions.suspendTask(execution, "Local step \"" + stepName + "\" threw", e);
-        throw new ExecutionEndedError();
-      } finally {
-        runningLocalStepName = null;
-      }
+      step = addLocalStep(definition, type, supplier);
     }
-    execution.addRetainedBytes(step.getResult().getValue().size());
-    // Decoded on the first run too, so that the code sees the same value as on replay.
-    return Payloads.decodeValue(step.getResult().getValue(), type);
+    return new ScheduledStep<>(this, step, type).get();
+  }
+
+  /** Adds a successful local step with the supplied value, or suspends the task. */
+  Step addLocalStep(StepDefinition definition, Class<?> type, Callable<?> supplier) {
+    try {
+      ByteString value = Payloads.encodeLocalValue(supplier.call(), type);
+      return execution.addStep(definition.toBuilder().setLocalValue(value).build());
+    } catch (Throwable e) {
+      throw suspendAfterLocalFailure(definition.getName(), e);
+    }
+  }
+
+  /** Calls {@code code}, which suspends the task if it uses the context. */
+  @Nullable Object callLocalCode(String stepName, Callable<?> code) throws Exception {
+    runningLocalStepName = stepName;
+    try {
+      return code.call();
+    } finally {
+      runningLocalStepName = null;
+    }
+  }
+
+  /** For a failure that is not journaled: code that caught it would diverge on replay. */
+  ExecutionEndedError suspendAfterLocalFailure(String stepName, Throwable failure) {
+    Suspensions.suspendTask(execution, "Local step \"" + stepName + "\" threw", failure);
+    return new ExecutionEndedError();
   }
 
   void awaitAll(List<Step> steps) {
@@ -120,21 +131,22 @@ final class StepScheduler {
         });
   }
 
+  @CanIgnoreReturnValue
   StepResult awaitResult(Step step) {
     awaitCondition(step::isCompleted);
     return step.getResult();
   }
 
   void awaitCondition(BooleanSupplier condition) {
-    if (isWaitRequired(condition)) {
-      execution.awaitSteps(condition);
+    checkCaller();
+    if (condition.getAsBoolean()) {
+      return;
     }
-  }
-
-  /** See {@link Execution#releaseThreadUntil}. */
-  boolean releaseThreadUntilCompleted(Step step, Runnable continuation) {
-    BooleanSupplier condition = step::isCompleted;
-    return isWaitRequired(condition) && execution.releaseThreadUntil(condition, continuation);
+    if (history.getNextStepName() != null) {
+      throw suspendAfterMismatch(describeSkippedStep("waited for an earlier step"));
+    }
+    waitListener.run();
+    execution.awaitSteps(condition);
   }
 
   /** Called when the code has ended by {@code action}. Newer code may have appended steps. */
@@ -170,22 +182,13 @@ final class StepScheduler {
 
   void checkCaller() {
     execution.checkCaller();
-    checkState(
-        runningLocalStepName == null,
-        "Local step \"%s\" must not use the TaskContext",
-        runningLocalStepName);
-  }
-
-  private boolean isWaitRequired(BooleanSupplier condition) {
-    checkCaller();
-    if (condition.getAsBoolean()) {
-      return false;
+    if (runningLocalStepName != null) {
+      // An exception would be retried as the step's failure.
+      throw suspendAfterLocalFailure(
+          runningLocalStepName,
+          new IllegalStateException(
+              "Local step \"%s\" must not use the TaskContext".formatted(runningLocalStepName)));
     }
-    if (history.getNextStepName() != null) {
-      throw suspendAfterMismatch(describeSkippedStep("waited for an earlier step"));
-    }
-    waitListener.run();
-    return true;
   }
 
   private String describeSkippedStep(String action) {
@@ -193,8 +196,8 @@ final class StepScheduler {
         .formatted(action, history.getNextStepName());
   }
 
-  /** Returns null if the step is new. */
-  private @Nullable Step matchRecordedStep(StepDefinition definition) {
+  /** Marks the step's name as used. Returns null if the step is new. */
+  @Nullable Step matchRecordedStep(StepDefinition definition) {
     checkCaller();
     String name = definition.getName();
     if (isLimitedToRecordedSteps && !history.hasStep(name) && history.getNextStepName() == null) {

@@ -1,14 +1,16 @@
 package dev.baton.sdk.runtime;
 
+import com.google.protobuf.ByteString;
 import dev.baton.protocol.Limits;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.TaskState;
-import dev.baton.sdk.StepFuture;
+import dev.baton.protocol.json.StringCache;
 import dev.baton.sdk.TaskCancelledException;
+import dev.baton.sdk.TaskContext;
 import dev.baton.sdk.TaskFailedException;
 import java.time.InstantSource;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a task's code on the execution's thread, and reports how it ended. */
@@ -17,6 +19,7 @@ final class TaskRunner {
   private final RecordedHistory history;
   private final ReplayFailures replayFailures;
   private final StepScheduler scheduler;
+  private final LocalStepRunner localSteps;
   private final CompensationStack compensations;
 
   TaskRunner(Execution execution, RecordedHistory history, ReplayFailures replayFailures) {
@@ -24,27 +27,48 @@ final class TaskRunner {
     this.execution = execution;
     this.history = history;
     scheduler = new StepScheduler(execution, history, replayFailures);
+    localSteps = new LocalStepRunner(scheduler, history);
     compensations = new CompensationStack();
     if (history.getCompensationReason() == null) {
       scheduler.setWaitListener(compensations::dropCompletedEffects);
     }
   }
 
-  void runTask(TaskRegistry registry, InstantSource clock) {
-    // No variable holds the input, so it is collected once the code has parsed it.
-    runAndReport(
-        () ->
-            registry
-                .getDefinition(history.getTaskType())
-                .run(
-                    new ReplayingContext(scheduler, history, compensations, clock),
-                    history.takeInput()));
-  }
-
-  private void runAndReport(Supplier<?> code) {
+  /** Maps the input, and returns the stage that runs the task's code. */
+  ExecutionStage prepareCode(TaskRegistry registry, InstantSource clock, StringCache inputStrings) {
     Payloads.setThreadMapping(history.getValueCodec(), execution.getSetOrder());
     try {
-      StateChanged ending = runCode(code);
+      return bindInput(
+          registry.getRegistration(history.takeTaskType()),
+          new ReplayingContext(scheduler, history, localSteps, compensations, clock),
+          inputStrings);
+    } catch (Throwable e) {
+      return () -> reportEnding(null, e);
+    }
+  }
+
+  private <I> ExecutionStage bindInput(
+      TaskRegistry.Registration<I> registration, TaskContext context, StringCache inputStrings) {
+    ByteString json = history.takeInput();
+    context.reportRetainedBytes(Payloads.estimateDecodedBytes(json, registration.inputType()));
+    // The stage gives up the input, so that only the task's code retains it.
+    var input =
+        new AtomicReference<>(Payloads.decodeValue(json, registration.inputType(), inputStrings));
+    return () -> {
+      try {
+        Object result = registration.definition().run(context, input.getAndSet(null));
+        return () -> reportEnding(result, null);
+      } catch (Throwable e) {
+        return () -> reportEnding(null, e);
+      }
+    };
+  }
+
+  /** The last stage, after the code has returned {@code result} or thrown {@code failure}. */
+  private @Nullable ExecutionStage reportEnding(
+      @Nullable Object result, @Nullable Throwable failure) {
+    try {
+      StateChanged ending = decideEnding(result, failure);
       if (ending != null) {
         scheduler.requireReplayComplete("finished");
         execution.finish(ending);
@@ -56,28 +80,22 @@ final class TaskRunner {
         replayFailures.suspendTask("Task code threw", e);
       }
     }
+    return null;
   }
 
-  /** Returns null if the task continues on another thread. */
-  private @Nullable StateChanged runCode(Supplier<?> code) {
-    Object result = null;
-    try {
-      result = code.get();
-      if (result instanceof ResumableCode resumable) {
-        if (runUntilReleased(resumable)) {
-          return null;
-        }
-        result = resumable.getResult();
-      }
-    } catch (TaskFailedException e) {
+  /** Returns null if another execution continues the task. */
+  private @Nullable StateChanged decideEnding(@Nullable Object result, @Nullable Throwable failure)
+      throws Throwable {
+    if (failure instanceof TaskFailedException e) {
       return compensateTask(TaskState.TASK_STATE_FAILED, RedactedException.redactMessage(e));
-    } catch (TaskCancelledException e) {
+    }
+    if (failure instanceof TaskCancelledException e) {
       return compensateTask(TaskState.TASK_STATE_CANCELLED, RedactedException.redactMessage(e));
-    } catch (Throwable e) {
-      // After a defect, too, a complete replay has registered every compensation.
-      if (history.getCompensationReason() == null || history.getNextStepName() != null) {
-        throw e;
-      }
+    }
+    // After a defect, too, a complete replay has registered every compensation.
+    if (failure != null
+        && (history.getCompensationReason() == null || history.getNextStepName() != null)) {
+      throw failure;
     }
     String recordedReason = history.getCompensationReason();
     if (recordedReason != null) {
@@ -88,17 +106,6 @@ final class TaskRunner {
         .setState(TaskState.TASK_STATE_COMPLETED)
         .setResult(Payloads.encodeValue(result))
         .build();
-  }
-
-  /** Returns false if {@code code} has finished instead. */
-  private boolean runUntilReleased(ResumableCode code) {
-    Runnable continuation = () -> runAndReport(() -> code);
-    for (StepFuture<?> future; (future = code.runUntilWait()) != null; ) {
-      if (scheduler.releaseThreadUntilCompleted(((ScheduledStep<?>) future).step(), continuation)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private @Nullable StateChanged compensateTask(TaskState finalState, String reason) {
@@ -120,7 +127,10 @@ final class TaskRunner {
     execution.setMaxStepCount(Limits.MAX_COMPENSATING_STEP_COUNT);
     List<String> failures =
         new CompensationRunner(
-                scheduler, history.getCompensations(), compensations.listCompensations())
+                scheduler,
+                localSteps,
+                history.getCompensations(),
+                compensations.listCompensations())
             .runCompensations();
     if (failures.isEmpty()) {
       return StateChanges.createChange(finalState, reason);

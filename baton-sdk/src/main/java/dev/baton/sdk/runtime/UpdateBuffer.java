@@ -63,6 +63,10 @@ final class UpdateBuffer {
     byteCount += stepBytes;
   }
 
+  void putLabel(int stepCount, String key, String value) {
+    openUpdate(stepCount).putLabels(key, value);
+  }
+
   /**
    * Only an execution's first update may be empty: it answers the load. Later, a stale count costs
    * less than a journal command, namely one load after a takeover.

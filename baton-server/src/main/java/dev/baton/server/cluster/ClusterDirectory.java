@@ -1,5 +1,6 @@
 package dev.baton.server.cluster;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import dev.baton.protocol.Hello;
@@ -126,7 +127,8 @@ public final class ClusterDirectory implements ShardLocator {
         status.getCallCounters(),
         status.getRegion(),
         status.getIncompleteReplicaCount(),
-        status.getCertificateExpiriesMillisMap());
+        status.getCertificateExpiriesMillisMap(),
+        Strings.emptyToNull(status.getRelease()));
   }
 
   private List<ClusterStatus.WorkerInfo> describeWorkers() {
@@ -144,7 +146,9 @@ public final class ClusterDirectory implements ShardLocator {
                     worker.getWorkerName(),
                     worker.getRegion(),
                     worker.getTaskTypesList(),
-                    List.copyOf(nodeNamesByWorker.get(worker))))
+                    List.copyOf(nodeNamesByWorker.get(worker)),
+                    Strings.emptyToNull(worker.getRelease()),
+                    worker.getFormatVersion()))
         .toList();
   }
 }

@@ -18,7 +18,7 @@ public record ClusterStatus(
 
   /**
    * A member. One that is not reachable is not ready, leads no shard, and has an empty {@code
-   * configuredRegion}. Releases with log entry format 3 report no field from that one on.
+   * configuredRegion} and no {@code release}.
    */
   public record NodeInfo(
       String name,
@@ -34,13 +34,24 @@ public record ClusterStatus(
       CallCounters callCounters,
       String configuredRegion,
       int incompleteReplicaCount,
-      Map<String, Long> certificateExpiriesMillis) {}
+      Map<String, Long> certificateExpiriesMillis,
+      @Nullable String release) {}
 
   /** A shard. {@code leaderName} is null, and {@code term} 0, if no reachable server leads it. */
   public record ShardInfo(
       int index, @Nullable String leaderName, long term, List<String> replicaNames) {}
 
-  /** A worker process, with the reachable servers on which it has a session. */
+  /**
+   * A worker process, with the reachable servers on which it has a session.
+   *
+   * @param release null for an SDK that does not report it
+   * @param formatVersion the newest version of the worker protocol that it speaks
+   */
   public record WorkerInfo(
-      String name, String region, List<TaskType> taskTypes, List<String> nodeNames) {}
+      String name,
+      String region,
+      List<TaskType> taskTypes,
+      List<String> nodeNames,
+      @Nullable String release,
+      int formatVersion) {}
 }

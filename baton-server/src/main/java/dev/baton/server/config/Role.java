@@ -10,6 +10,8 @@ public enum Role {
   WEBHOOK,
   /** Reads /metrics, and no payload. */
   METRICS,
+  /** Reads what a viewer does, except payloads and free text. */
+  OBSERVER,
   /** Reads everything and changes nothing. */
   VIEWER,
   /** Everything except worker sessions. */

@@ -76,7 +76,6 @@ public final class MembershipGossip {
         .ifPresent(local::offerMembership);
   }
 
-  /** An older release reports no time. */
   private static boolean mayHaveNewerVersion(NodeStatus status, Membership membership) {
     return status.getMembershipVersion() > membership.getVersion()
         || status.getMembershipChangedAtMillis() > membership.getChangedAtMillis();

@@ -12,4 +12,8 @@ import org.jspecify.annotations.Nullable;
 public record Principal(String name, Set<Role> roles, @Nullable String provider) {
   /** Every sender in insecure mode. */
   static final Principal ANONYMOUS = new Principal("anonymous", Set.of(Role.values()), null);
+
+  public boolean mayReadPayloads() {
+    return !roles.equals(Set.of(Role.OBSERVER));
+  }
 }

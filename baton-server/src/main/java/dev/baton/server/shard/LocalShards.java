@@ -2,12 +2,9 @@ package dev.baton.server.shard;
 
 import static dev.baton.protocol.ResultCode.RESULT_CODE_NO_QUORUM;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_OVERLOADED;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Multiset;
 import dev.baton.core.Shard;
 import dev.baton.core.apply.CommandResults;
 import dev.baton.core.leader.ShardLeader;
@@ -24,15 +21,11 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -62,7 +55,8 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
   private final Map<Integer, ShardHost> hosts = new ConcurrentHashMap<>();
   private final OverloadDetector overloadDetector;
   private final List<ShardThread> threads;
-  private final ExecutorService readExecutor;
+  private final ThreadAssigner threadAssigner;
+  private final ReadExecutor readExecutor;
   private List<? extends WorkerSession> workerSessions = List.of();
 
   public LocalShards(OverloadDetector overloadDetector) {
@@ -71,31 +65,25 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
         Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREAD_COUNT);
     var threadFactory = new DefaultThreadFactory("shard", true);
     threads = Stream.generate(() -> new ShardThread(threadFactory)).limit(threadCount).toList();
+    threadAssigner = new ThreadAssigner(threadCount);
     int readThreadCount = computeReadThreadCount(threadCount, Runtime.getRuntime().maxMemory());
-    readExecutor =
-        new ThreadPoolExecutor(
-            readThreadCount,
-            readThreadCount,
-            0,
-            SECONDS,
-            new LinkedBlockingQueue<>(MAX_QUEUED_READ_COUNT),
-            new DefaultThreadFactory("shard-read", true));
+    readExecutor = new ReadExecutor(readThreadCount, MAX_QUEUED_READ_COUNT);
+    threads.forEach(thread -> thread.addTickListener(readExecutor::startReaderIfNeeded));
   }
 
   static int computeReadThreadCount(int shardThreadCount, long heapBytes) {
     return Math.clamp(heapBytes / HEAP_BYTES_PER_READ_THREAD, 2, shardThreadCount + 1);
   }
 
-  /** Starts a replica on the thread that has the fewest. See {@link Journal#startReplica}. */
+  /** See {@link Journal#startReplica}. */
   public synchronized void startReplica(
       int index, VoterAssignment assignment, ReplicaDependencies dependencies) {
-    Multiset<ShardThread> shardCounts =
-        HashMultiset.create(hosts.values().stream().map(ShardHost::getThread).toList());
-    ShardThread thread = Collections.min(threads, Comparator.comparingInt(shardCounts::count));
+    ShardThread thread =
+        threads.get(threadAssigner.assignShard(index, assignment.voterNames().getFirst()));
     var host =
         new ShardHost(
             index,
-            dependencies.factory().createShard(index, thread, readExecutor),
+            shardExecutor -> dependencies.factory().createShard(index, shardExecutor, readExecutor),
             thread,
             dependencies.nodeName(),
             dependencies.leadershipListener(),
@@ -109,6 +97,7 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
     ShardHost host = hosts.remove(index);
     if (host != null) {
       host.stopTicks();
+      threadAssigner.removeShard(index);
     }
   }
 
@@ -140,6 +129,10 @@ public final class LocalShards implements ShardRouter, AutoCloseable {
 
   public long sumLiveHistoryBytes() {
     return hosts.values().stream().mapToLong(ShardHost::getLiveHistoryBytes).sum();
+  }
+
+  public boolean isWarmingUpWorkers() {
+    return hosts.values().stream().anyMatch(ShardHost::isWarmingUpWorkers);
   }
 
   public boolean isOverloaded() {

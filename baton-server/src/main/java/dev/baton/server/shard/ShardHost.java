@@ -22,6 +22,7 @@ import dev.baton.replica.ReplicaListener;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -52,6 +53,7 @@ public final class ShardHost {
   private volatile long leaderTerm;
   private volatile boolean handingOver;
   private volatile boolean drained;
+  private volatile boolean warmingUpWorkers;
   private volatile long liveHistoryBytes;
   private volatile int formatVersion;
 
@@ -61,21 +63,23 @@ public final class ShardHost {
 
   ShardHost(
       int index,
-      Shard shard,
+      Function<Executor, Shard> createShard,
       ShardThread thread,
       String nodeName,
       LeadershipListener leadershipListener,
       Function<ReplicaListener, Replica> startReplica) {
     this.index = index;
-    this.shard = shard;
     this.thread = thread;
     this.nodeName = nodeName;
     this.leadershipListener = leadershipListener;
+    // The shard's own tasks are the results of its calls, which must not wait behind a backlog.
+    shard = createShard.apply(task -> thread.executeUrgently(() -> runGuarded(task)));
     replica = startReplica.apply(new Listener());
     tickListener =
         () -> {
           runGuarded(shard::tick);
           drained = shard.isDrained();
+          warmingUpWorkers = shard.isWarmingUpWorkers();
           liveHistoryBytes = shard.getLiveHistoryBytes();
           formatVersion = shard.getFormatVersion();
         };
@@ -147,6 +151,11 @@ public final class ShardHost {
     return liveHistoryBytes;
   }
 
+  /** See {@link Shard#isWarmingUpWorkers}. */
+  boolean isWarmingUpWorkers() {
+    return warmingUpWorkers;
+  }
+
   ShardThread getThread() {
     return thread;
   }
@@ -172,7 +181,7 @@ public final class ShardHost {
     if (!replica.hasState()) {
       callback.accept(buildUnavailableResult("has not caught up"));
     } else if (query.getAllowStale()) {
-      thread.execute(() -> shard.submitQuery(query, callback));
+      execute(() -> shard.submitQuery(query, callback));
     } else if (replica.hasBacklog()) {
       callback.accept(buildUnavailableResult("is far behind its leader"));
     } else {

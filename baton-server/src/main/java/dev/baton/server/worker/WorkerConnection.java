@@ -12,6 +12,7 @@ import dev.baton.protocol.Hello;
 import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.WorkerFrame;
 import dev.baton.protocol.WorkerMessage;
+import dev.baton.server.memory.MemoryBudget;
 import dev.baton.server.shard.LocalShards;
 import dev.baton.server.shard.ShardHost;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
@@ -37,6 +38,12 @@ final class WorkerConnection implements WorkerSession {
    */
   private static final int MAX_WRITES_PER_FLUSH = 16;
 
+  /**
+   * Under load, the messages of one interval share a frame, and so a system call and the wake-ups
+   * of this event loop and of the worker's threads.
+   */
+  private static final Duration FLUSH_INTERVAL = Duration.ofMillis(2);
+
   /** After this much input, reading pauses until the shard threads have consumed it. */
   private static final int INPUT_WINDOW_BYTES = 16 << 20;
 
@@ -45,7 +52,7 @@ final class WorkerConnection implements WorkerSession {
   private final Context context;
   private final WorkerEndpoint endpoint;
   private final LocalShards shards;
-  private final OutboundQueue outboundQueue = new OutboundQueue();
+  private final OutboundQueue outboundQueue;
   private final AtomicBoolean flushScheduled = new AtomicBoolean();
   private final SessionLease lease = new SessionLease(System.nanoTime());
   private volatile @Nullable Hello hello;
@@ -53,15 +60,21 @@ final class WorkerConnection implements WorkerSession {
   private volatile long queueingDelayMillis;
   private boolean draining;
   private long timerId;
+  private long flushedAtNanos = System.nanoTime() - FLUSH_INTERVAL.toNanos();
   private int windowBytes;
 
   WorkerConnection(
-      ServerWebSocket socket, Context context, WorkerEndpoint endpoint, LocalShards shards) {
+      ServerWebSocket socket,
+      Context context,
+      WorkerEndpoint endpoint,
+      LocalShards shards,
+      MemoryBudget historyBudget) {
     this.socket = socket;
-    frameWriter = new FrameWriter(socket, this::scheduleFlush);
+    frameWriter = new FrameWriter(socket, () -> runOnEventLoop(this::writeFrames));
     this.context = context;
     this.endpoint = endpoint;
     this.shards = shards;
+    outboundQueue = new OutboundQueue(historyBudget);
   }
 
   void start() {
@@ -84,6 +97,11 @@ final class WorkerConnection implements WorkerSession {
   }
 
   @Override
+  public @Nullable Runnable tryReserveLoad(long historyBytes) {
+    return outboundQueue.tryReserveLoad(historyBytes);
+  }
+
+  @Override
   public void sendMessage(ServerMessage message) {
     if (!closed) {
       outboundQueue.addMessage(message);
@@ -93,12 +111,23 @@ final class WorkerConnection implements WorkerSession {
 
   private void scheduleFlush() {
     if (flushScheduled.compareAndSet(false, true)) {
-      context.runOnContext(_ -> flushMessages());
+      context.runOnContext(
+          _ -> flushMessages(System.nanoTime() - flushedAtNanos < FLUSH_INTERVAL.toNanos()));
     }
   }
 
-  private void flushMessages() {
-    flushScheduled.set(false);
+  /** A busy session is flushed by a timer, until an interval passes without a message. */
+  private void flushMessages(boolean isBusy) {
+    flushedAtNanos = System.nanoTime();
+    if (isBusy && !closed && !outboundQueue.isEmpty()) {
+      context.owner().setTimer(FLUSH_INTERVAL.toMillis(), _ -> flushMessages(/* isBusy= */ true));
+    } else {
+      flushScheduled.set(false);
+    }
+    writeFrames();
+  }
+
+  private void writeFrames() {
     if (outboundQueue.hasOverflowed()) {
       abortSession("over " + OutboundQueue.MAX_QUEUED_BYTES + " bytes are queued for the worker");
     }
@@ -111,13 +140,14 @@ final class WorkerConnection implements WorkerSession {
         lease.restart(System.nanoTime());
         frameWriter.writeNextFragment();
       } else if (outboundQueue.isEmpty()) {
+        outboundQueue.releaseFrame();
         return;
       } else {
         lease.recordActivity();
         startFrame(outboundQueue.removeFrame());
       }
     }
-    scheduleFlush();
+    runOnEventLoop(this::writeFrames);
   }
 
   private void startFrame(Buffer frame) {

@@ -12,6 +12,7 @@ import dev.baton.server.config.SecurityConfig;
 import dev.baton.server.config.SecurityConfig.Mode;
 import dev.baton.server.http.exchange.HttpLimits;
 import dev.baton.server.membership.InitialMembership;
+import dev.baton.server.routing.ShardRouter;
 import dev.baton.server.security.ClusterInitializer;
 import dev.baton.server.security.ServerSecurity;
 import dev.baton.server.security.TestCredentials;
@@ -28,6 +29,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 
 /** The HTTP API on an ephemeral port, in front of a {@link FakeCluster}. */
 final class ApiFixture implements AutoCloseable {
@@ -42,6 +44,11 @@ final class ApiFixture implements AutoCloseable {
   private final Vertx vertx;
 
   ApiFixture(Path directory, Mode mode, HttpLimits limits) throws Exception {
+    this(directory, mode, limits, UnaryOperator.identity());
+  }
+
+  ApiFixture(Path directory, Mode mode, HttpLimits limits, UnaryOperator<ShardRouter> wrapRouter)
+      throws Exception {
     this.directory = directory;
     TestCredentials.initializeCluster(directory);
     Path file = directory.resolve("cluster.yaml");
@@ -53,7 +60,7 @@ final class ApiFixture implements AutoCloseable {
     security = new ServerSecurity(config, "a1");
     var backend =
         new ApiBackend(
-            cluster,
+            wrapRouter.apply(cluster),
             cluster,
             change ->
                 CompletableFuture.completedFuture(

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Records what the API submits, and answers from data that the test sets. */
 final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
@@ -56,6 +57,8 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
   volatile String notReadyReason;
   volatile boolean isProviderPaused;
   volatile ShardSummary summaryFields = ShardSummary.getDefaultInstance();
+  volatile Supplier<ClusterStatus> statusSource = Samples::createStatusWithoutRegionC;
+  volatile boolean dropsQueries;
 
   @Override
   public void submitCommand(int shard, Command command, Consumer<CommandResult> callback) {
@@ -69,7 +72,9 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
   @Override
   public void submitQuery(int shard, Query query, Consumer<QueryResult> callback) {
     queries.add(query);
-    callback.accept(answerQuery(shard, query).build());
+    if (!dropsQueries) {
+      callback.accept(answerQuery(shard, query).build());
+    }
   }
 
   private QueryResult.Builder answerQuery(int shard, Query query) {
@@ -144,7 +149,7 @@ final class FakeCluster implements ShardRouter, ClusterMonitor, EffectGateway {
 
   @Override
   public ClusterStatus getStatus() {
-    return Samples.createStatusWithoutRegionC();
+    return statusSource.get();
   }
 
   @Override

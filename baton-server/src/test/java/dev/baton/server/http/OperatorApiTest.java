@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.baton.protocol.EffectSummary;
-import dev.baton.protocol.ListTasks;
 import dev.baton.protocol.Outcome;
 import dev.baton.protocol.ResolveEffect;
 import dev.baton.protocol.ResultCode;
 import dev.baton.protocol.ShardSummary;
+import dev.baton.protocol.TaskFilter;
 import dev.baton.protocol.TaskState;
 import dev.baton.server.config.SecurityConfig.Mode;
 import dev.baton.server.http.exchange.HttpLimits;
@@ -57,22 +57,16 @@ class OperatorApiTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "true, RESULT_CODE_OK, 70, 70",
-    "true, RESULT_CODE_DUPLICATE, 70, 0",
-    "false, RESULT_CODE_OK, 0, 0"
-  })
-  void decidesLossThatTheSummaryDoesNotShowYet(
-      boolean isSupported, ResultCode code, int expectedCommandCount, int expectedShardCount)
+  @CsvSource({"RESULT_CODE_OK, 70", "RESULT_CODE_DUPLICATE, 0"})
+  void decidesLossThatTheSummaryDoesNotShowYet(ResultCode code, int expectedShardCount)
       throws Exception {
-    api.cluster.summaryFields =
-        ShardSummary.newBuilder().setLossDecisionSupported(isSupported).build();
+
     api.cluster.commandCode = code;
 
     var response = api.sendRequest("POST", "/v1/cluster/confirm-disks", "{\"reason\":\"test\"}");
 
     assertThat(parseJson(response.body()).path("shards")).hasSize(expectedShardCount);
-    assertThat(api.cluster.commands).hasSize(expectedCommandCount);
+    assertThat(api.cluster.commands).hasSize(FakeCluster.SHARD_COUNT);
   }
 
   @Test
@@ -132,7 +126,7 @@ class OperatorApiTest {
   void passesTaskFiltersToTheShardsAndRefusesUnknownOnes() throws Exception {
     api.getJson("/v1/tasks?state=compensation_failed&type=plan&label=a=b=c;d&label=e:f");
 
-    ListTasks filter = api.cluster.queries.getLast().getListTasks();
+    TaskFilter filter = api.cluster.queries.getLast().getListTasks().getFilter();
     assertThat(filter.getState()).isEqualTo(TaskState.TASK_STATE_COMPENSATION_FAILED);
     assertThat(filter.getType()).isEqualTo("plan");
     assertThat(filter.getLabelsMap()).isEqualTo(Map.of("a", "b=c;d", "e", "f"));

@@ -75,7 +75,8 @@ final class Samples {
         "a1",
         List.of(createNode("a", true), createNode("b", true), createNode("c", false)),
         List.of(new ShardInfo(0, "a1", 2, List.of("a1", "b1", "c1"))),
-        List.of(new WorkerInfo("<i>worker</i>", "b", List.of(type), List.of("a1", "b1"))),
+        List.of(
+            new WorkerInfo("<i>worker</i>", "b", List.of(type), List.of("a1", "b1"), "0.2.0", 4)),
         Membership.getDefaultInstance());
   }
 
@@ -113,6 +114,7 @@ final class Samples {
         counters.build(),
         isReachable ? region : "",
         0,
-        Map.of("node", Instant.parse("2100-01-01T00:00:00Z").toEpochMilli()));
+        Map.of("node", Instant.parse("2100-01-01T00:00:00Z").toEpochMilli()),
+        isReachable ? "0.2.0" : null);
   }
 }

@@ -35,13 +35,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class WorkerEndpointTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final Hello HELLO =
       Hello.newBuilder()
-          .setFormatVersion(FormatVersions.WORKER_PROTOCOL)
+          .setFormatVersion(FormatVersions.WORKER_PROTOCOL.newest())
           .setWorkerName("worker-1")
           .setRegion("a")
           .build();
@@ -127,13 +128,27 @@ class WorkerEndpointTest {
     assertSessionEnds("drained");
   }
 
+  @ParameterizedTest
+  @CsvSource({"0,3,3", "0,4,4", "3,99,4"})
+  void selectsNewestVersionThatBothEndsSpeak(
+      int oldestVersion, int newestVersion, int expectedVersion) {
+    Hello.Builder hello =
+        HELLO.toBuilder().setOldestFormatVersion(oldestVersion).setFormatVersion(newestVersion);
+
+    sendMessage(connectWorker(), WorkerMessage.newBuilder().setHello(hello));
+
+    await().atMost(TIMEOUT).until(() -> !receivedMessages.isEmpty());
+    assertThat(receivedMessages.element().getWelcome().getFormatVersion())
+        .isEqualTo(expectedVersion);
+  }
+
   @Test
   void refusesOtherFormatVersion() {
     Hello hello = HELLO.toBuilder().setFormatVersion(99).build();
 
     sendMessage(connectWorker(), WorkerMessage.newBuilder().setHello(hello));
 
-    assertSessionEnds("format_version=99, expected 3");
+    assertSessionEnds("format_version=99, expected 3 to 4");
   }
 
   @Test

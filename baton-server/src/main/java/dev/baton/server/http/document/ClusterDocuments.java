@@ -45,6 +45,7 @@ public final class ClusterDocuments {
     json.writeStringField("name", node.name());
     json.writeStringField("region", node.region());
     json.writeStringField("address", node.address());
+    json.writeStringField("version", node.release());
     json.writeStringField("state", EnumNames.MEMBER_STATES.getName(node.state()));
     json.writeBooleanField("reachable", node.reachable());
     json.writeBooleanField("ready", node.ready());
@@ -88,6 +89,8 @@ public final class ClusterDocuments {
   private static void writeWorker(JsonOutput json, WorkerInfo worker) throws IOException {
     json.writeStringField("name", worker.name());
     json.writeStringField("region", worker.region());
+    json.writeStringField("version", worker.release());
+    json.writeNumberField("format_version", worker.formatVersion());
     json.writeObjects("task_types", worker.taskTypes(), ClusterDocuments::writeTaskType);
     json.writeScalars("nodes", worker.nodeNames());
   }

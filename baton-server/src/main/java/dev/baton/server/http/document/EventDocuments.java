@@ -43,12 +43,17 @@ public final class EventDocuments {
       }
       case STATE_CHANGED -> writeStateChange(json, event.getStateChanged(), includePayloads);
       case EFFECT_CONFLICTED -> writeConflict(json, event.getEffectConflicted(), includePayloads);
+      case STEPS_DISCARDED -> {
+        json.writeNumberField("first_step_index", event.getStepsDiscarded().getFirstStepIndex());
+        json.writeNumberField("end_step_index", event.getStepsDiscarded().getEndStepIndex());
+        json.writeAttribution("requested_by", event.getStepsDiscarded().getAttribution());
+      }
       case KIND_NOT_SET -> {}
     }
   }
 
   /** Returns a negative value for an event that concerns no step. */
-  static int getStepIndex(HistoryEvent event) {
+  public static int getStepIndex(HistoryEvent event) {
     return switch (event.getKindCase()) {
       case STEP_SCHEDULED -> event.getStepScheduled().getStepIndex();
       case STEP_COMPLETED -> event.getStepCompleted().getStepIndex();

@@ -3,6 +3,7 @@ package dev.baton.server.http.document;
 import dev.baton.protocol.Interruption;
 import dev.baton.protocol.ProviderRequest;
 import dev.baton.protocol.ProviderResponse;
+import dev.baton.protocol.ReplyHeaders;
 import dev.baton.protocol.StepCompleted;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepResult;
@@ -57,6 +58,9 @@ final class StepFields {
       json.writeBooleanField("body_omitted", true);
     }
     if (includePayloads) {
+      if (response.getHeadersCount() > 0) {
+        json.writeTextMap("headers", ReplyHeaders.convertToMap(response));
+      }
       json.writePayload("body", response.getBody());
     }
   }

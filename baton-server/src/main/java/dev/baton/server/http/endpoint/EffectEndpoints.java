@@ -78,17 +78,19 @@ public final class EffectEndpoints {
   }
 
   public Future<ApiResponse> getEffect(ApiRequest request) {
-    return findEffect(request.getPathParameter("effect_key")).compose(this::readEvidence);
+    return findEffect(request.getPathParameter("effect_key"))
+        .compose(effect -> readEvidence(request, effect));
   }
 
-  private Future<ApiResponse> readEvidence(EffectSummary effect) {
+  private Future<ApiResponse> readEvidence(ApiRequest request, EffectSummary effect) {
     if (isExpiredConflict(effect)) {
       return Future.succeededFuture(
           ApiResponse.createJson(200, json -> EffectDocuments.writeExpiredConflict(json, effect)));
     }
-    return shards
-        .readTask(effect.getStep().getTaskId())
-        .compose(task -> renderEvidence(task, effect));
+    boolean includePayloads = request.getPrincipal().mayReadPayloads();
+    return HistoryPager.readStepEvents(
+            shards, request.getMemory(), effect.getStep(), includePayloads)
+        .compose(task -> renderEvidence(task, effect, includePayloads));
   }
 
   /** A search returns a conflict's record, which has a reason, only if no history has the key. */
@@ -134,7 +136,7 @@ public final class EffectEndpoints {
     Future<String> expectedConflict =
         acknowledgement.hasExpectedConflict()
             ? Future.succeededFuture(acknowledgement.getExpectedConflict())
-            : ExpectedConflicts.findDefaultConflict(shards, effect);
+            : ExpectedConflicts.findDefaultConflict(shards, request.getMemory(), effect);
     return expectedConflict
         .compose(
             conflict -> {
@@ -218,7 +220,8 @@ public final class EffectEndpoints {
         .build();
   }
 
-  private static Future<ApiResponse> renderEvidence(TaskSnapshot task, EffectSummary effect) {
+  private static Future<ApiResponse> renderEvidence(
+      TaskSnapshot task, EffectSummary effect, boolean includePayloads) {
     StepId step = effect.getStep();
     if (task.getSummary().getInstance() != step.getInstance()) {
       throw new ApiException(
@@ -226,10 +229,11 @@ public final class EffectEndpoints {
           "The retention of the effect's task has passed, and id=%s names a later task."
               .formatted(step.getTaskId()));
     }
-    return Offloading.processBytes(
+    return Offloading.renderHistory(
         task.getSerializedSize(),
         () ->
-            ApiResponse.createJson(200, json -> EffectDocuments.writeEvidence(json, task, effect)));
+            ApiResponse.createJson(
+                200, json -> EffectDocuments.writeEvidence(json, task, effect, includePayloads)));
   }
 
   private static ApiResponse renderResolved(String effectKey, EffectResolver.Result result) {

@@ -26,17 +26,23 @@ import dev.baton.protocol.TaskHash;
 import dev.baton.protocol.TaskSnapshot;
 import dev.baton.server.http.exchange.ApiException;
 import dev.baton.server.http.exchange.ErrorCode;
-import dev.baton.server.http.exchange.Offloading;
+import dev.baton.server.memory.MemoryBudget;
 import dev.baton.server.routing.ShardRouter;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /**
  * Calls shards from a Vert.x context, on which its futures complete. A refusal fails the future
  * with an {@link ApiException}.
  */
 public final class ShardClient {
+  /** Bounds the results that wait for an event loop. A history page counts toward its request. */
+  private static final MemoryBudget QUEUE_BUDGET =
+      new MemoryBudget(MemoryBudget.DEFAULT_CAPACITY_BYTES);
+
   private final ShardRouter router;
   private final int shardCount;
 
@@ -68,26 +74,52 @@ public final class ShardClient {
   }
 
   Future<QueryResult> submitQuery(int shard, Query.Builder query) {
-    var reply = new CompletableFuture<QueryResult>();
-    router.submitQuery(shard, query.build(), reply::complete);
-    return Offloading.receiveMessage(reply)
-        .map(
+    MemoryBudget.Reservation reservation = QUEUE_BUDGET.createReservation();
+    return submitQuery(
+            shard,
+            query,
             result -> {
-              if (result.getCode() != ResultCode.RESULT_CODE_OK) {
-                throw convertRefusal(result.getCode(), result.getMessage());
+              if (!reservation.tryResize(result.getSerializedSize())) {
+                throw new ApiException(
+                    ErrorCode.OVERLOADED,
+                    "The query results that wait for an event loop would exceed the server's limit of %d bytes"
+                        .formatted(QUEUE_BUDGET.getLimitBytes(result.getSerializedSize())));
               }
-              return result;
-            });
+            })
+        .andThen(_ -> reservation.release());
   }
 
-  /** Reads a task with all its events, linearizably. */
-  Future<TaskSnapshot> readTask(String taskId) {
-    return readTask(GetTask.newBuilder().setTaskId(taskId), /* allowStale= */ false);
-  }
-
-  Future<TaskSnapshot> readTask(GetTask.Builder read, boolean allowStale) {
+  /**
+   * Passes the page's size to {@code admitPage} on the thread that delivers it. If that throws, the
+   * page is dropped, so only admitted pages wait for an event loop.
+   */
+  Future<TaskSnapshot> readPage(GetTask read, boolean allowStale, IntConsumer admitPage) {
     var query = Query.newBuilder().setAllowStale(allowStale).setGetTask(read);
-    return submitQuery(getShard(read.getTaskId()), query).map(QueryResult::getTask);
+    return submitQuery(
+            getShard(read.getTaskId()),
+            query,
+            result -> admitPage.accept(result.getTask().getSerializedSize()))
+        .map(QueryResult::getTask);
+  }
+
+  private Future<QueryResult> submitQuery(
+      int shard, Query.Builder query, Consumer<QueryResult> admitResult) {
+    var reply = new CompletableFuture<QueryResult>();
+    router.submitQuery(
+        shard,
+        query.build(),
+        result -> {
+          try {
+            if (result.getCode() != RESULT_CODE_OK) {
+              throw convertRefusal(result.getCode(), result.getMessage());
+            }
+            admitResult.accept(result);
+            reply.complete(result);
+          } catch (ApiException refusal) {
+            reply.completeExceptionally(refusal);
+          }
+        });
+    return Future.fromCompletionStage(reply, Vertx.currentContext());
   }
 
   /**

@@ -18,11 +18,17 @@ public final class ApiRequest {
   private final RoutingContext context;
   private final Principal principal;
   private final byte[] body;
+  private final RequestMemory memory;
 
-  ApiRequest(RoutingContext context, Principal principal, byte[] body) {
+  ApiRequest(RoutingContext context, Principal principal, byte[] body, RequestMemory memory) {
     this.context = context;
     this.principal = principal;
     this.body = body;
+    this.memory = memory;
+  }
+
+  public RequestMemory getMemory() {
+    return memory;
   }
 
   public Principal getPrincipal() {
@@ -94,6 +100,10 @@ public final class ApiRequest {
   /** Returns a boolean query parameter that is true by default. */
   public boolean isEnabled(String name) {
     return Boolean.parseBoolean(getQueryChoice(name, List.of("true", "false")));
+  }
+
+  public boolean includesPayloads() {
+    return isEnabled("include_payloads") && principal.mayReadPayloads();
   }
 
   /** Parses a body that is any JSON value. */

@@ -5,7 +5,6 @@ import { getJson } from "./api.js";
 import {
   createBadge,
   createButton,
-  createEffectLink,
   createElement,
   createField,
   createIncompleteNotice,
@@ -16,8 +15,14 @@ import {
   formatCount,
   updateChildren,
 } from "./dom.js";
+import { createEffectLink } from "./effect.js";
 import { PagedTable } from "./paged-table.js";
-import { createAcknowledgeButton, createResolveButton } from "./resolution.js";
+import {
+  createAcknowledgeButton,
+  createResolveButton,
+  mayAcknowledgeConflicts,
+  mayResolveEffects,
+} from "./resolution.js";
 
 const EFFECTS_PER_REQUEST = 5_000;
 const MAX_LOADED_COUNT = 100_000;
@@ -53,7 +58,7 @@ export function showEffectList(page, state, parameters) {
     } while (isLoading && page.isOpen);
     isRefresh = true;
   };
-  page.pollTask(loadEffects, [list.element]);
+  page.pollTask([list.element], loadEffects);
 }
 
 class EffectList {
@@ -138,7 +143,7 @@ class EffectList {
   }
 
   #renderActions() {
-    if (this.#state !== "unresolved") {
+    if (this.#state !== "unresolved" || !mayResolveEffects()) {
       return;
     }
     // A query has no key, and cannot be resolved.
@@ -179,8 +184,13 @@ class EffectList {
       return {
         ...sharedColumns,
         "Saved outcome": (effect) => createBadge(effect.saved_outcome),
-        Actions: (effect) => createAcknowledgeButton(effect.effect_key, effect.reason),
+        ...(mayAcknowledgeConflicts() && {
+          Actions: (effect) => createAcknowledgeButton(effect, effect.reason),
+        }),
       };
+    }
+    if (!mayResolveEffects()) {
+      return sharedColumns;
     }
     return {
       "": (effect) => effect.effect_key && this.#createCheckbox(effect.effect_key),

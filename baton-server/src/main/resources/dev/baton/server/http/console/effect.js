@@ -3,6 +3,7 @@
 import { encodePath, getJson } from "./api.js";
 import {
   createElement,
+  createLink,
   createNotice,
   createProperties,
   createTaskLink,
@@ -10,20 +11,25 @@ import {
   formatAttribution,
   updateChildren,
 } from "./dom.js";
-import { createAcknowledgeButton, createResolveButton, describeStep } from "./resolution.js";
+import { convertStepToEffect, createAcknowledgeButton, createResolveButton } from "./resolution.js";
+import { isPermitted } from "./session.js";
 import { Timeline, formatRequest, renderResult, renderStepState } from "./timeline.js";
+
+export function createEffectLink(key) {
+  const label = createElement("code", {}, key);
+  return isPermitted("getEffect") ? createLink(label, "effect", { key }) : label;
+}
 
 export function showEffect(page, { key }) {
   const summary = createElement("div");
   const timeline = new Timeline({ expandsPayloads: true, loadPayloads: async (event) => event });
   page.append(createElement("h1", {}, `Effect ${key}`), summary, timeline.element);
-  const updateEffect = async () => {
+  page.pollTask([summary, timeline.element], async () => {
     const effect = await getJson(encodePath`v1/effects/${key}`);
     const notice = effect.step.state !== "completed" && (await loadPauseNotice(effect.step.provider));
     updateChildren(summary, notice, renderSummary(effect.task_id, effect.step, effect.conflict));
     timeline.setEvents(effect.events);
-  };
-  page.pollTask(updateEffect, [summary, timeline.element]);
+  });
 }
 
 async function loadPauseNotice(providerName) {
@@ -39,6 +45,7 @@ async function loadPauseNotice(providerName) {
 }
 
 function renderSummary(taskId, step, conflict) {
+  const effect = convertStepToEffect(taskId, step);
   return [
     createProperties({
       State: renderStepState(step),
@@ -52,8 +59,8 @@ function renderSummary(taskId, step, conflict) {
     }),
     createToolbar(
       step.state !== "completed" &&
-        createResolveButton("Resolve", [describeStep(taskId, step)], { className: "primary" }),
-      step.conflicted && createAcknowledgeButton(step.effect_key, conflict),
+        createResolveButton("Resolve", [effect], { className: "primary" }),
+      step.conflicted && createAcknowledgeButton(effect, conflict),
     ),
   ];
 }

@@ -1,14 +1,20 @@
 import { createElement, createNotice, createTime, updateChildren } from "./dom.js";
+import { renderRegionLinks } from "./session.js";
 
 const POLL_INTERVAL_MILLIS = 2_000;
 const MAX_POLL_INTERVAL_MILLIS = 30_000;
 
+/** A request to a server that has lost power fails only at its much longer timeout. */
+const STALE_AFTER_PENDING_MILLIS = 3_000;
+
 /** The content and background work of one view, until the user leaves it. */
 export class Page {
-  #errorArea = createElement("div");
+  #noticeArea = createElement("div", { className: "page-notices" });
   #errorsByTask = new Map();
-  #updateTimesByTask = new Map();
-  #root = createElement("div", {}, this.#errorArea);
+
+  /** The time of the last success of each polled task whose elements are stale. */
+  #staleTimesByTask = new Map();
+  #root = createElement("div", {}, this.#noticeArea);
 
   constructor(container) {
     container.replaceChildren(this.#root);
@@ -22,47 +28,70 @@ export class Page {
     this.#root.append(...elements);
   }
 
-  /**
-   * Shows the error of `task` until the same task has succeeded. Meanwhile the `elements` that it
-   * renders are marked as stale and accept no input.
-   */
-  async runTask(task, elements = []) {
+  /** Shows the error of `task` until the same task has succeeded. Returns whether it has. */
+  async runTask(task) {
     try {
       await task();
       this.#errorsByTask.delete(task);
-      this.#updateTimesByTask.set(task, Date.now());
     } catch (error) {
-      this.#errorsByTask.set(task, error.message);
+      this.#errorsByTask.set(task, error);
     }
-    for (const element of elements) {
-      element.inert = element.classList.toggle("stale", this.#errorsByTask.has(task));
-    }
-    const messages = [...new Set(this.#errorsByTask.values())];
-    const staleTimes = [...this.#errorsByTask.keys()].flatMap(
-      (failedTask) => this.#updateTimesByTask.get(failedTask) ?? [],
-    );
-    updateChildren(
-      this.#errorArea,
-      messages.map((message) => createNotice("failure", message)),
-      staleTimes.length > 0 &&
-        createNotice(
-          "warning",
-          "The values below may be outdated. They were read at ",
-          createTime(new Date(Math.min(...staleTimes)).toISOString()),
-        ),
-    );
+    this.#renderNotices();
+    return !this.#errorsByTask.has(task);
   }
 
-  /** Repeats a slow task, such as loading a large backlog, less often. */
-  async pollTask(task, elements) {
+  /**
+   * Repeats `task`, which updates `elements`. They are marked as stale while it fails or is late,
+   * and accept no input while it fails. A slow task, such as loading a backlog, runs less often.
+   */
+  async pollTask(elements, task) {
+    let updatedAtMillis;
+    let durationMillis = 0;
+    const setStale = (isStale) => {
+      for (const element of elements) {
+        element.classList.toggle("stale", isStale);
+        element.inert = this.#errorsByTask.has(task);
+      }
+      if (isStale && updatedAtMillis) {
+        this.#staleTimesByTask.set(task, updatedAtMillis);
+      } else {
+        this.#staleTimesByTask.delete(task);
+      }
+      this.#renderNotices();
+    };
     while (this.isOpen) {
       const startMillis = performance.now();
-      await this.runTask(task, elements);
+      const lateAfterMillis = STALE_AFTER_PENDING_MILLIS + 2 * durationMillis;
+      const timer = updatedAtMillis && setTimeout(setStale, lateAfterMillis, true);
+      const hasSucceeded = await this.runTask(task);
+      clearTimeout(timer);
+      durationMillis = performance.now() - startMillis;
+      if (hasSucceeded) {
+        updatedAtMillis = Date.now();
+      }
+      setStale(!hasSucceeded);
       const intervalMillis = Math.min(
-        Math.max(POLL_INTERVAL_MILLIS, 4 * (performance.now() - startMillis)),
+        Math.max(POLL_INTERVAL_MILLIS, 4 * durationMillis),
         MAX_POLL_INTERVAL_MILLIS,
       );
       await new Promise((resolve) => setTimeout(resolve, intervalMillis));
     }
+  }
+
+  #renderNotices() {
+    const errors = [...this.#errorsByTask.values()];
+    const messages = [...new Set(errors.map((error) => error.message))];
+    const staleTimes = [...this.#staleTimesByTask.values()];
+    const staleText = staleTimes.length > 0 && [
+      "The gray values may be outdated. They were read at ",
+      createTime(Math.min(...staleTimes)),
+      ".",
+    ];
+    const links = (staleText || errors.some((error) => error.isUnavailable)) && renderRegionLinks();
+    updateChildren(
+      this.#noticeArea,
+      messages.map((message) => createNotice("failure", message)),
+      (staleText || links) && createNotice("warning", staleText, links),
+    );
   }
 }

@@ -3,37 +3,52 @@
 import { openActionDialog } from "./action-dialog.js";
 import { encodePath, parseJson, postJson } from "./api.js";
 import { createButton, createElement, createField, createSelect, formatCount } from "./dom.js";
+import { createPreviewTable } from "./paged-table.js";
+import { isPermitted } from "./session.js";
 
 const MAX_KEYS_PER_REQUEST = 500;
 const MAX_BODY_BYTES_PER_REQUEST = 2 ** 21;
 const MAX_NAMED_COUNT = 10;
-const OUTCOME_LABELS = {
-  "": "Select…",
-  succeeded: "succeeded: the provider applied it",
-  declined: "declined: the provider refused it",
-  not_applied: "not_applied: it did not and will not take effect",
+const OUTCOME_LABELS = new Map([
+  ["", "Select…"],
+  ["succeeded", "succeeded: the provider applied it"],
+  ["declined", "declined: the provider refused it"],
+  ["not_applied", "not_applied: it did not and will not take effect"],
+]);
+const PREVIEW_COLUMNS = {
+  Task: (effect) => effect.task_id,
+  Step: (effect) => effect.step_name,
+  Provider: (effect) => effect.provider,
+  "Effect key": (effect) => createElement("code", {}, effect.effect_key),
 };
 
-/** Returns a task's step in the form of a listed effect. */
-export const describeStep = (taskId, step) => ({ ...step, task_id: taskId, step_name: step.name });
+export const mayResolveEffects = () => isPermitted("resolveEffects");
+export const mayAcknowledgeConflicts = () => isPermitted("acknowledgeConflict");
+
+/** Returns the effect of `step` with the fields that /v1/effects gives it. */
+export function convertStepToEffect(taskId, { name, provider, effect_key }) {
+  return { task_id: taskId, step_name: name, provider, effect_key };
+}
 
 export function createResolveButton(label, effects, properties) {
-  return createButton(label, () => openResolveDialog(effects), properties);
+  return mayResolveEffects() && createButton(label, () => openResolveDialog(effects), properties);
 }
 
 /** `conflict` is the reason that the page shows. The server refuses to remove another one. */
-export function createAcknowledgeButton(effectKey, conflict) {
-  return createButton("Acknowledge", () =>
+export function createAcknowledgeButton(effect, conflict) {
+  const effectKey = effect.effect_key;
+  const onclick = () =>
     openActionDialog({
       title: `Acknowledge the ${conflict ?? "conflict"} of ${effectKey}`,
       description:
         "The provider's result contradicts the saved outcome: it applied this effect " +
         "(late_success), accepted it (late_acceptance) or declined it (late_decline). Correct " +
         "that at the provider first. Acknowledging only removes the effect from the list.",
+      fields: createPreviewTable("Effects to acknowledge", [effect], PREVIEW_COLUMNS),
       submit: (values) =>
         postJson(encodePath`v1/effects/${effectKey}/acknowledge`, { ...values, conflict }),
-    }),
-  );
+    });
+  return mayAcknowledgeConflicts() && createButton("Acknowledge", onclick);
 }
 
 function truncateList(texts) {
@@ -69,7 +84,8 @@ function openResolveDialog(effects) {
       "Look up each effect key in the provider's records first. The task continues with this " +
       "outcome at once, and it cannot be changed.",
     fields: [
-      renderSelection(effects),
+      effects.length > 1 && renderSelection(effects),
+      createPreviewTable("Effects to resolve", effects, PREVIEW_COLUMNS),
       createField("Outcome", createSelect({ name: "outcome", required: true }, OUTCOME_LABELS)),
       createField("Status code (optional)", statusCodeInput),
       createField(

@@ -1,0 +1,71 @@
+// Everything on the overview that needs an operator.
+
+import { createLink, createNotice, formatCount } from "./dom.js";
+
+/** The same as in the alert BatonCertificateExpiring. */
+const CERTIFICATE_WARNING_MILLIS = 30 * 24 * 60 * 60 * 1000;
+
+/** `cluster` is the document of /v1/cluster. */
+export function renderClusterNotices(cluster) {
+  const regions = [...Map.groupBy(cluster.nodes, (node) => node.region)];
+  const leaderlessCount = cluster.shards.filter((shard) => !shard.leader).length;
+  const failures = [
+    ...regions
+      .filter(([, nodes]) => nodes.every((node) => !node.reachable))
+      .map(([name]) => `Region ${name} is unreachable from server ${cluster.observer}.`),
+    leaderlessCount > 0 && `${leaderlessCount} of ${cluster.shards.length} shards have no leader.`,
+    cluster.workers.length === 0 && "No worker is connected, so no task can make progress.",
+    ...cluster.nodes.flatMap(describeExpiringCertificates),
+  ];
+  const warnings = cluster.nodes
+    .filter((node) => node.incomplete_replica_count > 0)
+    .map(
+      (node) =>
+        `Server ${node.name} is still copying the histories of ${node.incomplete_replica_count} shards.`,
+    );
+  return [
+    failures.filter(Boolean).map((text) => createNotice("failure", text)),
+    warnings.map((text) => createNotice("warning", text)),
+  ];
+}
+
+/** `counts` is the document of /v1/providers. */
+export function renderTaskNotices(counts) {
+  const createCountNotice = (label, count, viewName, parameters) =>
+    count > 0 &&
+    createNotice("warning", createLink(`${label}: ${formatCount(count)}`, viewName, parameters));
+  return [
+    counts.unconfirmed_shard_count > 0 &&
+      createNotice(
+        "failure",
+        `Data may be lost: ${counts.unconfirmed_shard_count} shards may be restored copies, and hold ` +
+          'the calls that are unsafe to repeat. If no disk was restored, run "baton cluster ' +
+          'confirm-disks". Otherwise run "baton cluster accept-data-loss".',
+      ),
+    createCountNotice("Suspended tasks", counts.suspended_task_count, "tasks", {
+      state: "suspended",
+    }),
+    createCountNotice("Failed compensations", counts.compensation_failed_task_count, "tasks", {
+      state: "compensation_failed",
+    }),
+    counts.providers.map(({ name, conflicted_count }) =>
+      createCountNotice(`Conflicted effects of ${name}`, conflicted_count, "conflicted", {
+        provider: name,
+      }),
+    ),
+    counts.tasks_without_worker.map(({ type, type_version = "", task_count }) =>
+      createCountNotice(
+        `Tasks waiting for a worker of type ${type}${type_version && ` v${type_version}`}`,
+        task_count,
+        "tasks",
+        { type, type_version },
+      ),
+    ),
+  ];
+}
+
+function describeExpiringCertificates(node) {
+  return Object.entries(node.certificate_expiries ?? {})
+    .filter(([, expiry]) => Date.parse(expiry) < Date.now() + CERTIFICATE_WARNING_MILLIS)
+    .map(([name, expiry]) => `The ${name} certificate of ${node.name} expires at ${expiry}.`);
+}

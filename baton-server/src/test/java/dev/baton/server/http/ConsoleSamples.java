@@ -1,0 +1,76 @@
+package dev.baton.server.http;
+
+import com.google.protobuf.ByteString;
+import dev.baton.protocol.CallCounters;
+import dev.baton.protocol.MemberState;
+import dev.baton.protocol.ShardSummary;
+import dev.baton.protocol.StepDefinition;
+import dev.baton.protocol.StepKind;
+import dev.baton.protocol.TaskSnapshot;
+import dev.baton.protocol.TaskState;
+import dev.baton.protocol.TaskType;
+import dev.baton.protocol.TaskTypeCount;
+import dev.baton.server.cluster.ClusterStatus;
+import dev.baton.server.cluster.ClusterStatus.NodeInfo;
+import java.util.List;
+import java.util.Map;
+
+/** The states of {@link FakeCluster} that only the console's tests need. */
+final class ConsoleSamples {
+  private ConsoleSamples() {}
+
+  /** Returns the task of {@link Samples#createTask} with a third step, which waits for a signal. */
+  static TaskSnapshot createWaitingTask(String taskId, TaskState state) {
+    var task = Samples.createTask(taskId, ByteString.copyFromUtf8("{}")).toBuilder();
+    int sequence = task.getEventsCount();
+    task.getSummaryBuilder().setState(state);
+    task.addEventsBuilder()
+        .setSequence(sequence)
+        .setTimeMillis(4000)
+        .setOwnerEpoch(7)
+        .getStepScheduledBuilder()
+        .setStepIndex(2)
+        .setDefinition(
+            StepDefinition.newBuilder()
+                .setName("approve")
+                .setKind(StepKind.STEP_KIND_SIGNAL)
+                .setSignalName("manager/approval"));
+    return task.build();
+  }
+
+  static ShardSummary createSummaryWithHaltedTasks() {
+    return ShardSummary.newBuilder()
+        .setDataLossSuspected(true).setSuspendedTaskCount(20)
+        .setCompensationFailedTaskCount(2)
+        .putConflictedCountsByProvider("card", 1)
+        .addTasksWithoutWorker(createTypeCount("refund", 0, 4))
+        .addTasksWithoutWorker(createTypeCount("booking", 2, 3))
+        .build();
+  }
+
+static ClusterStatus createHealthyStatus() {
+return createStatus(createNode("a", 0, Map.of()), createNode("b", 0, Map.of()), createNode("c", 0, Map.of()));
+}
+
+static ClusterStatus createDegradedStatus() {
+return createStatus(createNode("a", 0, Map.of()), createNode("b", 0, Map.of("node", 1_000L)), createNode("c", 2, Map.of()));
+}
+
+  private static TaskTypeCount createTypeCount(String name, int version, int taskCount) {
+    return TaskTypeCount.newBuilder()
+        .setType(TaskType.newBuilder().setName(name).setVersion(version))
+        .setTaskCount(taskCount)
+        .build();
+  }
+
+  private static ClusterStatus createStatus(NodeInfo... nodes) {
+    ClusterStatus base = Samples.createStatusWithoutRegionC();
+    return new ClusterStatus(
+        base.observerName(), List.of(nodes), base.shards(), base.workers(), base.membership());
+  }
+
+private static NodeInfo createNode(String region, int incompleteReplicaCount, Map<String, Long> certificateExpiriesMillis) {
+return new NodeInfo(region + "1", region, "127.0.0.1:" + Map.of("a", 7100, "b", 7200, "c", 7300).get(region),
+MemberState.MEMBER_STATE_ACTIVE, /* reachable= */ true, /* ready= */ true, /* draining= */ false, /* replicaCount= */ 1, /* leaderCount= */ 0, List.of(), CallCounters.getDefaultInstance(), region, incompleteReplicaCount, certificateExpiriesMillis, "0.2.0");
+}
+}

@@ -1,0 +1,37 @@
+package dev.baton.server.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ThreadAssignerTest {
+  private static final int SHARD_COUNT = 24;
+  private static final List<String> LEADER_NAMES = List.of("a1", "b1", "c1");
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 6, 8})
+  void spreadsTheShardsOfEachLeaderAndBalancesTheThreads(int threadCount) {
+    var assigner = new ThreadAssigner(threadCount);
+    SetMultimap<String, Integer> threadsByLeader = HashMultimap.create();
+    Multiset<Integer> shardCounts = HashMultiset.create();
+
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      String leaderName = LEADER_NAMES.get(shard % LEADER_NAMES.size());
+      int threadIndex = assigner.assignShard(shard, leaderName);
+      threadsByLeader.put(leaderName, threadIndex);
+      shardCounts.add(threadIndex);
+    }
+
+    assertThat(LEADER_NAMES)
+        .allSatisfy(name -> assertThat(threadsByLeader.get(name)).hasSize(threadCount));
+    assertThat(shardCounts.entrySet())
+        .extracting(Multiset.Entry::getCount)
+        .containsOnly(SHARD_COUNT / threadCount);
+  }
+}
