@@ -21,6 +21,9 @@ record Frame(byte type, int serviceId, long requestId, ByteString payload) {
   /** Fails a request or refuses a HELLO. The payload is the cause in UTF-8. */
   static final byte ERROR = 5;
 
+  /** A request that gets no reply. */
+  static final byte MESSAGE = 6;
+
   static final int MAX_PAYLOAD_BYTES = 96 << 20;
   static final int HEADER_BYTES = 2 + Long.BYTES;
 

@@ -54,6 +54,8 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
           .whenComplete(
               (reply, error) ->
                   context.writeAndFlush(createReply(context, requestId, reply, error).encode()));
+    } else if (senderName != null && frame.type() == Frame.MESSAGE) {
+      services.dispatchRequest(senderName, frame.serviceId(), frame.payload());
     } else if (senderName != null && frame.type() == Frame.KEEPALIVE) {
       sendKeepalive(context);
     } else {

@@ -137,6 +137,15 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
         : route.sendRequest(lane, orderingKey, serviceId, request, timeout);
   }
 
+  @Override
+  public void sendMessage(
+      String nodeName, Lane lane, int orderingKey, int serviceId, ByteString message) {
+    Route route = routes.get(nodeName);
+    if (route != null && message.size() <= Frame.MAX_PAYLOAD_BYTES) {
+      route.sendMessage(lane, orderingKey, serviceId, message);
+    }
+  }
+
   /** Returns more than a day for a node that has never answered or is not a peer. */
   @Override
   public Duration getSilenceDuration(String nodeName) {

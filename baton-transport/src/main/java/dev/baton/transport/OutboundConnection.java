@@ -58,6 +58,7 @@ final class OutboundConnection {
   private volatile boolean established;
   private volatile int silentTicks;
   private int idleTicks;
+  private boolean hasUnansweredMessage;
   private volatile long lastReadNanos = Peer.NEVER_NANOS;
   private String lastCloseCause = "";
 
@@ -120,16 +121,46 @@ final class OutboundConnection {
     } else if (pendingRequests.getCount() >= MAX_PENDING_COUNT) {
       discardRequest(buffer, future, MAX_PENDING_COUNT + " requests are pending");
     } else {
-      int byteCount = buffer.readableBytes();
       pendingRequests.addRequest(requestId, future, timeout);
-      channel.writeAndFlush(buffer).addListener(_ -> queuedBytes.addAndGet(-byteCount));
+      writeBuffer(channel, buffer);
     }
   }
 
+  /** Like {@link #sendRequest}. A message that cannot be sent is dropped. */
+  void sendMessage(int serviceId, ByteString payload) {
+    if (established && queuedBytes.get() <= MAX_QUEUED_BYTES) {
+      ByteBuf buffer = new Frame(Frame.MESSAGE, serviceId, 0, payload).encode();
+      queuedBytes.addAndGet(buffer.readableBytes());
+      try {
+        eventLoop.execute(() -> writeMessage(buffer));
+      } catch (RejectedExecutionException e) {
+        discardBuffer(buffer);
+      }
+    }
+  }
+
+  private void writeMessage(ByteBuf buffer) {
+    if (channel == null || !established) {
+      discardBuffer(buffer);
+    } else {
+      hasUnansweredMessage = true;
+      writeBuffer(channel, buffer);
+    }
+  }
+
+  private void writeBuffer(Channel target, ByteBuf buffer) {
+    int byteCount = buffer.readableBytes();
+    target.writeAndFlush(buffer).addListener(_ -> queuedBytes.addAndGet(-byteCount));
+  }
+
   private void discardRequest(ByteBuf buffer, CompletableFuture<ByteString> future, String cause) {
+    discardBuffer(buffer);
+    future.completeExceptionally(new PeerUnreachableException(nodeName, cause));
+  }
+
+  private void discardBuffer(ByteBuf buffer) {
     queuedBytes.addAndGet(-buffer.readableBytes());
     buffer.release();
-    future.completeExceptionally(new PeerUnreachableException(nodeName, cause));
   }
 
   /** Reconnects, sends keepalives and applies timeouts. */
@@ -139,7 +170,7 @@ final class OutboundConnection {
       return;
     }
     pendingRequests.failExpiredRequests();
-    boolean expectsInput = !established || pendingRequests.getCount() > 0;
+    boolean expectsInput = !established || hasUnansweredMessage || pendingRequests.getCount() > 0;
     if (lane != Lane.CONTROL && ++idleTicks <= (expectsInput ? 1 : IDLE_KEEPALIVE_TICKS)) {
       return;
     }
@@ -274,6 +305,7 @@ final class OutboundConnection {
         lastReadNanos = System.nanoTime();
         silentTicks = 0;
         idleTicks = 0;
+        hasUnansweredMessage = false;
       }
     }
 

@@ -9,6 +9,9 @@ import java.util.concurrent.CompletableFuture;
  * futures run on I/O threads, and must not block either.
  */
 public interface PeerTransport {
+  /** The timeout of a message that is sent as a request. */
+  Duration MESSAGE_TIMEOUT = Duration.ofSeconds(10);
+
   /** Serves the requests of one service. A failed future fails the sender's future. */
   @FunctionalInterface
   interface Handler {
@@ -31,6 +34,12 @@ public interface PeerTransport {
       int serviceId,
       ByteString request,
       Duration timeout);
+
+  /** Like {@link #sendRequest}, but without a reply or a report of failure. */
+  default void sendMessage(
+      String nodeName, Lane lane, int orderingKey, int serviceId, ByteString message) {
+    var _ = sendRequest(nodeName, lane, orderingKey, serviceId, message, MESSAGE_TIMEOUT);
+  }
 
   /** Returns the time since {@code nodeName} last answered, directly or through another server. */
   Duration getSilenceDuration(String nodeName);

@@ -47,6 +47,14 @@ final class Route {
         currentRelay, request.setOrderingKey(orderingKey).setPayload(payload).build());
   }
 
+  void sendMessage(Lane lane, int orderingKey, int serviceId, ByteString payload) {
+    if (relay == null) {
+      target.getConnection(lane, orderingKey).sendMessage(serviceId, payload);
+    } else {
+      var _ = sendRequest(lane, orderingKey, serviceId, payload, PeerTransport.MESSAGE_TIMEOUT);
+    }
+  }
+
   private RelayRequest.Builder createRelayRequest(Lane lane, int serviceId, Duration timeout) {
     return RelayRequest.newBuilder()
         .setSenderName(senderName)

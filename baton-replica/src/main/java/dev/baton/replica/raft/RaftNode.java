@@ -1,381 +1,469 @@
 package dev.baton.replica.raft;
 
-import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import com.alipay.sofa.jraft.NodeManager;
-import com.alipay.sofa.jraft.Status;
-import com.alipay.sofa.jraft.core.NodeImpl;
-import com.alipay.sofa.jraft.core.State;
-import com.alipay.sofa.jraft.entity.Task;
-import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
-import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
-import com.google.common.util.concurrent.Uninterruptibles;
-import dev.baton.core.rejoin.LogPosition;
 import dev.baton.protocol.LogEntry;
-import dev.baton.replica.Replica;
-import dev.baton.replica.rpc.RpcMethod;
-import dev.baton.storage.log.EntryCompression;
+import dev.baton.raft.Assignment;
+import dev.baton.raft.Configuration;
+import dev.baton.raft.Entry;
+import dev.baton.raft.Event;
+import dev.baton.raft.LogPosition;
+import dev.baton.raft.Message;
+import dev.baton.raft.Replica;
+import dev.baton.raft.ReplicaStatus;
+import dev.baton.raft.StoredLog;
+import dev.baton.replica.VoterAssignment;
+import dev.baton.storage.log.EntryPayload;
+import dev.baton.storage.log.ShardLog;
+import dev.baton.storage.log.SnapshotPolicy;
 import dev.baton.storage.store.RocksStateStore;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
-import java.util.OptionalLong;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.SynchronousQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One run of a SOFAJRaft node, from the replica's join to its first failure or its shutdown. */
-public final class RaftNode implements Replica {
+/**
+ * One run of a shard's replica in the Raft core, from its start to its first failure or its stop.
+ * Public methods are thread-safe unless they say otherwise. The others run on the Raft thread.
+ */
+public final class RaftNode {
   private static final Logger logger = LoggerFactory.getLogger(RaftNode.class);
 
-  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(30);
-  private static final AtomicLong createdNodeCount = new AtomicLong();
+  /** A read of a replica that lags by more would time out. */
+  private static final Duration MAX_APPLY_LAG = Duration.ofSeconds(1);
 
-  static {
-    LibraryOptions.setSystemProperties();
-  }
+  private static final Duration MAX_CURRENT_FOLLOWER_LAG = Duration.ofMillis(500);
 
   private final ReplicaContext context;
+  private final RaftLoop loop;
   private final Consumer<Throwable> failureHandler;
-  private final StorageGuard storageGuard;
-  private final NodeImpl node;
-  private final ManualTimer electionTimer = new ManualTimer();
-  private final ManualTimer voteTimer = new ManualTimer();
-  private final ClosurePool closurePool = new ClosurePool();
-  // Runs the library calls that wait for the disk. Tasks that arrive after the stop are dropped.
-  private final ExecutorService electionExecutor =
-      new ThreadPoolExecutor(
-          0,
-          Integer.MAX_VALUE,
-          10,
-          TimeUnit.SECONDS,
-          new SynchronousQueue<>(),
-          Thread.ofPlatform().name("election").daemon().factory(),
-          new ThreadPoolExecutor.DiscardPolicy());
-  private final ElectionPolicy electionPolicy;
-  private final PendingVotes pendingVotes;
-  private final TransportRpcClient rpcClient;
-  private final RaftRequestHandler requestHandler;
-  private final ListenerStateMachine stateMachine;
-  private final ApplyProgress applyProgress;
-  private final ReadIndexBatcher readIndexBatcher;
-  private final AtomicLong lastTerminatedTerm = new AtomicLong();
-  private volatile @Nullable PrefixTruncator prefixTruncator;
+  private final EntryApplier applier;
+  private final ReadIndexBatcher reads;
+  private final EntrySupplier supplier;
+  private final LiveLeaders liveLeaders;
+  private final CatchUpReporter reporter;
+  private final CompletableFuture<Void> join = new CompletableFuture<>();
+  private final DelayedIndex earlierCommitIndex = new DelayedIndex(MAX_CURRENT_FOLLOWER_LAG);
+  private final DelayedIndex earlierLeaderCommitIndex = new DelayedIndex(MAX_APPLY_LAG);
+  private final AppendAdmission appends = new AppendAdmission();
+  private final ExpiringNames suspendedFollowers = new ExpiringNames();
+  private final ExpiringNames rejectedLeaders = new ExpiringNames();
+
+  private @Nullable Replica core;
+  private @Nullable Leadership leadership;
+  private @Nullable VoterChangeAttempt voterChange;
+  private List<String> assignedNames = List.of();
+  private long leaderCommitIndex;
+  private boolean isSavingSnapshot;
+  private boolean exceedsLogLimit;
+
+  private volatile ReplicaStatus status;
+  private volatile boolean isLeading;
+  private volatile long overdueIndex;
+  private volatile long currentFollowerIndex;
 
   /**
    * Creates a node that has not started.
    *
+   * @param isWitness the store lacks entries that the log's snapshot covers
    * @param failureHandler receives, on any thread, the reasons for which the node must be stopped
    */
-  public RaftNode(ReplicaContext context, Consumer<Throwable> failureHandler) {
+  public RaftNode(ReplicaContext context, boolean isWitness, Consumer<Throwable> failureHandler) {
     this.context = context;
+    this.loop = context.loop();
     this.failureHandler = failureHandler;
-    storageGuard = new StorageGuard(failureHandler, context.blockingExecutor());
-    // Peers ignore the group ID. It only has to be unique in the library's process-wide registry.
-    String groupId = "shard-" + context.getShard() + "-run-" + createdNodeCount.incrementAndGet();
-    ThreadPoolsFactory.registerThreadPool(groupId, closurePool);
-    node = new NodeImpl(groupId, PeerIds.toPeerId(context.nodeName()));
-    electionPolicy =
-        new ElectionPolicy(
-            context.nodeName(), context.voterNames(), context.channel()::getSilenceDuration);
-    pendingVotes = new PendingVotes(context, node);
-    rpcClient = new TransportRpcClient(context, electionPolicy, pendingVotes, electionExecutor);
-    applyProgress = new ApplyProgress(context.log().getSnapshot().getIndex());
-    requestHandler =
-        new RaftRequestHandler(
+    applier = new EntryApplier(context, isWitness, this::completeReads, failureHandler);
+    reads =
+        new ReadIndexBatcher(
+            context, applier::getAppliedIndex, () -> submitInput(this::startReadRound));
+    supplier =
+        new EntrySupplier(
             context,
-            node,
-            electionPolicy,
-            electionExecutor,
-            new BacklogThrottle(context, applyProgress),
-            this::hasState,
+            entries -> runIfStarted(replica -> replica.supplyEntries(entries)),
             failureHandler);
-    stateMachine =
-        new ListenerStateMachine(
-            context,
-            applyProgress,
-            requestHandler::recordElection,
-            this::terminateLeadership,
-            failureHandler);
-    readIndexBatcher = new ReadIndexBatcher(context, node, stateMachine);
+    liveLeaders = new LiveLeaders(loop::isServerAlive, RaftLoop::getNowMillis);
+    reporter = new CatchUpReporter(context);
+    status =
+        new ReplicaStatus(
+            false,
+            false,
+            false,
+            0,
+            null,
+            0,
+            LogPosition.EMPTY,
+            Configuration.UNKNOWN,
+            0,
+            List.of());
   }
 
-  /**
-   * Passes {@code store} to the listener, before or after the start. The log must hold the entries
-   * that it lacks.
-   */
-  public void loadState(RocksStateStore store) throws IOException {
-    stateMachine.loadState(store);
-  }
-
-  /** Initializes the library. Peers get no answer yet. */
-  public void start() {
-    var storage =
-        new StorageFactory(
-            new LogStorageAdapter(
-                context.log(),
-                storageGuard,
-                new EntryPrefetcher(context.log(), storageGuard, context.blockingExecutor()),
-                stateMachine::prefetchEntry),
-            new MetaStorageAdapter(context.log(), storageGuard, pendingVotes),
-            new SnapshotStorageAdapter(context.log(), stateMachine, storageGuard));
-    var options = new LibraryOptions(node, context, stateMachine, storage);
-    NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
-    boolean initialized =
-        ScopedValue.where(TransportRpcFactory.STARTING_NODE_CLIENT, rpcClient)
-            .where(ElectionTimerFactory.STARTING_NODE_ELECTION_TIMER, electionTimer)
-            .where(ElectionTimerFactory.STARTING_NODE_VOTE_TIMER, voteTimer)
-            .call(() -> node.init(options));
-    checkState(initialized, "Cannot initialize the Raft node of shard=%s", context.getShard());
-    prefixTruncator = new PrefixTruncator(node, context.log().getSnapshot().getIndex());
-    QueueConsumers.moveToVirtualThreads(node);
-  }
-
-  /** Starts to vote and to acknowledge entries. */
-  public void acceptRequests() {
-    requestHandler.registerHandlers();
-    context
-        .channel()
-        .setHandler(
-            RpcMethod.READ_INDEX, new FollowerReads(context, node, rpcClient)::handleRequest);
-    new VoteRequestHandler(
-            context,
-            node,
-            electionPolicy,
-            pendingVotes,
-            electionExecutor,
-            () -> requestHandler.getRemoteLeaderName() != null)
-        .registerHandler();
-  }
-
-  /** Blocks until neither the library nor the listener uses the log or the store. */
-  public void stop() {
-    // Without an answer, a candidate would wait for this node's vote as for a slow disk.
-    context
-        .channel()
-        .setHandler(
-            RpcMethod.REQUEST_VOTE,
-            (_, _) ->
-                CompletableFuture.failedFuture(
-                    new IOException(
-                        "The replica of shard=%d has stopped".formatted(context.getShard()))));
-    readIndexBatcher.close();
-    stateMachine.stopDelivery();
-    closurePool.switchToPlatformThreads();
-    node.shutdown();
-    try {
-      Uninterruptibles.getUninterruptibly(
-          electionExecutor.submit(
-              () -> {
-                node.join();
-                return null;
-              }),
-          SHUTDOWN_TIMEOUT);
-    } catch (ExecutionException | TimeoutException e) {
-      // The remaining threads are harmless: they can reach neither the listener nor the storage.
-      logger.error(
-          "Abandoning the Raft node of shard={}, which has not shut down", context.getShard(), e);
-    }
-    storageGuard.close();
-    // After a failed append the library never answers a vote's query for the last log ID. The guard
-    // is closed first, because an interrupted read would close a segment for every shard.
-    electionExecutor.shutdownNow();
-  }
-
-  /**
-   * Advances the timeouts without blocking. {@code elapsedMillis} excludes stalls of the process.
-   */
-  public void handleTick(long elapsedMillis) {
-    readIndexBatcher.handleTick();
-    rpcClient.handleTick();
-    requestHandler.handleTick();
-    if (stateMachine.isWitnessLeader()) {
-      endWitnessLeadership();
-    } else if (!hasState()) {
-      electionPolicy.delayFirstCampaign();
-    }
-    if (pendingVotes.hasPendingVote()) {
-      electionPolicy.recordPendingVote();
-    }
-    State state = node.getNodeState();
-    if (state == State.STATE_CANDIDATE) {
-      if (electionPolicy.advanceCandidateTime(elapsedMillis)) {
-        electionExecutor.execute(voteTimer::expireTimeout);
-      }
-    } else if (state != State.STATE_FOLLOWER) {
-      electionPolicy.postponeCampaign();
-    } else if (electionPolicy.advanceFollowerTime(elapsedMillis)) {
-      electionExecutor.execute(electionTimer::expireTimeout);
-    }
-  }
-
-  /** Returns the index of the last entry, which may be unsynced. */
-  public long getLastLogIndex() {
-    return node.getLastLogIndex();
-  }
-
-  /** Returns the index of the last applied entry, or 0 once the node has failed or stopped. */
-  public long getLastAppliedIndex() {
-    try {
-      return node.getLastAppliedLogIndex();
-    } catch (IllegalStateException _) {
-      return 0;
-    }
-  }
-
-  /** Completes once the listener has written the entries that it has applied to the store. */
-  public CompletableFuture<Void> saveState() {
-    return stateMachine.saveState();
-  }
-
-  /** Saves a snapshot in the background. */
-  public void saveSnapshot() {
-    node.snapshot(_ -> {});
-  }
-
-  /**
-   * If this node leads, returns the index after which it would resume sending to {@code peerName}.
-   */
-  public OptionalLong findReplicatorIndex(String peerName) {
-    return node.isLeader(false)
-        ? OptionalLong.of(rpcClient.getReplicatorIndex(peerName))
-        : OptionalLong.empty();
-  }
-
-  /** Lets the log release the entries up to {@code index}, which the snapshot must cover. */
-  public void releaseEntries(long index) {
-    requireNonNull(prefixTruncator).truncatePrefix(index);
-  }
-
-  @Override
-  public void propose(long term, LogEntry entry) {
-    try {
-      node.apply(
-          new Task(
-              ByteBuffer.wrap(EntryCompression.encodeEntry(entry).toByteArray()),
-              new Proposal(term, entry, this::terminateLeadership),
-              term));
-    } catch (RuntimeException e) {
-      failureHandler.accept(e);
-    }
-  }
-
-  @Override
-  public boolean hasJoined() {
-    return node.getNodeState().isActive();
-  }
-
-  @Override
-  public boolean hasState() {
-    return stateMachine.hasState();
-  }
-
-  @Override
-  public boolean hasBacklog() {
-    return applyProgress.hasBacklog();
-  }
-
-  @Override
-  public @Nullable String getLeaderName() {
-    return isLeader() ? context.nodeName() : requestHandler.getRemoteLeaderName();
-  }
-
-  @Override
-  public CompletableFuture<Void> awaitReadIndex() {
-    return readIndexBatcher.awaitReadIndex();
-  }
-
-  @Override
-  public boolean isFollowerCurrent(String nodeName) {
-    return isLeader() && rpcClient.isFollowerCurrent(nodeName);
-  }
-
-  @Override
-  public void transferLeadership(String nodeName) {
-    long term = context.log().getTerm();
-    electionExecutor.execute(
+  /** Returns a future that completes once the replica has satisfied the rejoin rules. */
+  public CompletableFuture<Void> start(VoterAssignment assignment) throws IOException {
+    StoredLog storedLog = context.log().describeLog();
+    loop.execute(
         () -> {
-          Status status = node.transferLeadershipTo(PeerIds.toPeerId(nodeName));
-          logger.debug(
-              "Leadership transfer of shard={} to node={}: {}",
-              context.getShard(),
-              nodeName,
-              status);
-          // Has no effect if the transfer has started.
-          terminateLeadership(term);
+          try {
+            core =
+                loop.addNode(
+                    context.getShard(),
+                    this,
+                    storedLog,
+                    convertAssignment(assignment),
+                    !applier.isWitness());
+          } catch (RuntimeException e) {
+            // An inconsistent log of one shard must not restart the others.
+            failureHandler.accept(e);
+            return;
+          }
+          applyAssignment(core, assignment);
+          runChecks();
+        });
+    return join;
+  }
+
+  /** See {@link EntryApplier#loadState}. */
+  public void loadState(RocksStateStore store, @Nullable IndexSource indexSource)
+      throws IOException {
+    applier.loadState(store, indexSource);
+  }
+
+  /** Makes a {@link #loadState} in progress fail. */
+  public void stopDelivery() {
+    reads.close();
+    applier.stopDelivery();
+  }
+
+  /** Blocks until neither the core nor the listener uses the log or the store. */
+  public void stop() {
+    stopDelivery();
+    var removal = new CompletableFuture<Void>();
+    loop.execute(
+        () -> {
+          abandonCore(new CancellationException("The replica has stopped"));
+          loop.removeNode(context.getShard(), removal);
+        });
+    applier.close();
+    removal.join();
+  }
+
+  /** Returns a view that is at most {@link RaftLoop#CHECK_INTERVAL_MILLIS} old. */
+  public ReplicaStatus getStatus() {
+    return status;
+  }
+
+  public boolean isWitness() {
+    return applier.isWitness();
+  }
+
+  public boolean hasState() {
+    return applier.hasState();
+  }
+
+  /** Blocks until the store holds the applied entries. */
+  public void saveState() {
+    applier.saveState();
+  }
+
+  public boolean hasBacklog() {
+    return !isLeading && applier.getAppliedIndex() < overdueIndex;
+  }
+
+  public @Nullable String getLeaderName() {
+    String name = status.leaderName();
+    return context.nodeName().equals(name) && !isLeading ? null : name;
+  }
+
+  public boolean isFollowerCurrent(String nodeName) {
+    return isLeading
+        && status.followers().stream()
+            .anyMatch(
+                follower ->
+                    follower.name().equals(nodeName)
+                        && follower.isActive()
+                        && follower.hasState()
+                        && follower.matchIndex() >= currentFollowerIndex);
+  }
+
+  /** Returns every node that the log names as a voter, unsynced entries included. */
+  public List<String> listVoterNames() {
+    var names = new LinkedHashSet<>(context.getCurrentVoterNames());
+    names.addAll(status.configuration().listAllMembers());
+    return List.copyOf(names);
+  }
+
+  public void proposeEntry(long term, LogEntry entry) {
+    EntryPayload payload = EntryPayload.serializeEntry(entry);
+    submitToLeadership(current -> current.proposeEntry(term, payload));
+  }
+
+  public CompletableFuture<Void> awaitReadIndex() {
+    return reads.awaitReadIndex();
+  }
+
+  public void transferLeadership(String nodeName) {
+    submitToLeadership(current -> current.startTransfer(nodeName));
+  }
+
+  public void rejectLeader(String nodeName, Duration duration) {
+    if (!nodeName.equals(context.nodeName())) {
+      submitInput(
+          _ -> {
+            rejectedLeaders.addName(nodeName, duration);
+            liveLeaders.recordSlowLeader(nodeName);
+            loop.distrustPeer(nodeName, duration);
+          });
+    }
+  }
+
+  public void suspendReplication(String nodeName, Duration duration) {
+    submitInput(
+        replica -> {
+          suspendedFollowers.addName(nodeName, duration);
+          replica.setSuspended(nodeName, true);
         });
   }
 
-  @Override
-  public List<String> getVoterNames() {
-    return context.getCurrentVoterNames();
+  public void updateAssignment(VoterAssignment assignment) {
+    submitInput(replica -> applyAssignment(replica, assignment));
   }
 
-  @Override
-  public CompletableFuture<LogPosition> replaceVoter(String oldName, String newName) {
-    return new VoterReplacement(context, node, this::isFollowerCurrent, oldName, newName)
-        .startChange();
-  }
-
-  /** A witness with the longest log wins the election, and leads until a peer has that log. */
-  private void endWitnessLeadership() {
-    Optional<String> successorName =
-        context.getPeerNames().stream()
-            .filter(rpcClient::isFollowerCurrent)
-            .filter(name -> !context.log().getVoterHistory().isOutgoingVoter(name))
-            .findFirst();
-    if (successorName.isPresent() || hasState()) {
-      long term = stateMachine.takeWitnessLeaderTerm();
-      successorName.ifPresentOrElse(
-          this::transferLeadership,
-          () -> electionExecutor.execute(() -> terminateLeadership(term)));
-    }
-  }
-
-  private boolean isLeader() {
-    return stateMachine.isLeading() && node.isLeader(false);
+  public void acceptLoss() {
+    submitInput(
+        replica -> {
+          if (replica.acceptLoss()) {
+            logger.warn(
+                "shard={} continues from the surviving log. An operator has accepted the loss of later writes.",
+                context.getShard());
+          }
+        });
   }
 
   /**
-   * Steps down if this node still leads in {@code term}, and campaigns again. The library has no
-   * such operation, but TimeoutNow does the first for a higher term and the second for an equal
-   * one.
+   * Starts a snapshot if one is due, and releases the entries up to the index that {@code releaser}
+   * returns on the Raft thread.
    */
-  private void terminateLeadership(long term) {
-    // Takes the node's lock, because a step-down fails the pending proposals before it changes the
-    // state. An isolated node that raised its term then would depose the new leader on its return.
-    if (!node.isLeader(true)
-        || context.log().getTerm() != term
-        || lastTerminatedTerm.getAndSet(term) == term) {
-      return;
+  public void runMaintenance(SnapshotPolicy policy, LongSupplier releaser) {
+    submitInput(
+        replica -> {
+          ShardLog log = context.log();
+          exceedsLogLimit =
+              applier.isBehind()
+                  && policy.exceedsRetentionLimit(log, applier.getAppliedIndex() + 1);
+          replica.releaseEntries(releaser.getAsLong());
+          long index = applier.getSnapshotIndex();
+          if (!isSavingSnapshot
+              && index > log.getSnapshotIndex()
+              && policy.isSnapshotDue(log, index)) {
+            saveSnapshot();
+          }
+        });
+  }
+
+  /** Thread-safe. */
+  CompletableFuture<LogPosition> changeVoters(String oldName, String newName) {
+    var result = new CompletableFuture<LogPosition>();
+    loop.execute(
+        () -> {
+          if (core == null || !isLeading || (voterChange != null && !voterChange.isDone())) {
+            result.completeExceptionally(
+                new IOException(
+                    "node=%s does not lead shard=%d, or is changing its voters"
+                        .formatted(context.nodeName(), context.getShard())));
+          } else {
+            voterChange = VoterChangeAttempt.startAttempt(core, oldName, newName, result);
+          }
+        });
+    return result;
+  }
+
+  boolean hasMember(String nodeName) {
+    return assignedNames.contains(nodeName) || listVoterNames().contains(nodeName);
+  }
+
+  /** Observes a message before the core does, and returns false to drop it. */
+  boolean admitMessage(String senderName, Message message) {
+    if (!(message.body() instanceof Message.Append append) || message.term() < status.term()) {
+      return true;
     }
-    logger.warn(
-        "Ending term={} of shard={} after a failed proposal or leadership transfer",
-        term,
-        context.getShard());
-    String serverId = node.getServerId().toString();
-    TimeoutNowRequest request =
-        TimeoutNowRequest.newBuilder()
-            .setGroupId(node.getGroupId())
-            .setServerId(serverId)
-            .setPeerId(serverId)
-            .setTerm(term + 1)
-            .build();
+    // Each further entry would extend the send lease for which a successor has to wait.
+    if (rejectedLeaders.containsName(senderName)) {
+      return false;
+    }
+    leaderCommitIndex = append.commitIndex();
+    return !appends.isRefusing();
+  }
+
+  void prefetchEntries(List<Entry> entries) {
+    applier.prefetchEntries(entries);
+  }
+
+  void handleEvent(Event event) {
+    Replica replica = requireNonNull(core);
+    switch (event) {
+      case Event.EntriesCommitted committed -> {
+        applier.addEntries(committed);
+        startLeadershipIfReady(replica);
+      }
+      case Event.LeaderChanged change -> {
+        status = replica.getStatus();
+        endLeadership();
+        if (change.leaderName() != null) {
+          liveLeaders.recordLeader(change.term(), change.leaderName());
+        }
+      }
+      case Event.Elected election ->
+          leadership = new Leadership(new LeadershipHost(context, applier), replica, election);
+      case Event.ReadsConfirmed confirmation -> reads.confirmRounds(confirmation);
+      case Event.EntriesRequested request -> supplier.handleRequest(request);
+      case Event.VotersChanged change -> {
+        status = replica.getStatus();
+        if (voterChange != null) {
+          voterChange.handleChange(change.assignment());
+        }
+      }
+      case Event.SnapshotInstalled installed -> {
+        failureHandler.accept(new SnapshotInstalledException(installed.snapshot()));
+        stopDelivery();
+      }
+    }
+  }
+
+  void handleTick() {
+    Replica replica = requireNonNull(core);
+    startReadRound(replica);
+    startLeadershipIfReady(replica);
+  }
+
+  /** Called after each {@link RaftLoop#CHECK_INTERVAL_MILLIS}. */
+  void runChecks() {
+    Replica replica = requireNonNull(core);
+    ReplicaStatus current = replica.getStatus();
+    status = current;
+    if (current.hasJoined()) {
+      join.complete(null);
+    }
+    currentFollowerIndex = Math.max(1, earlierCommitIndex.exchangeIndex(current.commitIndex()));
+    if (current.leaderName() == null) {
+      // Entries that only a failed leader holds may never arrive.
+      leaderCommitIndex = current.hasJoined() ? current.commitIndex() : 0;
+    }
+    overdueIndex =
+        Math.min(earlierLeaderCommitIndex.exchangeIndex(leaderCommitIndex), leaderCommitIndex);
+    // A replica with a backlog counts as a witness, so that any other is preferred as the leader.
+    boolean hasState = !applier.isWitness() && !hasBacklog();
+    if (hasState != current.hasState()) {
+      replica.setHasState(hasState);
+    }
+    appends.runChecks(
+        exceedsLogLimit && context.getPeerNames().stream().allMatch(loop::isServerAlive),
+        leaderCommitIndex,
+        RaftLoop.getNowMillis());
+    reporter.reportRefusal(appends.isRefusing());
+    applier.runChecks(leadership != null, exceedsLogLimit);
+    supplier.runChecks(current);
+    reads.failExpiredRounds();
+    liveLeaders.removeSilentLeaders();
+    reporter.reportStatus(current);
+    reporter.reportBacklog(!applier.isWitness() && hasBacklog());
+    if (leadership != null) {
+      leadership.runChecks();
+    }
+    if (voterChange != null) {
+      voterChange.runChecks(current);
+    }
+    suspendedFollowers.removeExpiredNames(name -> replica.setSuspended(name, false));
+    rejectedLeaders.removeExpiredNames(_ -> {});
+  }
+
+  /** Ends the use of the core, which no longer has this replica. */
+  void abandonCore(Throwable reason) {
+    core = null;
+    endLeadership();
+    failureHandler.accept(reason);
+  }
+
+  private void applyAssignment(Replica replica, VoterAssignment assignment) {
+    assignedNames = assignment.voterNames();
+    replica.updateAssignment(convertAssignment(assignment));
+    int rank = assignedNames.indexOf(context.nodeName());
+    replica.setPriority(rank < 0 ? 0 : assignedNames.size() - rank);
+  }
+
+  private static Assignment convertAssignment(VoterAssignment assignment) {
+    return new Assignment(assignment.voterNames(), assignment.lastMovePosition());
+  }
+
+  private void startLeadershipIfReady(Replica replica) {
+    if (leadership != null && leadership.startIfReady(liveLeaders)) {
+      status = replica.getStatus();
+      isLeading = true;
+    }
+  }
+
+  private void endLeadership() {
+    isLeading = false;
+    if (leadership != null) {
+      leadership.stopListener();
+      leadership = null;
+    }
+    if (voterChange != null) {
+      voterChange.failAttempt("the leadership has ended");
+      voterChange = null;
+    }
+  }
+
+  private void startReadRound(Replica replica) {
+    reads.startRoundIfDue(replica::requestRead);
+  }
+
+  private void completeReads() {
+    reads.completeAppliedRounds();
+  }
+
+  private void saveSnapshot() {
+    isSavingSnapshot = true;
     var _ =
-        requestHandler
-            .handleTimeoutNow(request)
-            .thenCompose(_ -> requestHandler.handleTimeoutNow(request));
+        applier
+            .prepareSnapshot()
+            .whenComplete(
+                (indexes, failure) -> {
+                  if (failure != null) {
+                    failureHandler.accept(failure);
+                    return;
+                  }
+                  submitInput(
+                      replica -> {
+                        isSavingSnapshot = false;
+                        replica.saveSnapshot(indexes.index(), indexes.storeIndex());
+                      });
+                });
+  }
+
+  private void submitToLeadership(Consumer<Leadership> input) {
+    loop.execute(
+        () -> {
+          Leadership current = leadership;
+          if (current != null) {
+            input.accept(current);
+            isLeading = current.isActive();
+          }
+        });
+  }
+
+  private void submitInput(Consumer<Replica> input) {
+    loop.execute(() -> runIfStarted(input));
+  }
+
+  private void runIfStarted(Consumer<Replica> input) {
+    if (core != null) {
+      input.accept(core);
+    }
   }
 }

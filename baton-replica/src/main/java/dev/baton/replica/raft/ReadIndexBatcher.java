@@ -1,8 +1,6 @@
 package dev.baton.replica.raft;
 
-import com.alipay.sofa.jraft.Node;
-import com.alipay.sofa.jraft.Status;
-import com.alipay.sofa.jraft.closure.ReadIndexClosure;
+import dev.baton.raft.Event;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -10,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Groups reads into ReadIndex rounds. A read only joins a round that has not started yet. */
@@ -18,51 +17,85 @@ final class ReadIndexBatcher {
   private static final long ROUND_INTERVAL_NANOS = Duration.ofMillis(40).toNanos();
   private static final long SLOW_ROUND_NANOS = Duration.ofMillis(20).toNanos();
   private static final long TIMEOUT_NANOS = Duration.ofMillis(1400).toNanos();
+  private static final long UNKNOWN = Long.MAX_VALUE;
 
-  private record Round(long deadlineNanos, List<CompletableFuture<Void>> reads) {
-    void failReads(Throwable failure) {
-      reads.forEach(read -> read.completeExceptionally(failure));
-    }
+  private static final class Round {
+    final long deadlineNanos = System.nanoTime() + TIMEOUT_NANOS;
+    final List<CompletableFuture<Void>> reads = new ArrayList<>();
+    long startNanos;
+    long readId = UNKNOWN;
+    long readIndex = UNKNOWN;
   }
 
   private final ReplicaContext context;
-  private final Node node;
-  private final ListenerStateMachine stateMachine;
+  private final LongSupplier appliedIndex;
+  private final Runnable roundStarter;
   private final Deque<Round> startedRounds = new ArrayDeque<>();
   private @Nullable Round nextRound;
-  private long lastStartNanos;
   private long lastRoundNanos;
-  private boolean closed;
+  private boolean isClosed;
 
-  ReadIndexBatcher(ReplicaContext context, Node node, ListenerStateMachine stateMachine) {
+  /** {@code roundStarter} makes the Raft thread call {@link #startRoundIfDue}. */
+  ReadIndexBatcher(ReplicaContext context, LongSupplier appliedIndex, Runnable roundStarter) {
     this.context = context;
-    this.node = node;
-    this.stateMachine = stateMachine;
+    this.appliedIndex = appliedIndex;
+    this.roundStarter = roundStarter;
   }
 
   synchronized CompletableFuture<Void> awaitReadIndex() {
-    if (closed) {
+    if (isClosed) {
       return CompletableFuture.failedFuture(createFailure("the replica has stopped"));
     }
-    if (nextRound == null) {
-      nextRound = new Round(System.nanoTime() + TIMEOUT_NANOS, new ArrayList<>());
+    Round round = nextRound;
+    if (round == null) {
+      round = new Round();
+      nextRound = round;
+      startRoundIfFast();
     }
     var read = new CompletableFuture<Void>();
-    nextRound.reads().add(read);
-    startRoundIfFast();
+    round.reads.add(read);
     return read;
   }
 
-  synchronized void handleTick() {
+  synchronized void startRoundIfDue(LongSupplier readIdSupplier) {
+    Round round = nextRound;
+    Round lastRound = startedRounds.peekLast();
+    if (round != null
+        && (lastRound == null
+            || System.nanoTime() - lastRound.startNanos >= ROUND_INTERVAL_NANOS)) {
+      nextRound = null;
+      startedRounds.add(round);
+      round.startNanos = System.nanoTime();
+      round.readId = readIdSupplier.getAsLong();
+    }
+  }
+
+  synchronized void confirmRounds(Event.ReadsConfirmed confirmation) {
+    for (Round round : startedRounds) {
+      if (round.readId <= confirmation.lastReadId() && round.readIndex == UNKNOWN) {
+        round.readIndex = confirmation.readIndex();
+        lastRoundNanos = System.nanoTime() - round.startNanos;
+      }
+    }
+    context.shardExecutor().execute(this::completeAppliedRounds);
+  }
+
+  /** Must run on the shard's executor. */
+  void completeAppliedRounds() {
+    for (Round round; (round = takeAppliedRound()) != null; ) {
+      round.reads.forEach(read -> read.complete(null));
+    }
+  }
+
+  synchronized void failExpiredRounds() {
     while (!startedRounds.isEmpty()
-        && System.nanoTime() - startedRounds.getFirst().deadlineNanos() >= 0) {
+        && System.nanoTime() - startedRounds.getFirst().deadlineNanos >= 0) {
       failRound(startedRounds.removeFirst(), "there is no quorum, or the replica lags");
     }
-    startRoundIfDue();
   }
 
   synchronized void close() {
-    closed = true;
+    isClosed = true;
     if (nextRound != null) {
       startedRounds.add(nextRound);
       nextRound = null;
@@ -71,59 +104,31 @@ final class ReadIndexBatcher {
     startedRounds.clear();
   }
 
+  private synchronized @Nullable Round takeAppliedRound() {
+    Round round = startedRounds.peekFirst();
+    if (round == null || round.readIndex > appliedIndex.getAsLong()) {
+      return null;
+    }
+    startedRounds.removeFirst();
+    startRoundIfFast();
+    return round;
+  }
+
   /** Slow rounds start only at a tick, so that those of all shards share packets and wake-ups. */
   private void startRoundIfFast() {
-    if (lastRoundNanos < SLOW_ROUND_NANOS) {
-      startRoundIfDue();
-    }
-  }
-
-  private void startRoundIfDue() {
-    Round round = nextRound;
-    if (round == null
-        || (!startedRounds.isEmpty()
-            && System.nanoTime() - lastStartNanos < ROUND_INTERVAL_NANOS)) {
-      return;
-    }
-    nextRound = null;
-    long startNanos = System.nanoTime();
-    lastStartNanos = startNanos;
-    startedRounds.add(round);
-    node.readIndex(
-        new byte[0],
-        new ReadIndexClosure(/* timeoutMs= */ -1) {
-          @Override
-          public void run(Status status, long index, byte[] requestContext) {
-            finishRound(round, status, System.nanoTime() - startNanos);
-          }
-        });
-  }
-
-  private synchronized void finishRound(Round round, Status status, long durationNanos) {
-    lastRoundNanos = durationNanos;
-    if (!startedRounds.remove(round)) {
-      return;
-    }
-    if (status.isOk()) {
-      // The apply thread has already queued every entry up to the read index on this executor.
-      context.shardExecutor().execute(() -> completeReads(round));
-    } else {
-      failRound(round, status.toString());
-    }
-    startRoundIfFast();
-  }
-
-  private void completeReads(Round round) {
-    try {
-      stateMachine.checkRunning();
-      round.reads().forEach(read -> read.complete(null));
-    } catch (IllegalStateException e) {
-      round.failReads(e);
+    if (nextRound != null && startedRounds.isEmpty() && lastRoundNanos < SLOW_ROUND_NANOS) {
+      roundStarter.run();
     }
   }
 
   private void failRound(Round round, String reason) {
-    context.shardExecutor().execute(() -> round.failReads(createFailure(reason)));
+    context
+        .shardExecutor()
+        .execute(
+            () -> {
+              IOException failure = createFailure(reason);
+              round.reads.forEach(read -> read.completeExceptionally(failure));
+            });
   }
 
   private IOException createFailure(String reason) {

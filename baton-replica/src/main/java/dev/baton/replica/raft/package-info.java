@@ -1,4 +1,4 @@
-/** Runs a SOFAJRaft node on the shared log, the state store and the peer transport. */
+/** Runs the Raft core on the shared log, the state store and the peer transport. */
 @NullMarked
 package dev.baton.replica.raft;
 

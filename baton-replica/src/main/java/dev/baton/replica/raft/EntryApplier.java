@@ -1,0 +1,389 @@
+package dev.baton.replica.raft;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.baton.core.port.Election;
+import dev.baton.raft.Entry;
+import dev.baton.raft.Event;
+import dev.baton.raft.Snapshot;
+import dev.baton.replica.ReplicaListener;
+import dev.baton.storage.log.EntryPayload;
+import dev.baton.storage.store.RocksStateStore;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes one run's committed entries and events to the listener, on the shard's executor. Entries
+ * that do not fit into that executor's queue stay in the log and are read from there later, so a
+ * slow listener delays neither acknowledgements nor other shards. Methods are thread-safe.
+ *
+ * <p>A follower that catches up has one entry at a time in the executor's queue, so it gets the
+ * time that the executor's other shards leave. See journal/region-return.md.
+ */
+final class EntryApplier {
+  private static final int MAX_QUEUED_BYTES = 4 << 20;
+
+  // Bounds the number of small entries, which delay the other shards of the same executor.
+  private static final int MIN_ENTRY_WEIGHT_BYTES = 8 << 10;
+
+  private static final long NOT_LOADED = -1;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
+  /** The arguments of {@link dev.baton.raft.Replica#saveSnapshot}. */
+  record SnapshotIndexes(long index, long storeIndex) {}
+
+  private final ReplicaContext context;
+  private final ReplicaListener listener;
+  private final BacklogScheduler.Candidate candidate;
+  private final Runnable applyListener;
+  private final Consumer<Throwable> failureHandler;
+
+  /**
+   * The entries after {@code enqueuedIndex} that are in memory. They count in {@code queuedBytes}.
+   */
+  private final Queue<Entry> pendingEntries = new ArrayDeque<>();
+
+  private long commitIndex;
+  private long enqueuedIndex = NOT_LOADED;
+  private long queuedBytes;
+  private int enqueuedCount;
+  private boolean isReading;
+  private boolean isCatchingUp;
+  private boolean isCandidate;
+  private boolean isLeader;
+  private boolean isUrgent;
+
+  private volatile long appliedIndex;
+  private volatile boolean isWitness;
+  private volatile @Nullable GuardedStore loadedStore;
+  private volatile @Nullable FetchGate fetchGate;
+  private volatile boolean isStopped;
+
+  // Confined to the shard's executor.
+  private boolean isListenerLeading;
+
+  /** {@code applyListener} runs on the shard's executor after each entry. */
+  EntryApplier(
+      ReplicaContext context,
+      boolean isWitness,
+      Runnable applyListener,
+      Consumer<Throwable> failureHandler) {
+    this.context = context;
+    this.listener = context.listener();
+    this.isWitness = isWitness;
+    this.applyListener = applyListener;
+    this.failureHandler = failureHandler;
+    candidate = context.getBacklogCandidate(context.nodeName());
+    commitIndex = context.log().getSnapshotIndex();
+    appliedIndex = commitIndex;
+  }
+
+  /** Returns whether the store lacks entries that the snapshot covers. */
+  boolean isWitness() {
+    return isWitness;
+  }
+
+  /** Returns whether the listener has loaded a store that is complete. */
+  boolean hasState() {
+    return loadedStore != null;
+  }
+
+  long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  /** Returns the index up to which the entries are committed and precede any later event. */
+  synchronized long getDeliveredIndex() {
+    return Math.min(enqueuedIndex, commitIndex);
+  }
+
+  /** Returns the index that a snapshot would have now, or 0 while the state is being loaded. */
+  synchronized long getSnapshotIndex() {
+    if (hasState()) {
+      return Math.min(appliedIndex, commitIndex);
+    }
+    return isWitness && enqueuedIndex == NOT_LOADED ? commitIndex : 0;
+  }
+
+  /** Returns whether the listener has a state, and a committed entry is not applied. */
+  synchronized boolean isBehind() {
+    return hasState() && appliedIndex < commitIndex;
+  }
+
+  /**
+   * Blocks until the listener has loaded {@code store}. The log must hold what that lacks.
+   *
+   * @param indexSource null if the store has its whole index
+   */
+  void loadState(RocksStateStore store, @Nullable IndexSource indexSource) throws IOException {
+    var guardedStore = new GuardedStore(store, context.log(), indexSource, this::checkRunning);
+    long storeIndex = guardedStore.getAppliedIndex();
+    Snapshot snapshot = context.log().getSnapshot();
+    long startIndex =
+        storeIndex >= snapshot.storeIndex()
+            ? Math.max(storeIndex, snapshot.position().index())
+            : storeIndex;
+    if (indexSource != null) {
+      var gate = new FetchGate(context.shardExecutor(), indexSource);
+      fetchGate = gate;
+      gate.fetchStoredEntries(context.log(), startIndex + 1);
+    }
+    runAndWait(
+        () -> {
+          guardedStore.setApplyThread(Thread.currentThread());
+          listener.onStateLoaded(guardedStore);
+          appliedIndex = startIndex;
+        });
+    long requiredIndex = startDelivery(startIndex);
+    if (isWitness) {
+      while (appliedIndex < requiredIndex) {
+        checkRunning();
+        Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+      }
+      // Invariant: the store's files hold the entries of the snapshots that the witness has saved.
+      runAndWait(listener::onSnapshotRequested);
+      store.flush();
+    }
+    loadedStore = guardedStore;
+    isWitness = false;
+  }
+
+  /** Uses the time until {@code entries} commit to read what their apply needs from the disk. */
+  void prefetchEntries(List<Entry> entries) {
+    FetchGate gate = fetchGate;
+    if (gate != null) {
+      gate.fetchAppendedEntries(entries);
+    }
+    GuardedStore store = loadedStore;
+    for (Entry entry : entries) {
+      if (store != null && entry.payload() instanceof EntryPayload payload) {
+        store.getDelegate().prefetchEntry(payload::parseEntry);
+      }
+    }
+  }
+
+  synchronized void addEntries(Event.EntriesCommitted committed) {
+    commitIndex = committed.lastIndex();
+    addPendingEntries(committed.cachedEntries());
+    continueDelivery();
+  }
+
+  /**
+   * Repeats a refused request for admission. A leader needs none. With {@code exceedsLogLimit}, a
+   * backlog no longer yields to other shards.
+   */
+  synchronized void runChecks(boolean isNowLeader, boolean exceedsLogLimit) {
+    isUrgent = isNowLeader || exceedsLogLimit;
+    isLeader = isNowLeader;
+    if (isLeader && fetchGate != null && fetchGate.isStalled()) {
+      stopAfterFailure(new IOException("No peer supplies the index records that the leader needs"));
+    }
+    continueDelivery();
+  }
+
+  /** Blocks until the store holds the applied entries. */
+  void saveState() {
+    runAndWait(listener::onSnapshotRequested);
+  }
+
+  /** Makes the applied entries durable. */
+  CompletableFuture<SnapshotIndexes> prepareSnapshot() {
+    long index = getSnapshotIndex();
+    GuardedStore store = loadedStore;
+    if (store == null) {
+      return CompletableFuture.completedFuture(
+          new SnapshotIndexes(index, context.log().findStoreIndex(index)));
+    }
+    return submitCall(listener::onSnapshotRequested)
+        .thenApplyAsync(
+            _ -> {
+              long storeIndex = store.getAppliedIndex();
+              store.getDelegate().flush();
+              return new SnapshotIndexes(index, storeIndex);
+            },
+            context.blockingExecutor());
+  }
+
+  void startLeadership(Election election) {
+    deliverEvent(
+        () -> {
+          isListenerLeading = true;
+          listener.onLeadershipStarted(election);
+        });
+  }
+
+  void stopLeadership() {
+    deliverEvent(this::notifyLeadershipStopped);
+  }
+
+  /** Drops all further entries and events. */
+  void stopDelivery() {
+    isStopped = true;
+  }
+
+  /** Ends the leadership, and blocks until the listener is idle. */
+  void close() {
+    stopDelivery();
+    context.applyScheduler().removeCandidate(candidate);
+    CompletableFuture.runAsync(
+            () -> callListener(this::notifyLeadershipStopped), context.shardExecutor())
+        .join();
+  }
+
+  void checkRunning() {
+    checkState(!isStopped, "The replica of shard=%s has stopped", context.getShard());
+  }
+
+  /** Returns the commit index, which no snapshot of a witness exceeds from now on. */
+  private synchronized long startDelivery(long startIndex) {
+    enqueuedIndex = startIndex;
+    continueDelivery();
+    return commitIndex;
+  }
+
+  private long getNextIndex() {
+    return enqueuedIndex + pendingEntries.size() + 1;
+  }
+
+  private static int getWeightBytes(Entry entry) {
+    return Math.max(entry.payload().getSizeBytes(), MIN_ENTRY_WEIGHT_BYTES);
+  }
+
+  private void addPendingEntries(List<Entry> entries) {
+    for (Entry entry : entries) {
+      // The store can be ahead of the snapshot, at which the core resumes.
+      if (entry.index() == getNextIndex() && queuedBytes < MAX_QUEUED_BYTES) {
+        pendingEntries.add(entry);
+        queuedBytes += getWeightBytes(entry);
+      }
+    }
+  }
+
+  private void continueDelivery() {
+    while (!pendingEntries.isEmpty() && (isUrgent || !isCatchingUp || enqueuedCount == 0)) {
+      Entry entry = pendingEntries.remove();
+      enqueuedIndex++;
+      enqueuedCount++;
+      if (fetchGate != null) {
+        fetchGate.holdForEntry(entry.index());
+      }
+      deliverEvent(() -> applyEntry(entry));
+    }
+    isCatchingUp &= enqueuedIndex < commitIndex;
+    readEntriesIfDue();
+  }
+
+  // Parses on the shard's executor, so that apply finds the objects in its processor's cache.
+  private void applyEntry(Entry entry) {
+    if (entry.payload() instanceof EntryPayload payload) {
+      listener.onEntryCommitted(entry.index(), entry.term(), payload.takeEntry());
+    }
+    appliedIndex = entry.index();
+    releaseEntry(entry);
+    applyListener.run();
+  }
+
+  private synchronized void releaseEntry(Entry entry) {
+    enqueuedCount--;
+    queuedBytes -= getWeightBytes(entry);
+    continueDelivery();
+  }
+
+  private void readEntriesIfDue() {
+    if (enqueuedIndex == NOT_LOADED || isReading || isStopped) {
+      return;
+    }
+    long firstIndex = getNextIndex();
+    // An admitted shard stays so until it has caught up, and can be handed over.
+    boolean isBacklog =
+        firstIndex < commitIndex
+            && !isLeader
+            && (isCandidate || context.isBacklog(firstIndex, commitIndex));
+    if (isCandidate && !isBacklog) {
+      context.applyScheduler().removeCandidate(candidate);
+    }
+    isCandidate = isBacklog;
+    if (firstIndex > commitIndex
+        || (isBacklog && !context.applyScheduler().requestAdmission(candidate))
+        || queuedBytes > MAX_QUEUED_BYTES / 2) {
+      return;
+    }
+    long freeBytes = MAX_QUEUED_BYTES - queuedBytes;
+    long lastIndex = Math.min(commitIndex, firstIndex - 1 + freeBytes / MIN_ENTRY_WEIGHT_BYTES);
+    isReading = true;
+    isCatchingUp = true;
+    context.blockingExecutor().execute(() -> readEntries(firstIndex, lastIndex, freeBytes));
+  }
+
+  private void readEntries(long firstIndex, long lastIndex, long maxBytes) {
+    try {
+      List<Entry> entries = context.log().readEntries(firstIndex, lastIndex, maxBytes);
+      checkState(
+          !entries.isEmpty(), "The log of shard=%s lacks index=%s", context.getShard(), firstIndex);
+      finishRead(entries);
+    } catch (IOException | RuntimeException e) {
+      stopAfterFailure(e);
+    }
+  }
+
+  private synchronized void finishRead(List<Entry> entries) {
+    isReading = false;
+    addPendingEntries(entries);
+    continueDelivery();
+  }
+
+  private void notifyLeadershipStopped() {
+    if (isListenerLeading) {
+      isListenerLeading = false;
+      listener.onLeadershipStopped();
+    }
+  }
+
+  private void runAndWait(Runnable call) {
+    submitCall(call).join();
+  }
+
+  /** Completes after {@code call}, and fails if that or an earlier event has failed. */
+  private CompletableFuture<Void> submitCall(Runnable call) {
+    deliverEvent(call);
+    return CompletableFuture.runAsync(this::checkRunning, getEventExecutor());
+  }
+
+  private void deliverEvent(Runnable event) {
+    if (!isStopped) {
+      getEventExecutor()
+          .execute(
+              () -> {
+                if (!isStopped) {
+                  callListener(event);
+                }
+              });
+    }
+  }
+
+  private Executor getEventExecutor() {
+    FetchGate gate = fetchGate;
+    return gate == null ? context.shardExecutor() : gate;
+  }
+
+  private void callListener(Runnable call) {
+    try {
+      call.run();
+    } catch (RuntimeException | Error e) {
+      stopAfterFailure(e);
+    }
+  }
+
+  private void stopAfterFailure(Throwable failure) {
+    failureHandler.accept(failure);
+    stopDelivery();
+  }
+}

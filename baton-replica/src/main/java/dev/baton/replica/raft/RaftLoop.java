@@ -1,0 +1,276 @@
+package dev.baton.replica.raft;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
+import dev.baton.raft.Assignment;
+import dev.baton.raft.Envelope;
+import dev.baton.raft.Event;
+import dev.baton.raft.Output;
+import dev.baton.raft.RaftOptions;
+import dev.baton.raft.RaftServer;
+import dev.baton.raft.StoredLog;
+import dev.baton.raft.Write;
+import dev.baton.storage.log.SharedLog;
+import dev.baton.transport.PeerTransport;
+import java.io.Closeable;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The thread that owns a server's {@link RaftServer}. It runs the queued inputs, then passes the
+ * output of all shards on at once. It waits for neither a disk, a socket nor a listener.
+ *
+ * <p>Methods that are not public are confined to that thread. The queue is bounded at its sources:
+ * by each leader's uncommitted entries, by the read rounds, and by {@link #MAX_QUEUED_BYTES}.
+ */
+public final class RaftLoop implements Executor, Closeable {
+  private static final Logger logger = LoggerFactory.getLogger(RaftLoop.class);
+
+  static final long CHECK_INTERVAL_MILLIS = 50;
+
+  // A shard has up to 8 MiB and one entry in flight, so it never reaches the limit on those.
+  static final RaftOptions OPTIONS =
+      RaftOptions.DEFAULT.withSizeLimits(
+          /* messageBytes= */ 1 << 20,
+          /* inflightBytes= */ 4 << 20,
+          /* uncommittedBytes= */ 64 << 20,
+          /* cachedBytes= */ 2 << 20);
+
+  private static final long TICK_INTERVAL_MILLIS = 10;
+  private static final int MAX_INPUTS_PER_FLUSH = 256;
+  private static final long MAX_QUEUED_BYTES = 256 << 20;
+  private static final Duration FORMER_PEER_TIMEOUT = Duration.ofMinutes(1);
+  private static final CompletableFuture<ByteString> EMPTY_REPLY =
+      CompletableFuture.completedFuture(ByteString.EMPTY);
+
+  private final String nodeName;
+  private final SharedLog log;
+  private final PeerTransport transport;
+  private final EnvelopeSender sender;
+  private final BatchWriter writer;
+  private final Queue<Runnable> inputs = new ConcurrentLinkedQueue<>();
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private final Map<Integer, RaftNode> nodesByShard = new HashMap<>();
+  private final Set<String> failedPeerNames = new HashSet<>();
+  private final Thread thread;
+
+  private RaftServer server;
+  private ExpiringNames distrustedPeers = new ExpiringNames();
+  private long nextTickMillis = getNowMillis();
+  private long nextCheckMillis = getNowMillis();
+
+  // A server whose disk has stalled is silent, so that no election waits for its vote.
+  private boolean isDiskStalled;
+
+  private volatile boolean isClosed;
+
+  public RaftLoop(String nodeName, SharedLog log, PeerTransport transport) {
+    this.nodeName = nodeName;
+    this.log = log;
+    this.transport = transport;
+    server = createServer(nodeName);
+    sender = new EnvelopeSender(transport, OPTIONS.heartbeatIntervalMillis());
+    writer =
+        new BatchWriter(log, this, batchId -> server.completeSync(batchId), this::failAllNodes);
+    thread = Thread.ofPlatform().name("raft").daemon().unstarted(this::runUntilClosed);
+    transport.registerHandler(EnvelopeSender.SERVICE_ID, this::enqueueEnvelope);
+    thread.start();
+  }
+
+  /** Queues an input. If it throws, every replica of this server restarts. */
+  @Override
+  public void execute(Runnable input) {
+    if (!isClosed) {
+      inputs.add(input);
+      LockSupport.unpark(thread);
+    }
+  }
+
+  /** Every node must have stopped. */
+  @Override
+  public void close() {
+    isClosed = true;
+    LockSupport.unpark(thread);
+    Uninterruptibles.joinUninterruptibly(thread);
+  }
+
+  static long getNowMillis() {
+    return Math.floorDiv(System.nanoTime(), MILLISECONDS.toNanos(1));
+  }
+
+  dev.baton.raft.Replica addNode(
+      int shard, RaftNode node, StoredLog storedLog, Assignment assignment, boolean hasState) {
+    var replica = server.addReplica(shard, storedLog, assignment, hasState, getNowMillis());
+    nodesByShard.put(shard, node);
+    return replica;
+  }
+
+  /** Completes {@code removal} once no write of the node of {@code shard} is in progress. */
+  void removeNode(int shard, CompletableFuture<Void> removal) {
+    try {
+      if (nodesByShard.remove(shard) != null) {
+        server.removeReplica(shard);
+        flushOutput();
+      }
+    } finally {
+      var _ = writer.awaitWrites().thenRun(() -> removal.complete(null));
+    }
+  }
+
+  /** Makes the core's clock current. It counts as the time of the proposals so far. */
+  void advanceTime() {
+    server.tick(getNowMillis());
+  }
+
+  boolean isServerAlive(String name) {
+    return name.equals(nodeName) || !server.hasFailed(name);
+  }
+
+  void distrustPeer(String peerName, Duration duration) {
+    if (distrustedPeers.addName(peerName, duration)) {
+      server.setDistrusted(peerName, true);
+    }
+  }
+
+  private CompletableFuture<ByteString> enqueueEnvelope(String senderName, ByteString bytes) {
+    // To Raft, an envelope over the limit is lost.
+    if (queuedBytes.get() < MAX_QUEUED_BYTES) {
+      Envelope envelope = EnvelopeCodec.decodeEnvelope(senderName, nodeName, bytes);
+      int sizeBytes = bytes.size();
+      queuedBytes.addAndGet(sizeBytes);
+      execute(
+          () -> {
+            queuedBytes.addAndGet(-sizeBytes);
+            receiveEnvelope(envelope);
+          });
+    }
+    return EMPTY_REPLY;
+  }
+
+  private void receiveEnvelope(Envelope envelope) {
+    if (!isDiskStalled) {
+      envelope
+          .messages()
+          .removeIf(
+              message -> {
+                RaftNode node = nodesByShard.get(message.shard());
+                return node != null && !node.admitMessage(envelope.senderName(), message);
+              });
+      server.receiveEnvelope(envelope, getNowMillis());
+    }
+  }
+
+  private void runUntilClosed() {
+    while (!isClosed) {
+      try {
+        Runnable input;
+        for (int count = 0;
+            count < MAX_INPUTS_PER_FLUSH && (input = inputs.poll()) != null;
+            count++) {
+          input.run();
+        }
+        tickIfDue();
+        flushOutput();
+      } catch (RuntimeException | Error e) {
+        failAllNodes(e);
+      }
+      if (inputs.isEmpty()) {
+        LockSupport.parkNanos(MILLISECONDS.toNanos(nextTickMillis) - System.nanoTime());
+      }
+    }
+  }
+
+  private void tickIfDue() {
+    long nowMillis = getNowMillis();
+    if (nowMillis < nextTickMillis) {
+      return;
+    }
+    nextTickMillis =
+        nowMillis + TICK_INTERVAL_MILLIS - Math.floorMod(nowMillis, TICK_INTERVAL_MILLIS);
+    isDiskStalled = log.isStalled();
+    server.tick(nowMillis);
+    sender.getPeerNames().forEach(this::logPeerHealth);
+    nodesByShard.values().forEach(RaftNode::handleTick);
+    if (nowMillis >= nextCheckMillis) {
+      nextCheckMillis =
+          nowMillis + CHECK_INTERVAL_MILLIS - Math.floorMod(nowMillis, CHECK_INTERVAL_MILLIS);
+      nodesByShard.values().forEach(RaftNode::runChecks);
+      distrustedPeers.removeExpiredNames(name -> server.setDistrusted(name, false));
+      removeFormerPeers();
+    }
+  }
+
+  private void logPeerHealth(String peerName) {
+    if (!server.hasFailed(peerName)) {
+      if (failedPeerNames.remove(peerName)) {
+        logger.info("node={} answers again", peerName);
+      }
+    } else if (failedPeerNames.add(peerName)) {
+      logger.warn("node={} has not answered for {} ms", peerName, OPTIONS.failureTimeoutMillis());
+    }
+  }
+
+  private void removeFormerPeers() {
+    for (String peerName : List.copyOf(sender.getPeerNames())) {
+      if (server.hasFailed(peerName)
+          && transport.getSilenceDuration(peerName).compareTo(FORMER_PEER_TIMEOUT) > 0
+          && nodesByShard.values().stream().noneMatch(node -> node.hasMember(peerName))) {
+        sender.getPeerNames().remove(peerName);
+        failedPeerNames.remove(peerName);
+        server.removePeer(peerName);
+      }
+    }
+  }
+
+  private void flushOutput() {
+    Output output = server.flush();
+    writer.writeBatch(output.batchId(), output.writes());
+    for (Write write : output.writes()) {
+      RaftNode node = nodesByShard.get(write.shard());
+      if (node != null && write instanceof Write.AppendEntries append) {
+        node.prefetchEntries(append.entries());
+      }
+    }
+    for (Event event : output.events()) {
+      RaftNode node = nodesByShard.get(event.shard());
+      if (node != null) {
+        node.handleEvent(event);
+      }
+    }
+    if (!isDiskStalled) {
+      for (Envelope envelope : output.envelopes()) {
+        sender.sendEnvelope(envelope, getNowMillis());
+      }
+    }
+  }
+
+  /**
+   * After a failed write or a violated invariant, each replica starts again from its synced log.
+   */
+  private void failAllNodes(Throwable failure) {
+    writer.discardWrites();
+    nodesByShard.values().forEach(node -> node.abandonCore(failure));
+    nodesByShard.clear();
+    distrustedPeers = new ExpiringNames();
+    server = createServer(nodeName);
+  }
+
+  private static RaftServer createServer(String nodeName) {
+    return new RaftServer(nodeName, OPTIONS, new SecureRandom().nextLong(1L << 62), getNowMillis());
+  }
+}
