@@ -7,7 +7,7 @@
   <parent>
     <groupId>dev.baton</groupId>
     <artifactId>baton-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
 
   <artifactId>baton-raft</artifactId>

@@ -12,7 +12,10 @@ public enum RecordType {
   CONFIGURATION(3),
   /** Removes the entries after the index. */
   TRUNCATION(4),
-  /** Sets the current term. The payload names the peer that received the vote, or is empty. */
+  /**
+   * Sets the current term and a committed index. The payload names the peer that received the vote,
+   * or is empty.
+   */
   VOTE(5),
   /** Sets the snapshot descriptor, which is the payload. */
   SNAPSHOT(6),

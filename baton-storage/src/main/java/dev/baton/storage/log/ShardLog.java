@@ -2,9 +2,14 @@ package dev.baton.storage.log;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Strings;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.core.rejoin.LogPosition;
 import dev.baton.core.rejoin.LossTerms;
+import dev.baton.raft.Entry;
+import dev.baton.raft.HardState;
+import dev.baton.raft.StoredLog;
 import dev.baton.storage.format.RecoveryStatus;
 import dev.baton.storage.format.SnapshotDescriptor;
 import dev.baton.storage.format.TermStart;
@@ -53,6 +58,8 @@ public final class ShardLog {
   private LogPosition startPosition = LogPosition.EMPTY;
   private long term;
   private String votedFor = "";
+  private long commitIndex;
+  private boolean isConfirmed;
   private SnapshotDescriptor snapshot = SnapshotDescriptor.getDefaultInstance();
 
   ShardLog(int shard, SharedLog sharedLog, Marker marker) {
@@ -73,8 +80,92 @@ public final class ShardLog {
 
   public void markJoined() throws IOException {
     updateRecoveryStatus(status -> status.setRecordsLost(false));
+    setMarker();
+  }
+
+  void setMarker() throws IOException {
     sharedLog.attachMarker();
     marker.writeStatus(shard, Marker.ShardStatus.JOINED);
+  }
+
+  /** Sets the marker on an operator's statement. */
+  synchronized void confirmDisk() throws IOException {
+    marker.writeStatus(shard, Marker.ShardStatus.JOINED);
+    isConfirmed = true;
+  }
+
+  /** Returns, once, whether only an operator's statement at this start made the log current. */
+  public synchronized boolean takeConfirmation() throws IOException {
+    boolean wasConfirmed = isConfirmed;
+    isConfirmed = false;
+    return wasConfirmed && hasJoined();
+  }
+
+  public synchronized HardState getHardState() {
+    return new HardState(
+        term,
+        Strings.emptyToNull(votedFor),
+        // Release 0.1.0 saved it in the snapshot descriptor.
+        commitIndex > 0 ? commitIndex : snapshot.getCommittedIndex(),
+        recoveryStatus.getRecordsLost(),
+        new dev.baton.raft.LossTerms(
+            recoveryStatus.getAcceptedLossTerm(),
+            recoveryStatus.getPossibleLossTerm(),
+            recoveryStatus.getConfirmedDiskTerm()));
+  }
+
+  /** Describes the log to a starting replica. No write of this shard may be in progress. */
+  public synchronized StoredLog describeLog() throws IOException {
+    LogPosition base = getEarliestPosition();
+    var termStarts = new ArrayList<dev.baton.raft.LogPosition>();
+    for (long index = base.index() + 1; index <= getLastIndex(); index++) {
+      if (termStarts.isEmpty() || getEntryTerm(index) != termStarts.getLast().term()) {
+        termStarts.add(new dev.baton.raft.LogPosition(getEntryTerm(index), index));
+      }
+    }
+    var configurationEntries = new ArrayList<Entry>();
+    configurationsByIndex
+        .tailMap(snapshot.getIndex(), false)
+        .forEach(
+            (index, voters) ->
+                configurationEntries.add(
+                    new Entry(getEntryTerm(index), index, LogRecords.decodeConfiguration(voters))));
+    return new StoredLog(
+        getHardState(),
+        LogRecords.decodeSnapshot(snapshot),
+        new dev.baton.raft.LogPosition(base.term(), base.index()),
+        termStarts,
+        getLastIndex(),
+        configurationEntries,
+        hasJoined());
+  }
+
+  /**
+   * Reads entries from {@code firstIndex} on, until {@code lastIndex}, {@code maxBytes} or an entry
+   * that the log does not hold. A failure is remembered for {@link #discardCorruptEntries}.
+   */
+  public List<Entry> readEntries(long firstIndex, long lastIndex, long maxBytes)
+      throws IOException {
+    var entries = new ArrayList<Entry>();
+    for (EntryLocation location : listEntries(firstIndex, lastIndex, maxBytes).values()) {
+      long index = firstIndex + entries.size();
+      try {
+        ByteString bytes = UnsafeByteOperations.unsafeWrap(readPayload(index, location));
+        entries.add(
+            new Entry(
+                location.term(),
+                index,
+                location.type() == RecordType.DATA
+                    ? new EntryPayload(bytes)
+                    : LogRecords.decodeConfiguration(VoterConfiguration.parseFrom(bytes))));
+      } catch (IOException e) {
+        if (location.equals(findEntry(index))) {
+          throw e;
+        }
+        break; // It was released, relocated or replaced meanwhile.
+      }
+    }
+    return entries;
   }
 
   public RecoveryStatus getRecoveryStatus() {
@@ -176,11 +267,16 @@ public final class ShardLog {
    */
   public synchronized NavigableMap<Long, EntryLocation> listEntries(
       long firstIndex, long maxBytes) {
+    return listEntries(firstIndex, Long.MAX_VALUE, maxBytes);
+  }
+
+  private synchronized NavigableMap<Long, EntryLocation> listEntries(
+      long firstIndex, long lastIndex, long maxBytes) {
     var entries = new TreeMap<Long, EntryLocation>();
     long sizeBytes = 0;
     EntryLocation location;
     for (long index = firstIndex;
-        sizeBytes < maxBytes && (location = findEntry(index)) != null;
+        index <= lastIndex && sizeBytes < maxBytes && (location = findEntry(index)) != null;
         index++) {
       entries.put(index, location);
       sizeBytes += location.uncompressedBytes();
@@ -295,7 +391,7 @@ public final class ShardLog {
   /** Removes the snapshot and every entry. The shard then joins again, as after a lost log. */
   public void discardLog() throws IOException {
     marker.writeStatus(shard, Marker.ShardStatus.INCOMPLETE);
-    updateRecoveryStatus(status -> status.setRecordsLost(true).clearTermStarts());
+    updateRecoveryStatus(status -> status.clear().setRecordsLost(true));
     sharedLog.writeRecords(
         List.of(createSnapshotRecord(RecordType.RESET, SnapshotDescriptor.getDefaultInstance())));
   }
@@ -481,6 +577,7 @@ public final class ShardLog {
       case VOTE -> {
         term = record.term();
         votedFor = record.payload().toStringUtf8();
+        commitIndex = record.index();
       }
       case SNAPSHOT -> snapshot = record.parsePayload(SnapshotDescriptor.parser());
       case RESET -> {
@@ -550,8 +647,9 @@ public final class ShardLog {
     return Math.clamp(index - firstLocationIndex, 0, locations.size());
   }
 
-  private LogRecord createVoteRecord(long voteTerm, String candidate) {
-    return new LogRecord(RecordType.VOTE, shard, 0, voteTerm, ByteString.copyFromUtf8(candidate));
+  private synchronized LogRecord createVoteRecord(long voteTerm, String candidate) {
+    return new LogRecord(
+        RecordType.VOTE, shard, commitIndex, voteTerm, ByteString.copyFromUtf8(candidate));
   }
 
   private LogRecord createSnapshotRecord(RecordType type, SnapshotDescriptor descriptor) {

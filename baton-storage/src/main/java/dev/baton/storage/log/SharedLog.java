@@ -2,8 +2,10 @@ package dev.baton.storage.log;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.raft.Write;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,8 +48,7 @@ public final class SharedLog implements Closeable {
   private final SegmentRepairer repairer;
   // Bounded by the number of calling threads, because each waits for its own write.
   private final BlockingQueue<PendingWrite> pendingWrites = new LinkedBlockingQueue<>();
-  private final ExecutorService writerExecutor =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("log-writer").daemon().factory());
+  private final ExecutorService writerExecutor;
   private final AtomicLong uncompressedPosition = new AtomicLong();
   private volatile @Nullable Long writeStartNanos;
   private volatile boolean lastWriteSlow;
@@ -65,6 +66,26 @@ public final class SharedLog implements Closeable {
       long maxSegmentBytes,
       boolean diskConfirmedCurrent)
       throws IOException {
+    this(
+        store,
+        marker,
+        shardCount,
+        maxSegmentBytes,
+        diskConfirmedCurrent,
+        Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("log-writer").daemon().factory()));
+  }
+
+  /** Takes ownership of {@code writerExecutor}, which must run one task at a time, in order. */
+  public SharedLog(
+      SegmentStore store,
+      Marker marker,
+      int shardCount,
+      long maxSegmentBytes,
+      boolean diskConfirmedCurrent,
+      ExecutorService writerExecutor)
+      throws IOException {
+    this.writerExecutor = writerExecutor;
     this.store = store;
     this.marker = marker;
     bounds = new LogBounds(store);
@@ -90,7 +111,7 @@ public final class SharedLog implements Closeable {
       if (scan.invalidRecordFollows()) {
         marker.writeStatus(shard, Marker.ShardStatus.INCOMPLETE);
       } else if (diskConfirmedCurrent) {
-        marker.writeStatus(shard, Marker.ShardStatus.JOINED);
+        shardLog.confirmDisk();
       }
     }
   }
@@ -169,12 +190,38 @@ public final class SharedLog implements Closeable {
     return uncompressedPosition.get();
   }
 
+  /**
+   * Saves the writes of the Raft core. A later write would follow a failed one, so the caller must
+   * wait for the result before it submits more.
+   */
+  public CompletableFuture<Void> submitWrites(List<Write> writes) {
+    return submitRecords(
+            writes.stream().flatMap(write -> LogRecords.encodeWrite(write).stream()).toList())
+        .thenRun(() -> setMarkers(writes));
+  }
+
   /** Blocks until {@code records} are synced and have been applied to their shard's log. */
   void writeRecords(List<LogRecord> records) throws IOException {
+    awaitWrite(submitRecords(records));
+  }
+
+  private CompletableFuture<Void> submitRecords(List<LogRecord> records) {
     var write = new PendingWrite(records, new CompletableFuture<>());
     pendingWrites.add(write);
     writerExecutor.execute(this::writePendingRecords);
-    awaitWrite(write.completion());
+    return write.completion();
+  }
+
+  private void setMarkers(List<Write> writes) {
+    try {
+      for (Write write : writes) {
+        if (write instanceof Write.MarkJoined(int shard)) {
+          shardLogs.get(shard).setMarker();
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Blocks until {@code task} has run. No other write changes a shard's log meanwhile. */
