@@ -27,15 +27,8 @@
       <artifactId>baton-core</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.alipay.sofa</groupId>
-      <artifactId>jraft-core</artifactId>
-      <exclusions>
-        <!-- PeerTransport replaces Bolt, which also brings Hessian and netty-all. -->
-        <exclusion>
-          <groupId>com.alipay.sofa</groupId>
-          <artifactId>bolt</artifactId>
-        </exclusion>
-      </exclusions>
+      <groupId>dev.baton</groupId>
+      <artifactId>baton-raft</artifactId>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

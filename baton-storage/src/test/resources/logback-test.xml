@@ -7,7 +7,6 @@
       <pattern>%d{HH:mm:ss.SSS} %level [%thread] %logger{0}: %message%n</pattern>
     </encoder>
   </appender>
-  <logger name="com.alipay.sofa.jraft" level="ERROR"/>
   <root level="INFO">
     <appender-ref ref="file"/>
   </root>

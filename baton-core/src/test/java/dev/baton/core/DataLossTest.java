@@ -18,7 +18,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.port.SendPermit;
 import dev.baton.core.port.StatusQueryResult;
-import dev.baton.core.rejoin.LossTerms;
+import dev.baton.core.port.LossTerms;
 import dev.baton.core.state.InMemoryStateStore;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.DecideDataLoss;

@@ -12,7 +12,7 @@ import dev.baton.core.port.PeerSampler;
 import dev.baton.core.port.ShardEnvironment;
 import dev.baton.core.port.ShardMetrics;
 import dev.baton.core.port.ShardSettings;
-import dev.baton.core.rejoin.LossTerms;
+import dev.baton.core.port.LossTerms;
 import dev.baton.core.state.InMemoryStateStore;
 import dev.baton.protocol.CancelTask;
 import dev.baton.protocol.Command;

@@ -3,6 +3,7 @@ package dev.baton.replica;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.primitives.Longs;
 import dev.baton.storage.file.FileOperations;
 import dev.baton.storage.log.FileSegmentStore;
 import dev.baton.storage.log.LogBounds;
@@ -13,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
@@ -32,10 +34,12 @@ final class DataDirectory implements Closeable {
 
   private static final String IDENTITY_FILE_NAME = "identity.properties";
   private static final String CONFIRMATION_FILE_NAME = "disk-confirmed";
+  private static final String FOUNDER_FILE_NAME = "founder-id";
   private static final String LOG_DIRECTORY_NAME = "log";
 
   private final Path root;
   private final FileChannel lockChannel;
+  private volatile long founderId;
 
   private DataDirectory(Path root, FileChannel lockChannel) {
     this.root = root;
@@ -71,6 +75,7 @@ final class DataDirectory implements Closeable {
                 root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
     try {
       directory.acquireLock();
+      directory.loadFounderId(/* isNewDirectory= */ Files.notExists(identityFile));
       directory.createOrVerifyProperties(identityFile, identity);
       return directory;
     } catch (IOException e) {
@@ -112,6 +117,31 @@ final class DataDirectory implements Closeable {
       Files.delete(file);
     }
     FileOperations.syncDirectory(root);
+  }
+
+  /** See {@link Journal#getFounderId}. */
+  long getFounderId() {
+    return founderId;
+  }
+
+  void deleteFounderId() throws IOException {
+    Files.deleteIfExists(root.resolve(FOUNDER_FILE_NAME));
+    FileOperations.syncDirectory(root);
+    founderId = 0;
+  }
+
+  private void loadFounderId(boolean isNewDirectory) throws IOException {
+    Path file = root.resolve(FOUNDER_FILE_NAME);
+    if (isNewDirectory) {
+      Files.write(
+          file,
+          Longs.toByteArray(new SecureRandom().nextLong() | 1),
+          StandardOpenOption.CREATE,
+          StandardOpenOption.TRUNCATE_EXISTING,
+          StandardOpenOption.SYNC);
+    }
+    byte[] content = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
+    founderId = content.length == Long.BYTES ? Longs.fromByteArray(content) : 0;
   }
 
   @Override

@@ -5,9 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.io.Closer;
-import dev.baton.core.rejoin.VoterAssignment;
+import dev.baton.raft.LineagePosition;
 import dev.baton.replica.catchup.CopyVerification;
 import dev.baton.replica.raft.BacklogScheduler;
+import dev.baton.replica.raft.RaftLoop;
 import dev.baton.replica.raft.ReplicaContext;
 import dev.baton.replica.rpc.RpcDispatcher;
 import dev.baton.storage.file.FileOperations;
@@ -34,7 +35,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -42,9 +43,6 @@ import java.util.function.UnaryOperator;
 /** One server's shard replicas, with the log, memory budget and threads that they share. */
 public final class Journal implements AutoCloseable {
 
-  private static final Duration TICK_INTERVAL = Duration.ofMillis(20);
-  // A longer gap between ticks is a stall of this process, during which it could not hear a leader.
-  private static final long MAX_TICK_GAP_MILLIS = 60;
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(250);
   private static final Duration BOUNDS_SYNC_INTERVAL = Duration.ofSeconds(1);
   private static final Duration SEGMENT_VERIFICATION_INTERVAL = Duration.ofSeconds(30);
@@ -57,8 +55,8 @@ public final class Journal implements AutoCloseable {
   // Few at a time, because the log retains every entry since the start of the oldest download.
   private static final int MAX_DOWNLOAD_COUNT = 4;
   private static final int PROCESSORS_PER_UPLOAD = 8;
-  // About 200 MB/s in all, which bounds the processor time that the senders need.
-  private static final int MAX_LOG_COPY_COUNT = 2;
+  // For each peer. About 200 MB/s, which bounds the processor time that the sender needs.
+  private static final int MAX_LOG_COPY_COUNT = 3;
   private static final int MAX_APPLIED_BACKLOG_COUNT = 3;
 
   @FunctionalInterface
@@ -72,6 +70,7 @@ public final class Journal implements AutoCloseable {
   private final SharedLog sharedLog;
   private final StoreResources storeResources;
   private final RpcDispatcher dispatcher;
+  private final RaftLoop raftLoop;
   private final PayloadEraser eraser;
 
   private final ExecutorService blockingExecutor;
@@ -81,8 +80,7 @@ public final class Journal implements AutoCloseable {
       new Semaphore(
           Math.ceilDiv(Runtime.getRuntime().availableProcessors(), PROCESSORS_PER_UPLOAD), true);
 
-  @VisibleForTesting
-  final BacklogScheduler copyScheduler = new BacklogScheduler(MAX_LOG_COPY_COUNT, System::nanoTime);
+  private final Map<String, BacklogScheduler> copySchedulersByPeer = new ConcurrentHashMap<>();
 
   @VisibleForTesting
   final BacklogScheduler applyScheduler =
@@ -91,7 +89,7 @@ public final class Journal implements AutoCloseable {
   @VisibleForTesting final PeriodicTasks storeMaintenance = new PeriodicTasks("store-maintenance");
 
   private final Map<Integer, SupervisedReplica> replicas = new ConcurrentHashMap<>();
-  private long lastTickMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+
   private long deletablePosition;
 
   private Journal(
@@ -131,9 +129,7 @@ public final class Journal implements AutoCloseable {
     resources.register(blockingExecutor::close);
     eraser = new PayloadEraser(sharedLog, replicas.values());
     dispatcher = new RpcDispatcher(transport);
-    resources
-        .register(new PeriodicTasks("journal-tick"))
-        .scheduleTask(TICK_INTERVAL, this::handleTick);
+    raftLoop = resources.register(new RaftLoop(options.nodeName(), sharedLog, transport));
     resources
         .register(new PeriodicTasks("journal-maintenance"))
         .scheduleTask(MAINTENANCE_INTERVAL, this::runMaintenance);
@@ -192,12 +188,33 @@ public final class Journal implements AutoCloseable {
   }
 
   /**
+   * Returns the random ID of a data directory that was created empty and has never held a replica,
+   * or 0.
+   */
+  public long getFounderId() {
+    return dataDirectory.getFounderId();
+  }
+
+  /**
+   * Removes the {@link #getFounderId}. It must precede the first {@link #startReplica}.
+   *
+   * @param newShards the shards whose logs are empty because this directory took part in creating
+   *     the cluster. Empty logs on a majority of a shard's voters are otherwise a data loss.
+   */
+  public void finishFirstStart(List<Integer> newShards) throws IOException {
+    if (getFounderId() != 0) {
+      sharedLog.saveNewShards(newShards);
+      dataDirectory.deleteFounderId();
+    }
+  }
+
+  /**
    * Starts this node's replica of {@code shard} in the background. After a failure the replica
    * repairs its storage and starts again, with another {@link ReplicaListener#onStateLoaded}.
    *
-   * @param assignment names the shard's voters; the first campaigns first. They bootstrap the shard
-   *     if all their logs are empty, and are otherwise asked for the actual voters. A node that is
-   *     about to be added passes the current ones, without itself.
+   * @param assignment names the shard's voters; earlier ones are preferred as leaders. They start
+   *     the shard after {@link #finishFirstStart}, and are otherwise asked for the actual voters. A
+   *     node that is about to be added passes the current ones, without itself.
    * @param shardExecutor runs tasks one at a time and in order until {@link #close} has returned
    */
   public Replica startReplica(
@@ -207,11 +224,13 @@ public final class Journal implements AutoCloseable {
             options.nodeName(),
             List.copyOf(assignment.voterNames()),
             sharedLog.getShardLog(shard),
+            new AtomicReference<>(LineagePosition.EMPTY),
             dispatcher.openChannel(shard),
+            raftLoop,
             listener,
             shardExecutor,
             blockingExecutor,
-            copyScheduler,
+            this::getCopyScheduler,
             applyScheduler);
     var replica =
         new SupervisedReplica(
@@ -245,7 +264,7 @@ public final class Journal implements AutoCloseable {
       replica.awaitClose();
       dispatcher.closeChannel(shard);
     }
-    sharedLog.getShardLog(shard).writeTombstone();
+    sharedLog.getShardLog(shard).discardLog();
     FileOperations.deleteDirectory(dataDirectory.getShardDirectory(shard));
   }
 
@@ -265,11 +284,14 @@ public final class Journal implements AutoCloseable {
   }
 
   /**
-   * Sends no heartbeat, entry or vote request of {@code shard} for {@code duration}, so that its
-   * other replicas elect a leader. It needs neither the disk nor the shard's executor.
+   * Ends this node's leadership of {@code shard}, and prefers every other replica as the leader for
+   * {@code duration}. It needs neither the disk nor the shard's executor.
    */
   public void suspendLeadership(int shard, Duration duration) {
-    dispatcher.suspendLeaderRequests(shard, duration);
+    SupervisedReplica replica = replicas.get(shard);
+    if (replica != null) {
+      replica.suspendLeadership(duration);
+    }
   }
 
   /**
@@ -319,11 +341,10 @@ public final class Journal implements AutoCloseable {
     }
   }
 
-  private void handleTick() {
-    long nowMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
-    long elapsedMillis = Math.min(nowMillis - lastTickMillis, MAX_TICK_GAP_MILLIS);
-    lastTickMillis = nowMillis;
-    replicas.values().forEach(replica -> replica.handleTick(elapsedMillis));
+  @VisibleForTesting
+  BacklogScheduler getCopyScheduler(String peerName) {
+    return copySchedulersByPeer.computeIfAbsent(
+        peerName, _ -> new BacklogScheduler(MAX_LOG_COPY_COUNT, System::nanoTime));
   }
 
   private void runMaintenance() {

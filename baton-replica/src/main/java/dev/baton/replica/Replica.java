@@ -1,7 +1,7 @@
 package dev.baton.replica;
 
 import dev.baton.core.port.ReplicatedLog;
-import dev.baton.core.rejoin.LogPosition;
+import dev.baton.raft.LineagePosition;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -52,5 +52,20 @@ public interface Replica extends ReplicatedLog {
    * is current, or too few voters have confirmed the state and the histories. A change that has
    * failed may still take effect.
    */
-  CompletableFuture<LogPosition> replaceVoter(String oldName, String newName);
+  CompletableFuture<LineagePosition> replaceVoter(String oldName, String newName);
+
+  /** Returns the last entry that this replica knew as committed 50 ms ago, or a later one. */
+  LineagePosition getCommittedPosition();
+
+  /**
+   * Returns whether this replica leads, and its log has other voters than {@code assignment} or
+   * lacks its move. Unless {@code assignment} is out of date, one of the two has lost writes.
+   */
+  boolean differsFromAssignment(VoterAssignment assignment);
+
+  /**
+   * Makes {@code voterNames} the voters, whatever copies they hold, and completes like {@link
+   * #replaceVoter}.
+   */
+  CompletableFuture<LineagePosition> restoreVoters(List<String> voterNames);
 }

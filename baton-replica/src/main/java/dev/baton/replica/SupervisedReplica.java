@@ -2,23 +2,23 @@ package dev.baton.replica;
 
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.baton.core.rejoin.LogPosition;
-import dev.baton.core.rejoin.VoterAssignment;
 import dev.baton.protocol.LogEntry;
+import dev.baton.raft.LineagePosition;
 import dev.baton.replica.catchup.CatchUpService;
 import dev.baton.replica.catchup.CheckpointDownloader;
 import dev.baton.replica.catchup.CheckpointExporter;
 import dev.baton.replica.catchup.HistoryBackfill;
 import dev.baton.replica.catchup.LogRetention;
-import dev.baton.replica.catchup.OutdatedCopyException;
-import dev.baton.replica.catchup.ReplicaRecovery;
-import dev.baton.replica.catchup.ReplicaStatus;
-import dev.baton.replica.raft.DivergedLogException;
+import dev.baton.replica.catchup.StateProgress;
 import dev.baton.replica.raft.RaftNode;
 import dev.baton.replica.raft.ReplicaContext;
-import dev.baton.replica.raft.SnapshotRequiredException;
+import dev.baton.replica.raft.ReplicaDivergedException;
+import dev.baton.replica.raft.SnapshotInstalledException;
+import dev.baton.replica.raft.StoreDescriptors;
+import dev.baton.replica.raft.VoterReplacement;
+import dev.baton.storage.log.ShardLog;
 import dev.baton.storage.log.SnapshotPolicy;
-import dev.baton.storage.log.TermStartRecorder;
+import dev.baton.storage.store.RocksStateStore;
 import dev.baton.storage.store.StoreDirectory;
 import dev.baton.storage.store.StoreResources;
 import java.io.IOException;
@@ -32,15 +32,17 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A replica with a thread that recovers its log, runs a {@link RaftNode} on it, restores its state
- * meanwhile, and repeats that whenever the node fails or needs a snapshot.
+ * A replica with a thread that repairs its storage, runs a {@link RaftNode} on it, restores its
+ * state meanwhile, and repeats that whenever the node fails, diverges or installs a snapshot.
  */
-final class SupervisedReplica implements Replica, ReplicaStatus {
+final class SupervisedReplica implements Replica, StateProgress {
   private static final Logger logger = LoggerFactory.getLogger(SupervisedReplica.class);
   private static final Duration MIN_RESTART_DELAY = Duration.ofMillis(250);
   private static final Duration MAX_RESTART_DELAY = Duration.ofSeconds(4);
@@ -49,16 +51,20 @@ final class SupervisedReplica implements Replica, ReplicaStatus {
   private final ReplicaContext context;
   private final StoreDirectory storeDirectory;
   private final CheckpointExporter exporter;
-  private final ReplicaRecovery recovery;
+
   private final LogRetention retention;
-  private final TermStartRecorder termStartRecorder;
+
   private final Semaphore downloadPermits;
   private final Thread supervisorThread;
   private final CountDownLatch closeSignal = new CountDownLatch(1);
+  private volatile VoterAssignment assignment;
   private volatile CompletableFuture<Throwable> stopReason = new CompletableFuture<>();
   private volatile @Nullable RaftNode runningNode;
   private volatile boolean hasRecentHistories;
   private volatile boolean hasCompleteCopy;
+
+  // Confined to the supervisor thread.
+  private boolean hasDiverged;
 
   SupervisedReplica(
       ReplicaContext context,
@@ -72,9 +78,9 @@ final class SupervisedReplica implements Replica, ReplicaStatus {
         new StoreDirectory(shardDirectory, storeResources, failure -> stopReason.complete(failure));
     exporter =
         new CheckpointExporter(context.log(), storeDirectory, this::hasState, this::saveState);
-    recovery = new ReplicaRecovery(context, storeDirectory, assignment, this::isClosed);
+    this.assignment = assignment;
     retention = new LogRetention(context);
-    termStartRecorder = new TermStartRecorder(context.log(), context.blockingExecutor());
+
     supervisorThread =
         Thread.ofPlatform()
             .name("replica-" + context.getShard())
@@ -83,13 +89,19 @@ final class SupervisedReplica implements Replica, ReplicaStatus {
   }
 
   void start(Semaphore uploadPermits) {
-    new CatchUpService(context, storeDirectory, this, failure -> stopReason.complete(failure))
-        .registerHandlers(exporter, uploadPermits);
+    new CatchUpService(context, storeDirectory, this).registerHandlers(exporter, uploadPermits);
     supervisorThread.start();
   }
 
-  void setAssignment(VoterAssignment assignment) {
-    recovery.setAssignment(assignment);
+  void setAssignment(VoterAssignment newAssignment) {
+    if (!newAssignment.equals(assignment)) {
+      assignment = newAssignment;
+      runOnNode(node -> node.updateAssignment(() -> assignment));
+    }
+  }
+
+  void suspendLeadership(Duration duration) {
+    runOnNode(node -> node.suspendLeadership(duration));
   }
 
   boolean hasCompleteCopy() {
@@ -97,11 +109,11 @@ final class SupervisedReplica implements Replica, ReplicaStatus {
   }
 
   boolean isAwaitingLossAcceptance() {
-    return recovery.isAwaitingLossAcceptance();
+    return testNode(node -> node.getStatus().isAwaitingLossAcceptance());
   }
 
   void acceptDataLoss() {
-    recovery.acceptDataLoss();
+    runOnNode(RaftNode::acceptLoss);
   }
 
   StoreDirectory getStoreDirectory() {
@@ -121,13 +133,6 @@ final class SupervisedReplica implements Replica, ReplicaStatus {
     Uninterruptibles.joinUninterruptibly(supervisorThread);
   }
 
-  void handleTick(long elapsedMillis) {
-    RaftNode node = runningNode;
-    if (node != null) {
-      node.handleTick(elapsedMillis);
-    }
-  }
-
   /**
    * Closes abandoned checkpoints, releases entries, and starts a log repair or a snapshot if one is
    * due.
@@ -137,42 +142,32 @@ final class SupervisedReplica implements Replica, ReplicaStatus {
     if (runningNode != null && context.log().hasCorruptEntry()) {
       stopReason.complete(new IOException("The log has an unreadable entry"));
     }
-    RaftNode node = runningNode;
-    if (node == null) {
-      return;
-    }
-    termStartRecorder.recordNextTerm(node.getLastAppliedIndex());
-    retention.releaseEntries(node, findStateIndex().orElse(0), policy);
-    if (policy.isSnapshotDue(context.log(), node.getLastAppliedIndex())
-        || context.log().isSnapshotBefore(expiredPosition)) {
-      node.saveSnapshot();
-    }
+    runOnNode(
+        node ->
+            node.runMaintenance(
+                policy,
+                expiredPosition,
+                () -> retention.releaseEntries(findStateIndex().orElse(0), policy)));
   }
 
   @Override
   public void propose(long term, LogEntry entry) {
-    RaftNode node = runningNode;
-    if (node != null) {
-      node.propose(term, entry);
-    }
+    runOnNode(node -> node.proposeEntry(term, entry));
   }
 
   @Override
   public boolean hasJoined() {
-    RaftNode node = runningNode;
-    return node != null && node.hasJoined();
+    return testNode(RaftNode::hasJoined);
   }
 
   @Override
   public boolean hasState() {
-    RaftNode node = runningNode;
-    return node != null && node.hasJoined() && node.hasState();
+    return testNode(RaftNode::hasState);
   }
 
   @Override
   public boolean hasBacklog() {
-    RaftNode node = runningNode;
-    return node != null && node.hasBacklog();
+    return testNode(RaftNode::hasBacklog);
   }
 
   @Override
@@ -189,27 +184,63 @@ final class SupervisedReplica implements Replica, ReplicaStatus {
 
   @Override
   public boolean isFollowerCurrent(String nodeName) {
-    RaftNode node = runningNode;
-    return node != null && node.isFollowerCurrent(nodeName);
+    return testNode(node -> node.isFollowerCurrent(nodeName));
   }
 
   @Override
   public void transferLeadership(String nodeName) {
-    RaftNode node = runningNode;
-    if (node != null) {
-      node.transferLeadership(nodeName);
-    }
+    runOnNode(node -> node.transferLeadership(nodeName));
   }
 
   @Override
   public List<String> getVoterNames() {
-    return context.getCurrentVoterNames();
+    RaftNode node = runningNode;
+    return node == null ? context.getCurrentVoterNames() : node.listVoterNames();
   }
 
   @Override
-  public CompletableFuture<LogPosition> replaceVoter(String oldName, String newName) {
+  public CompletableFuture<LineagePosition> replaceVoter(String oldName, String newName) {
     RaftNode node = runningNode;
-    return node == null ? failAsUnavailable() : node.replaceVoter(oldName, newName);
+    return node == null
+        ? failAsUnavailable()
+        : new VoterReplacement(context, node, oldName, newName).startChange();
+  }
+
+  @Override
+  public LineagePosition getCommittedPosition() {
+    return context.getCommittedPosition();
+  }
+
+  @Override
+  public boolean differsFromAssignment(VoterAssignment assigned) {
+    return testNode(node -> node.differsFromAssignment(assigned));
+  }
+
+  @Override
+  public CompletableFuture<LineagePosition> restoreVoters(List<String> voterNames) {
+    RaftNode node = runningNode;
+    return node == null ? failAsUnavailable() : node.changeVoters(voterNames);
+  }
+
+  @Override
+  public OptionalLong findStateIndex() {
+    // Read first, because the snapshot can advance past the store once the node has stopped.
+    long snapshotIndex = context.log().getSnapshotIndex();
+    return hasRecentHistories && !stopReason.isDone()
+        ? OptionalLong.of(snapshotIndex)
+        : OptionalLong.empty();
+  }
+
+  private void runOnNode(Consumer<RaftNode> action) {
+    RaftNode node = runningNode;
+    if (node != null) {
+      action.accept(node);
+    }
+  }
+
+  private boolean testNode(Predicate<RaftNode> condition) {
+    RaftNode node = runningNode;
+    return node != null && condition.test(node);
   }
 
   private <T> CompletableFuture<T> failAsUnavailable() {
@@ -218,7 +249,6 @@ final class SupervisedReplica implements Replica, ReplicaStatus {
   }
 
   private void superviseNode() {
-    Throwable reason = null;
     Duration restartDelay = MIN_RESTART_DELAY;
     while (true) {
       stopReason = new CompletableFuture<>();
@@ -228,22 +258,18 @@ final class SupervisedReplica implements Replica, ReplicaStatus {
       }
       long startNanos = System.nanoTime();
       try {
-        recoverStorage(reason);
-        reason = runNode(stopReason);
+        recoverStorage();
+        runNode(stopReason);
       } catch (IOException | RuntimeException e) {
-        reason = stopReason.getNow(e);
+        stopReason.complete(e);
       }
-      // A new Raft node would not know which entries were applied, and would replace them.
-      if (reason instanceof DivergedLogException) {
-        logger.error("The replica of shard={} has stopped for good", context.getShard(), reason);
-        Uninterruptibles.awaitUninterruptibly(closeSignal);
-      }
+      Throwable reason = stopReason.join();
       if (System.nanoTime() - startNanos > MAX_RESTART_DELAY.toNanos()) {
         restartDelay = MIN_RESTART_DELAY;
       }
-      if (!isClosed()
-          && !(reason instanceof SnapshotRequiredException
-              || reason instanceof OutdatedCopyException)) {
+      if (reason instanceof ReplicaDivergedException) {
+        hasDiverged = true;
+      } else if (!isClosed() && !(reason instanceof SnapshotInstalledException)) {
         logger.error(
             "The replica of shard={} has stopped, and restarts in {} ms",
             context.getShard(),
@@ -256,101 +282,96 @@ final class SupervisedReplica implements Replica, ReplicaStatus {
     storeDirectory.closeStore();
   }
 
-  private void recoverStorage(@Nullable Throwable lastStopReason) throws IOException {
-    context.log().discardCorruptEntries();
+  /** Removes unreadable entries, and whatever holds writes that the shard has given up. */
+  private void recoverStorage() throws IOException {
+    ShardLog log = context.log();
+    log.discardCorruptEntries();
     storeDirectory.openStore();
-    if (lastStopReason instanceof OutdatedCopyException outdatedCopy) {
-      recovery.discardCopyBefore(outdatedCopy.getAcceptedTerm());
+    StoreDescriptors.addMissingDescriptor(storeDirectory.getStore(), log);
+    if (hasDiverged
+        || log.describeLog()
+            .conflictsWith(StoreDescriptors.describeStore(storeDirectory.getStore()))) {
+      setStoreAside();
     }
-    recovery.joinGroup();
-    if (lastStopReason instanceof SnapshotRequiredException request) {
-      recovery.copySnapshot(request.getLeaderName(), request.getSnapshotPosition());
+    if (hasDiverged) {
+      log.discardLog();
+      retention.resetState();
+      hasDiverged = false;
     }
   }
 
-  /** Runs a Raft node until {@code nodeStopReason} completes, and returns that reason. */
-  private Throwable runNode(CompletableFuture<Throwable> nodeStopReason) throws IOException {
-    var node = new RaftNode(context, nodeStopReason::complete);
+  /** An empty store stays, because it would replace one that was set aside before a failure. */
+  private void setStoreAside() throws IOException {
+    if (storeDirectory.getStore().getAppliedIndex() != 0) {
+      Path directory = storeDirectory.setStoreAside();
+      logger.error(
+          "shard={} is copied again, because its store holds writes that were given up in a restore or an accepted data loss. That store is now in {}, which can be deleted.",
+          context.getShard(),
+          directory);
+    }
+  }
+
+  /** Runs a Raft node until {@code nodeStopReason} completes. */
+  private void runNode(CompletableFuture<Throwable> nodeStopReason) throws IOException {
+    RocksStateStore store = storeDirectory.getStore();
+    boolean isWitness = store.getAppliedIndex() < context.log().getSnapshot().storeIndex();
+    var node = new RaftNode(context, isWitness, nodeStopReason::complete);
+    var _ = nodeStopReason.thenRun(node::stopDelivery);
     try {
-      if (storeDirectory.getStore().getAppliedIndex()
-          >= context.log().getSnapshot().getStoreAppliedIndex()) {
-        node.loadState(storeDirectory.getStore());
-      }
-      node.start();
-      // Invariant: position queries see the node for as long as it can append entries.
+      CompletableFuture<Void> join =
+          node.start(
+              context.log().describeLog(), StoreDescriptors.describeStore(store), assignment);
       runningNode = node;
-      node.acceptRequests();
-      logger.debug(
-          "shard={} has joined at {}", context.getShard(), context.log().getLastPosition());
-      if (!node.hasState()) {
-        restoreState(node, nodeStopReason::isDone);
+      node.updateAssignment(() -> assignment);
+      CompletableFuture.anyOf(join, nodeStopReason).join();
+      if (!nodeStopReason.isDone()) {
+        logger.debug(
+            "shard={} has joined at {}", context.getShard(), context.log().getLastPosition());
+        maintainState(node, nodeStopReason);
       }
-      retention.setSuspended(false);
-      var backfill =
-          new HistoryBackfill(
-              context, storeDirectory.getStore(), downloadPermits, nodeStopReason::isDone);
-      backfill.copyRecentHistories();
-      hasRecentHistories = true;
-      backfill.copyMissingHistories();
-      hasCompleteCopy = true;
-      return backfill.getRepair().repairUntilStopped(nodeStopReason);
+    } catch (IOException | RuntimeException e) {
+      nodeStopReason.complete(e);
     } finally {
       hasRecentHistories = false;
       hasCompleteCopy = false;
-      try {
-        node.stop();
-      } finally {
-        runningNode = null;
-      }
+      runningNode = null;
+      node.stop();
     }
   }
 
-  private void restoreState(RaftNode node, BooleanSupplier stopped) throws IOException {
-    logger.info("shard={} has joined as a witness", context.getShard());
-    new CheckpointDownloader(context, storeDirectory, retention, downloadPermits, stopped)
-        .downloadMissingState();
+  /** Restores, completes and repairs the state until {@code nodeStopReason} completes. */
+  private void maintainState(RaftNode node, CompletableFuture<Throwable> nodeStopReason)
+      throws IOException {
+    BooleanSupplier stopped = nodeStopReason::isDone;
+    boolean isWitness = node.isWitness();
+    if (isWitness) {
+      logger.info("shard={} has joined as a witness", context.getShard());
+      new CheckpointDownloader(context, node, storeDirectory, retention, downloadPermits, stopped)
+          .downloadMissingState();
+    }
     node.loadState(storeDirectory.getStore());
-    logger.info("The state of shard={} is restored", context.getShard());
-  }
-
-  @Override
-  public LogPosition getLastMovePosition() {
-    return recovery.getLastMovePosition();
-  }
-
-  @Override
-  public @Nullable LogPosition findStorePosition() {
-    return recovery.findStorePosition();
-  }
-
-  @Override
-  public boolean isDiskRefused() {
-    return recovery.isDiskRefused();
-  }
-
-  @Override
-  public OptionalLong findStateIndex() {
-    // Read first, because the snapshot can advance past the store once the node has stopped.
-    long snapshotIndex = context.log().getSnapshot().getIndex();
-    return hasRecentHistories ? OptionalLong.of(snapshotIndex) : OptionalLong.empty();
-  }
-
-  @Override
-  public void saveState() {
-    RaftNode node = runningNode;
-    if (node != null && node.hasState()) {
-      // After a failure or a timeout, the peer copies the earlier state.
-      node.saveState()
-          .orTimeout(SAVE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-          .exceptionally(_ -> null)
-          .join();
+    if (isWitness) {
+      logger.info("The state of shard={} is restored", context.getShard());
     }
+    retention.setSuspended(false);
+    var backfill =
+        new HistoryBackfill(context, storeDirectory.getStore(), downloadPermits, stopped);
+    backfill.copyRecentHistories();
+    hasRecentHistories = true;
+    backfill.copyMissingHistories();
+    hasCompleteCopy = true;
+    nodeStopReason.complete(backfill.getRepair().repairUntilStopped(nodeStopReason));
   }
 
-  @Override
-  public long getLastAppendedIndex() {
-    RaftNode node = runningNode;
-    return node == null ? 0 : node.getLastLogIndex();
+  /** Brings the store up to the applied entries, so that a peer copies a recent state. */
+  private void saveState() {
+    // After a failure or a timeout, the peer copies the earlier state.
+    runOnNode(
+        node ->
+            node.saveState()
+                .orTimeout(SAVE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .exceptionally(_ -> null)
+                .join());
   }
 
   private boolean isClosed() {

@@ -1,6 +1,6 @@
 package dev.baton.replica;
 
-import dev.baton.raft.LogPosition;
+import dev.baton.raft.LineagePosition;
 import java.util.List;
 
 /**
@@ -8,6 +8,6 @@ import java.util.List;
  *
  * @param voterNames the voters before any pending move, in their order of preference as leaders
  * @param lastMovePosition a committed position at or after the end of the shard's last move, or
- *     {@link LogPosition#EMPTY} if it has never moved
+ *     {@link LineagePosition#EMPTY} if it has never moved
  */
-public record VoterAssignment(List<String> voterNames, LogPosition lastMovePosition) {}
+public record VoterAssignment(List<String> voterNames, LineagePosition lastMovePosition) {}

@@ -1,4 +1,4 @@
-/** Raft groups, peer transport, state store, snapshots and rejoin. */
+/** Runs each shard's Raft core on the storage and the transport, and catches up replicas. */
 @NullMarked
 package dev.baton.replica;
 

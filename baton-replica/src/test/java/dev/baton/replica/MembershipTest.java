@@ -6,8 +6,7 @@ import static dev.baton.replica.TestCluster.getOtherNames;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.baton.core.rejoin.LogPosition;
-import dev.baton.core.rejoin.VoterAssignment;
+import dev.baton.raft.LogPosition;
 import dev.baton.transport.Lane;
 import java.io.IOException;
 import java.util.List;

@@ -4,8 +4,7 @@ import static dev.baton.replica.TestCluster.NODE_NAMES;
 import static dev.baton.replica.TestCluster.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.baton.core.rejoin.LogPosition;
-import dev.baton.core.rejoin.VoterAssignment;
+import dev.baton.raft.LogPosition;
 import dev.baton.replica.rpc.RpcMethod;
 import dev.baton.storage.file.FileOperations;
 import dev.baton.testsupport.ExpectedFailure;

@@ -4,8 +4,7 @@ import static dev.baton.replica.TestCluster.awaitCondition;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import com.google.common.base.Stopwatch;
-import dev.baton.core.rejoin.LogPosition;
-import dev.baton.core.rejoin.VoterAssignment;
+import dev.baton.raft.LogPosition;
 import dev.baton.replica.rpc.RpcMethod;
 import dev.baton.transport.Lane;
 import java.io.IOException;

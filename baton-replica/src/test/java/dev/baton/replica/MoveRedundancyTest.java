@@ -4,7 +4,6 @@ import static dev.baton.replica.TestCluster.awaitCondition;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.baton.core.rejoin.VoterAssignment;
 import dev.baton.replica.rpc.RpcMethod;
 import java.io.IOException;
 import java.time.Duration;

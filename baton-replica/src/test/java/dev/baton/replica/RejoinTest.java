@@ -8,8 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
-import dev.baton.core.rejoin.LogPosition;
-import dev.baton.core.rejoin.VoterAssignment;
+import dev.baton.raft.LogPosition;
 import dev.baton.replica.format.PositionResponse;
 import dev.baton.replica.rpc.RpcDispatcher;
 import dev.baton.replica.rpc.RpcMethod;

@@ -5,8 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.io.MoreFiles;
-import dev.baton.core.rejoin.LogPosition;
-import dev.baton.core.rejoin.VoterAssignment;
+import dev.baton.raft.LogPosition;
 import dev.baton.replica.format.PositionRequest;
 import dev.baton.replica.format.PositionResponse;
 import dev.baton.replica.rpc.RpcDispatcher;

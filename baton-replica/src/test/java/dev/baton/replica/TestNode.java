@@ -4,9 +4,8 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.port.Election;
+import dev.baton.core.port.LossTerms;
 import dev.baton.core.port.StateStore;
-import dev.baton.core.rejoin.LossTerms;
-import dev.baton.core.rejoin.VoterAssignment;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.ExpireTasks;
 import dev.baton.protocol.LogEntry;

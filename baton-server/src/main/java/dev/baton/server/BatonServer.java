@@ -120,8 +120,7 @@ public final class BatonServer implements Closeable {
     HostAndPort listenAddress = options.resolveListenAddress(node);
     membership =
         new LocalMembership(
-            InitialMembership.createProposal(config.nodes(), config.shardCount()),
-            options.dataDirectory(),
+            InitialMembership.createProposal(config.nodes(), config.shardCount()), config.findClusterId(), options.dataDirectory(),
             this::updateAddresses);
     security = new ServerSecurity(config, node.name());
     security.setProviderExpiries(ProviderCertificates.checkKeys(config));
@@ -167,7 +166,7 @@ public final class BatonServer implements Closeable {
         .getRegistry()
         .getPrometheusRegistry()
         .register(new StateCollector(monitor, gateway, shards, security));
-    membership.loadFile();
+    membership.loadFile(journal.getFounderId());
     var membershipClient = new MembershipClient(router, membership);
     transport.start();
     startPeriodicTasks(directory, Files.getFileStore(options.dataDirectory()));
@@ -275,9 +274,7 @@ public final class BatonServer implements Closeable {
             "membership-gossip",
                 new MembershipGossip(
                         node.name(),
-                        membership,
-                        transport,
-                        exchange::getStatus,
+                        membership, client, transport, exchange::getStatus,
                         Lists.transform(config.nodes(), NodeConfig::name))
                     ::tick,
             "replica-reconciler",

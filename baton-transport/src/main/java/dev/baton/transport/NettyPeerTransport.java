@@ -180,7 +180,9 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
         channel.pipeline().addLast(new RevocationFilter(tlsHandler, config.membershipHolder()));
         handshakeLimiter.registerHandshake(channel, tlsHandler.handshakeFuture());
       }
-      channel.pipeline().addLast(new WriteSlicer(channel), new ReadTimeoutHandler(INBOUND_IDLE_TIMEOUT_SECONDS));
+      channel
+          .pipeline()
+          .addLast(new WriteSlicer(channel), new ReadTimeoutHandler(INBOUND_IDLE_TIMEOUT_SECONDS));
       Frame.installFraming(channel.pipeline());
       channel.pipeline().addLast(new InboundConnection(config, peers.keySet(), services));
     }

@@ -12,7 +12,7 @@ final class Peer {
   static final long NEVER_NANOS = System.nanoTime() - Duration.ofDays(1).toNanos();
 
   /** TCP's default send buffer caps one connection near 50 MB/s at a round trip of 60 ms. */
-  private static final int PARALLEL_CONNECTION_COUNT = 4;
+  private static final int PARALLEL_CONNECTION_COUNT = PeerTransport.ORDERING_KEY_COUNT;
 
   private static final long MAX_SILENCE_NANOS = Duration.ofMillis(300).toNanos();
 

@@ -9,6 +9,9 @@ import java.util.concurrent.CompletableFuture;
  * futures run on I/O threads, and must not block either.
  */
 public interface PeerTransport {
+  /** Ordering keys that are equal modulo this value share a connection. */
+  int ORDERING_KEY_COUNT = 4;
+
   /** The timeout of a message that is sent as a request. */
   Duration MESSAGE_TIMEOUT = Duration.ofSeconds(10);
 

@@ -69,7 +69,9 @@ class HandshakeTest {
 
     assertThat(List.of(formatMismatch, "shard_count=8, expected 4"))
         .allSatisfy(
-            mismatch -> assertThat(Handshake.describeRefusal(mismatch)).isEqualTo("it refused this server's " + mismatch));
+            mismatch ->
+                assertThat(Handshake.describeRefusal(mismatch))
+                    .isEqualTo("it refused this server's " + mismatch));
   }
 
   private static PeerHello.Builder createHello() {

@@ -1,6 +1,5 @@
 package dev.baton.core.port;
 
-import dev.baton.core.rejoin.LossTerms;
 import java.util.function.LongPredicate;
 
 /**

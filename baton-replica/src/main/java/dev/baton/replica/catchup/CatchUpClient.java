@@ -39,9 +39,13 @@ final class CatchUpClient {
 
   void delayRetry() {
     for (int count = 0; count < RETRY_POLL_COUNT; count++) {
-      checkOpen();
-      Uninterruptibles.sleepUninterruptibly(CLOSE_POLL_INTERVAL);
+      delayPoll();
     }
+  }
+
+  void delayPoll() {
+    checkOpen();
+    Uninterruptibles.sleepUninterruptibly(CLOSE_POLL_INTERVAL);
   }
 
   <Q extends Message, R extends Message> CompletableFuture<R> sendBulkRequest(

@@ -4,17 +4,21 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
-import com.google.protobuf.ByteString;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.Mutation;
 import dev.baton.core.state.HistoryCatalog;
+import dev.baton.raft.LineagePosition;
 import dev.baton.replica.format.CheckpointManifest;
 import dev.baton.replica.format.CloseCheckpointRequest;
 import dev.baton.replica.format.OpenCheckpointRequest;
 import dev.baton.replica.format.ReadChunkRequest;
 import dev.baton.replica.format.ReadChunkResponse;
+import dev.baton.replica.raft.RaftNode;
 import dev.baton.replica.raft.ReplicaContext;
+import dev.baton.replica.raft.StoreDescriptors;
 import dev.baton.replica.rpc.RpcMethod;
+import dev.baton.storage.format.SnapshotDescriptor;
+import dev.baton.storage.log.LogRecords;
 import dev.baton.storage.log.ShardLog;
 import dev.baton.storage.store.RocksStateStore;
 import dev.baton.storage.store.StoreDirectory;
@@ -29,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,15 +48,17 @@ public final class CheckpointDownloader {
   private final LogRetention retention;
   private final Semaphore downloadPermits;
   private final CatchUpClient client;
-  private ByteString lastFinishKey = ByteString.EMPTY;
+  private final RaftNode node;
 
   public CheckpointDownloader(
       ReplicaContext context,
+      RaftNode node,
       StoreDirectory storeDirectory,
       LogRetention retention,
       Semaphore downloadPermits,
       BooleanSupplier stopped) {
     this.context = context;
+    this.node = node;
     this.log = context.log();
     this.storeDirectory = storeDirectory;
     this.retention = retention;
@@ -65,13 +72,6 @@ public final class CheckpointDownloader {
    */
   public void downloadMissingState() throws IOException {
     retention.setSuspended(true);
-    // The index of an interrupted import is incomplete, and its start has checked the histories.
-    if (!canReplayLog() && storeDirectory.getStore().getAppliedIndex() > 0) {
-      try (StoreView view = storeDirectory.getStore().openView()) {
-        byte[] key = HistoryCatalog.findLastFinishKey(view);
-        lastFinishKey = key == null ? ByteString.EMPTY : ByteString.copyFrom(key);
-      }
-    }
     while (!canReplayLog() && !tryPeers()) {
       client.delayRetry();
     }
@@ -87,10 +87,8 @@ public final class CheckpointDownloader {
         !peerNames.isEmpty(), "shard=%s has no peer to repair its store from", log.getShard());
     retention.setSuspended(false);
     for (String peerName : peerNames) {
-      client.acquirePermit(downloadPermits);
       try {
-        retention.setSuspended(true);
-        replaceState(peerName, openCheckpoint(peerName));
+        installCheckpoint(downloadCheckpoint(peerName));
         return true;
       } catch (CatchUpException e) {
         retention.setSuspended(false);
@@ -99,19 +97,45 @@ public final class CheckpointDownloader {
             log.getShard(),
             peerName,
             e.getMessage());
-      } finally {
-        downloadPermits.release();
       }
     }
     return false;
   }
 
+  private SnapshotDescriptor downloadCheckpoint(String peerName) throws IOException {
+    client.acquirePermit(downloadPermits);
+    try {
+      retention.setSuspended(true);
+      CheckpointManifest manifest = openCheckpoint(peerName);
+      replaceState(peerName, manifest);
+      return manifest.getLastEntry();
+    } finally {
+      downloadPermits.release();
+    }
+  }
+
+  /** Invariant: no store is ahead of its synced log, or a restart would count the log as lost. */
+  private void installCheckpoint(SnapshotDescriptor lastEntry) throws CatchUpException {
+    LineagePosition position = LogRecords.decodeSnapshot(lastEntry).getLineagePosition();
+    while (!client.awaitResponse(node.checkCommitted(position))) {
+      checkLineage(lastEntry);
+      client.delayPoll();
+    }
+    RocksStateStore store = storeDirectory.getStore();
+    store.write(lastEntry, List.of());
+    store.flush();
+  }
+
+  private void checkLineage(SnapshotDescriptor lastEntry) throws CatchUpException {
+    if (context.conflictsWithCommitted(LogRecords.decodeSnapshot(lastEntry).getLineagePosition())) {
+      throw new CatchUpException("The checkpoint has another lineage than the local log.");
+    }
+  }
+
   private CheckpointManifest openCheckpoint(String peerName) throws CatchUpException {
     OpenCheckpointRequest request =
-        OpenCheckpointRequest.newBuilder()
-            .setMinIndex(log.getFirstIndex() - 1)
-            .setLastFinishKey(lastFinishKey)
-            .build();
+        OpenCheckpointRequest.newBuilder().setMinIndex(log.getFirstIndex() - 1).build();
+
     return client.awaitResponse(
         client.sendBulkRequest(peerName, RpcMethod.OPEN_CHECKPOINT, request));
   }
@@ -120,13 +144,13 @@ public final class CheckpointDownloader {
     logger.info("Downloading a checkpoint of shard={} from node={}", log.getShard(), peerName);
     var stopwatch = Stopwatch.createStarted();
     try {
+      checkLineage(manifest.getLastEntry());
       RocksStateStore store = reopenStore();
       startImport(store, manifest);
       long sizeBytes = importChunks(peerName, manifest.getCheckpointId(), store);
-      store.write(manifest.getIndex(), List.of());
-      store.flush();
+
       logger.info(
-          "Installed a checkpoint of shard={}: {} bytes in {}",
+          "Downloaded a checkpoint of shard={}: {} bytes in {}",
           log.getShard(),
           sizeBytes,
           stopwatch);
@@ -152,7 +176,7 @@ public final class CheckpointDownloader {
 
   /**
    * Retains only the finished histories, of which this may be one of the last copies, and only if
-   * the sender knows the last of them. Any other event may belong to writes that were given up,
+   * the checkpoint has their lineage. Any other event may belong to writes that were given up,
    * whose task instances have been used again.
    */
   private void startImport(RocksStateStore store, CheckpointManifest manifest) {
@@ -160,24 +184,36 @@ public final class CheckpointDownloader {
     var deletions = new ArrayList<Mutation>();
     byte[] cursor = HistoryCatalog.getCursorAt(0);
     byte[] unfinishedCursor = store.getBackfillCursor();
-    if (store.getAppliedIndex() < 0) {
-      cursor = requireNonNull(unfinishedCursor);
-    } else if (manifest.getLastFinishUnknown()
-        || store.get(Keyspace.INDEX, lastFinishKey.toByteArray()) == null) {
+    // The index of an interrupted import is incomplete, and its start has checked the histories.
+    boolean isInterrupted = store.getAppliedIndex() < 0;
+    byte[] lastFinishKey = isInterrupted ? null : findLastFinishKey(store);
+    if (StoreDescriptors.decodeDescriptor(store.findDescriptor())
+            .getLineagePosition()
+            .conflictsWith(LogRecords.decodeSnapshot(manifest.getLastEntry()).getLineagePosition())
+        || (!isInterrupted && lastFinishKey == null)) {
       deletesHistories = true;
+    } else if (lastFinishKey == null) {
+      cursor = requireNonNull(unfinishedCursor);
     } else {
       HistoryCatalog.scanUnfinishedEvents(
           store, key -> deletions.add(new Mutation(Keyspace.HISTORY, key, null)));
-      cursor = HistoryCatalog.roundCursorDown(lastFinishKey.toByteArray());
+      cursor = HistoryCatalog.roundCursorDown(lastFinishKey);
       if (unfinishedCursor != null && Arrays.compareUnsigned(unfinishedCursor, cursor) < 0) {
         cursor = unfinishedCursor;
       }
     }
     store.startImport(
+        manifest.getLastEntry(),
         deletesHistories,
         deletions,
         cursor,
         HistoryCatalog.getCursorAt(manifest.getFirstEntryTimeMillis()));
+  }
+
+  private static byte @Nullable [] findLastFinishKey(RocksStateStore store) {
+    try (StoreView view = store.openView()) {
+      return HistoryCatalog.findLastFinishKey(view);
+    }
   }
 
   private long importChunks(String peerName, long checkpointId, RocksStateStore store)

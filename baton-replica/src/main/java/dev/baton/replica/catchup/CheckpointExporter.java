@@ -3,17 +3,16 @@ package dev.baton.replica.catchup;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.Empty;
-import com.google.protobuf.UnsafeByteOperations;
-import dev.baton.core.port.Keyspace;
+import dev.baton.raft.Entry;
+import dev.baton.raft.Snapshot;
 import dev.baton.replica.format.CheckpointManifest;
 import dev.baton.replica.format.CloseCheckpointRequest;
 import dev.baton.replica.format.OpenCheckpointRequest;
 import dev.baton.replica.format.ReadChunkRequest;
 import dev.baton.replica.format.ReadChunkResponse;
-import dev.baton.storage.format.SnapshotDescriptor;
-import dev.baton.storage.log.EntryCompression;
-import dev.baton.storage.log.EntryLocation;
-import dev.baton.storage.log.RecordType;
+import dev.baton.replica.raft.StoreDescriptors;
+import dev.baton.storage.log.EntryPayload;
+import dev.baton.storage.log.LogRecords;
 import dev.baton.storage.log.ShardLog;
 import dev.baton.storage.store.RocksStateStore;
 import dev.baton.storage.store.StoreDirectory;
@@ -58,28 +57,28 @@ public final class CheckpointExporter {
     stateSaver.run();
     long firstEntryTimeMillis = readFirstEntryTimeMillis();
     // Read before the view is opened, so that the view is at or after the snapshot.
-    SnapshotDescriptor snapshot = log.getSnapshot();
+    Snapshot snapshot = log.getSnapshot();
     RocksStateStore store = storeDirectory.getStore();
     StoreView view = store.openView();
     try {
       // Configuration entries do not advance the store's applied index.
-      long index = Math.max(view.getAppliedIndex(), snapshot.getIndex());
+      Snapshot lastEntry =
+          view.getAppliedIndex() > snapshot.position().index()
+              ? StoreDescriptors.decodeDescriptor(view.findDescriptor())
+              : snapshot;
+      long index = lastEntry.position().index();
       checkState(
-          view.getAppliedIndex() >= snapshot.getStoreAppliedIndex()
-              && index >= request.getMinIndex(),
+          view.getAppliedIndex() >= snapshot.storeIndex() && index >= request.getMinIndex(),
           "The store has appliedIndex=%s, expected at least %s",
           view.getAppliedIndex(),
-          Math.max(request.getMinIndex(), snapshot.getStoreAppliedIndex()));
-      boolean isLastFinishUnknown =
-          !request.getLastFinishKey().isEmpty()
-              && view.get(Keyspace.INDEX, request.getLastFinishKey().toByteArray()) == null;
+          Math.max(request.getMinIndex(), snapshot.storeIndex()));
       long checkpointId = ThreadLocalRandom.current().nextLong();
       readersById.put(checkpointId, new CheckpointReader(view));
       return CheckpointManifest.newBuilder()
           .setCheckpointId(checkpointId)
-          .setIndex(index)
+          .setLastEntry(
+              LogRecords.encodeSnapshot(lastEntry).toBuilder().setStoreAppliedIndex(index))
           .setFirstEntryTimeMillis(firstEntryTimeMillis)
-          .setLastFinishUnknown(isLastFinishUnknown)
           .build();
     } catch (RuntimeException e) {
       view.close();
@@ -102,11 +101,10 @@ public final class CheckpointExporter {
 
   private long readFirstEntryTimeMillis() throws IOException {
     for (long index = log.getFirstIndex(); index <= log.getLastIndex(); index++) {
-      EntryLocation location = log.findEntry(index);
-      if (location != null && location.type() == RecordType.DATA) {
-        return EntryCompression.decodeEntry(
-                UnsafeByteOperations.unsafeWrap(log.readPayload(index, location)))
-            .getTimeMillis();
+      for (Entry entry : log.readEntries(index, index, Long.MAX_VALUE)) {
+        if (entry.payload() instanceof EntryPayload payload) {
+          return payload.takeEntry().getTimeMillis();
+        }
       }
     }
     return Long.MAX_VALUE;

@@ -1,9 +1,11 @@
 package dev.baton.replica.catchup;
 
-import dev.baton.core.rejoin.VoterAssignment;
-import dev.baton.replica.format.PositionRequest;
+import com.google.protobuf.Empty;
+import dev.baton.raft.LineagePosition;
+import dev.baton.replica.VoterAssignment;
 import dev.baton.replica.rpc.RpcMethod;
 import dev.baton.replica.rpc.ShardChannel;
+import dev.baton.storage.log.LogRecords;
 import dev.baton.transport.Lane;
 import java.time.Duration;
 
@@ -16,23 +18,21 @@ public final class CopyVerification {
   /** Blocks, and returns whether every voter has confirmed. An unreachable one has not. */
   public static boolean verifyCopies(ShardChannel channel, VoterAssignment assignment) {
     return assignment.voterNames().stream()
-        .allMatch(name -> verifyCopy(channel, name, assignment.lastMovePosition().index()));
+        .allMatch(name -> verifyCopy(channel, name, assignment.lastMovePosition()));
   }
 
-  private static boolean verifyCopy(ShardChannel channel, String nodeName, long minLogIndex) {
+  private static boolean verifyCopy(ShardChannel channel, String nodeName, LineagePosition move) {
     return channel
         .sendRequest(
-            nodeName,
-            Lane.CONTROL,
-            RpcMethod.GET_POSITION,
-            PositionRequest.getDefaultInstance(),
-            TIMEOUT)
+            nodeName, Lane.CONTROL, RpcMethod.GET_POSITION, Empty.getDefaultInstance(), TIMEOUT)
         .thenApply(
-            answer ->
-                answer.getHistoryComplete()
-                    && answer.getLastLogIndex() >= minLogIndex
-                    // After a restore, another entry can have the index of the move.
-                    && answer.getLastIndexByVoterMap().containsKey(nodeName))
+            answer -> {
+              LineagePosition committed = LogRecords.decodePosition(answer.getCommitted());
+              return answer.getHistoryComplete()
+                  && answer.getVoterNamesList().contains(nodeName)
+                  && committed.position().index() >= move.position().index()
+                  && !committed.conflictsWith(move);
+            })
         .exceptionally(_ -> false)
         .join();
   }

@@ -7,6 +7,7 @@ import dev.baton.replica.format.HistoryReference;
 import dev.baton.replica.format.ReadHistoryRequest;
 import dev.baton.replica.raft.ReplicaContext;
 import dev.baton.replica.rpc.RpcMethod;
+import dev.baton.storage.log.LogRecords;
 import dev.baton.transport.PeerUnreachableException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -109,7 +110,9 @@ final class HistoryCopier {
 
   private List<CopiedHistory> requestPages(String peerName, Collection<Request> requests)
       throws CatchUpException {
-    var message = ReadHistoryRequest.newBuilder();
+    var message =
+        ReadHistoryRequest.newBuilder()
+            .setCommitted(LogRecords.encodePosition(context.getCommittedPosition()));
     for (Request request : requests) {
       EventRange range = request.range();
       message.addHistories(

@@ -1,15 +1,15 @@
 package dev.baton.replica.catchup;
+import java.util.ArrayList;
+import com.google.common.collect.Ordering;
+import dev.baton.storage.log.LogRecords;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.collect.Ordering;
 import dev.baton.replica.format.PositionResponse;
-import dev.baton.replica.raft.RaftNode;
 import dev.baton.replica.raft.ReplicaContext;
 import dev.baton.storage.log.ShardLog;
 import dev.baton.storage.log.SnapshotPolicy;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.Map;
@@ -41,8 +41,8 @@ public final class LogRetention {
    */
   private final Deque<Long> passIndexes;
 
-  private volatile long expiredIndex;
-  private volatile boolean suspended;
+  private long expiredIndex;
+  private boolean suspended;
   private long lastQueryPosition;
   private long lastQueryNanos = System.nanoTime();
 
@@ -65,30 +65,39 @@ public final class LogRetention {
   /**
    * While {@code suspended} is true, a witness retains every entry, because it will replay them.
    */
-  public void setSuspended(boolean suspended) {
+  public synchronized void setSuspended(boolean suspended) {
     this.suspended = suspended;
   }
 
-  /** Acts on the peers' earlier answers, and queries them again if that is due. Does not block. */
-  public void releaseEntries(RaftNode node, long localStateIndex, SnapshotPolicy policy) {
+  /**
+   * Acts on the peers' earlier answers, and queries them again if that is due. Returns the index up
+   * to which the Raft core must stop reading entries. Does not block.
+   */
+  public synchronized long releaseEntries(long localStateIndex, SnapshotPolicy policy) {
     if (suspended) {
-      return;
+      return 0;
     }
-    long endIndex = findFirstRetainedIndex(node, localStateIndex, policy);
-    if (endIndex > log.getFirstIndex()) {
-      // The log follows the node one call later, so that the node's reads in progress succeed.
-      log.releaseEntries(endIndex);
-      node.releaseEntries(endIndex);
-    }
+    // The entry at this index stays, because it gives a restarted replica the term of its base.
+    long index = findFirstRetainedIndex(localStateIndex, policy);
+    log.truncatePrefix(index);
     if (isQueryDue(policy)) {
       lastQueryPosition = policy.uncompressedPosition();
       lastQueryNanos = System.nanoTime();
       context.getPeerNames().forEach(this::queryPeer);
     }
+    return index;
   }
 
-  private long findFirstRetainedIndex(RaftNode node, long localStateIndex, SnapshotPolicy policy) {
-    long index = log.getSnapshot().getIndex();
+  /** Must follow the deletion of the log, whose indexes are then used again. */
+  public synchronized void resetState() {
+    answersByPeer.clear();
+    expiredIndex = 0;
+    passIndexes.clear();
+    passIndexes.addAll(Collections.nCopies(RETAINED_PASS_COUNT, 0L));
+  }
+
+  private long findFirstRetainedIndex(long localStateIndex, SnapshotPolicy policy) {
+    long index = log.getSnapshotIndex();
     var stateIndexes = new ArrayList<Long>();
     stateIndexes.add(localStateIndex);
     for (String peerName : context.getPeerNames()) {
@@ -97,14 +106,13 @@ public final class LogRetention {
           answersByPeer.computeIfAbsent(
               peerName,
               _ -> PositionResponse.newBuilder().setLastLogIndex(log.getFirstIndex()).build());
-      stateIndexes.add(answer.getStateIndex());
+      // An answer can outlast the lineage to which it belongs.
+      stateIndexes.add(
+          context.conflictsWithCommitted(LogRecords.decodePosition(answer.getCommitted()))
+              ? 0
+              : answer.getStateIndex());
       if (canCatchUpFromLog(answer.getLastLogIndex(), policy)) {
         index = Math.min(index, getMatchIndex(answer));
-      }
-      // A peer that has copied later entries would otherwise be restarted to install a snapshot.
-      long replicatorIndex = node.findReplicatorIndex(peerName).orElse(index);
-      if (canCatchUpFromLog(replicatorIndex, policy)) {
-        index = Math.min(index, replicatorIndex);
       }
     }
     return Math.min(
@@ -121,13 +129,13 @@ public final class LogRetention {
   private long getMatchIndex(PositionResponse answer) {
     return log.getEntryTerm(answer.getLastLogIndex()) == answer.getLastLogTerm()
         ? answer.getLastLogIndex()
-        : answer.getCommittedIndex();
+        : answer.getCommitted().getIndex();
   }
 
   private boolean isQueryDue(SnapshotPolicy policy) {
     return policy.uncompressedPosition() - lastQueryPosition
             >= policy.intervalBytes() / QUERIES_PER_SNAPSHOT_INTERVAL
-        || (log.getFirstIndex() < log.getSnapshot().getIndex()
+        || (log.getFirstIndex() < log.getSnapshotIndex()
             && System.nanoTime() - lastQueryNanos >= MAX_QUERY_INTERVAL_NANOS);
   }
 
@@ -135,7 +143,7 @@ public final class LogRetention {
     if (queriedPeerNames.add(peerName)) {
       var _ =
           context
-              .queryPosition(peerName, /* nonce= */ 0)
+              .queryPosition(peerName)
               .whenComplete(
                   (answer, failure) -> {
                     if (failure == null) {

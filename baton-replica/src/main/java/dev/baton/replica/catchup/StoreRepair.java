@@ -81,9 +81,7 @@ public final class StoreRepair {
   private boolean hasCompleteHistory(String peerName) {
     try {
       return context.isReachable(peerName)
-          && client
-              .awaitResponse(context.queryPosition(peerName, /* nonce= */ 0))
-              .getHistoryComplete();
+          && client.awaitResponse(context.queryPosition(peerName)).getHistoryComplete();
     } catch (CatchUpException _) {
       // An unreachable peer may have lost its disk.
       return false;

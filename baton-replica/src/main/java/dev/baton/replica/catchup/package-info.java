@@ -1,7 +1,4 @@
-/**
- * Copies the log and the state from a peer: first what the replica needs to vote, then the finished
- * histories.
- */
+/** Copies the state from a peer, and then the finished histories. */
 @NullMarked
 package dev.baton.replica.catchup;
 

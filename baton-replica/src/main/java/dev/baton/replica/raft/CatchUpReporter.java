@@ -43,10 +43,18 @@ final class CatchUpReporter {
   }
 
   void reportStatus(ReplicaStatus status) {
-    if (status.isAwaitingLossAcceptance()) {
+    if (!status.conflictingNames().isEmpty()) {
+      if (RaftLoop.getNowMillis() >= nextWarningMillis) {
+        nextWarningMillis = RaftLoop.getNowMillis() + WARNING_INTERVAL_MILLIS;
+        logger.warn(
+            "shard={} and its replicas on nodes={} have committed different entries, so one side holds writes that were given up. If no majority of the voters agrees, restart the server whose disk was put back last with an empty data directory.",
+            context.getShard(),
+            status.conflictingNames());
+      }
+    } else if (status.isAwaitingLossAcceptance()) {
       if (!isLossReported) {
         logger.error(
-            "shard={} waits for an operator, because a majority of its replicas have lost their logs or parts of them, and acknowledged writes may be gone. See the runbook, and `baton cluster accept-data-loss`.",
+            "shard={} waits for an operator, because a majority of its replicas have lost their logs or parts of them, and acknowledged writes may be gone. Put a current disk back, or run `baton cluster accept-data-loss`.",
             context.getShard());
       }
       isLossReported = true;

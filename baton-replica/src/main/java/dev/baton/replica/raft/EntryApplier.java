@@ -1,6 +1,7 @@
 package dev.baton.replica.raft;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.baton.core.port.Election;
@@ -16,7 +17,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -64,11 +64,12 @@ final class EntryApplier {
   private volatile long appliedIndex;
   private volatile boolean isWitness;
   private volatile @Nullable GuardedStore loadedStore;
-  private volatile @Nullable FetchGate fetchGate;
+
   private volatile boolean isStopped;
 
   // Confined to the shard's executor.
   private boolean isListenerLeading;
+  private @Nullable GuardedStore listenerStore;
 
   /** {@code applyListener} runs on the shard's executor after each entry. */
   EntryApplier(
@@ -118,27 +119,21 @@ final class EntryApplier {
     return hasState() && appliedIndex < commitIndex;
   }
 
-  /**
-   * Blocks until the listener has loaded {@code store}. The log must hold what that lacks.
-   *
-   * @param indexSource null if the store has its whole index
-   */
-  void loadState(RocksStateStore store, @Nullable IndexSource indexSource) throws IOException {
-    var guardedStore = new GuardedStore(store, context.log(), indexSource, this::checkRunning);
-    long storeIndex = guardedStore.getAppliedIndex();
+  /** Blocks until the listener has loaded {@code store}. The log must hold what that lacks. */
+  void loadState(RocksStateStore store) {
+    Snapshot applied = StoreDescriptors.describeStore(store);
     Snapshot snapshot = context.log().getSnapshot();
-    long startIndex =
-        storeIndex >= snapshot.storeIndex()
-            ? Math.max(storeIndex, snapshot.position().index())
-            : storeIndex;
-    if (indexSource != null) {
-      var gate = new FetchGate(context.shardExecutor(), indexSource);
-      fetchGate = gate;
-      gate.fetchStoredEntries(context.log(), startIndex + 1);
-    }
+    // Only configurations lie between the snapshot's store index and its position.
+    Snapshot start =
+        applied.storeIndex() >= snapshot.storeIndex()
+                && applied.storeIndex() <= snapshot.position().index()
+            ? snapshot
+            : applied;
+    long startIndex = start.position().index();
+    var guardedStore = new GuardedStore(store, start, this::checkRunning);
     runAndWait(
         () -> {
-          guardedStore.setApplyThread(Thread.currentThread());
+          listenerStore = guardedStore;
           listener.onStateLoaded(guardedStore);
           appliedIndex = startIndex;
         });
@@ -158,10 +153,6 @@ final class EntryApplier {
 
   /** Uses the time until {@code entries} commit to read what their apply needs from the disk. */
   void prefetchEntries(List<Entry> entries) {
-    FetchGate gate = fetchGate;
-    if (gate != null) {
-      gate.fetchAppendedEntries(entries);
-    }
     GuardedStore store = loadedStore;
     for (Entry entry : entries) {
       if (store != null && entry.payload() instanceof EntryPayload payload) {
@@ -183,15 +174,12 @@ final class EntryApplier {
   synchronized void runChecks(boolean isNowLeader, boolean exceedsLogLimit) {
     isUrgent = isNowLeader || exceedsLogLimit;
     isLeader = isNowLeader;
-    if (isLeader && fetchGate != null && fetchGate.isStalled()) {
-      stopAfterFailure(new IOException("No peer supplies the index records that the leader needs"));
-    }
     continueDelivery();
   }
 
-  /** Blocks until the store holds the applied entries. */
-  void saveState() {
-    runAndWait(listener::onSnapshotRequested);
+  /** Completes once the store holds the applied entries. */
+  CompletableFuture<Void> saveState() {
+    return submitCall(listener::onSnapshotRequested);
   }
 
   /** Makes the applied entries durable. */
@@ -202,10 +190,10 @@ final class EntryApplier {
       return CompletableFuture.completedFuture(
           new SnapshotIndexes(index, context.log().findStoreIndex(index)));
     }
-    return submitCall(listener::onSnapshotRequested)
+    return saveState()
         .thenApplyAsync(
             _ -> {
-              long storeIndex = store.getAppliedIndex();
+              long storeIndex = store.getDelegate().getAppliedIndex();
               store.getDelegate().flush();
               return new SnapshotIndexes(index, storeIndex);
             },
@@ -272,9 +260,7 @@ final class EntryApplier {
       Entry entry = pendingEntries.remove();
       enqueuedIndex++;
       enqueuedCount++;
-      if (fetchGate != null) {
-        fetchGate.holdForEntry(entry.index());
-      }
+
       deliverEvent(() -> applyEntry(entry));
     }
     isCatchingUp &= enqueuedIndex < commitIndex;
@@ -283,6 +269,7 @@ final class EntryApplier {
 
   // Parses on the shard's executor, so that apply finds the objects in its processor's cache.
   private void applyEntry(Entry entry) {
+    requireNonNull(listenerStore).recordEntry(entry);
     if (entry.payload() instanceof EntryPayload payload) {
       listener.onEntryCommitted(entry.index(), entry.term(), payload.takeEntry());
     }
@@ -302,18 +289,19 @@ final class EntryApplier {
       return;
     }
     long firstIndex = getNextIndex();
+    boolean isQueueFilled = queuedBytes > MAX_QUEUED_BYTES / 2;
     // An admitted shard stays so until it has caught up, and can be handed over.
     boolean isBacklog =
         firstIndex < commitIndex
             && !isLeader
-            && (isCandidate || context.isBacklog(firstIndex, commitIndex));
+            && (isCandidate || (!isQueueFilled && context.isBacklog(firstIndex, commitIndex)));
     if (isCandidate && !isBacklog) {
       context.applyScheduler().removeCandidate(candidate);
     }
     isCandidate = isBacklog;
     if (firstIndex > commitIndex
         || (isBacklog && !context.applyScheduler().requestAdmission(candidate))
-        || queuedBytes > MAX_QUEUED_BYTES / 2) {
+        || isQueueFilled) {
       return;
     }
     long freeBytes = MAX_QUEUED_BYTES - queuedBytes;
@@ -354,12 +342,13 @@ final class EntryApplier {
   /** Completes after {@code call}, and fails if that or an earlier event has failed. */
   private CompletableFuture<Void> submitCall(Runnable call) {
     deliverEvent(call);
-    return CompletableFuture.runAsync(this::checkRunning, getEventExecutor());
+    return CompletableFuture.runAsync(this::checkRunning, context.shardExecutor());
   }
 
   private void deliverEvent(Runnable event) {
     if (!isStopped) {
-      getEventExecutor()
+      context
+          .shardExecutor()
           .execute(
               () -> {
                 if (!isStopped) {
@@ -367,11 +356,6 @@ final class EntryApplier {
                 }
               });
     }
-  }
-
-  private Executor getEventExecutor() {
-    FetchGate gate = fetchGate;
-    return gate == null ? context.shardExecutor() : gate;
   }
 
   private void callListener(Runnable call) {

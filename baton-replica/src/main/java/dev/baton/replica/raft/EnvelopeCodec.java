@@ -3,16 +3,20 @@ package dev.baton.replica.raft;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.baton.raft.Assignment;
 import dev.baton.raft.Configuration;
 import dev.baton.raft.Entry;
 import dev.baton.raft.Envelope;
+import dev.baton.raft.LineagePosition;
 import dev.baton.raft.LogPosition;
+import dev.baton.raft.LossTerms;
 import dev.baton.raft.Message;
 import dev.baton.raft.Payload;
 import dev.baton.raft.Snapshot;
 import dev.baton.replica.format.RaftClaims;
 import dev.baton.replica.format.RaftEntry;
 import dev.baton.replica.format.RaftEnvelope;
+import dev.baton.replica.format.RaftLossTerms;
 import dev.baton.replica.format.RaftMessage;
 import dev.baton.replica.format.RaftPosition;
 import dev.baton.storage.log.EntryPayload;
@@ -44,7 +48,10 @@ public final class EnvelopeCodec {
     var parts = new ArrayList<ByteString>();
     for (Message message : messages) {
       header.addMessages(
-          encodeBody(message.body(), parts).setShard(message.shard()).setTerm(message.term()));
+          encodeBody(message.body(), parts)
+              .setShard(message.shard())
+              .setTerm(message.term())
+              .setCommitted(LogRecords.encodePosition(message.committed())));
     }
     ByteString headerBytes = header.build().toByteString();
     parts.addFirst(headerBytes);
@@ -62,7 +69,11 @@ public final class EnvelopeCodec {
     var messages = new ArrayList<Message>(header.getMessagesCount());
     for (RaftMessage message : header.getMessagesList()) {
       messages.add(
-          new Message(message.getShard(), message.getTerm(), decodeBody(message, payloads)));
+          new Message(
+              message.getShard(),
+              message.getTerm(),
+              LogRecords.decodePosition(message.getCommitted()),
+              decodeBody(message, payloads)));
     }
     RaftClaims claims = header.getClaims();
     return new Envelope(
@@ -123,38 +134,45 @@ public final class EnvelopeCodec {
               .setType(RaftMessage.Type.VOTE_REQUEST)
               .setId(id)
               .setPosition(encodePosition(lastPosition));
-      case Message.VoteResponse(long id, boolean isGranted, LogPosition lastPosition) ->
+      case Message.VoteResponse(
+              long id,
+              boolean isGranted,
+              LogPosition lastPosition,
+              LossTerms lossTerms) ->
           message
               .setType(RaftMessage.Type.VOTE_RESPONSE)
               .setId(id)
               .setGranted(isGranted)
+              .setLossTerms(encodeLossTerms(lossTerms))
               .setPosition(encodePosition(lastPosition));
       case Message.TimeoutNow() -> message.setType(RaftMessage.Type.TIMEOUT_NOW);
       case Message.ReadRequest(long id) -> message.setType(RaftMessage.Type.READ_REQUEST).setId(id);
       case Message.ReadResponse(long id, long readIndex) ->
           message.setType(RaftMessage.Type.READ_RESPONSE).setId(id).setReadIndex(readIndex);
-      case Message.PositionQuery(long nonce, long lossTerm) ->
-          message
-              .setType(RaftMessage.Type.POSITION_QUERY)
-              .setId(nonce)
-              .setAcceptedLossTerm(lossTerm);
+      case Message.LineageQuery(long nonce) ->
+          message.setType(RaftMessage.Type.LINEAGE_QUERY).setId(nonce);
+      case Message.LineageAnswer(long nonce) ->
+          message.setType(RaftMessage.Type.LINEAGE_ANSWER).setId(nonce);
+      case Message.PositionQuery(long nonce) ->
+          message.setType(RaftMessage.Type.POSITION_QUERY).setId(nonce);
       case Message.PositionAnswer answer ->
           message
               .setType(RaftMessage.Type.POSITION_ANSWER)
               .setId(answer.nonce())
               .setPosition(encodePosition(answer.lastPosition()))
-              .setCommitIndex(answer.commitIndex())
+              .addAllAssignedNames(answer.assignment().voterNames())
+              .setTarget(LogRecords.encodePosition(answer.assignment().getLineagePosition()))
               .setCommittedConfiguration(
                   LogRecords.encodeConfiguration(answer.committedConfiguration()))
               .addAllEntries(encodeEntries(answer.laterConfigurations(), payloads))
               .setJoined(answer.hasJoined())
               .setLostRecords(answer.hasLostRecords())
-              .setAcceptedLossTerm(answer.acceptedLossTerm());
-      case Message.CopyRequest(long id, LogPosition target, LogPosition hint) ->
+              .setLossTerms(encodeLossTerms(answer.lossTerms()));
+      case Message.CopyRequest(long id, LineagePosition target, LogPosition hint) ->
           message
               .setType(RaftMessage.Type.COPY_REQUEST)
               .setId(id)
-              .setPosition(encodePosition(target))
+              .setTarget(LogRecords.encodePosition(target))
               .setHint(encodePosition(hint));
       case Message.CopiedEntries(long id, LogPosition previous, List<Entry> entries) ->
           message
@@ -199,22 +217,30 @@ public final class EnvelopeCodec {
       case FORWARDED_ENTRIES ->
           new Message.ForwardedEntries(position, entries, message.getAgeMillis());
       case VOTE_REQUEST -> new Message.VoteRequest(id, position);
-      case VOTE_RESPONSE -> new Message.VoteResponse(id, message.getGranted(), position);
+      case VOTE_RESPONSE ->
+          new Message.VoteResponse(
+              id, message.getGranted(), position, decodeLossTerms(message.getLossTerms()));
       case TIMEOUT_NOW -> new Message.TimeoutNow();
       case READ_REQUEST -> new Message.ReadRequest(id);
       case READ_RESPONSE -> new Message.ReadResponse(id, message.getReadIndex());
-      case POSITION_QUERY -> new Message.PositionQuery(id, message.getAcceptedLossTerm());
+      case LINEAGE_QUERY -> new Message.LineageQuery(id);
+      case LINEAGE_ANSWER -> new Message.LineageAnswer(id);
+      case POSITION_QUERY -> new Message.PositionQuery(id);
       case POSITION_ANSWER ->
           new Message.PositionAnswer(
               id,
               position,
-              message.getCommitIndex(),
               LogRecords.decodeConfiguration(message.getCommittedConfiguration()),
               entries,
+              decodeAssignment(message),
               message.getJoined(),
               message.getLostRecords(),
-              message.getAcceptedLossTerm());
-      case COPY_REQUEST -> new Message.CopyRequest(id, position, decodePosition(message.getHint()));
+              decodeLossTerms(message.getLossTerms()));
+      case COPY_REQUEST ->
+          new Message.CopyRequest(
+              id,
+              LogRecords.decodePosition(message.getTarget()),
+              decodePosition(message.getHint()));
       case COPIED_ENTRIES -> new Message.CopiedEntries(id, position, entries);
       case COPIED_SNAPSHOT ->
           new Message.CopiedSnapshot(id, LogRecords.decodeSnapshot(message.getSnapshot()));
@@ -261,5 +287,23 @@ public final class EnvelopeCodec {
 
   private static LogPosition decodePosition(RaftPosition position) {
     return new LogPosition(position.getTerm(), position.getIndex());
+  }
+
+  private static Assignment decodeAssignment(RaftMessage message) {
+    LineagePosition move = LogRecords.decodePosition(message.getTarget());
+    return new Assignment(message.getAssignedNamesList(), move.position(), move.lineage());
+  }
+
+  private static RaftLossTerms encodeLossTerms(LossTerms terms) {
+    return RaftLossTerms.newBuilder()
+        .setAcceptedTerm(terms.acceptedTerm())
+        .setPossibleTerm(terms.possibleTerm())
+        .setConfirmedTerm(terms.confirmedTerm())
+        .build();
+  }
+
+  private static LossTerms decodeLossTerms(RaftLossTerms terms) {
+    return new LossTerms(
+        terms.getAcceptedTerm(), terms.getPossibleTerm(), terms.getConfirmedTerm());
   }
 }

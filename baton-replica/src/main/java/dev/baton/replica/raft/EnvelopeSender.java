@@ -2,8 +2,8 @@ package dev.baton.replica.raft;
 
 import dev.baton.raft.Envelope;
 import dev.baton.raft.Message;
+import dev.baton.transport.Lane;
 import dev.baton.transport.PeerTransport;
-import dev.baton.transport.TrafficClass;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -40,7 +40,7 @@ public final class EnvelopeSender {
                     message.shard() % PeerTransport.ORDERING_KEY_COUNT, _ -> new ArrayList<>())
                 .add(message);
         case Message.CopiedEntries _ ->
-            sendPart(envelope, TrafficClass.BULK, message.shard(), List.of(message));
+            sendPart(envelope, Lane.BULK, message.shard(), List.of(message));
         default -> controlMessages.add(message);
       }
     }
@@ -50,10 +50,10 @@ public final class EnvelopeSender {
         || lastControlMillis == null
         || nowMillis - lastControlMillis >= heartbeatIntervalMillis) {
       lastControlMillisByPeer.put(envelope.recipientName(), nowMillis);
-      sendPart(envelope, TrafficClass.CONTROL, 0, controlMessages);
+      sendPart(envelope, Lane.CONTROL, 0, controlMessages);
     }
     messagesByOrderingKey.forEach(
-        (key, messages) -> sendPart(envelope, TrafficClass.REPLICATION, key, messages));
+        (key, messages) -> sendPart(envelope, Lane.REPLICATION, key, messages));
   }
 
   /** Returns the servers to which the core sends heartbeats. A removal from it is permitted. */
@@ -61,11 +61,10 @@ public final class EnvelopeSender {
     return lastControlMillisByPeer.keySet();
   }
 
-  private void sendPart(
-      Envelope envelope, TrafficClass trafficClass, int orderingKey, List<Message> messages) {
+  private void sendPart(Envelope envelope, Lane lane, int orderingKey, List<Message> messages) {
     transport.sendMessage(
         envelope.recipientName(),
-        trafficClass,
+        lane,
         orderingKey,
         SERVICE_ID,
         EnvelopeCodec.encodeEnvelope(envelope, messages));

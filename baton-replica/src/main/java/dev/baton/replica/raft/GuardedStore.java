@@ -1,10 +1,20 @@
 package dev.baton.replica.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.core.port.EventRun;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.Mutation;
 import dev.baton.core.port.StateStore;
+import dev.baton.raft.Configuration;
+import dev.baton.raft.Entry;
+import dev.baton.raft.LogPosition;
+import dev.baton.raft.Snapshot;
+import dev.baton.storage.log.LogRecords;
+import dev.baton.storage.store.RocksStateStore;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -12,10 +22,41 @@ import org.jspecify.annotations.Nullable;
 /**
  * The store as one Raft node's listener sees it. The store outlives the node, so a listener must
  * not write its unsaved changes after the stop, when a checkpoint may be replacing the contents.
- *
- * @param writeGuard throws once the node has stopped
+ * Each write also saves the term and the configuration of its entry.
  */
-record GuardedStore(StateStore store, Runnable writeGuard) implements StateStore {
+final class GuardedStore implements StateStore {
+  private final RocksStateStore store;
+  private final Runnable writeGuard;
+
+  /** Each change of the term or the configuration, by index. Confined to the shard's executor. */
+  private final NavigableMap<Long, Snapshot> changesByIndex = new TreeMap<>();
+
+  /**
+   * Creates the listener's view of {@code store}.
+   *
+   * @param start describes the entry after which the delivery starts
+   * @param writeGuard throws once the node has stopped
+   */
+  GuardedStore(RocksStateStore store, Snapshot start, Runnable writeGuard) {
+    this.store = store;
+    this.writeGuard = writeGuard;
+    changesByIndex.put(start.position().index(), start);
+  }
+
+  RocksStateStore getDelegate() {
+    return store;
+  }
+
+  /** Must precede the delivery of {@code entry}. */
+  void recordEntry(Entry entry) {
+    Snapshot last = changesByIndex.lastEntry().getValue();
+    if (entry.payload() instanceof Configuration configuration) {
+      changesByIndex.put(entry.index(), new Snapshot(entry.getPosition(), configuration, 0));
+    } else if (entry.term() != last.position().term()) {
+      changesByIndex.put(entry.index(), new Snapshot(entry.getPosition(), last.configuration(), 0));
+    }
+  }
+
   @Override
   public byte @Nullable [] get(Keyspace keyspace, byte[] key) {
     return store.get(keyspace, key);
@@ -51,6 +92,11 @@ record GuardedStore(StateStore store, Runnable writeGuard) implements StateStore
   @Override
   public void write(long appliedIndex, List<Mutation> mutations) {
     writeGuard.run();
-    store.write(appliedIndex, mutations);
+    Snapshot change = requireNonNull(changesByIndex.floorEntry(appliedIndex)).getValue();
+    changesByIndex.headMap(change.position().index()).clear();
+    var position = new LogPosition(change.position().term(), appliedIndex);
+    store.write(
+        LogRecords.encodeSnapshot(new Snapshot(position, change.configuration(), appliedIndex)),
+        mutations);
   }
 }

@@ -1,6 +1,6 @@
 package dev.baton.replica.raft;
 
-import dev.baton.core.rejoin.LogPosition;
+import dev.baton.raft.LineagePosition;
 
 /**
  * A voter has been replaced and a majority holds complete copies, but the new voter does not. Only
@@ -9,15 +9,15 @@ import dev.baton.core.rejoin.LogPosition;
 public final class IncompleteTargetException extends IllegalStateException {
   private static final long serialVersionUID = 1L;
 
-  private final transient LogPosition position;
+  private final transient LineagePosition position;
 
-  IncompleteTargetException(String message, LogPosition position) {
+  IncompleteTargetException(String message, LineagePosition position) {
     super(message);
     this.position = position;
   }
 
   /** Returns a committed position at or after the change. */
-  public LogPosition getPosition() {
+  public LineagePosition getPosition() {
     return position;
   }
 }

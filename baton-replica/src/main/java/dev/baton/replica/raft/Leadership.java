@@ -3,6 +3,7 @@ package dev.baton.replica.raft;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.baton.core.port.Election;
+import dev.baton.core.port.LossTerms;
 import dev.baton.raft.Configuration;
 import dev.baton.raft.Event;
 import dev.baton.raft.Payload;
@@ -90,7 +91,8 @@ public final class Leadership {
             MILLISECONDS.toNanos(election.lastForeignEntryMillis() + 1),
             host.areAllVotersAlive(),
             liveLeaders::hasLiveLeader,
-            election.acceptedLossTerm()));
+            new LossTerms(
+                election.lossTerms().acceptedTerm(), election.lossTerms().possibleTerm())));
     return true;
   }
 
@@ -128,7 +130,7 @@ public final class Leadership {
     phase = Phase.ENDING;
   }
 
-  private void stepDown(String cause) {
+  void stepDown(String cause) {
     stopListener();
     stepDownMillis = Long.MAX_VALUE;
     ReplicaStatus status = core.getStatus();

@@ -5,23 +5,23 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Predicate;
 
 /** Tracks the recent terms of one shard whose leader's server has not been silent since. */
-final class LiveLeaders {
+public final class LiveLeaders {
   private static final int MAX_TERM_COUNT = 64;
 
   private final NavigableMap<Long, String> leaderNamesByTerm = new ConcurrentSkipListMap<>();
   private final Predicate<String> isServerAlive;
 
-  LiveLeaders(Predicate<String> isServerAlive) {
+  public LiveLeaders(Predicate<String> isServerAlive) {
     this.isServerAlive = isServerAlive;
   }
 
-  void recordLeader(long term, String leaderName) {
+  public void recordLeader(long term, String leaderName) {
     leaderNamesByTerm.put(term, leaderName);
     leaderNamesByTerm.headMap(term - MAX_TERM_COUNT, true).clear();
   }
 
   /** Must be called more often than a server can restart. */
-  void removeSilentLeaders() {
+  public void removeSilentLeaders() {
     leaderNamesByTerm.values().removeIf(isServerAlive.negate());
   }
 

@@ -10,6 +10,8 @@ import dev.baton.raft.Event;
 import dev.baton.raft.Output;
 import dev.baton.raft.RaftOptions;
 import dev.baton.raft.RaftServer;
+import dev.baton.raft.Replica;
+import dev.baton.raft.Snapshot;
 import dev.baton.raft.StoredLog;
 import dev.baton.raft.Write;
 import dev.baton.storage.log.SharedLog;
@@ -23,11 +25,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -70,7 +74,7 @@ public final class RaftLoop implements Executor, Closeable {
   private final Thread thread;
 
   private RaftServer server;
-  private ExpiringNames distrustedPeers = new ExpiringNames();
+
   private long nextTickMillis = getNowMillis();
   private long nextCheckMillis = getNowMillis();
 
@@ -92,7 +96,7 @@ public final class RaftLoop implements Executor, Closeable {
     thread.start();
   }
 
-  /** Queues an input. If it throws, every replica of this server restarts. */
+  /** Queues an input. If it throws, every replica restarts. See {@link #runForNode}. */
   @Override
   public void execute(Runnable input) {
     if (!isClosed) {
@@ -113,22 +117,42 @@ public final class RaftLoop implements Executor, Closeable {
     return Math.floorDiv(System.nanoTime(), MILLISECONDS.toNanos(1));
   }
 
-  dev.baton.raft.Replica addNode(
-      int shard, RaftNode node, StoredLog storedLog, Assignment assignment, boolean hasState) {
-    var replica = server.addReplica(shard, storedLog, assignment, hasState, getNowMillis());
-    nodesByShard.put(shard, node);
+  Replica addNode(RaftNode node, StoredLog storedLog, Snapshot store, Assignment assignment) {
+    Replica replica =
+        server.addReplica(node.getShard(), storedLog, store, assignment, getNowMillis());
+    nodesByShard.put(node.getShard(), node);
     return replica;
   }
 
-  /** Completes {@code removal} once no write of the node of {@code shard} is in progress. */
-  void removeNode(int shard, CompletableFuture<Void> removal) {
+  /** Runs {@code action}. If it throws, only {@code node} stops. */
+  void runForNode(RaftNode node, Consumer<RaftNode> action) {
     try {
-      if (nodesByShard.remove(shard) != null) {
-        server.removeReplica(shard);
-        flushOutput();
-      }
+      action.accept(node);
+    } catch (RuntimeException e) {
+      stopNode(node, e);
+    }
+  }
+
+  /** Takes {@code node} out of the core. Its writes so far are still saved. */
+  void stopNode(RaftNode node, Throwable reason) {
+    if (nodesByShard.remove(node.getShard(), node)) {
+      server.removeReplica(node.getShard());
+    }
+    node.abandonCore(reason);
+  }
+
+  /** Completes once the writes of every flush so far are synced or have failed. */
+  CompletableFuture<Void> awaitWrites() {
+    return writer.awaitWrites();
+  }
+
+  /** Completes {@code removal} once no write of {@code node} is in progress. */
+  void removeNode(RaftNode node, CompletableFuture<Void> removal) {
+    try {
+      stopNode(node, new CancellationException("The replica has stopped"));
+      flushOutput();
     } finally {
-      var _ = writer.awaitWrites().thenRun(() -> removal.complete(null));
+      var _ = awaitWrites().thenRun(() -> removal.complete(null));
     }
   }
 
@@ -139,12 +163,6 @@ public final class RaftLoop implements Executor, Closeable {
 
   boolean isServerAlive(String name) {
     return name.equals(nodeName) || !server.hasFailed(name);
-  }
-
-  void distrustPeer(String peerName, Duration duration) {
-    if (distrustedPeers.addName(peerName, duration)) {
-      server.setDistrusted(peerName, true);
-    }
   }
 
   private CompletableFuture<ByteString> enqueueEnvelope(String senderName, ByteString bytes) {
@@ -169,7 +187,7 @@ public final class RaftLoop implements Executor, Closeable {
           .removeIf(
               message -> {
                 RaftNode node = nodesByShard.get(message.shard());
-                return node != null && !node.admitMessage(envelope.senderName(), message);
+                return node != null && !node.admitMessage(message);
               });
       server.receiveEnvelope(envelope, getNowMillis());
     }
@@ -205,13 +223,19 @@ public final class RaftLoop implements Executor, Closeable {
     isDiskStalled = log.isStalled();
     server.tick(nowMillis);
     sender.getPeerNames().forEach(this::logPeerHealth);
-    nodesByShard.values().forEach(RaftNode::handleTick);
+    runForAllNodes(RaftNode::handleTick);
     if (nowMillis >= nextCheckMillis) {
       nextCheckMillis =
           nowMillis + CHECK_INTERVAL_MILLIS - Math.floorMod(nowMillis, CHECK_INTERVAL_MILLIS);
-      nodesByShard.values().forEach(RaftNode::runChecks);
-      distrustedPeers.removeExpiredNames(name -> server.setDistrusted(name, false));
+      runForAllNodes(RaftNode::runChecks);
+
       removeFormerPeers();
+    }
+  }
+
+  private void runForAllNodes(Consumer<RaftNode> action) {
+    for (RaftNode node : List.copyOf(nodesByShard.values())) {
+      runForNode(node, action);
     }
   }
 
@@ -243,13 +267,13 @@ public final class RaftLoop implements Executor, Closeable {
     for (Write write : output.writes()) {
       RaftNode node = nodesByShard.get(write.shard());
       if (node != null && write instanceof Write.AppendEntries append) {
-        node.prefetchEntries(append.entries());
+        runForNode(node, target -> target.prefetchEntries(append.entries()));
       }
     }
     for (Event event : output.events()) {
       RaftNode node = nodesByShard.get(event.shard());
       if (node != null) {
-        node.handleEvent(event);
+        runForNode(node, target -> target.handleEvent(event));
       }
     }
     if (!isDiskStalled) {
@@ -260,13 +284,14 @@ public final class RaftLoop implements Executor, Closeable {
   }
 
   /**
-   * After a failed write or a violated invariant, each replica starts again from its synced log.
+   * After a failed write, or a failure that belongs to no shard, each replica starts again from its
+   * synced log.
    */
   private void failAllNodes(Throwable failure) {
     writer.discardWrites();
     nodesByShard.values().forEach(node -> node.abandonCore(failure));
     nodesByShard.clear();
-    distrustedPeers = new ExpiringNames();
+
     server = createServer(nodeName);
   }
 

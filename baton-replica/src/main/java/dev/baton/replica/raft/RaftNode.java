@@ -7,10 +7,12 @@ import dev.baton.raft.Assignment;
 import dev.baton.raft.Configuration;
 import dev.baton.raft.Entry;
 import dev.baton.raft.Event;
+import dev.baton.raft.LineagePosition;
 import dev.baton.raft.LogPosition;
 import dev.baton.raft.Message;
 import dev.baton.raft.Replica;
 import dev.baton.raft.ReplicaStatus;
+import dev.baton.raft.Snapshot;
 import dev.baton.raft.StoredLog;
 import dev.baton.replica.VoterAssignment;
 import dev.baton.storage.log.EntryPayload;
@@ -21,10 +23,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.concurrent.CancellationException;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,9 +56,6 @@ public final class RaftNode {
   private final DelayedIndex earlierCommitIndex = new DelayedIndex(MAX_CURRENT_FOLLOWER_LAG);
   private final DelayedIndex earlierLeaderCommitIndex = new DelayedIndex(MAX_APPLY_LAG);
   private final AppendAdmission appends = new AppendAdmission();
-  private final ExpiringNames suspendedFollowers = new ExpiringNames();
-  private final ExpiringNames rejectedLeaders = new ExpiringNames();
-
   private @Nullable Replica core;
   private @Nullable Leadership leadership;
   private @Nullable VoterChangeAttempt voterChange;
@@ -63,6 +63,8 @@ public final class RaftNode {
   private long leaderCommitIndex;
   private boolean isSavingSnapshot;
   private boolean exceedsLogLimit;
+  private boolean isJoinAwaited;
+  private long suspendedUntilMillis = Long.MIN_VALUE;
 
   private volatile ReplicaStatus status;
   private volatile boolean isLeading;
@@ -86,52 +88,50 @@ public final class RaftNode {
     supplier =
         new EntrySupplier(
             context,
-            entries -> runIfStarted(replica -> replica.supplyEntries(entries)),
+            entries ->
+                loop.runForNode(this, _ -> runIfStarted(replica -> replica.supplyEntries(entries))),
             failureHandler);
-    liveLeaders = new LiveLeaders(loop::isServerAlive, RaftLoop::getNowMillis);
+    liveLeaders = new LiveLeaders(loop::isServerAlive);
     reporter = new CatchUpReporter(context);
     status =
         new ReplicaStatus(
             false,
             false,
             false,
+            List.of(),
             0,
             null,
-            0,
+            LineagePosition.EMPTY,
             LogPosition.EMPTY,
             Configuration.UNKNOWN,
             0,
             List.of());
   }
 
-  /** Returns a future that completes once the replica has satisfied the rejoin rules. */
-  public CompletableFuture<Void> start(VoterAssignment assignment) throws IOException {
-    StoredLog storedLog = context.log().describeLog();
-    loop.execute(
+  /**
+   * Returns a future that completes once the replica has satisfied the rejoin rules.
+   *
+   * @param store see {@link dev.baton.raft.RaftServer#addReplica}
+   */
+  public CompletableFuture<Void> start(
+      StoredLog storedLog, Snapshot store, VoterAssignment assignment) throws IOException {
+    boolean isDiskConfirmed = context.log().takeConfirmation();
+    submitAction(
         () -> {
-          try {
-            core =
-                loop.addNode(
-                    context.getShard(),
-                    this,
-                    storedLog,
-                    convertAssignment(assignment),
-                    !applier.isWitness());
-          } catch (RuntimeException e) {
-            // An inconsistent log of one shard must not restart the others.
-            failureHandler.accept(e);
-            return;
+          Replica replica = loop.addNode(this, storedLog, store, convertAssignment(assignment));
+          core = replica;
+          if (isDiskConfirmed) {
+            replica.recordDiskConfirmation();
           }
-          applyAssignment(core, assignment);
+          applyAssignment(replica, assignment);
           runChecks();
         });
     return join;
   }
 
   /** See {@link EntryApplier#loadState}. */
-  public void loadState(RocksStateStore store, @Nullable IndexSource indexSource)
-      throws IOException {
-    applier.loadState(store, indexSource);
+  public void loadState(RocksStateStore store) {
+    applier.loadState(store);
   }
 
   /** Makes a {@link #loadState} in progress fail. */
@@ -144,11 +144,7 @@ public final class RaftNode {
   public void stop() {
     stopDelivery();
     var removal = new CompletableFuture<Void>();
-    loop.execute(
-        () -> {
-          abandonCore(new CancellationException("The replica has stopped"));
-          loop.removeNode(context.getShard(), removal);
-        });
+    loop.execute(() -> loop.removeNode(this, removal));
     applier.close();
     removal.join();
   }
@@ -156,6 +152,11 @@ public final class RaftNode {
   /** Returns a view that is at most {@link RaftLoop#CHECK_INTERVAL_MILLIS} old. */
   public ReplicaStatus getStatus() {
     return status;
+  }
+
+  /** Returns whether the replica votes, and its log records that. */
+  public boolean hasJoined() {
+    return join.isDone() && status.hasJoined();
   }
 
   public boolean isWitness() {
@@ -166,9 +167,16 @@ public final class RaftNode {
     return applier.hasState();
   }
 
-  /** Blocks until the store holds the applied entries. */
-  public void saveState() {
-    applier.saveState();
+  /** Completes once the store holds the applied entries. */
+  public CompletableFuture<Void> saveState() {
+    return applier.saveState();
+  }
+
+  /** See {@link Replica#hasCommitted}. It is false once the node has stopped. */
+  public CompletableFuture<Boolean> checkCommitted(LineagePosition position) {
+    var result = new CompletableFuture<Boolean>();
+    loop.execute(() -> result.complete(core != null && core.hasCommitted(position)));
+    return result;
   }
 
   public boolean hasBacklog() {
@@ -191,6 +199,15 @@ public final class RaftNode {
                         && follower.matchIndex() >= currentFollowerIndex);
   }
 
+  /** See {@link dev.baton.replica.Replica#differsFromAssignment}. */
+  public boolean differsFromAssignment(VoterAssignment assignment) {
+    ReplicaStatus current = status;
+    return isLeading
+        && (!Set.copyOf(current.configuration().voterNames())
+                .equals(Set.copyOf(assignment.voterNames()))
+            || current.committed().conflictsWith(assignment.lastMovePosition()));
+  }
+
   /** Returns every node that the log names as a voter, unsynced entries included. */
   public List<String> listVoterNames() {
     var names = new LinkedHashSet<>(context.getCurrentVoterNames());
@@ -211,27 +228,22 @@ public final class RaftNode {
     submitToLeadership(current -> current.startTransfer(nodeName));
   }
 
-  public void rejectLeader(String nodeName, Duration duration) {
-    if (!nodeName.equals(context.nodeName())) {
-      submitInput(
-          _ -> {
-            rejectedLeaders.addName(nodeName, duration);
-            liveLeaders.recordSlowLeader(nodeName);
-            loop.distrustPeer(nodeName, duration);
-          });
-    }
-  }
-
-  public void suspendReplication(String nodeName, Duration duration) {
+  /** Ends a leadership, and acts as a witness in elections for {@code duration}. */
+  public void suspendLeadership(Duration duration) {
     submitInput(
         replica -> {
-          suspendedFollowers.addName(nodeName, duration);
-          replica.setSuspended(nodeName, true);
+          suspendedUntilMillis = RaftLoop.getNowMillis() + duration.toMillis();
+          replica.setHasState(false);
+          if (leadership != null && leadership.isActive()) {
+            leadership.stepDown("its replica makes no progress");
+            isLeading = false;
+          }
         });
   }
 
-  public void updateAssignment(VoterAssignment assignment) {
-    submitInput(replica -> applyAssignment(replica, assignment));
+  /** Reads {@code assignment} on the Raft thread, so that concurrent calls leave the latest one. */
+  public void updateAssignment(Supplier<VoterAssignment> assignment) {
+    submitInput(replica -> applyAssignment(replica, assignment.get()));
   }
 
   public void acceptLoss() {
@@ -248,8 +260,10 @@ public final class RaftNode {
   /**
    * Starts a snapshot if one is due, and releases the entries up to the index that {@code releaser}
    * returns on the Raft thread.
+   *
+   * @param expiredPosition a snapshot must cover the entries before it in the shared log
    */
-  public void runMaintenance(SnapshotPolicy policy, LongSupplier releaser) {
+  public void runMaintenance(SnapshotPolicy policy, long expiredPosition, LongSupplier releaser) {
     submitInput(
         replica -> {
           ShardLog log = context.log();
@@ -260,16 +274,16 @@ public final class RaftNode {
           long index = applier.getSnapshotIndex();
           if (!isSavingSnapshot
               && index > log.getSnapshotIndex()
-              && policy.isSnapshotDue(log, index)) {
+              && (policy.isSnapshotDue(log, index) || log.isSnapshotBefore(expiredPosition))) {
             saveSnapshot();
           }
         });
   }
 
-  /** Thread-safe. */
-  CompletableFuture<LogPosition> changeVoters(String oldName, String newName) {
-    var result = new CompletableFuture<LogPosition>();
-    loop.execute(
+  /** Completes with a committed position at or after the change. */
+  public CompletableFuture<LineagePosition> changeVoters(List<String> voterNames) {
+    var result = new CompletableFuture<LineagePosition>();
+    submitAction(
         () -> {
           if (core == null || !isLeading || (voterChange != null && !voterChange.isDone())) {
             result.completeExceptionally(
@@ -277,10 +291,15 @@ public final class RaftNode {
                     "node=%s does not lead shard=%d, or is changing its voters"
                         .formatted(context.nodeName(), context.getShard())));
           } else {
-            voterChange = VoterChangeAttempt.startAttempt(core, oldName, newName, result);
+            voterChange = new VoterChangeAttempt(core, voterNames, result);
+            voterChange.startAttempt();
           }
         });
     return result;
+  }
+
+  int getShard() {
+    return context.getShard();
   }
 
   boolean hasMember(String nodeName) {
@@ -288,13 +307,11 @@ public final class RaftNode {
   }
 
   /** Observes a message before the core does, and returns false to drop it. */
-  boolean admitMessage(String senderName, Message message) {
-    if (!(message.body() instanceof Message.Append append) || message.term() < status.term()) {
+  boolean admitMessage(Message message) {
+    if (!(message.body() instanceof Message.Append append)
+        || message.term() < status.term()
+        || context.conflictsWithCommitted(message.committed())) {
       return true;
-    }
-    // Each further entry would extend the send lease for which a successor has to wait.
-    if (rejectedLeaders.containsName(senderName)) {
-      return false;
     }
     leaderCommitIndex = append.commitIndex();
     return !appends.isRefusing();
@@ -312,18 +329,20 @@ public final class RaftNode {
         startLeadershipIfReady(replica);
       }
       case Event.LeaderChanged change -> {
-        status = replica.getStatus();
+        updateStatus(replica);
         endLeadership();
         if (change.leaderName() != null) {
           liveLeaders.recordLeader(change.term(), change.leaderName());
         }
       }
-      case Event.Elected election ->
-          leadership = new Leadership(new LeadershipHost(context, applier), replica, election);
+      case Event.Elected election -> {
+        updateStatus(replica);
+        leadership = new Leadership(new LeadershipHost(context, applier), replica, election);
+      }
       case Event.ReadsConfirmed confirmation -> reads.confirmRounds(confirmation);
       case Event.EntriesRequested request -> supplier.handleRequest(request);
       case Event.VotersChanged change -> {
-        status = replica.getStatus();
+        updateStatus(replica);
         if (voterChange != null) {
           voterChange.handleChange(change.assignment());
         }
@@ -332,6 +351,11 @@ public final class RaftNode {
         failureHandler.accept(new SnapshotInstalledException(installed.snapshot()));
         stopDelivery();
       }
+      case Event.ReplicaDiverged divergence -> {
+        stopDelivery();
+        loop.stopNode(this, new ReplicaDivergedException(divergence.committed().position()));
+      }
+      case Event.ReplicaFailed failure -> loop.stopNode(this, failure.cause());
     }
   }
 
@@ -344,10 +368,10 @@ public final class RaftNode {
   /** Called after each {@link RaftLoop#CHECK_INTERVAL_MILLIS}. */
   void runChecks() {
     Replica replica = requireNonNull(core);
-    ReplicaStatus current = replica.getStatus();
-    status = current;
-    if (current.hasJoined()) {
-      join.complete(null);
+    ReplicaStatus current = updateStatus(replica);
+    if (current.hasJoined() && !isJoinAwaited) {
+      isJoinAwaited = true;
+      var _ = loop.awaitWrites().thenRun(() -> join.complete(null));
     }
     currentFollowerIndex = Math.max(1, earlierCommitIndex.exchangeIndex(current.commitIndex()));
     if (current.leaderName() == null) {
@@ -357,7 +381,8 @@ public final class RaftNode {
     overdueIndex =
         Math.min(earlierLeaderCommitIndex.exchangeIndex(leaderCommitIndex), leaderCommitIndex);
     // A replica with a backlog counts as a witness, so that any other is preferred as the leader.
-    boolean hasState = !applier.isWitness() && !hasBacklog();
+    boolean hasState =
+        !applier.isWitness() && !hasBacklog() && RaftLoop.getNowMillis() >= suspendedUntilMillis;
     if (hasState != current.hasState()) {
       replica.setHasState(hasState);
     }
@@ -378,8 +403,6 @@ public final class RaftNode {
     if (voterChange != null) {
       voterChange.runChecks(current);
     }
-    suspendedFollowers.removeExpiredNames(name -> replica.setSuspended(name, false));
-    rejectedLeaders.removeExpiredNames(_ -> {});
   }
 
   /** Ends the use of the core, which no longer has this replica. */
@@ -397,12 +420,20 @@ public final class RaftNode {
   }
 
   private static Assignment convertAssignment(VoterAssignment assignment) {
-    return new Assignment(assignment.voterNames(), assignment.lastMovePosition());
+    LineagePosition move = assignment.lastMovePosition();
+    return new Assignment(assignment.voterNames(), move.position(), move.lineage());
+  }
+
+  private ReplicaStatus updateStatus(Replica replica) {
+    ReplicaStatus current = replica.getStatus();
+    status = current;
+    context.committedPosition().set(current.committed());
+    return current;
   }
 
   private void startLeadershipIfReady(Replica replica) {
     if (leadership != null && leadership.startIfReady(liveLeaders)) {
-      status = replica.getStatus();
+      updateStatus(replica);
       isLeading = true;
     }
   }
@@ -447,7 +478,7 @@ public final class RaftNode {
   }
 
   private void submitToLeadership(Consumer<Leadership> input) {
-    loop.execute(
+    submitAction(
         () -> {
           Leadership current = leadership;
           if (current != null) {
@@ -458,7 +489,11 @@ public final class RaftNode {
   }
 
   private void submitInput(Consumer<Replica> input) {
-    loop.execute(() -> runIfStarted(input));
+    submitAction(() -> runIfStarted(input));
+  }
+
+  private void submitAction(Runnable action) {
+    loop.execute(() -> loop.runForNode(this, _ -> action.run()));
   }
 
   private void runIfStarted(Consumer<Replica> input) {

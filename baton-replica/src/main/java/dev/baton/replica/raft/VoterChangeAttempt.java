@@ -1,16 +1,14 @@
 package dev.baton.replica.raft;
 
 import dev.baton.raft.Assignment;
-import dev.baton.raft.LogPosition;
+import dev.baton.raft.LineagePosition;
 import dev.baton.raft.Replica;
 import dev.baton.raft.ReplicaStatus;
 import dev.baton.raft.RequestResult;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One request of a leader to its core for other voters. Confined to the Raft thread.
@@ -23,33 +21,21 @@ final class VoterChangeAttempt {
 
   private final Replica core;
   private final List<String> voterNames;
-  private final CompletableFuture<LogPosition> result;
+  private final CompletableFuture<LineagePosition> result;
   private final long deadlineMillis = RaftLoop.getNowMillis() + TIMEOUT.toMillis();
 
-  private VoterChangeAttempt(
-      Replica core, List<String> voterNames, CompletableFuture<LogPosition> result) {
+  VoterChangeAttempt(
+      Replica core, List<String> voterNames, CompletableFuture<LineagePosition> result) {
     this.core = core;
-    this.voterNames = voterNames;
+    this.voterNames = voterNames.stream().sorted().toList();
     this.result = result;
   }
 
-  /** Returns null if {@code result} has failed at once. */
-  static @Nullable VoterChangeAttempt startAttempt(
-      Replica core, String oldName, String newName, CompletableFuture<LogPosition> result) {
-    var names = new TreeSet<>(core.getStatus().configuration().voterNames());
-    String problem;
-    if (names.remove(oldName) != names.add(newName)) {
-      problem =
-          "Exactly one of oldName=%s and newName=%s must be a voter".formatted(oldName, newName);
-    } else {
-      RequestResult request = core.changeVoters(List.copyOf(names));
-      if (request == RequestResult.ACCEPTED) {
-        return new VoterChangeAttempt(core, List.copyOf(names), result);
-      }
-      problem = "result=" + request;
+  void startAttempt() {
+    RequestResult request = core.changeVoters(voterNames);
+    if (request != RequestResult.ACCEPTED) {
+      failAttempt("result=" + request);
     }
-    result.completeExceptionally(createFailure(core, problem));
-    return null;
   }
 
   boolean isDone() {
@@ -58,7 +44,7 @@ final class VoterChangeAttempt {
 
   void handleChange(Assignment assignment) {
     if (assignment.voterNames().equals(voterNames)) {
-      result.complete(assignment.position());
+      result.complete(assignment.getLineagePosition());
     }
   }
 
@@ -72,11 +58,8 @@ final class VoterChangeAttempt {
   }
 
   void failAttempt(String problem) {
-    result.completeExceptionally(createFailure(core, problem));
-  }
-
-  private static IOException createFailure(Replica core, String problem) {
-    return new IOException(
-        "Cannot change the voters of shard=%d: %s".formatted(core.getShard(), problem));
+    result.completeExceptionally(
+        new IOException(
+            "Cannot change the voters of shard=%d: %s".formatted(core.getShard(), problem)));
   }
 }

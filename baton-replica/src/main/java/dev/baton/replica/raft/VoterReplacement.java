@@ -2,42 +2,29 @@ package dev.baton.replica.raft;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.alipay.sofa.jraft.Node;
-import com.alipay.sofa.jraft.Status;
-import com.alipay.sofa.jraft.conf.Configuration;
-import dev.baton.core.rejoin.LogPosition;
-import dev.baton.replica.format.PositionRequest;
+import dev.baton.raft.LineagePosition;
 import dev.baton.replica.format.PositionResponse;
-import dev.baton.storage.format.SnapshotDescriptor;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One attempt of a leader to replace a voter. The new replica has copied the log by itself, so it
- * needs no learner stage, and the library only has to send it the latest entries.
- */
-record VoterReplacement(
-    ReplicaContext context,
-    Node node,
-    Predicate<String> isFollowerCurrent,
-    String oldName,
-    String newName) {
+/** Replaces a voter only when, and ends only once, the shard has enough other complete copies. */
+public record VoterReplacement(
+    ReplicaContext context, RaftNode node, String oldName, String newName) {
 
-  CompletableFuture<LogPosition> startChange() {
-    // A change that is already in the log must be able to finish even if the new node has failed.
-    boolean hasStarted = context.getCurrentVoterNames().contains(newName);
-    CompletableFuture<Void> start = CompletableFuture.completedFuture(null);
-    return (hasStarted ? start : start.thenCompose(_ -> checkPreconditions()))
-        .thenComposeAsync(_ -> changeVoters(), context.blockingExecutor())
-        .thenCompose(_ -> queryRemainingVoters())
-        .thenApply(this::checkOldVoterRemovable);
+  /** See {@link dev.baton.replica.Replica#replaceVoter}. */
+  public CompletableFuture<LineagePosition> startChange() {
+    return CompletableFuture.completedFuture(null)
+        .thenCompose(_ -> checkPreconditions())
+        .thenCompose(_ -> node.changeVoters(listNewVoters()))
+        .thenCompose(
+            position ->
+                queryRemainingVoters()
+                    .thenApply(answers -> checkOldVoterRemovable(answers, position)));
   }
 
   /** Yields the answers of the reachable voters. A failed query yields an empty answer. */
@@ -48,19 +35,17 @@ record VoterReplacement(
                 .filter(context::isReachable)
                 .map(
                     name ->
-                        queryPosition(name)
+                        context
+                            .queryPosition(name)
                             .exceptionally(_ -> PositionResponse.getDefaultInstance())
                             .thenAccept(answer -> answers.put(name, answer)))
                 .toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> answers);
   }
 
-  /**
-   * After a power loss, the voters wait for the old one unless one of their disks records its
-   * removal as committed. A majority keeps that record through the loss of a disk. The same holds
-   * for the state and the finished histories.
-   */
-  private LogPosition checkOldVoterRemovable(Map<String, PositionResponse> answers) {
+  /** A majority must hold the state and the histories, so that they survive the loss of a disk. */
+  private LineagePosition checkOldVoterRemovable(
+      Map<String, PositionResponse> answers, LineagePosition position) {
     List<String> voterNames = listRemainingVoters();
     var problems = new TreeMap<String, String>();
     for (String name : voterNames) {
@@ -79,9 +64,6 @@ record VoterReplacement(
             .allMatch(this::hasStateAfterChange);
     checkState(haveSnapshots && 2 * problems.size() < voterNames.size(), "%s", message);
 
-    // This leader is one of the voters that have a snapshot after the change.
-    SnapshotDescriptor snapshot = context.log().getSnapshot();
-    var position = new LogPosition(snapshot.getTerm(), snapshot.getIndex());
     if (problems.containsKey(newName) && context.isReachable(oldName)) {
       throw new IncompleteTargetException(message, position);
     }
@@ -101,67 +83,48 @@ record VoterReplacement(
 
   private boolean hasStateAfterChange(PositionResponse answer) {
     return answer.hasStateIndex()
-        && answer.containsLastIndexByVoter(newName)
-        && !answer.containsLastIndexByVoter(oldName);
+        && answer.getVoterNamesList().contains(newName)
+        && !answer.getVoterNamesList().contains(oldName);
   }
 
-  /** The followers can commit the change before this leader's synced log names the new voter. */
   private List<String> listRemainingVoters() {
-    return Stream.concat(context.getCurrentVoterNames().stream(), Stream.of(newName))
-        .distinct()
-        .filter(name -> !name.equals(oldName))
-        .toList();
+    return node.getStatus().configuration().voterNames();
   }
 
   private CompletableFuture<Void> checkPreconditions() {
-    // The new voter may be a witness, so two of the old ones must have a current store.
-    checkState(
-        context.getPeerNames().stream().anyMatch(isFollowerCurrent),
-        "No follower of shard=%s is current",
-        context.getShard());
-    long acceptedTerm = context.log().getLossTerms().acceptedTerm();
-    return context
-        .queryPosition(
-            newName, PositionRequest.newBuilder().setRequiredLossTerm(acceptedTerm).build())
-        .thenAccept(
-            answer ->
-                checkState(
-                    answer.getJoined()
-                        && answer.getRecoveryStatus().getAcceptedLossTerm() >= acceptedTerm,
-                    "node=%s is still copying shard=%s",
-                    newName,
-                    context.getShard()));
-  }
-
-  private CompletableFuture<PositionResponse> queryPosition(String nodeName) {
-    return context.queryPosition(nodeName, /* nonce= */ 0);
-  }
-
-  private CompletableFuture<Void> changeVoters() {
     checkState(
         !oldName.equals(context.nodeName()),
         "node=%s leads shard=%s. Transfer the leadership first.",
         oldName,
         context.getShard());
-    var voters = new ArrayList<>(node.listPeers());
-    boolean containedOldVoter = voters.remove(PeerIds.toPeerId(oldName));
+    // A change that is already in the log must be able to finish even if the new node has failed.
+    if (node.listVoterNames().contains(newName)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    // The new voter may be a witness, so two of the old ones must have a current store.
     checkState(
-        containedOldVoter != voters.contains(PeerIds.toPeerId(newName)),
+        context.getPeerNames().stream().anyMatch(node::isFollowerCurrent),
+        "No follower of shard=%s is current",
+        context.getShard());
+    return context
+        .queryPosition(newName)
+        .thenAccept(
+            answer ->
+                checkState(
+                    answer.getJoined(),
+                    "node=%s is still copying shard=%s",
+                    newName,
+                    context.getShard()));
+  }
+
+  private List<String> listNewVoters() {
+    var names = new TreeSet<>(listRemainingVoters());
+    checkState(
+        names.remove(oldName) == names.add(newName),
         "Exactly one of oldName=%s and newName=%s must be a voter of shard=%s",
         oldName,
         newName,
         context.getShard());
-    if (containedOldVoter) {
-      voters.add(PeerIds.toPeerId(newName));
-    }
-    var completion = new CompletableFuture<Status>();
-    node.changePeers(new Configuration(voters), completion::complete);
-    return completion.thenAccept(
-        status ->
-            checkState(
-                status.isOk(),
-                "Cannot change the voters of shard=%s: %s",
-                context.getShard(),
-                status));
+    return List.copyOf(names);
   }
 }

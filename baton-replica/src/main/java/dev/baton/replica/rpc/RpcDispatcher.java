@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.baton.transport.PeerTransport;
-import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,7 +17,7 @@ public final class RpcDispatcher {
 
   public RpcDispatcher(PeerTransport transport) {
     this.transport = transport;
-    IntStream.range(0, RpcMethod.METHOD_COUNT)
+    IntStream.rangeClosed(RpcMethod.FIRST_SERVICE_ID, RpcMethod.LAST_SERVICE_ID)
         .forEach(
             serviceId ->
                 transport.registerHandler(
@@ -37,14 +36,6 @@ public final class RpcDispatcher {
   /** Returns a channel that sends requests of {@code shard}, and receives none. */
   public ShardChannel createClientChannel(int shard) {
     return new ShardChannel(shard, ByteString.copyFrom(Ints.toByteArray(shard)), transport);
-  }
-
-  /** Fails the AppendEntries and vote requests that {@code shard} sends within {@code duration}. */
-  public void suspendLeaderRequests(int shard, Duration duration) {
-    ShardChannel channel = channels.get(shard);
-    if (channel != null) {
-      channel.suspendLeaderRequests(duration);
-    }
   }
 
   public void closeChannel(int shard) {

@@ -117,7 +117,7 @@ public final class NodeMonitor implements ClusterMonitor {
         Lists.transform(placement.listMembers(), Member::getName),
         status
             .setMembershipVersion(placement.membership().getVersion())
-            .setMembershipChangedAtMillis(placement.membership().getChangedAtMillis())
+            .addAllMembershipBranchIds(placement.membership().getBranchIdsList())
             .setRunningReplicaCount(countRunningReplicas(placement))
             .setReady(findNotReadyReason() == null)
             .setDraining(draining)

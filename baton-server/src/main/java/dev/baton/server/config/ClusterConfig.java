@@ -1,4 +1,6 @@
 package dev.baton.server.config;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
@@ -14,13 +16,14 @@ import java.util.Map;
 /**
  * The configuration that all servers of a cluster share.
  *
+ * @param clusterId the ID of the existing cluster, in hexadecimal. Without it, the nodes create a
+ *     cluster if none of them knows one.
  * @param retention how long a finished task is kept
  * @param idRetention how long the ID of a finished task is refused for a new task
  * @param snapshotIntervalBytes the growth of the log after which a snapshot is taken
  */
 public record ClusterConfig(
-    String clusterName,
-    Integer shardCount,
+    String clusterName, @Nullable String clusterId, Integer shardCount,
     Duration retention,
     Duration idRetention,
     Long snapshotIntervalBytes,
@@ -39,6 +42,10 @@ public record ClusterConfig(
     providers = requireNonNullElse(providers, Map.of());
 
     NameChecks.checkName("cluster_name", clusterName);
+    checkArgument(
+        clusterId == null || clusterId.matches("[0-9a-f]{16}"),
+        "cluster_id=%s must be the 16 hexadecimal digits that `baton cluster status` shows, in quotes",
+        clusterId);
     checkArgument(
         shardCount >= 1 && shardCount <= MAX_SHARD_COUNT,
         "shard_count=%s must be from 1 to %s",
@@ -83,6 +90,10 @@ public record ClusterConfig(
     throw new IllegalArgumentException(
         "node=%s is not in the configuration, expected one of %s"
             .formatted(nodeName, nodes.stream().map(NodeConfig::name).toList()));
+  }
+
+  public @Nullable Long findClusterId() {
+    return clusterId == null ? null : HexFormat.fromHexDigitsToLong(clusterId);
   }
 
   private static void checkNodes(List<NodeConfig> nodes) {

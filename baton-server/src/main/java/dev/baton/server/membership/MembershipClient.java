@@ -41,13 +41,13 @@ public final class MembershipClient implements MembershipUpdater {
           if (result.getCode() != RESULT_CODE_OK) {
             throw new MembershipUnavailableException(result.getCode(), result.getMessage());
           }
-          local.adoptIfNewer(result.getMembership());
+          local.adoptSavedVersion(result.getMembership(), known);
           if (!local.getPlacement().isEstablished()) {
             throw new MembershipUnavailableException(
                 RESULT_CODE_NO_QUORUM, "This server has not joined the cluster.");
           }
           // Version 1 is never saved.
-          if (known.getVersion() <= 1 || !LocalMembership.isNewer(known, result.getMembership())) {
+          if (known.getVersion() <= 1 || !MembershipVersion.of(known).isNewerThan(MembershipVersion.of(result.getMembership()))) {
             return CompletableFuture.completedFuture(local.getPlacement());
           }
           long savedVersion = Math.max(result.getMembership().getVersion(), 1);
@@ -103,8 +103,7 @@ public final class MembershipClient implements MembershipUpdater {
     return submitUpdate(
         changed.toBuilder()
             .setVersion(expected.getVersion() + 1)
-            .setChangedAtMillis(
-                Math.max(expected.getChangedAtMillis() + 1, System.currentTimeMillis()))
+            
             .build());
   }
 

@@ -1,4 +1,5 @@
 package dev.baton.server.membership;
+import com.google.common.collect.Lists;
 
 import static dev.baton.transport.PeerMessages.parseMessage;
 
@@ -27,7 +28,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Invariant: a proposal is established only if every node in it makes the same proposal. Servers
  * that are being added to an existing cluster therefore never create empty shards among themselves.
- * Only the first member establishes it, so that the cluster has one ID.
+ * Only the first member establishes it, so that the cluster has one ID. A server whose configuration
+ * names a cluster ID makes no proposal.
  */
 public final class MembershipGossip {
   private static final Logger logger = LoggerFactory.getLogger(MembershipGossip.class);
@@ -39,27 +41,29 @@ public final class MembershipGossip {
   private final String nodeName;
   private final Stopwatch agreement = Stopwatch.createUnstarted();
   private final LocalMembership local;
-  private final PeerTransport transport;
+  private final MembershipClient client;
+private final PeerTransport transport;
   private final Function<String, NodeStatus> statuses;
   private final List<String> seedNames;
   private final Set<String> disagreeingNames = new HashSet<>();
+private boolean isMissingIdReported;
 
   /** {@code seedNames} are the nodes in the configuration file, this server included. */
   public MembershipGossip(
       String nodeName,
-      LocalMembership local,
-      PeerTransport transport,
+      LocalMembership local, MembershipClient client, PeerTransport transport,
       Function<String, NodeStatus> statuses,
       List<String> seedNames) {
     this.nodeName = nodeName;
     this.local = local;
+this.client = client;
     this.transport = transport;
     this.statuses = statuses;
     this.seedNames = seedNames;
     transport.registerHandler(
         ServiceIds.MEMBERSHIP,
         (_, _) ->
-            CompletableFuture.completedFuture(local.getPlacement().membership().toByteString()));
+            CompletableFuture.completedFuture(getAnswer().toByteString()));
   }
 
   /** Blocks. */
@@ -69,32 +73,63 @@ public final class MembershipGossip {
       establishMembership(placement.membership());
       return;
     }
-    Stream.concat(placement.listMembers().stream().map(Member::getName), seedNames.stream())
-        .filter(name -> mayHaveNewerVersion(statuses.apply(name), placement.membership()))
+    reportMissingClusterId(placement);
+    var version = MembershipVersion.of(placement.membership());
+    List<String> peerNames =
+        Stream.concat(placement.listMembers().stream().map(Member::getName), seedNames.stream())
+            .toList();
+    peerNames.stream()
+        .filter(name -> getPeerVersion(name).isNewerThan(version))
         .findFirst()
         .flatMap(this::fetchMembership)
         .ifPresent(local::offerMembership);
+    if (peerNames.stream().anyMatch(name -> getPeerVersion(name).conflictsWith(version))) {
+      var _ = RetriedSteps.awaitSuccess(client.readPlacement());
+    }
   }
 
-  private static boolean mayHaveNewerVersion(NodeStatus status, Membership membership) {
-    return status.getMembershipVersion() > membership.getVersion()
-        || status.getMembershipChangedAtMillis() > membership.getChangedAtMillis();
+  private MembershipVersion getPeerVersion(String name) {
+    return MembershipVersion.of(statuses.apply(name));
+  }
+
+  private Membership getAnswer() {
+    Placement placement = local.getPlacement();
+    return placement.isEstablished() || !local.hasConfiguredClusterId()
+        ? placement.membership()
+        : Membership.getDefaultInstance();
+  }
+
+  /** Empty disks on all servers of such a file do not prove that the cluster's data is gone. */
+  private void reportMissingClusterId(Placement placement) {
+    if (!isMissingIdReported
+        && !local.hasConfiguredClusterId()
+        && !seedNames.containsAll(Lists.transform(placement.listMembers(), Member::getName))) {
+      isMissingIdReported = true;
+      logger.warn(
+          "The configuration does not list every member. Add `cluster_id: \"{}\"` to it, so that nodes={} never create another cluster with empty disks.",
+          placement.getClusterId(),
+          seedNames);
+    }
   }
 
   private void establishMembership(Membership proposal) {
+    Membership expected = proposal.toBuilder().clearFounderIds().build();
+    Membership.Builder established = expected.toBuilder().setVersion(1);
     int agreeingCount = 0;
     for (String name : seedNames) {
       Membership answer = fetchMembership(name).orElse(null);
       if (answer == null) {
         continue;
       }
-      if (proposal.equals(answer)) {
+      if (expected.equals(answer.toBuilder().clearFounderIds().build())) {
         agreeingCount++;
+        established.addAllFounderIds(answer.getFounderIdsList());
       } else if (answer.getVersion() > 0) {
         local.offerMembership(answer);
       } else if (disagreeingNames.add(name)) {
         logger.warn(
-            "Cannot create the cluster: the key nodes differs in the configuration of node={}",
+            "Cannot create the cluster: {} in the configuration of node={}",
+            answer.getMembersCount() == 0 ? "the key cluster_id is set" : "the key nodes differs",
             name);
       }
     }
@@ -104,9 +139,12 @@ public final class MembershipGossip {
       agreement.start();
     } else if (agreement.elapsed().compareTo(MIN_AGREEMENT_DURATION) >= 0
         && proposal.getMembers(0).getName().equals(nodeName)) {
-      logger.info("Creating a new cluster, because no node in {} knows an existing one", seedNames);
-      local.adoptIfNewer(
-          proposal.toBuilder().setVersion(1).setClusterId(new SecureRandom().nextLong()).build());
+      Membership membership = established.setClusterId(new SecureRandom().nextLong()).build();
+      logger.info(
+          "Creating cluster_id={}, because no node in {} knows an existing cluster",
+          new Placement(membership).getClusterId(),
+          seedNames);
+      local.adoptIfNewer(membership);
     }
   }
 

@@ -22,7 +22,8 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
 /**
- * Carries out the moves of the shards that this server leads.
+ * Carries out the moves of the shards that this server leads, and repeats those that a shard has
+ * lost.
  *
  * <p>Invariant: only a shard's leader ends a move, and it acts only on a membership that it read
  * within its term. A move that one leader has ended is therefore never started by a later one.
@@ -50,7 +51,10 @@ public final class MoveExecutor {
   /** Starts the next step of each move whose previous step has ended. Does not block. */
   public void tick() {
     runningSteps.values().removeIf(CompletableFuture::isDone);
-    List<Integer> movingShards = local.getPlacement().listMovingShards();
+    Placement known = local.getPlacement();
+    List<Integer> movingShards =
+        known.filterShards(
+            shard -> known.membership().getShards(shard).hasMove() || hasLostMove(known, shard));
     nextWarningNanosByShard.keySet().retainAll(movingShards);
     for (int shard : movingShards) {
       ShardHost host = shards.findHost(shard);
@@ -67,6 +71,13 @@ public final class MoveExecutor {
                 }));
       }
     }
+  }
+
+  private boolean hasLostMove(Placement placement, int shard) {
+    ShardHost host = shards.findHost(shard);
+    return host != null
+        && host.isActiveLeader()
+        && host.getReplica().differsFromAssignment(placement.getAssignment(shard));
   }
 
   /** Steps fail routinely while the target copies the shard, so only a long wait is a warning. */
@@ -88,8 +99,11 @@ public final class MoveExecutor {
   private CompletableFuture<Void> advanceMove(ShardHost host, long term, Placement placement) {
     int shard = host.getIndex();
     ShardAssignment assignment = placement.membership().getShards(shard);
-    if (!assignment.hasMove() || term == 0) {
+    if (term == 0 || (!assignment.hasMove() && !hasLostMove(placement, shard))) {
       return CompletableFuture.completedFuture(null);
+    }
+    if (!assignment.hasMove()) {
+      return restoreVoters(host, term, assignment);
     }
     ReplicaMove move = assignment.getMove();
     Replica replica = host.getReplica();
@@ -105,7 +119,7 @@ public final class MoveExecutor {
           .ifPresent(host::startHandover);
       return CompletableFuture.completedFuture(null);
     }
-    return host.replaceVoter(term, move)
+    return host.changeVoters(term, leader -> leader.replaceVoter(move.getSourceName(), move.getTargetName()))
         // A target that is leaving may never finish its copy. The next move replaces it.
         .exceptionallyCompose(
             failure ->
@@ -127,6 +141,22 @@ public final class MoveExecutor {
                     shard,
                     move.getSourceName(),
                     move.getTargetName()));
+  }
+
+  /** The membership outlasts a data loss, so a shard whose log disagrees with it adapts. */
+  private CompletableFuture<Void> restoreVoters(ShardHost host, long term, ShardAssignment assignment) {
+    int shard = host.getIndex();
+    List<String> voterNames = assignment.getReplicaNamesList();
+    return host.changeVoters(term, leader -> leader.restoreVoters(voterNames))
+        .thenCompose(
+            position ->
+                client.updateMembership(
+                    current ->
+                        current.getShards(shard).equals(assignment)
+                            ? MovePlanner.recordMovePosition(current, shard, position)
+                            : current))
+        .thenRun(
+            () -> logger.warn("Restored voters={} of shard={} after a data loss", voterNames, shard));
   }
 
   /** Saves nothing after any change of {@code expected}, which may have reactivated the target. */

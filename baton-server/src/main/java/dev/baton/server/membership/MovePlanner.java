@@ -1,4 +1,5 @@
 package dev.baton.server.membership;
+import dev.baton.storage.log.LogRecords;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ListMultimap;
@@ -6,7 +7,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
-import dev.baton.core.rejoin.LogPosition;
+import dev.baton.raft.LineagePosition;
 import dev.baton.protocol.Member;
 import dev.baton.protocol.MemberState;
 import dev.baton.protocol.Membership;
@@ -84,7 +85,7 @@ public final class MovePlanner {
   }
 
   /** Completes the move of {@code shard}, whose log has committed it by {@code position}. */
-  static Membership completeMove(Membership membership, int shard, LogPosition position) {
+  static Membership completeMove(Membership membership, int shard, LineagePosition position) {
     ShardAssignment assignment = membership.getShards(shard);
     ReplicaMove move = assignment.getMove();
     ShardAssignment.Builder completed =
@@ -93,9 +94,18 @@ public final class MovePlanner {
             .setReplicaNames(
                 assignment.getReplicaNamesList().indexOf(move.getSourceName()),
                 move.getTargetName())
-            .setLastMoveTerm(position.term())
-            .setLastMoveIndex(position.index());
-    return membership.toBuilder().setShards(shard, completed).build();
+            ;
+    return recordMovePosition(
+        membership.toBuilder().setShards(shard, completed).build(), shard, position);
+  }
+
+  static Membership recordMovePosition(Membership membership, int shard, LineagePosition position) {
+    ShardAssignment.Builder assignment =
+        membership.getShards(shard).toBuilder()
+            .setLastMoveTerm(position.position().term())
+            .setLastMoveIndex(position.position().index())
+            .setLastMoveLineage(LogRecords.encodeLineage(position.lineage()).toByteString());
+    return membership.toBuilder().setShards(shard, assignment).build();
   }
 
   static Membership cancelMove(Membership membership, int shard) {

@@ -1,9 +1,14 @@
 package dev.baton.server.membership;
+import java.util.HexFormat;
+import dev.baton.raft.LineagePosition;
+import dev.baton.storage.log.LogRecords;
+import dev.baton.storage.format.StoredLineage;
+import dev.baton.protocol.Messages;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.baton.core.rejoin.LogPosition;
-import dev.baton.core.rejoin.VoterAssignment;
+import dev.baton.raft.LogPosition;
+import dev.baton.replica.VoterAssignment;
 import dev.baton.protocol.Member;
 import dev.baton.protocol.MemberState;
 import dev.baton.protocol.Membership;
@@ -18,6 +23,11 @@ public record Placement(Membership membership) {
   /** Returns false for a server's own proposal, under which it must start no replica. */
   public boolean isEstablished() {
     return membership.getVersion() > 0;
+  }
+
+  /** Returns the value of the configuration's key {@code cluster_id}. */
+  public String getClusterId() {
+    return HexFormat.of().toHexDigits(membership.getClusterId());
   }
 
   public List<Member> listMembers() {
@@ -63,7 +73,10 @@ public record Placement(Membership membership) {
     ShardAssignment assignment = membership.getShards(shard);
     return new VoterAssignment(
         assignment.getReplicaNamesList(),
-        new LogPosition(assignment.getLastMoveTerm(), assignment.getLastMoveIndex()));
+        new LineagePosition(
+            LogRecords.decodeLineage(
+                Messages.parseWithoutCopy(StoredLineage.parser(), assignment.getLastMoveLineage())),
+            new LogPosition(assignment.getLastMoveTerm(), assignment.getLastMoveIndex())));
   }
 
   /** Returns the servers that must run a replica of {@code shard}, a move's target included. */

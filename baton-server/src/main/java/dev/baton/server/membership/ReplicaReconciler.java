@@ -1,4 +1,5 @@
 package dev.baton.server.membership;
+import dev.baton.replica.Journal;
 
 import dev.baton.server.shard.LocalShards;
 import dev.baton.server.shard.ShardHost;
@@ -37,10 +38,11 @@ public final class ReplicaReconciler {
 
   /** Blocks. */
   public void tick() {
-    Placement placement = local.savePlacement();
-    if (!placement.isEstablished()) {
+    if (!local.getPlacement().isEstablished()) {
       return;
     }
+    finishFirstStart(local.getPlacement());
+    Placement placement = local.savePlacement();
     List<Integer> assignedShards = placement.listShards(dependencies.nodeName());
     storedShards.addAll(assignedShards);
     assignedShards.stream()
@@ -63,6 +65,18 @@ public final class ReplicaReconciler {
           shard ->
               !current.listHolders(shard).contains(dependencies.nodeName())
                   && tryDeleteReplica(shard, current));
+    }
+  }
+
+  /** Only a data directory that helped to create the cluster knows that its logs lack nothing. */
+  private void finishFirstStart(Placement placement) {
+    Journal journal = dependencies.journal();
+    boolean isFounder = placement.membership().getFounderIdsList().contains(journal.getFounderId());
+    try {
+      journal.finishFirstStart(
+          isFounder ? placement.listShards(dependencies.nodeName()) : List.of());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -10,7 +10,7 @@ import dev.baton.core.apply.CommandResults;
 import dev.baton.core.leader.ShardLeader;
 import dev.baton.core.port.WorkerSession;
 import dev.baton.core.query.QueryPlanner;
-import dev.baton.core.rejoin.VoterAssignment;
+import dev.baton.replica.VoterAssignment;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.Query;

@@ -1,4 +1,6 @@
 package dev.baton.server.shard;
+import com.google.common.collect.Lists;
+import dev.baton.raft.Lineage;
 
 import static com.google.common.base.Preconditions.checkState;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_NO_QUORUM;
@@ -9,7 +11,7 @@ import dev.baton.core.port.ReplicatedLog;
 import dev.baton.core.port.StateStore;
 import dev.baton.core.port.WorkerSession;
 import dev.baton.core.query.QueryPlanner;
-import dev.baton.core.rejoin.LogPosition;
+import dev.baton.raft.LineagePosition;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.LogEntry;
@@ -58,8 +60,8 @@ public final class ShardHost {
   private volatile int formatVersion;
 
   /** Confined to the shard's thread. It must not overlap a handover. */
-  private CompletableFuture<LogPosition> voterChange =
-      CompletableFuture.completedFuture(LogPosition.EMPTY);
+  private CompletableFuture<LineagePosition> voterChange =
+      CompletableFuture.completedFuture(LineagePosition.EMPTY);
 
   ShardHost(
       int index,
@@ -116,8 +118,12 @@ public final class ShardHost {
         });
   }
 
-  /** See {@link Replica#replaceVoter}. Fails unless this replica actively leads in {@code term}. */
-  public CompletableFuture<LogPosition> replaceVoter(long term, ReplicaMove move) {
+  /**
+   * Runs {@link Replica#replaceVoter} or {@link Replica#restoreVoters} as {@code change}. Fails
+   * unless this replica actively leads in {@code term}.
+   */
+  public CompletableFuture<LineagePosition> changeVoters(
+      long term, Function<Replica, CompletableFuture<LineagePosition>> change) {
     return CompletableFuture.completedFuture(null)
         .thenComposeAsync(
             _ -> {
@@ -126,7 +132,7 @@ public final class ShardHost {
                   "The leadership of shard=%s in term=%s has ended",
                   index,
                   term);
-              voterChange = replica.replaceVoter(move.getSourceName(), move.getTargetName());
+              voterChange = change.apply(replica);
               return voterChange;
             },
             thread);
@@ -174,7 +180,20 @@ public final class ShardHost {
   }
 
   void submitCommand(Command command, Consumer<CommandResult> callback) {
-    execute(() -> shard.submitCommand(command, callback));
+    execute(
+        () ->
+            shard.submitCommand(
+                command.hasUpdateMembership() ? addBranchIds(command) : command, callback));
+  }
+
+  private Command addBranchIds(Command command) {
+    Command.Builder builder = command.toBuilder();
+    builder
+        .getUpdateMembershipBuilder()
+        .clearBranchIds()
+        .addAllBranchIds(
+            Lists.transform(replica.getCommittedPosition().lineage().branches(), Lineage.Branch::id));
+    return builder.build();
   }
 
   void submitQuery(Query query, Consumer<QueryResult> callback) {

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
-import dev.baton.core.rejoin.LogPosition;
+import dev.baton.raft.LogPosition;
 import dev.baton.protocol.Membership;
 import dev.baton.protocol.ShardAssignment;
 import dev.baton.server.config.NodeConfig;

@@ -7,6 +7,7 @@ import dev.baton.raft.Configuration;
 import dev.baton.raft.Entry;
 import dev.baton.raft.HardState;
 import dev.baton.raft.Lineage;
+import dev.baton.raft.LineagePosition;
 import dev.baton.raft.LogPosition;
 import dev.baton.raft.LossTerms;
 import dev.baton.raft.Snapshot;
@@ -14,7 +15,9 @@ import dev.baton.raft.Write;
 import dev.baton.storage.format.RecoveryStatus;
 import dev.baton.storage.format.SnapshotDescriptor;
 import dev.baton.storage.format.StoredLineage;
+import dev.baton.storage.format.StoredPosition;
 import dev.baton.storage.format.VoterConfiguration;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Converts between the values of the Raft core and their stored forms. */
@@ -88,7 +91,26 @@ public final class LogRecords {
         descriptor.getStoreAppliedIndex());
   }
 
-  static List<LogRecord> encodeWrite(Write write) {
+  public static StoredPosition encodePosition(LineagePosition position) {
+    return StoredPosition.newBuilder()
+        .setLineage(encodeLineage(position.lineage()))
+        .setTerm(position.position().term())
+        .setIndex(position.position().index())
+        .build();
+  }
+
+  public static LineagePosition decodePosition(StoredPosition stored) {
+    return new LineagePosition(
+        decodeLineage(stored.getLineage()), new LogPosition(stored.getTerm(), stored.getIndex()));
+  }
+
+  static List<LogRecord> encodeWrites(List<Write> writes) {
+    var records = new ArrayList<LogRecord>();
+    writes.forEach(write -> records.addAll(encodeWrite(write)));
+    return records;
+  }
+
+  private static List<LogRecord> encodeWrite(Write write) {
     int shard = write.shard();
     return switch (write) {
       case Write.AppendEntries append ->

@@ -5,18 +5,19 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Strings;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.baton.core.rejoin.LogPosition;
-import dev.baton.core.rejoin.LossTerms;
+import dev.baton.raft.Configuration;
 import dev.baton.raft.Entry;
 import dev.baton.raft.HardState;
+import dev.baton.raft.LogPosition;
+import dev.baton.raft.LossTerms;
+import dev.baton.raft.Snapshot;
 import dev.baton.raft.StoredLog;
+import dev.baton.raft.Write;
 import dev.baton.storage.format.RecoveryStatus;
 import dev.baton.storage.format.SnapshotDescriptor;
-import dev.baton.storage.format.TermStart;
 import dev.baton.storage.format.VoterConfiguration;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -25,14 +26,12 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One shard's durable Raft state: term, vote, snapshot descriptor and entries. Methods that write
- * block until the sync, and getters show only synced state. Methods are thread-safe, and a caller
- * can synchronize on this object to read several values consistently.
+ * One shard's synced Raft state: term, vote, snapshot descriptor and entries. Methods are
+ * thread-safe, and only those that throw {@link IOException} wait for the disk. The shard's replica
+ * must have left the Raft core before one of them writes.
  */
 public final class ShardLog {
   /** The result of {@link #getEntryTerm} for an index that the log does not hold. */
@@ -42,25 +41,25 @@ public final class ShardLog {
   private static final EntryLocation MISSING_ENTRY =
       new EntryLocation(RecordType.PADDING, UNKNOWN_TERM, -1, 0, 0, -1);
 
-  private static final int MAX_TERM_START_COUNT = 16;
-
   private final int shard;
   private final SharedLog sharedLog;
   private final Marker marker;
   private final List<EntryLocation> locations = new ArrayList<>();
-  private final NavigableMap<Long, VoterConfiguration> configurationsByIndex = new TreeMap<>();
+  private final NavigableMap<Long, Configuration> configurationsByIndex = new TreeMap<>();
   private final Map<Long, EntryLocation> corruptEntries = new ConcurrentHashMap<>();
-  private final Object recoveryStatusLock = new Object();
+
   private volatile RecoveryStatus recoveryStatus = RecoveryStatus.getDefaultInstance();
   private long firstLocationIndex;
-  private long firstRequiredIndex;
+
   // The snapshot after which the entries started. Later snapshots do not replace it.
   private LogPosition startPosition = LogPosition.EMPTY;
   private long term;
   private String votedFor = "";
   private long commitIndex;
   private boolean isConfirmed;
-  private SnapshotDescriptor snapshot = SnapshotDescriptor.getDefaultInstance();
+  private Snapshot snapshot = Snapshot.EMPTY;
+  // Data directory formats 4 and 5 saved the commit index in the snapshot descriptor.
+  private long descriptorCommitIndex;
 
   ShardLog(int shard, SharedLog sharedLog, Marker marker) {
     this.shard = shard;
@@ -76,11 +75,6 @@ public final class ShardLog {
   public boolean hasJoined() throws IOException {
     return !recoveryStatus.getRecordsLost()
         && marker.readStatus(shard) == Marker.ShardStatus.JOINED;
-  }
-
-  public void markJoined() throws IOException {
-    updateRecoveryStatus(status -> status.setRecordsLost(false));
-    setMarker();
   }
 
   void setMarker() throws IOException {
@@ -105,10 +99,9 @@ public final class ShardLog {
     return new HardState(
         term,
         Strings.emptyToNull(votedFor),
-        // Release 0.1.0 saved it in the snapshot descriptor.
-        commitIndex > 0 ? commitIndex : snapshot.getCommittedIndex(),
+        commitIndex > 0 ? commitIndex : descriptorCommitIndex,
         recoveryStatus.getRecordsLost(),
-        new dev.baton.raft.LossTerms(
+        new LossTerms(
             recoveryStatus.getAcceptedLossTerm(),
             recoveryStatus.getPossibleLossTerm(),
             recoveryStatus.getConfirmedDiskTerm()));
@@ -117,23 +110,22 @@ public final class ShardLog {
   /** Describes the log to a starting replica. No write of this shard may be in progress. */
   public synchronized StoredLog describeLog() throws IOException {
     LogPosition base = getEarliestPosition();
-    var termStarts = new ArrayList<dev.baton.raft.LogPosition>();
+    var termStarts = new ArrayList<LogPosition>();
     for (long index = base.index() + 1; index <= getLastIndex(); index++) {
       if (termStarts.isEmpty() || getEntryTerm(index) != termStarts.getLast().term()) {
-        termStarts.add(new dev.baton.raft.LogPosition(getEntryTerm(index), index));
+        termStarts.add(new LogPosition(getEntryTerm(index), index));
       }
     }
     var configurationEntries = new ArrayList<Entry>();
     configurationsByIndex
-        .tailMap(snapshot.getIndex(), false)
+        .tailMap(getSnapshotIndex(), false)
         .forEach(
             (index, voters) ->
-                configurationEntries.add(
-                    new Entry(getEntryTerm(index), index, LogRecords.decodeConfiguration(voters))));
+                configurationEntries.add(new Entry(getEntryTerm(index), index, voters)));
     return new StoredLog(
         getHardState(),
-        LogRecords.decodeSnapshot(snapshot),
-        new dev.baton.raft.LogPosition(base.term(), base.index()),
+        snapshot,
+        base,
         termStarts,
         getLastIndex(),
         configurationEntries,
@@ -168,83 +160,45 @@ public final class ShardLog {
     return entries;
   }
 
-  public RecoveryStatus getRecoveryStatus() {
-    return recoveryStatus;
-  }
-
-  public LossTerms getLossTerms() {
-    RecoveryStatus status = recoveryStatus;
-    return new LossTerms(status.getAcceptedLossTerm(), status.getPossibleLossTerm());
-  }
-
-  /** Saves each of {@code minTerms} that exceeds the current value. */
-  public void raiseLossTerms(LossTerms minTerms) throws IOException {
-    if (!getLossTerms().covers(minTerms)) {
-      updateRecoveryStatus(
-          status -> {
-            LossTerms terms = getLossTerms().mergeWith(minTerms);
-            return status
-                .setAcceptedLossTerm(terms.acceptedTerm())
-                .setPossibleLossTerm(terms.possibleTerm());
-          });
-    }
-  }
-
-  /** Saves {@code start}, and drops the oldest one beyond {@link #MAX_TERM_START_COUNT}. */
-  void addTermStart(TermStart start) throws IOException {
-    updateRecoveryStatus(
-        status -> {
-          status.addTermStarts(start);
-          return status.getTermStartsCount() > MAX_TERM_START_COUNT
-              ? status.removeTermStarts(0)
-              : status;
-        });
-  }
-
-  /** Precedes every removal of committed entries that no snapshot covers. */
-  public void clearTermStarts() throws IOException {
-    updateRecoveryStatus(RecoveryStatus.Builder::clearTermStarts);
-  }
-
-  /** Returns whether the disk has left a write unfinished for several seconds. */
-  public boolean isStalled() {
-    return sharedLog.isStalled();
-  }
-
-  public boolean isLastWriteSlow() {
-    return sharedLog.isLastWriteSlow();
-  }
-
-  public synchronized long getTerm() {
-    return term;
-  }
-
-  /** Returns the peer that received the vote of the current term, or an empty string. */
-  public synchronized String getVotedFor() {
-    return votedFor;
-  }
-
-  public synchronized SnapshotDescriptor getSnapshot() {
+  public synchronized Snapshot getSnapshot() {
     return snapshot;
   }
 
-  /** Returns the highest index that is durably recorded as committed. */
-  public synchronized long getCommittedIndex() {
-    return Math.max(snapshot.getIndex(), snapshot.getCommittedIndex());
+  public synchronized long getSnapshotIndex() {
+    return snapshot.position().index();
   }
 
-  /** Returns the entry at {@code index}, from memory, if it is a configuration. */
-  public synchronized @Nullable VoterConfiguration findConfiguration(long index) {
-    return configurationsByIndex.get(index);
+  /** Returns the applied index that a store needs to hold the entries up to {@code index}. */
+  public synchronized long findStoreIndex(long index) {
+    long dataIndex = index;
+    while (dataIndex > getSnapshotIndex() && configurationsByIndex.containsKey(dataIndex)) {
+      dataIndex--;
+    }
+    return dataIndex > getSnapshotIndex() ? dataIndex : snapshot.storeIndex();
+  }
+
+  /**
+   * Returns whether the entries in [{@code firstIndex}, {@code endIndex}) exceed {@code maxBytes}.
+   */
+  public synchronized boolean exceedsSize(long firstIndex, long endIndex, long maxBytes) {
+    long sizeBytes = 0;
+    EntryLocation location;
+    for (long index = firstIndex;
+        index < endIndex && sizeBytes <= maxBytes && (location = findEntry(index)) != null;
+        index++) {
+      sizeBytes += location.uncompressedBytes();
+    }
+    return sizeBytes > maxBytes;
   }
 
   public synchronized VoterHistory getVoterHistory() {
     return new VoterHistory(
-        snapshot, new TreeMap<>(configurationsByIndex.tailMap(snapshot.getIndex(), false)));
+        snapshot.configuration(),
+        new TreeMap<>(configurationsByIndex.tailMap(getSnapshotIndex(), false)));
   }
 
   public synchronized long getFirstIndex() {
-    return locations.isEmpty() ? snapshot.getIndex() + 1 : firstLocationIndex;
+    return locations.isEmpty() ? getSnapshotIndex() + 1 : firstLocationIndex;
   }
 
   public synchronized long getLastIndex() {
@@ -259,15 +213,6 @@ public final class ShardLog {
     return index < getFirstIndex() || index > getLastIndex()
         ? null
         : locations.get((int) (index - firstLocationIndex));
-  }
-
-  /**
-   * Returns the entries from {@code firstIndex} on, until their uncompressed size reaches {@code
-   * maxBytes}.
-   */
-  public synchronized NavigableMap<Long, EntryLocation> listEntries(
-      long firstIndex, long maxBytes) {
-    return listEntries(firstIndex, Long.MAX_VALUE, maxBytes);
   }
 
   private synchronized NavigableMap<Long, EntryLocation> listEntries(
@@ -285,34 +230,26 @@ public final class ShardLog {
   }
 
   public synchronized long getEntryTerm(long index) {
-    if (index == snapshot.getIndex()) {
-      return snapshot.getTerm();
+    if (index == getSnapshotIndex()) {
+      return snapshot.position().term();
     }
     EntryLocation location = findEntry(index);
     return location == null ? UNKNOWN_TERM : location.term();
   }
 
   /** Returns the earliest position with a known term after which the log holds every entry. */
-  public synchronized LogPosition getEarliestPosition() {
-    if (locations.isEmpty() || firstLocationIndex > snapshot.getIndex()) {
-      return new LogPosition(snapshot.getTerm(), snapshot.getIndex());
+  private LogPosition getEarliestPosition() {
+    if (locations.isEmpty() || firstLocationIndex > getSnapshotIndex()) {
+      return snapshot.position();
     }
     return startPosition.index() == firstLocationIndex - 1
         ? startPosition
         : new LogPosition(locations.getFirst().term(), firstLocationIndex);
   }
 
-  /**
-   * Returns whether the log holds the entry at {@code position}, or the snapshot covers its index.
-   */
-  public synchronized boolean coversPosition(LogPosition position) {
-    return position.index() <= snapshot.getIndex()
-        || getEntryTerm(position.index()) == position.term();
-  }
-
   /** Returns whether an entry from the snapshot's last one on precedes {@code position}. */
   public synchronized boolean isSnapshotBefore(long position) {
-    EntryLocation location = findEntry(Math.max(snapshot.getIndex(), getFirstIndex()));
+    EntryLocation location = findEntry(Math.max(getSnapshotIndex(), getFirstIndex()));
     return location != null && location.position() < position;
   }
 
@@ -328,7 +265,7 @@ public final class ShardLog {
   }
 
   /** Reads an entry. A failure is remembered for {@link #discardCorruptEntries}. */
-  public ByteBuffer readPayload(long index, EntryLocation location) throws IOException {
+  ByteBuffer readPayload(long index, EntryLocation location) throws IOException {
     try {
       return sharedLog.readPayload(location);
     } catch (IOException e) {
@@ -340,89 +277,34 @@ public final class ShardLog {
     }
   }
 
-  /** Appends consecutive entries, which replace those at and after the index of the first. */
-  public void appendEntries(List<LogRecord> entries) throws IOException {
-    long index = entries.getFirst().index();
-    checkArgument(
-        index > getSnapshot().getIndex() && index <= getLastIndex() + 1,
-        "index=%s must follow the snapshot and leave no gap in the log of shard=%s",
-        index,
-        shard);
-    sharedLog.writeRecords(entries);
-  }
-
-  public void saveVote(long newTerm, String newVotedFor) throws IOException {
-    sharedLog.writeRecords(List.of(createVoteRecord(newTerm, newVotedFor)));
-  }
-
-  /** Enters {@code minTerm} without a vote, if the current term is lower. */
-  public void raiseTerm(long minTerm) throws IOException {
-    if (getTerm() < minTerm) {
-      saveVote(minTerm, "");
-    }
-  }
-
-  /** Saves {@code newSnapshot}. Unless the log holds its last entry, every entry is removed. */
-  public void saveSnapshot(SnapshotDescriptor newSnapshot) throws IOException {
-    boolean matches = getEntryTerm(newSnapshot.getIndex()) == newSnapshot.getTerm();
-    sharedLog.writeRecords(
-        List.of(
-            createSnapshotRecord(matches ? RecordType.SNAPSHOT : RecordType.RESET, newSnapshot)));
-  }
-
-  /**
-   * Releases every entry of a removed replica. The names of the voters remain, so that it never
-   * bootstraps the shard again, and refers a peer with an old disk to its successors.
-   */
-  public void writeTombstone() throws IOException {
-    marker.writeStatus(shard, Marker.ShardStatus.INCOMPLETE);
-    clearTermStarts();
-    if (getFirstIndex() <= getLastIndex()) {
-      SnapshotDescriptor tombstone =
-          getSnapshot().toBuilder()
-              .setSuccessorIndex(Math.max(getLastIndex(), getSnapshot().getSuccessorIndex()))
-              .clearSuccessorNames()
-              .addAllSuccessorNames(getVoterHistory().getVoterNames())
-              .build();
-      sharedLog.writeRecords(List.of(createSnapshotRecord(RecordType.RESET, tombstone)));
-    }
-  }
-
   /** Removes the snapshot and every entry. The shard then joins again, as after a lost log. */
   public void discardLog() throws IOException {
     marker.writeStatus(shard, Marker.ShardStatus.INCOMPLETE);
-    updateRecoveryStatus(status -> status.clear().setRecordsLost(true));
-    sharedLog.writeRecords(
-        List.of(createSnapshotRecord(RecordType.RESET, SnapshotDescriptor.getDefaultInstance())));
+    HardState current = getHardState();
+    var discarded = new HardState(current.term(), current.votedFor(), 0, true, LossTerms.NONE);
+    if (getLastIndex() > 0 || !discarded.equals(current)) {
+      saveWrites(
+          new Write.SaveHardState(shard, discarded),
+          new Write.SaveSnapshot(shard, Snapshot.EMPTY, /* discardsEntries= */ true));
+    }
   }
 
-  public void truncateSuffix(long lastRetainedIndex) throws IOException {
-    sharedLog.writeRecords(
-        List.of(
-            new LogRecord(RecordType.TRUNCATION, shard, lastRetainedIndex, 0, ByteString.EMPTY)));
+  /** Blocks until {@code writes} are synced. */
+  void saveWrites(Write... writes) throws IOException {
+    SharedLog.awaitWrite(sharedLog.submitWrites(List.of(writes)));
   }
 
   /** Releases entries that the snapshot covers. Recovery restores those whose segments remain. */
   public synchronized void truncatePrefix(long firstRetainedIndex) {
     checkArgument(
-        firstRetainedIndex <= snapshot.getIndex() + 1,
+        firstRetainedIndex <= getSnapshotIndex() + 1,
         "firstRetainedIndex=%s leaves a gap after snapshotIndex=%s",
         firstRetainedIndex,
-        snapshot.getIndex());
+        getSnapshotIndex());
     int removedCount = countEntriesBefore(firstRetainedIndex);
     locations.subList(0, removedCount).clear();
     firstLocationIndex += removedCount;
     configurationsByIndex.headMap(firstRetainedIndex).clear();
-  }
-
-  /** Sets the first index that the Raft node may still read. */
-  public synchronized void setFirstRequiredIndex(long index) {
-    firstRequiredIndex = index;
-  }
-
-  /** Releases those entries before {@code endIndex} that the Raft node no longer reads. */
-  public synchronized void releaseEntries(long endIndex) {
-    truncatePrefix(Math.min(firstRequiredIndex, endIndex));
   }
 
   public boolean hasCorruptEntry() {
@@ -457,53 +339,32 @@ public final class ShardLog {
   }
 
   private void discardEntry(long index) throws IOException {
-    if (index <= getSnapshot().getIndex()) {
+    if (index <= getSnapshotIndex()) {
       truncatePrefix(index + 1);
     } else {
       marker.writeStatus(shard, Marker.ShardStatus.INCOMPLETE);
-      updateRecoveryStatus(status -> status.setRecordsLost(true).clearTermStarts());
-      truncateSuffix(index - 1);
-    }
-  }
-
-  /** Waits until the entry at {@code index} is synced. */
-  public synchronized void awaitEntry(long index, Duration timeout) throws IOException {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    while (getLastIndex() < index) {
-      long remainingNanos = deadlineNanos - System.nanoTime();
-      if (remainingNanos <= 0) {
-        throw new IOException(
-            "index=%d of shard=%d was not synced within %s".formatted(index, shard, timeout));
-      }
-      try {
-        TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-        throw new IOException("Interrupted while waiting for index=" + index, e);
-      }
+      saveWrites(
+          new Write.SaveHardState(shard, getHardState().withLostRecords(true)),
+          new Write.TruncateSuffix(shard, index - 1));
     }
   }
 
   /** Removes entries that do not connect to the snapshot, which a lost segment leaves behind. */
   void discardDetachedEntries() throws IOException {
-    if (getLastIndex() < getSnapshot().getIndex()) {
+    if (getLastIndex() < getSnapshotIndex()) {
       discardEntry(getLastIndex());
     }
-    if (getFirstIndex() > getSnapshot().getIndex() + 1) {
+    if (getFirstIndex() > getSnapshotIndex() + 1) {
       discardEntry(getFirstIndex());
     }
     for (int offset; (offset = locations.lastIndexOf(MISSING_ENTRY)) >= 0; ) {
-      discardEntry(Math.min(firstLocationIndex + offset, getSnapshot().getIndex() + 1));
-    }
-    if (recoveryStatus.getTermStartsList().stream()
-        .anyMatch(start -> start.getIndex() > getLastIndex())) {
-      clearTermStarts();
+      discardEntry(Math.min(firstLocationIndex + offset, getSnapshotIndex() + 1));
     }
   }
 
   /** Takes effect on disk with the next segment. Only recovery calls this. */
   void markRecordsLost() {
-    recoveryStatus = getRecoveryStatus().toBuilder().setRecordsLost(true).build();
+    recoveryStatus = recoveryStatus.toBuilder().setRecordsLost(true).build();
   }
 
   // During a relocation the first entry is not the oldest one.
@@ -537,10 +398,10 @@ public final class ShardLog {
   }
 
   synchronized List<LogRecord> getStateRecords() {
-    return List.of(
-        createStatusRecord(recoveryStatus),
-        createVoteRecord(term, votedFor),
-        createSnapshotRecord(RecordType.SNAPSHOT, snapshot));
+    return LogRecords.encodeWrites(
+        List.of(
+            new Write.SaveHardState(shard, getHardState()),
+            new Write.SaveSnapshot(shard, snapshot, /* discardsEntries= */ false)));
   }
 
   /** Returns records that supersede every earlier removal of entries. */
@@ -566,7 +427,6 @@ public final class ShardLog {
         removeEntriesFrom(record.index());
         extendLocations(record.index());
         setEntry(record.type(), record, position, uncompressedPosition);
-        notifyAll();
       }
       case RELOCATED_DATA -> setEntry(RecordType.DATA, record, position, uncompressedPosition);
       case RELOCATED_CONFIGURATION ->
@@ -579,9 +439,9 @@ public final class ShardLog {
         votedFor = record.payload().toStringUtf8();
         commitIndex = record.index();
       }
-      case SNAPSHOT -> snapshot = record.parsePayload(SnapshotDescriptor.parser());
+      case SNAPSHOT -> setSnapshot(record);
       case RESET -> {
-        snapshot = record.parsePayload(SnapshotDescriptor.parser());
+        setSnapshot(record);
         removeEntriesFrom(0);
       }
       case SEGMENT_HEADER, PADDING ->
@@ -589,10 +449,16 @@ public final class ShardLog {
     }
   }
 
+  private void setSnapshot(LogRecord record) {
+    SnapshotDescriptor descriptor = record.parsePayload(SnapshotDescriptor.parser());
+    snapshot = LogRecords.decodeSnapshot(descriptor);
+    descriptorCommitIndex = descriptor.getCommittedIndex();
+  }
+
   private void extendLocations(long index) {
     if (locations.isEmpty()) {
       firstLocationIndex = index;
-      startPosition = new LogPosition(snapshot.getTerm(), snapshot.getIndex());
+      startPosition = snapshot.position();
     }
     if (index < firstLocationIndex) {
       locations.addAll(
@@ -620,22 +486,10 @@ public final class ShardLog {
             record.getUncompressedBytes(),
             uncompressedPosition));
     if (type == RecordType.CONFIGURATION) {
-      configurationsByIndex.put(record.index(), record.parsePayload(VoterConfiguration.parser()));
+      configurationsByIndex.put(
+          record.index(),
+          LogRecords.decodeConfiguration(record.parsePayload(VoterConfiguration.parser())));
     }
-  }
-
-  private void updateRecoveryStatus(UnaryOperator<RecoveryStatus.Builder> editor)
-      throws IOException {
-    synchronized (recoveryStatusLock) {
-      RecoveryStatus newStatus = editor.apply(recoveryStatus.toBuilder()).build();
-      if (!newStatus.equals(recoveryStatus)) {
-        sharedLog.writeRecords(List.of(createStatusRecord(newStatus)));
-      }
-    }
-  }
-
-  private LogRecord createStatusRecord(RecoveryStatus status) {
-    return new LogRecord(RecordType.RECOVERY_STATUS, shard, 0, 0, status.toByteString());
   }
 
   private void removeEntriesFrom(long index) {
@@ -645,14 +499,5 @@ public final class ShardLog {
 
   private int countEntriesBefore(long index) {
     return Math.clamp(index - firstLocationIndex, 0, locations.size());
-  }
-
-  private synchronized LogRecord createVoteRecord(long voteTerm, String candidate) {
-    return new LogRecord(
-        RecordType.VOTE, shard, commitIndex, voteTerm, ByteString.copyFromUtf8(candidate));
-  }
-
-  private LogRecord createSnapshotRecord(RecordType type, SnapshotDescriptor descriptor) {
-    return new LogRecord(type, shard, 0, 0, descriptor.toByteString());
   }
 }

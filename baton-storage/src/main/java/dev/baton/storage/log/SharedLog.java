@@ -2,6 +2,7 @@ package dev.baton.storage.log;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.raft.HardState;
 import dev.baton.raft.Write;
 import java.io.Closeable;
 import java.io.IOException;
@@ -168,7 +169,8 @@ public final class SharedLog implements Closeable {
     writerExecutor.close();
   }
 
-  boolean isStalled() {
+  /** Returns whether the disk has left a write unfinished for several seconds. */
+  public boolean isStalled() {
     Long startNanos = writeStartNanos;
     long nowNanos = System.nanoTime();
     // A write that starts a segment has four syncs, and each gets the full timeout.
@@ -195,14 +197,17 @@ public final class SharedLog implements Closeable {
    * wait for the result before it submits more.
    */
   public CompletableFuture<Void> submitWrites(List<Write> writes) {
-    return submitRecords(
-            writes.stream().flatMap(write -> LogRecords.encodeWrite(write).stream()).toList())
-        .thenRun(() -> setMarkers(writes));
+    return submitRecords(LogRecords.encodeWrites(writes)).thenRun(() -> setMarkers(writes));
   }
 
-  /** Blocks until {@code records} are synced and have been applied to their shard's log. */
-  void writeRecords(List<LogRecord> records) throws IOException {
-    awaitWrite(submitRecords(records));
+  /** Records that the logs of {@code shards} are empty because the cluster is being created. */
+  public void saveNewShards(List<Integer> shards) throws IOException {
+    awaitWrite(
+        submitWrites(
+            shards.stream()
+                .filter(shard -> getShardLog(shard).getHardState().equals(HardState.EMPTY))
+                .<Write>map(shard -> new Write.SaveHardState(shard, HardState.NEW_SHARD))
+                .toList()));
   }
 
   private CompletableFuture<Void> submitRecords(List<LogRecord> records) {
@@ -269,7 +274,7 @@ public final class SharedLog implements Closeable {
     return uncompressedPosition.getAndAdd(record.getUncompressedBytes());
   }
 
-  private static <T> T awaitWrite(CompletableFuture<T> completion) throws IOException {
+  static <T> T awaitWrite(CompletableFuture<T> completion) throws IOException {
     try {
       return completion.join();
     } catch (CompletionException e) {

@@ -13,11 +13,11 @@ public record SnapshotPolicy(long intervalBytes, int shardCount, long uncompress
 
   /** Returns whether the shard of {@code log} saves a snapshot now. */
   public boolean isSnapshotDue(ShardLog log, long appliedIndex) {
-    // Until a snapshot records a change as committed, a rejoining peer waits for the old voter too.
+    // Until a snapshot covers a change, the log is retained for the old voter too.
     if (log.getVoterHistory().hasRemovedVoter(appliedIndex)) {
       return true;
     }
-    long snapshotIndex = log.getSnapshot().getIndex();
+    long snapshotIndex = log.getSnapshotIndex();
     long growthBytes = log.getBytesSince(snapshotIndex);
     long lastIndex = log.getLastIndex();
     long entryCount = lastIndex - snapshotIndex;

@@ -6,12 +6,15 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Closer;
 import com.google.common.primitives.Longs;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.core.port.EventRun;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.Mutation;
 import dev.baton.core.port.StateStore;
 import dev.baton.core.state.StateKeys;
 import dev.baton.protocol.LogEntry;
+import dev.baton.protocol.Messages;
+import dev.baton.storage.format.SnapshotDescriptor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -44,6 +47,7 @@ import org.slf4j.LoggerFactory;
 public final class RocksStateStore implements StateStore, AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(RocksStateStore.class);
   private static final byte[] APPLIED_INDEX_KEY = "applied_index".getBytes(UTF_8);
+  private static final byte[] DESCRIPTOR_KEY = "descriptor".getBytes(UTF_8);
   private static final byte[] BACKFILL_CURSOR_KEY = "backfill_cursor".getBytes(UTF_8);
   private static final byte[] RECENT_CURSOR_KEY = "recent_backfill_cursor".getBytes(UTF_8);
   private static final long INCOMPLETE_INDEX = -1;
@@ -139,6 +143,22 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
     return value == null ? 0 : Longs.fromByteArray(value);
   }
 
+  /**
+   * Describes the last entry that was written or, during an import, the checkpoint. Returns null
+   * for a store that is empty, or has not been written since data directory format 5.
+   */
+  public @Nullable SnapshotDescriptor findDescriptor() {
+    return readDescriptor(null);
+  }
+
+  @Nullable SnapshotDescriptor readDescriptor(@Nullable Snapshot snapshot) {
+    byte[] value = getMetadata(snapshot, DESCRIPTOR_KEY);
+    return value == null
+        ? null
+        : Messages.parseWithoutCopy(
+            SnapshotDescriptor.parser(), UnsafeByteOperations.unsafeWrap(value));
+  }
+
   /** Returns the position after which finished histories may be missing, or null if none is. */
   public byte @Nullable [] getBackfillCursor() {
     return getMetadata(null, BACKFILL_CURSOR_KEY);
@@ -211,6 +231,17 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
         batch -> batch.put(APPLIED_INDEX_KEY, Longs.toByteArray(appliedIndex)));
   }
 
+  /** Like {@link #write(long, List)}, and saves the term and lineage of the applied entry too. */
+  public void write(SnapshotDescriptor descriptor, List<Mutation> mutations) {
+    writeBatch(
+        mutations,
+        /* isImport= */ false,
+        batch -> {
+          batch.put(APPLIED_INDEX_KEY, Longs.toByteArray(descriptor.getIndex()));
+          batch.put(DESCRIPTOR_KEY, descriptor.toByteArray());
+        });
+  }
+
   @Override
   public void appendEvents(List<EventRun> runs) {
     runOperation(
@@ -239,6 +270,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
    * @param deletesHistories deletes all histories too
    */
   public void startImport(
+      SnapshotDescriptor checkpoint,
       boolean deletesHistories,
       List<Mutation> mutations,
       byte[] backfillCursor,
@@ -257,6 +289,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
           }
           labelEraser.recordDeletion(batch);
           batch.put(APPLIED_INDEX_KEY, Longs.toByteArray(INCOMPLETE_INDEX));
+          batch.put(DESCRIPTOR_KEY, checkpoint.toByteArray());
           batch.put(BACKFILL_CURSOR_KEY, backfillCursor);
           batch.put(RECENT_CURSOR_KEY, recentBackfillCursor);
         });

@@ -1,8 +1,12 @@
 package dev.baton.storage.store;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.baton.storage.file.FileOperations;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -76,11 +80,18 @@ public final class StoreDirectory {
     }
   }
 
-  /** Replaces the store by an empty one. */
-  public void resetStore() throws IOException {
-    corrupt = true;
-    failed = true;
+  /**
+   * Replaces the store by an empty one, and returns the directory to which its files have moved.
+   * They replace those of an earlier call.
+   */
+  public Path setStoreAside() throws IOException {
+    closeStore();
+    Path divergedDirectory = stateDirectory.resolveSibling("diverged");
+    FileOperations.deleteDirectory(divergedDirectory);
+    Files.move(stateDirectory, divergedDirectory, StandardCopyOption.ATOMIC_MOVE);
+    FileOperations.syncDirectory(requireNonNull(stateDirectory.getParent()));
     openStore();
+    return divergedDirectory;
   }
 
   public void closeStore() {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.StateReader;
+import dev.baton.storage.format.SnapshotDescriptor;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,11 @@ public final class StoreView implements StateReader, AutoCloseable {
 
   public synchronized long getAppliedIndex() {
     return store.readAppliedIndex(getOpenSnapshot());
+  }
+
+  /** See {@link RocksStateStore#findDescriptor}. */
+  public synchronized @Nullable SnapshotDescriptor findDescriptor() {
+    return store.readDescriptor(getOpenSnapshot());
   }
 
   @Override
