@@ -66,8 +66,7 @@ final class InProcessCluster implements AutoCloseable {
   }
 
   ClusterConfig createConfig(List<String> nodeNames) {
-    return new ClusterConfig(
-        config.clusterName(),
+    return new ClusterConfig(config.clusterName(), null,
         SHARD_COUNT,
         null,
         null,

@@ -75,8 +75,7 @@ class OutcomeApiTest extends ServerTestBase {
     cluster
         .getServer("a1")
         .reloadConfig(
-            new ClusterConfig(
-                config.clusterName(),
+            new ClusterConfig(config.clusterName(), null,
                 config.shardCount(),
                 null,
                 null,

@@ -70,6 +70,9 @@ final class ClusterStatusCommand implements Callable<Integer> {
                 cluster.path("cluster_name").asText(),
                 cluster.path("observer").asText(),
                 problems.isEmpty() ? "healthy" : String.join("; ", problems)));
+    if (cluster.has("cluster_id")) {
+      output.printLine("cluster_id: \"%s\"".formatted(cluster.path("cluster_id").asText()));
+    }
     output.printSection(cluster.path("nodes"), NODE_COLUMNS);
     output.printSection(
         cluster.path("workers"), List.of("name", "region", "version", "task_types", "nodes"));

@@ -888,6 +888,7 @@ components:
       required: [cluster_name, observer, nodes, shards, workers]
       properties:
         cluster_name: {type: string}
+        cluster_id: {type: string, description: The value for the configuration key of the same name.}
         observer: {type: string}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         shards: {type: array, items: {$ref: "#/components/schemas/Shard"}}

@@ -28,7 +28,8 @@ public final class ClusterDocuments {
   }
 
   private static void writeMembership(JsonOutput json, Membership membership) throws IOException {
-    json.writeNumberField("membership_version", membership.getVersion());
+    json.writeStringField("cluster_id", new Placement(membership).getClusterId());
+json.writeNumberField("membership_version", membership.getVersion());
     json.writeBooleanField("rebalancing", MovePlanner.isRebalancing(membership));
     json.writeObjects(
         "moves",
