@@ -10,6 +10,7 @@ import dev.baton.core.port.SendPermit;
 import dev.baton.core.port.StatusQueryResult;
 import dev.baton.gateway.config.ProviderConfig;
 import dev.baton.gateway.config.StatusQueryConfig;
+import dev.baton.gateway.http.ConfirmedUploads;
 import dev.baton.gateway.http.Endpoint;
 import dev.baton.gateway.http.ExchangeResult;
 import dev.baton.gateway.http.GrpcStatus;
@@ -25,7 +26,6 @@ import dev.baton.gateway.spi.ResponseClassifier;
 import dev.baton.gateway.spi.StatusQuery;
 import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.AttemptStatus;
-import dev.baton.protocol.Outcome;
 import dev.baton.protocol.ProviderRequest;
 import dev.baton.protocol.ProviderResponse;
 import dev.baton.protocol.StepResult;
@@ -66,14 +66,18 @@ final class ProviderClient {
   /**
    * Throws IllegalArgumentException if a file or class that {@code config} names cannot be used.
    */
-  ProviderClient(ProviderConfig config, List<EventLoop> eventLoops, ReplyMemory replyMemory) {
+  ProviderClient(
+      ProviderConfig config,
+      List<EventLoop> eventLoops,
+      ReplyMemory replyMemory,
+      ConfirmedUploads confirmedUploads) {
     this.replyMemory = replyMemory;
     this.config = config;
     policy = ProviderPolicies.createPolicy(config);
     requestFactory = new RequestFactory(config);
     Endpoint endpoint =
         Endpoint.createEndpoint(
-            config.baseUrl(), config.httpVersion(), config, HostResolver.SYSTEM);
+            config.baseUrl(), config.httpVersion(), config, HostResolver.SYSTEM, confirmedUploads);
     int queryConnectionCount =
         config.statusQuery() == null ? 0 : Math.ceilDiv(endpoint.maxConnectionCount() - 1, 4);
     callSenders =
@@ -101,7 +105,7 @@ final class ProviderClient {
           new HttpSender(
               eventLoops.getFirst(),
               Endpoint.createEndpoint(
-                  config.oauth2().tokenUrl(), null, config, HostResolver.SYSTEM));
+                  config.oauth2().tokenUrl(), null, config, HostResolver.SYSTEM, confirmedUploads));
       senders.add(tokenSender);
       oauth2 =
           new OAuth2Authenticator(
@@ -187,8 +191,6 @@ final class ProviderClient {
                       createResult(call, reply, truncated, redactor);
                   case ExchangeResult.NotSent(String reason) ->
                       AttemptResults.createResult(AttemptStatus.ATTEMPT_STATUS_NOT_SENT, reason);
-                  case ExchangeResult.Unprocessed(String reason) ->
-                      AttemptResults.createResult(AttemptStatus.ATTEMPT_STATUS_NOT_APPLIED, reason);
                   case ExchangeResult.Unanswered(String reason) ->
                       AttemptResults.createResult(AttemptStatus.ATTEMPT_STATUS_UNKNOWN, reason);
                 }));
@@ -259,7 +261,7 @@ final class ProviderClient {
     if (truncated && (needsWholeReply || canQueryDecline)) {
       result.setReason(AttemptResults.RESPONSE_TRUNCATED);
     }
-    ProviderResponse response = redactor.redactResponse(result.getResponse(), isPositive(outcome));
+    ProviderResponse response = redactor.redactResponse(result.getResponse());
     replyMemory.retainBody(response.getBody());
     return result.setResponse(response).build();
   }
@@ -302,9 +304,7 @@ final class ProviderClient {
       StatusQueryResult result = requireNonNull(statusQuery.parseReply(effectKey, reply));
       if (result instanceof StatusQueryResult.Completed(StepResult stepResult)
           && stepResult.hasResponse()) {
-        ProviderResponse response =
-            redactor.redactResponse(
-                stepResult.getResponse(), stepResult.getOutcome() == Outcome.OUTCOME_SUCCEEDED);
+        ProviderResponse response = redactor.redactResponse(stepResult.getResponse());
         replyMemory.retainBody(response.getBody());
         return new StatusQueryResult.Completed(
             stepResult.toBuilder().setResponse(response).build());

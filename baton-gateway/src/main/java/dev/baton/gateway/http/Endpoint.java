@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public record Endpoint(
     URI url,
     HostResolver resolver,
+    ConfirmedUploads confirmedUploads,
     @Nullable String httpVersion,
     @Nullable SslContext sslContext,
     @Nullable ProxyConfig proxy,
@@ -31,18 +32,24 @@ public record Endpoint(
     Duration requestTimeout,
     Duration idleTimeout,
     int maxConnectionCount,
+    int maxRequestsPerConnection,
     boolean deduplicates) {
 
   /**
    * Reads the TLS files of {@code config}, and throws IllegalArgumentException if they are invalid.
    */
   public static Endpoint createEndpoint(
-      URI url, @Nullable String httpVersion, ProviderConfig config, HostResolver resolver) {
+      URI url,
+      @Nullable String httpVersion,
+      ProviderConfig config,
+      HostResolver resolver,
+      ConfirmedUploads confirmedUploads) {
     SslContext sslContext =
         url.getScheme().equals("https") ? createSslContext(httpVersion, config.tls()) : null;
     return new Endpoint(
         url,
         resolver,
+        confirmedUploads,
         httpVersion,
         sslContext,
         config.proxy(),
@@ -50,6 +57,7 @@ public record Endpoint(
         config.requestTimeout(),
         config.idleTimeout(),
         config.maxConnectionsPerServer(),
+        config.maxRequestsPerConnection(),
         config.deduplication() != null);
   }
 
@@ -57,6 +65,7 @@ public record Endpoint(
     return new Endpoint(
         url,
         resolver,
+        confirmedUploads,
         httpVersion,
         sslContext,
         proxy,
@@ -64,6 +73,7 @@ public record Endpoint(
         requestTimeout,
         idleTimeout,
         count,
+        maxRequestsPerConnection,
         deduplicates);
   }
 
