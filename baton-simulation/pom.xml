@@ -18,5 +18,13 @@
       <groupId>dev.baton</groupId>
       <artifactId>baton-core</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.baton</groupId>
+      <artifactId>baton-raft</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.baton</groupId>
+      <artifactId>baton-storage</artifactId>
+    </dependency>
   </dependencies>
 </project>

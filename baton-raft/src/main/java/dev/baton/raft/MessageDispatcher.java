@@ -16,7 +16,10 @@ record MessageDispatcher(ReplicaState state, CopySource copySource) {
       dispatchRejoinMessage(senderName, message);
       return;
     }
-    if (!state.hasJoined()) {
+    if (state.role instanceof Rejoiner rejoiner) {
+      if (body instanceof Message.Suspicion suspicion && suspicion.isVoter()) {
+        rejoiner.recordVoter(senderName);
+      }
       refuseVote(senderName, message);
       return;
     }

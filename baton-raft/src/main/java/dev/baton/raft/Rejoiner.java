@@ -25,6 +25,8 @@ final class Rejoiner implements Role {
   /** It is not saved, so that it cannot apply to a later loss. */
   private boolean isLossAccepted;
 
+ private boolean isQueryRepeated;
+
   Rejoiner(ReplicaState state) {
     this.state = state;
     this.log = state.log;
@@ -40,6 +42,11 @@ final class Rejoiner implements Role {
   boolean acceptLoss() {
     isLossAccepted |= isAwaitingLossAcceptance();
     return isAwaitingLossAcceptance();
+  }
+
+  /** After a loss, only the new voter of an unrecorded move may know that it is one. */
+  void recordVoter(String name) {
+    query.addName(name);
   }
 
   void handleResponse(String senderName, Message message) {
@@ -62,8 +69,13 @@ final class Rejoiner implements Role {
         query.sendQueries();
         return true;
       }
-      saveLoss(target);
-      copy = new TargetCopy(state, target);
+      if (target.isLossPossible() && target.end().position().term() > 0 && !isQueryRepeated) {
+        // An old answer can hide that the others have joined, and would cause a second branch.
+        isQueryRepeated = true;
+        restartQuery();
+        return poll();
+      }
+      saveLoss(target); copy = new TargetCopy(state, target);
     }
     TargetQuery.RejoinTarget target = copy.target;
     if (log.getLastPosition().isBefore(target.end().position())) {
@@ -86,9 +98,7 @@ final class Rejoiner implements Role {
 
   private void saveLoss(TargetQuery.RejoinTarget target) {
     long lastTerm = target.end().position().term();
-    var ownTerms =
-        new LossTerms(
-            target.needsAcceptance() ? lastTerm : 0, target.isLossPossible() ? lastTerm : 0, 0);
+    var ownTerms = new LossTerms(target.needsAcceptance() ? Math.max(lastTerm, 1) : 0, target.isLossPossible() ? lastTerm : 0, 0);
     state.saveHardState(state.getHardState().withLoss(target.lossTerms()).withLoss(ownTerms));
     if (!ownTerms.equals(LossTerms.NONE)) {
       // A running leader or candidate would continue without a branch.

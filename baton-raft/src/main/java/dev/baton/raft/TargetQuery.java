@@ -70,7 +70,8 @@ final class TargetQuery {
   /** The latest answer of each peer, and a description of this replica. */
   private final Map<String, Answer> answersByName = new TreeMap<>();
 
-  private final Set<String> queriedNames = new HashSet<>();
+  private final Set<String> addedNames = new HashSet<>();
+ private final Set<String> queriedNames = new HashSet<>();
   private final Stopwatch sinceQuery;
 
   /** Proves that an answer was given after this replica had started. */
@@ -88,9 +89,12 @@ final class TargetQuery {
     }
   }
 
-  /** Asks each newly named server at once, and all of them again after the retry interval. */
+  /** Asks {@code name} too, without waiting for it. */
+ void addName(String name) { addedNames.add(name); }
+
+ /** Asks each newly named server at once, and all of them again after the retry interval. */
   void sendQueries() {
-    var names = new TreeSet<String>();
+    var names = new TreeSet<>(addedNames);
     for (Answer answer : answersByName.values()) {
       names.addAll(answer.body().assignment().voterNames());
       List<Configuration> configurations =

@@ -1,0 +1,318 @@
+package dev.baton.simulation.raft;
+
+import dev.baton.raft.Configuration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces the disks of most servers at once, and acts as the operator afterward. The replaced disks
+ * become {@link SimulatedDisk#lostCopies}, which later faults return.
+ */
+final class ClusterLoss {
+  private static final int OPERATOR_INTERVAL_MILLIS = 500;
+
+  /** Longer than a conflict with a majority on one side lasts on a healthy network. */
+  private static final int CONFLICT_TIMEOUT_MILLIS = 5_000;
+
+  /** {@code records} are the cluster's membership at the time of the copy, not the disk's. */
+  private record Backup(DiskCopy copy, List<ShardRecord> records) {}
+
+  /** The copies of all disks at one time, and the entries that were committed then. */
+  private record ClusterBackup(Map<String, Backup> backupsByName, List<AppliedEntries> storedEntries) {}
+
+  int earlyReturnCount;
+
+  private final SimulatedCluster cluster;
+  private final SplittableRandom random;
+
+  /** Invariant: all were taken after the last loss. */
+  private final Map<String, Backup> backupsByName = new HashMap<>();
+
+  private final List<ClusterBackup> clusterBackups = new ArrayList<>();
+  private final List<SimulatedServer> survivors = new ArrayList<>();
+  private final List<Runnable> survivorRepairs = new ArrayList<>();
+  private @Nullable SimulatedServer earlyReturnServer;
+  private long conflictMillis;
+
+  ClusterLoss(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    random = cluster.random;
+    cluster.scheduler.repeatTask(OPERATOR_INTERVAL_MILLIS, this::runOperator);
+  }
+
+  /** Copies one disk, or all of them. A witness's copy could leave a shard without any state. */
+  void saveBackups() {
+    if (random.nextInt(3) > 0) {
+      SimulatedServer server = cluster.scheduler.drawElement(cluster.servers);
+      if (isComplete(server)) {
+        backupsByName.put(server.name, createBackup(server));
+      }
+    } else if (cluster.servers.stream().allMatch(this::isComplete)) {
+      cluster.servers.forEach(server -> backupsByName.put(server.name, createBackup(server)));
+      clusterBackups.add(
+          new ClusterBackup(Map.copyOf(backupsByName), streamShards().mapToObj(this::findNewestStore).toList()));
+    }
+  }
+
+  /** Stops a minority, which then misses the last entries and keeps its disks and markers. */
+  void stopSurvivors() {
+    var servers = new ArrayList<>(cluster.servers);
+    Collections.shuffle(servers, random);
+    SimulatedServer leader = cluster.findLeader(0);
+    if (leader != null && random.nextBoolean()) {
+      Collections.swap(servers, 0, servers.indexOf(leader));
+    }
+    int maxCount = getVoterNames(0).size() / 2;
+    for (SimulatedServer server : servers.subList(0, random.nextInt(maxCount + 1))) {
+      if (!isComplete(server)) {
+        continue;
+      }
+      survivors.add(server);
+      if (random.nextBoolean()) {
+        server.crashProcess();
+      } else {
+        server.setPaused(true);
+        survivorRepairs.add(cluster.network.isolateServer(server));
+        survivorRepairs.add(() -> server.setPaused(false));
+      }
+    }
+  }
+
+  /** Replaces the disks, and starts every server. */
+  void replaceDisks() {
+    cluster.trace("loss", "survivors=" + survivors.stream().map(server -> server.name).toList());
+    boolean isClusterRestore = survivors.isEmpty() && !clusterBackups.isEmpty() && random.nextBoolean();
+    cluster.servers.stream().filter(server -> !survivors.contains(server)).forEach(SimulatedServer::crashProcess);
+    // The connections of the stopped processes end.
+    cluster.scheduler.runFor(2L * SimulatedNetwork.MAX_LONG_DELAY_MILLIS);
+    cluster.servers.forEach(server -> server.disk.lostCopies.add(server.disk.createCopy()));
+    earlyReturnServer = null;
+    if (isClusterRestore) {
+      restoreCluster(cluster.scheduler.drawElement(clusterBackups));
+    } else {
+      replaceEachDisk();
+    }
+    survivorRepairs.forEach(Runnable::run);
+    survivorRepairs.clear();
+    survivors.clear();
+    backupsByName.clear();
+  }
+
+  /** The backup may be from before an earlier loss, or from the entries that it gave up. */
+  private void restoreCluster(ClusterBackup backup) {
+    boolean isConfirmed = random.nextInt(4) == 0;
+    cluster.trace("loss", "restores all disks, isConfirmed=" + isConfirmed);
+    for (SimulatedServer server : cluster.servers) {
+      DiskCopy copy = backup.backupsByName().get(server.name).copy();
+      server.disk.installCopies(copy, copy, /* isDetected= */ false);
+    }
+    restoreRecords(backup.backupsByName().get("a").records());
+    for (int shard = 0; shard < cluster.shardCount; shard++) {
+      cluster.recordLoss(shard, new ShardChecker.Loss(backup.storedEntries().get(shard), !isConfirmed, false));
+    }
+    for (SimulatedServer server : cluster.servers) {
+      // The marker of the copy's own time would have vouched for these shards.
+      server.disk.setMarkers(shard -> isConfirmed && getVoterNames(shard).contains(server.name));
+    }
+    startServers();
+    for (SimulatedServer server : cluster.servers) {
+      Stream.of(server.replicas)
+          .filter(replica -> replica != null && replica.replica.getStatus().hasJoined())
+          .forEach(replica -> replica.replica.recordDiskConfirmation());
+    }
+  }
+
+  private void replaceEachDisk() {
+    double erasureProbability = Scheduler.drawValue(random, 0, 0.3, 0.8, 1);
+    double newerStoreProbability = Scheduler.drawValue(random, 0, 0, 0.5);
+    boolean keepsRecords = random.nextBoolean() || !survivors.isEmpty();
+    var recordLists = new ArrayList<List<ShardRecord>>();
+    var erasedServers = new ArrayList<SimulatedServer>();
+    for (SimulatedServer server : cluster.servers) {
+      if (survivors.contains(server) || (isLearnerOnly(server) && random.nextBoolean())) {
+        keepsRecords = true;
+        continue;
+      }
+      Backup backup = random.nextDouble() < erasureProbability ? null : backupsByName.get(server.name);
+      DiskCopy logCopy = backup == null ? server.disk.createEmptyCopy() : backup.copy();
+      boolean keepsStores = random.nextDouble() < newerStoreProbability && hasNewerStores(server, logCopy);
+      cluster.trace(server, "is restored=" + (backup != null) + " keepsStores=" + keepsStores);
+      server.disk.installCopies(logCopy, keepsStores ? server.disk.createCopy() : logCopy, random.nextInt(4) == 0);
+      keepsRecords |= keepsStores;
+      if (backup != null) {
+        recordLists.add(backup.records());
+      } else if (!keepsStores) {
+        erasedServers.add(server);
+      }
+    }
+    // The membership is at least as recent as every disk, and the handshake spreads it.
+    restoreRecords(
+        keepsRecords || recordLists.isEmpty()
+            ? listRecords()
+            : Collections.max(recordLists, Comparator.comparingInt(records -> records.stream().mapToInt(ShardRecord::version).sum())));
+    boolean returnsEarly = random.nextInt(3) == 0;
+    for (int shard = 0; shard < cluster.shardCount; shard++) {
+      cluster.recordLoss(shard, new ShardChecker.Loss(findSurvivingEntries(shard), true, !returnsEarly && hasMajorityLostRecords(shard)));
+    }
+    if (random.nextInt(4) == 0) {
+      runWithOriginalConfiguration(erasedServers);
+    }
+    startServers();
+    if (returnsEarly) {
+      SimulatedServer server = cluster.scheduler.drawElement(cluster.servers);
+      cluster.scheduler.scheduleTask(random.nextInt(random.nextBoolean() ? 200 : 1_000), () -> returnDiskEarly(server));
+    }
+  }
+
+  /** Empty servers that no member reaches take the cluster's first voters for the current ones. */
+  private void runWithOriginalConfiguration(List<SimulatedServer> servers) {
+    cluster.trace("loss", "starts the empty servers alone");
+    double gossipProbability = cluster.gossipProbability;
+    cluster.gossipProbability = 0;
+    Runnable repair = cluster.network.partitionServers(servers);
+    servers.forEach(SimulatedServer::startProcess);
+    cluster.scheduler.runFor(2_000);
+    servers.forEach(SimulatedServer::crashProcess);
+    repair.run();
+    cluster.gossipProbability = gossipProbability;
+  }
+
+  private void startServers() {
+    for (SimulatedServer server : cluster.servers) {
+      server.receiveRecords();
+      server.startProcess();
+    }
+  }
+
+  /** Returns a disk while the first leader may not have committed its branch. Either log may win. */
+  private void returnDiskEarly(SimulatedServer server) {
+    DiskCopy copy = server.disk.lostCopies.getLast();
+    boolean hasOtherStates =
+        streamShards().allMatch(shard -> getVoterNames(shard).stream().map(cluster::getServer)
+            .allMatch(voter -> isComplete(voter.equals(server) ? copy.images().get(shard) : voter.disk.images[shard])));
+    if (cluster.checkers.stream().anyMatch(ShardChecker::isRecovering) && hasOtherStates && copy.images().stream().filter(Objects::nonNull).allMatch(ShardImage::hasState)) {
+      cluster.trace(server, "returns its disk early");
+      earlyReturnCount++;
+      earlyReturnServer = server;
+      conflictMillis = 0;
+      boolean wasStarted = server.isStarted();
+      server.crashProcess();
+      server.disk.installCopies(copy, copy, /* isDetected= */ false);
+      server.receiveRecords();
+      if (wasStarted) {
+        server.startProcess();
+      }
+    }
+  }
+
+  /** Accepts each loss, and erases a disk that has returned before a majority could outvote it. */
+  private void runOperator() {
+    streamShards().filter(shard -> cluster.checkers.get(shard).isRecovering()).forEach(cluster::acceptLoss);
+    SimulatedServer server = earlyReturnServer;
+    if (server == null || !server.isRunning()) {
+      return;
+    }
+    boolean hasConflict =
+        streamShards().anyMatch(shard -> server.findStatus(shard).filter(status -> !status.conflictingNames().isEmpty()).isPresent());
+    conflictMillis = hasConflict ? conflictMillis + OPERATOR_INTERVAL_MILLIS : 0;
+    if (conflictMillis > CONFLICT_TIMEOUT_MILLIS) {
+      cluster.trace(server, "is erased by the operator");
+      server.crashProcess();
+      for (int shard = 0; shard < cluster.shardCount; shard++) {
+        if (server.disk.images[shard] != null && cluster.checkers.get(shard).predatesLoss(server.disk.images[shard])) {
+          server.disk.deleteShard(shard);
+        }
+      }
+      server.startProcess();
+    }
+  }
+
+  private AppliedEntries findSurvivingEntries(int shard) {
+    return streamVoterImages(shard)
+        .map(cluster.checkers.get(shard)::findSurvivingEntries)
+        .max(Comparator.comparingLong(AppliedEntries::getIndex))
+        .orElse(AppliedEntries.EMPTY);
+  }
+
+  private AppliedEntries findNewestStore(int shard) {
+    return streamVoterImages(shard)
+        .map(image -> image.storedEntries)
+        .max(Comparator.comparingLong(AppliedEntries::getIndex))
+        .orElse(AppliedEntries.EMPTY);
+  }
+
+  private boolean hasMajorityLostRecords(int shard) {
+    long intactCount = streamVoterImages(shard).filter(image -> !image.hardState.hasLostRecords()).count();
+    return !cluster.moves.isMoving(shard) && 2 * intactCount < getVoterNames(shard).size();
+  }
+
+  private boolean hasNewerStores(SimulatedServer server, DiskCopy copy) {
+    return streamShards()
+        .allMatch(
+            shard -> {
+              ShardImage older = copy.images().get(shard);
+              ShardImage current = server.disk.images[shard];
+              return older == null || (current != null && current.getStoreIndex() >= older.getStoreIndex());
+            });
+  }
+
+  /** Returns whether the server is only the target of moves that no log announces yet. */
+  private boolean isLearnerOnly(SimulatedServer server) {
+    return streamShards()
+        .allMatch(
+            shard -> {
+              Configuration voters = cluster.checkers.get(shard).getCommittedVoters();
+              return !voters.listAllMembers().contains(server.name) && !getVoterNames(shard).contains(server.name);
+            });
+  }
+
+  private boolean isComplete(SimulatedServer server) {
+    return streamShards()
+        .allMatch(
+            shard -> {
+              ShardImage image = server.disk.images[shard];
+              ShardChecker checker = cluster.checkers.get(shard);
+              return image == null
+                  ? !getVoterNames(shard).contains(server.name)
+                  : isComplete(image) && !checker.predatesLoss(image) && checker.isCommitted(image.storedEntries)
+                      && !server.isWitness(shard);
+            });
+  }
+
+  private static boolean isComplete(@Nullable ShardImage image) {
+    return image != null && image.hasState() && !image.hardState.hasLostRecords();
+  }
+
+  private Backup createBackup(SimulatedServer server) {
+    return new Backup(server.disk.createCopy(), listRecords());
+  }
+
+  private List<ShardRecord> listRecords() {
+    return streamShards().mapToObj(cluster.moves::getRecord).toList();
+  }
+
+  private void restoreRecords(List<ShardRecord> records) {
+    streamShards().forEach(shard -> cluster.moves.restoreRecord(shard, records.get(shard)));
+  }
+
+  private Stream<ShardImage> streamVoterImages(int shard) {
+    return getVoterNames(shard).stream().map(name -> cluster.getServer(name).disk.images[shard]).filter(Objects::nonNull);
+  }
+
+  private List<String> getVoterNames(int shard) {
+    return cluster.moves.getRecord(shard).assignment().voterNames();
+  }
+
+  private IntStream streamShards() {
+    return IntStream.range(0, cluster.shardCount);
+  }
+}

@@ -1,0 +1,361 @@
+package dev.baton.simulation.raft;
+
+import dev.baton.raft.Message;
+import dev.baton.raft.ReplicaStatus;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * Injects several faults into shard 0 in an order that random faults almost never produce. The seed
+ * still decides the cluster, its options, each server's role and all delays.
+ *
+ * <p>A sequence asserts nothing, and continues after a step that times out. It damages at most one
+ * disk, so every invariant must hold whichever steps take effect.
+ */
+final class FaultSequence {
+  private static final int STEP_TIMEOUT_MILLIS = 5_000;
+  private static final int DELIVERY_MILLIS = 400;
+
+  private static final List<Consumer<FaultSequence>> SEQUENCES =
+      List.of(
+          FaultSequence::delaySnapshotUntilAfterRejoin,
+          FaultSequence::delayDiskReadUntilAfterTruncation,
+          FaultSequence::delayCopyUntilNextRejoin,
+          FaultSequence::delayAnswersUntilAfterMove,
+          FaultSequence::delayOneAnswerUntilAfterCommit,
+          FaultSequence::delayForwardingUntilAfterTruncation,
+          FaultSequence::loseDiskAfterAnnouncement,
+          FaultSequence::restoreVotersFromBeforeMove,
+          FaultSequence::forwardEntriesBetweenVoteRequests,
+          FaultSequence::readThroughDeposedLeader);
+
+  private final SimulatedCluster cluster;
+  private final SimulatedServer leader;
+  private final List<SimulatedServer> followers = new ArrayList<>();
+  private final List<SimulatedServer> nonVoters;
+  private final SimulatedServer first;
+  private final SimulatedServer second;
+  private final List<Runnable> repairs = new ArrayList<>();
+
+  /** Requires that every voter of shard 0 has joined and follows its leader. */
+  FaultSequence(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    leader = cluster.findLeader(0);
+    nonVoters = new ArrayList<>(cluster.servers);
+    getVoterNames().forEach(name -> followers.add(cluster.getServer(name)));
+    nonVoters.removeAll(followers);
+    followers.remove(leader);
+    Collections.shuffle(followers, cluster.random);
+    first = followers.get(0);
+    second = followers.get(1);
+  }
+
+  static int getSequenceCount() {
+    return SEQUENCES.size();
+  }
+
+  /** Runs one sequence, and then ends its faults. */
+  void runSequence(int sequenceIndex) {
+    cluster.trace("sequence", String.valueOf(sequenceIndex));
+    double gossipProbability = cluster.gossipProbability;
+    cluster.gossipProbability = 1;
+    commitCommands(leader);
+    SEQUENCES.get(sequenceIndex).accept(this);
+    awaitDelivery();
+    List.copyOf(repairs).forEach(Runnable::run);
+    cluster.gossipProbability = gossipProbability;
+  }
+
+  /** The snapshot arrives when the log holds later entries that are not known as committed. */
+  private void delaySnapshotUntilAfterRejoin() {
+    saveSnapshot(first);
+    first.crashProcess();
+    commitCommands(leader);
+    second.runInput(second.replicas[0]::saveSnapshot);
+    saveSnapshot(leader);
+    leader.runInput(leader.replicas[0]::releaseEntries);
+    commitCommands(leader);
+    Runnable releaseSnapshot = holdMessages(leader, Message.InstallSnapshot.class);
+    holdMessages(leader, Message.CopiedSnapshot.class);
+    first.startProcess();
+    awaitDelivery();
+    restartServer(first, SimulatedDisk::clearMarkers);
+    awaitCondition(() -> first.disk.images[0].hasMarker);
+    dropMessages(leader, Message.Append.class);
+    restartServer(first, _ -> {});
+    releaseSnapshot.run();
+  }
+
+  /** A leader reads an entry, loses it to another leader, and gets the result in its next term. */
+  private void delayDiskReadUntilAfterTruncation() {
+    preventPreVotes();
+    appendUnreplicatedEntries(1, 1);
+    Runnable releaseReads = addRepair(leader.disk.holdReads());
+    electServer(leader);
+    awaitDelivery();
+    dropMessages(
+        second, (recipient, body) -> recipient.equals(first) && body instanceof Message.Append);
+    electServer(second);
+    commitCommands(second);
+    electServer(leader);
+    awaitDelivery();
+    releaseReads.run();
+  }
+
+  /** The copy of an entry that was never committed arrives during the next process's copy. */
+  private void delayCopyUntilNextRejoin() {
+    preventPreVotes();
+    Runnable resumeSyncs = addRepair(leader.disk.stallSyncs());
+    Runnable resumeAppends = dropMessages(leader, Message.Append.class);
+    cluster.proposeCommand(leader, 0, 1);
+    Runnable releaseCopy = holdMessages(leader, Message.CopiedEntries.class);
+    restartServer(first, SimulatedDisk::clearMarkers);
+    awaitDelivery();
+    restartServer(leader, _ -> {});
+    resumeSyncs.run();
+    resumeAppends.run();
+    awaitCondition(() -> first.disk.images[0].hasMarker);
+    electServer(second);
+    commitCommands(second);
+    saveSnapshot(first);
+    first.crashProcess();
+    commitCommands(second);
+    followers.forEach(follower -> holdMessages(follower, Message.CopiedEntries.class));
+    restartServer(first, SimulatedDisk::clearMarkers);
+    awaitDelivery();
+    releaseCopy.run();
+  }
+
+  /** A former leader with a long uncommitted suffix receives a later record before old answers. */
+  private void delayAnswersUntilAfterMove() {
+    preventPreVotes();
+    appendUnreplicatedEntries(10, 1);
+    List<Runnable> releases =
+        followers.stream()
+            .map(follower -> holdMessages(follower, Message.PositionAnswer.class))
+            .toList();
+    restartServer(leader, SimulatedDisk::clearMarkers);
+    awaitDelivery();
+    followers.forEach(follower -> dropMessages(follower, Message.PositionAnswer.class));
+    electServer(first);
+    moveShard(getVoterNames());
+    releases.forEach(Runnable::run);
+  }
+
+  /** One answer reports the commit of an entry that the target's log lacks (figure 3.7). */
+  private void delayOneAnswerUntilAfterCommit() {
+    preventPreVotes();
+    // The entry fills the window, so a follower can learn of its commit without the next one.
+    appendUnreplicatedEntries(1, (int) cluster.options.maxInflightBytes());
+    long index = getStatus(leader).lastPosition().index();
+    leader.runInput(leader.getReplica(0)::stepDown);
+    dropMessages(first, Message.Append.class);
+    electServer(first);
+    awaitDelivery();
+    Runnable resumeAnswers = dropMessages(second, Message.PositionAnswer.class);
+    restartServer(first, SimulatedDisk::clearMarkers);
+    awaitDelivery();
+    cluster.servers.stream()
+        .filter(server -> !server.equals(second))
+        .forEach(server -> dropMessages(server, Message.PositionAnswer.class));
+    dropMessages(second, Message.AppendResponse.class);
+    electServer(leader);
+    awaitCondition(() -> getStatus(second).commitIndex() >= index);
+    resumeAnswers.run();
+  }
+
+  /** Forwarded entries arrive after a new leader has replaced the entry that they follow. */
+  private void delayForwardingUntilAfterTruncation() {
+    List<Runnable> resumptions = preventPreVotes();
+    SimulatedServer successor = followers.getLast();
+    dropMessages(
+        leader, (recipient, body) -> !recipient.equals(second) && body instanceof Message.Append);
+    cluster.proposeCommand(leader, 0, 1);
+    awaitDelivery();
+    dropMessages(leader, Message.Append.class);
+    cluster.proposeCommand(leader, 0, 1);
+    awaitDelivery();
+    Runnable resumeAppends = dropMessages(successor, Message.Append.class);
+    electServer(successor);
+    Runnable releaseEntries = holdMessages(leader, Message.ForwardedEntries.class);
+    distrustServer(first, successor);
+    resumptions.get(first.id).run();
+    awaitDelivery();
+    resumeAppends.run();
+    awaitDelivery();
+    releaseEntries.run();
+  }
+
+  /**
+   * Only the leader knows that the announcement is committed. It or the new voter loses its disk.
+   */
+  private void loseDiskAfterAnnouncement() {
+    if (nonVoters.isEmpty()) {
+      return;
+    }
+    preventPreVotes();
+    long index = getStatus(leader).lastPosition().index() + 1;
+    dropMessages(
+        leader,
+        (_, body) -> body instanceof Message.Append append && append.commitIndex() >= index);
+    cluster.moves.startMove(0, replaceVoter(first, nonVoters.getFirst()));
+    awaitCondition(() -> cluster.getCommitIndex(0) >= index);
+    var servers = new ArrayList<>(List.of(leader, nonVoters.getFirst()));
+    Collections.shuffle(servers, cluster.random);
+    dropMessages(servers.getFirst(), Message.PositionAnswer.class);
+    restartServer(servers.getLast(), SimulatedDisk::eraseData);
+    awaitDelivery();
+  }
+
+  /** One voter misses a move, one is rolled back, and the removed one returns with an empty log. */
+  private void restoreVotersFromBeforeMove() {
+    if (nonVoters.isEmpty()) {
+      return;
+    }
+    List<String> oldNames = getVoterNames();
+    leader.disk.saveBackup();
+    first.crashProcess();
+    moveShard(replaceVoter(second, nonVoters.getFirst()));
+    cluster.moves.startMove(0, oldNames);
+    awaitCondition(() -> second.replicas[0] != null);
+    cluster.gossipProbability = 0;
+    addRepair(cluster.network.isolateServer(nonVoters.getFirst()));
+    restartServer(leader, disk -> disk.restoreBackup(/* isDetected= */ false));
+    first.startProcess();
+    awaitDelivery();
+  }
+
+  /** A vote is lost, and the repeated request finds forwarded entries that are not synced. */
+  private void forwardEntriesBetweenVoteRequests() {
+    List<Runnable> resumptions = preventPreVotes();
+    dropMessages(
+        leader, (recipient, body) -> recipient.equals(first) && body instanceof Message.Append);
+    commitCommands(leader);
+    dropMessages(second, (recipient, _) -> !recipient.equals(first));
+    Runnable resumeVotes = dropMessages(first, Message.VoteResponse.class);
+    second.runInput(second.getReplica(0)::startElection);
+    awaitDelivery();
+    addRepair(first.disk.stallSyncs());
+    distrustServer(first, second);
+    resumptions.get(first.id).run();
+    awaitDelivery();
+    resumeVotes.run();
+  }
+
+  /** Among five voters, a leader and one follower can both miss a later term. */
+  private void readThroughDeposedLeader() {
+    preventPreVotes();
+    for (SimulatedServer follower : followers.subList(1, followers.size())) {
+      dropMessages(follower, (recipient, _) -> recipient.equals(leader) || recipient.equals(first));
+    }
+    electServer(second);
+    commitCommands(second);
+    first.runInput(first.replicas[0]::requestRead);
+  }
+
+  private List<String> getVoterNames() {
+    return cluster.moves.getRecord(0).assignment().voterNames();
+  }
+
+  private List<String> replaceVoter(SimulatedServer oldVoter, SimulatedServer newVoter) {
+    return getVoterNames().stream()
+        .map(name -> name.equals(oldVoter.name) ? newVoter.name : name)
+        .toList();
+  }
+
+  private static ReplicaStatus getStatus(SimulatedServer server) {
+    return server.getStatus(0);
+  }
+
+  private void moveShard(List<String> voterNames) {
+    cluster.moves.startMove(0, voterNames);
+    awaitCondition(() -> !cluster.moves.isMoving(0));
+    awaitDelivery();
+  }
+
+  private void electServer(SimulatedServer server) {
+    server.runInput(server.getReplica(0)::stepDown);
+    server.runInput(server.getReplica(0)::startElection);
+    awaitCondition(() -> server.name.equals(getStatus(server).leaderName()));
+  }
+
+  private void commitCommands(SimulatedServer server) {
+    for (int count = cluster.random.nextInt(1, 4); count > 0; count--) {
+      cluster.proposeCommand(server, 0, 1);
+    }
+    awaitDelivery();
+  }
+
+  /** The caller must end the leadership next, or the entries are replicated after all. */
+  private void appendUnreplicatedEntries(int entryCount, int sizeBytes) {
+    Runnable resumeAppends = dropMessages(leader, Message.Append.class);
+    for (int i = 0; i < entryCount; i++) {
+      cluster.proposeCommand(leader, 0, sizeBytes);
+    }
+    awaitDelivery();
+    resumeAppends.run();
+  }
+
+  private void saveSnapshot(SimulatedServer server) {
+    server.runInput(server.replicas[0]::saveSnapshot);
+    awaitDelivery();
+  }
+
+  private static void restartServer(SimulatedServer server, Consumer<SimulatedDisk> damage) {
+    server.crashProcess();
+    damage.accept(server.disk);
+    server.startProcess();
+  }
+
+  /** Leaves all elections to {@link #electServer}, and returns the repair of each server. */
+  private List<Runnable> preventPreVotes() {
+    return cluster.servers.stream()
+        .map(server -> dropMessages(server, Message.Suspicion.class))
+        .toList();
+  }
+
+  private void distrustServer(SimulatedServer server, SimulatedServer peer) {
+    server.setDistrusted(peer, true);
+    addRepair(() -> server.setDistrusted(peer, false));
+  }
+
+  private Runnable holdMessages(SimulatedServer sender, Class<? extends Message.Body> type) {
+    return addRepair(
+        cluster.network.holdMessages(
+            sender, (_, message) -> message.shard() == 0 && type.isInstance(message.body())));
+  }
+
+  private Runnable dropMessages(SimulatedServer sender, Class<? extends Message.Body> type) {
+    return dropMessages(sender, (_, body) -> type.isInstance(body));
+  }
+
+  private Runnable dropMessages(
+      SimulatedServer sender, BiPredicate<SimulatedServer, Message.Body> filter) {
+    return addRepair(
+        cluster.network.dropMessages(
+            sender,
+            (recipient, message) ->
+                message.shard() == 0 && filter.test(recipient, message.body())));
+  }
+
+  /** Returns an action that runs {@code repair} before the end of the sequence. */
+  private Runnable addRepair(Runnable repair) {
+    repairs.add(repair);
+    return () -> {
+      repairs.remove(repair);
+      repair.run();
+    };
+  }
+
+  private void awaitCondition(BooleanSupplier condition) {
+    cluster.scheduler.runUntil(condition, STEP_TIMEOUT_MILLIS);
+  }
+
+  private void awaitDelivery() {
+    cluster.scheduler.runFor(DELIVERY_MILLIS);
+  }
+}

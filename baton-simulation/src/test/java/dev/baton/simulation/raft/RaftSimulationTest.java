@@ -1,0 +1,32 @@
+package dev.baton.simulation.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RaftSimulationTest {
+  @Test
+  void passesSeedsThatExerciseElectionsMovesAndLostDisks() {
+    RaftSimulation.Summary summary = RaftSimulation.runSeeds(0, 200);
+
+    assertThat(summary.electionCount()).isGreaterThan(1_000);
+    assertThat(summary.moveCount()).isGreaterThan(100);
+    assertThat(summary.diskLossCount()).isGreaterThan(100);
+  }
+
+  @Test
+  void patchesStillMatchSource() throws IOException {
+    for (String fileName : List.of("mutations.txt", "election-designs.txt")) {
+      for (SourcePatch patch : SourcePatch.readPatches(fileName)) {
+        assertThat(patch.applyEdits()).as(patch.name()).isNotEmpty();
+      }
+    }
+  }
+
+  @Test
+  void replaysSeedExactly() {
+    assertThat(RaftSimulation.runSeeds(0, 10)).isEqualTo(RaftSimulation.runSeeds(0, 10));
+  }
+}
