@@ -1,4 +1,4 @@
-Not shipped: this describes the code of commit 86bc872. The fixes that were taken from it have their own files, named by bug ID.
+This ships, with one correction: the select strategy polls after every pause, without which [epoll stalls](epoll-stall.md). The figures were measured on 86bc872, before that correction.
 
 # The CPU cost of sockets, event loops and carrier threads
 

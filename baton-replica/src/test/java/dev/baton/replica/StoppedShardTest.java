@@ -6,9 +6,8 @@ import static dev.baton.replica.TestCluster.awaitCondition;
 import com.google.common.io.MoreFiles;
 import dev.baton.core.port.Election;
 import dev.baton.core.port.StateStore;
-import dev.baton.core.rejoin.LogPosition;
-import dev.baton.core.rejoin.VoterAssignment;
 import dev.baton.protocol.LogEntry;
+import dev.baton.raft.LogPosition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,7 +75,7 @@ class StoppedShardTest {
               root.resolve(name + "-marker"),
               false,
               TestCluster.SNAPSHOT_INTERVAL_BYTES);
-      nodes.add(new TestNode(options, network.createTransport(name), ASSIGNMENT));
+      nodes.add(new TestNode(options, network.createTransport(name), ASSIGNMENT, _ -> {}));
     }
   }
 

@@ -4,9 +4,8 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
 import dev.baton.core.port.Election;
+import dev.baton.core.port.LossTerms;
 import dev.baton.core.port.StateStore;
-import dev.baton.core.rejoin.LossTerms;
-import dev.baton.core.rejoin.VoterAssignment;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.ExpireTasks;
 import dev.baton.protocol.LogEntry;
@@ -14,6 +13,7 @@ import dev.baton.protocol.ResolveEffect;
 import dev.baton.protocol.StartTask;
 import dev.baton.replica.catchup.ReplicaStatus;
 import dev.baton.storage.FaultySegmentStore;
+import dev.baton.storage.store.RocksStateStore;
 import dev.baton.transport.PeerTransport;
 import java.io.IOException;
 import java.util.HashMap;
@@ -27,6 +27,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /** One run of a server with one shard, whose state is the list of the committed values. */
 final class TestNode implements ReplicaListener, AutoCloseable {
@@ -46,12 +47,17 @@ final class TestNode implements ReplicaListener, AutoCloseable {
   private volatile long leaderTerm;
   private volatile long lastAppliedIndex;
 
-  TestNode(JournalOptions options, PeerTransport transport, VoterAssignment assignment)
+  TestNode(
+      JournalOptions options,
+      PeerTransport transport,
+      VoterAssignment assignment,
+      Consumer<Journal> journalSetup)
       throws IOException {
     name = options.nodeName();
     journal =
         Journal.open(
             options, transport, segmentStore -> disk = new FaultySegmentStore(segmentStore));
+    journalSetup.accept(journal);
     replica = journal.startReplica(0, assignment, shardExecutor, this);
   }
 
@@ -124,6 +130,10 @@ final class TestNode implements ReplicaListener, AutoCloseable {
     return store;
   }
 
+  RocksStateStore getRocksStore() {
+    return ((SupervisedReplica) replica).getStoreDirectory().getStore();
+  }
+
   long getLastAppliedIndex() {
     return lastAppliedIndex;
   }
@@ -146,7 +156,11 @@ final class TestNode implements ReplicaListener, AutoCloseable {
     store.write(
         index,
         entry.getCommands(0).hasStartTask()
-            ? TaskSequence.appendValue(store, term, entry.getSequence())
+            ? TaskSequence.appendValue(
+                store,
+                term,
+                entry.getSequence(),
+                entry.getCommands(0).getStartTask().getSpecification().getInput())
             : entry.getCommands(0).hasResolveEffect()
                 ? TaskSequence.appendConflict()
                 : TaskSequence.expireFinishedTasks(store));
