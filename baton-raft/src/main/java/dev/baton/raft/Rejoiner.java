@@ -25,7 +25,7 @@ final class Rejoiner implements Role {
   /** It is not saved, so that it cannot apply to a later loss. */
   private boolean isLossAccepted;
 
- private boolean isQueryRepeated;
+  private boolean isQueryRepeated;
 
   Rejoiner(ReplicaState state) {
     this.state = state;
@@ -69,13 +69,17 @@ final class Rejoiner implements Role {
         query.sendQueries();
         return true;
       }
-      if (target.isLossPossible() && target.end().position().term() > 0 && !isQueryRepeated) {
+      if (target.isLossPossible()
+          && !isLossAccepted
+          && log.getLastIndex() > 0
+          && !isQueryRepeated) {
         // An old answer can hide that the others have joined, and would cause a second branch.
         isQueryRepeated = true;
         restartQuery();
         return poll();
       }
-      saveLoss(target); copy = new TargetCopy(state, target);
+      saveLoss(target);
+      copy = new TargetCopy(state, target);
     }
     TargetQuery.RejoinTarget target = copy.target;
     if (log.getLastPosition().isBefore(target.end().position())) {
@@ -98,9 +102,14 @@ final class Rejoiner implements Role {
 
   private void saveLoss(TargetQuery.RejoinTarget target) {
     long lastTerm = target.end().position().term();
-    var ownTerms = new LossTerms(target.needsAcceptance() ? Math.max(lastTerm, 1) : 0, target.isLossPossible() ? lastTerm : 0, 0);
-    state.saveHardState(state.getHardState().withLoss(target.lossTerms()).withLoss(ownTerms));
-    if (!ownTerms.equals(LossTerms.NONE)) {
+    var ownTerms =
+        new LossTerms(
+            target.needsAcceptance() ? Math.max(lastTerm, 1) : 0,
+            target.isLossPossible() ? lastTerm : 0,
+            0);
+    HardState hardState = state.getHardState().withLoss(target.lossTerms());
+    state.saveHardState(hardState.withLoss(ownTerms));
+    if (!hardState.lossTerms().covers(ownTerms)) {
       // A running leader or candidate would continue without a branch.
       state.adoptTerm(state.getTerm() + 1);
     }

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -52,6 +53,10 @@ final class TargetQuery {
       return body.lastPosition();
     }
 
+    boolean conflictsWithAny(Collection<Answer> others) {
+      return others.stream().anyMatch(other -> committed.conflictsWith(other.committed));
+    }
+
     LineagePosition getEnd() {
       return new LineagePosition(committed.lineage(), body.lastPosition());
     }
@@ -71,7 +76,7 @@ final class TargetQuery {
   private final Map<String, Answer> answersByName = new TreeMap<>();
 
   private final Set<String> addedNames = new HashSet<>();
- private final Set<String> queriedNames = new HashSet<>();
+  private final Set<String> queriedNames = new HashSet<>();
   private final Stopwatch sinceQuery;
 
   /** Proves that an answer was given after this replica had started. */
@@ -90,9 +95,11 @@ final class TargetQuery {
   }
 
   /** Asks {@code name} too, without waiting for it. */
- void addName(String name) { addedNames.add(name); }
+  void addName(String name) {
+    addedNames.add(name);
+  }
 
- /** Asks each newly named server at once, and all of them again after the retry interval. */
+  /** Asks each newly named server at once, and all of them again after the retry interval. */
   void sendQueries() {
     var names = new TreeSet<>(addedNames);
     for (Answer answer : answersByName.values()) {
@@ -123,6 +130,7 @@ final class TargetQuery {
         state.server.name,
         state.log.getCommittedPosition(),
         CopySource.describeReplica(state, nonce));
+    discardConflictsOfUnassignedPeers();
     if (hasConflictingAnswers()) {
       return null;
     }
@@ -179,13 +187,23 @@ final class TargetQuery {
         lostAssignment);
   }
 
+  /** Such a peer yields only once a majority has joined the other side, which it would prevent. */
+  private void discardConflictsOfUnassignedPeers() {
+    List<String> assignedNames = state.assignment.voterNames();
+    List<Answer> assigned =
+        assignedNames.stream().map(answersByName::get).filter(Objects::nonNull).toList();
+    answersByName
+        .entrySet()
+        .removeIf(
+            answer ->
+                !state.isSelf(answer.getKey())
+                    && !assignedNames.contains(answer.getKey())
+                    && answer.getValue().conflictsWithAny(assigned));
+  }
+
   private boolean hasConflictingAnswers() {
-    Collection<Answer> answers = answersByName.values();
-    return answers.stream()
-        .anyMatch(
-            first ->
-                answers.stream()
-                    .anyMatch(second -> first.committed().conflictsWith(second.committed())));
+    return answersByName.values().stream()
+        .anyMatch(answer -> answer.conflictsWithAny(answersByName.values()));
   }
 
   /** The membership record outlasts a loss, so it can name a move that the shard has given up. */

@@ -1,7 +1,6 @@
 package dev.baton.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -98,12 +97,11 @@ class FollowerLogTest {
   void stopsInsteadOfReplacingCommittedEntry() {
     follower.receiveMessage("b", 3, ScriptedReplica.createAppend(LAST_POSITION, 4));
 
-    assertThatThrownBy(
-            () ->
-                follower.receiveMessage(
-                    "c", 4, ScriptedReplica.createAppend(new LogPosition(1, 2), 0, 4)))
-        .isInstanceOf(IllegalStateException.class)
+    follower.receiveMessage("c", 4, ScriptedReplica.createAppend(new LogPosition(1, 2), 0, 4));
+
+    assertThat(follower.listEvents(Event.ReplicaFailed.class).getFirst().cause())
         .hasMessageContaining("commitIndex=4");
+    assertThat(follower.getStatus().hasJoined()).isFalse();
   }
 
   @Test
@@ -119,7 +117,9 @@ class FollowerLogTest {
 
   @Test
   void becomesWitnessWithVotersOfSnapshotAndIgnoresEarlierEntries() {
-    var voters = new Configuration(List.of("a", "b", "d"), List.of("a", "b", "c"));
+    var voters =
+        new Configuration(List.of("a", "b", "d"), List.of("a", "b", "c"))
+            .withLineage(ScriptedReplica.LINEAGE);
     var snapshot = new Snapshot(new LogPosition(3, 9), voters, 8);
 
     follower.receiveMessage("b", 3, new Message.InstallSnapshot(snapshot));
@@ -139,7 +139,9 @@ class FollowerLogTest {
 
   @Test
   void revertsConfigurationOfTruncatedEntry() {
-    var joint = new Configuration(List.of("a", "b", "d"), List.of("a", "b", "c"));
+    var joint =
+        new Configuration(List.of("a", "b", "d"), List.of("a", "b", "c"))
+            .withLineage(ScriptedReplica.LINEAGE);
     follower.receiveMessage(
         "b", 3, new Message.Append(LAST_POSITION, List.of(new Entry(3, 5, joint)), 0, 0, 0));
     assertThat(follower.getStatus().configuration()).isEqualTo(joint);
@@ -151,7 +153,7 @@ class FollowerLogTest {
 
   @Test
   void lowersSavedCommitIndexToEndOfDamagedLog() {
-    var hardState = new HardState(1, null, 9, true, 0);
+    var hardState = new HardState(1, null, 9, true, LossTerms.NONE);
     var storedLog =
         new StoredLog(
             hardState,

@@ -35,7 +35,7 @@ class InputValidationTest {
     leader.receiveMessage("b", 3, new Message.VoteRequest(5, new LogPosition(2, 2)));
 
     assertThat(leader.takeMessages("b", Message.VoteResponse.class))
-        .containsExactly(new Message.VoteResponse(5, false, LogPosition.EMPTY));
+        .containsExactly(ScriptedReplica.createVote(5, false, LogPosition.EMPTY));
     assertThatThrownBy(leader.replica::requestRead).hasMessageContaining("has been removed");
   }
 

@@ -34,14 +34,13 @@ class RejoinTargetTest {
   void refusesTargetThatIsLongerButOlderThanAssignment() {
     var position = new LogPosition(3, 2);
     rejoiner.replica.updateAssignment(
-        new Assignment(ScriptedReplica.VOTERS.voterNames(), position));
+        new Assignment(ScriptedReplica.VOTERS.voterNames(), position, ScriptedReplica.LINEAGE));
 
     receiveAnswer("b", 2, new LogPosition(2, 5), 1);
     receiveAnswer("c", 2, new LogPosition(2, 5), 1);
 
-    assertThat(rejoiner.takeMessages("b", Message.CopyRequest.class))
-        .extracting(Message.CopyRequest::target)
-        .containsExactly(position);
+    assertThat(rejoiner.takeMessages("b", Message.CopyRequest.class)).isEmpty();
+    assertThat(rejoiner.getStatus().hasJoined()).isFalse();
   }
 
   @Test
@@ -52,7 +51,12 @@ class RejoinTargetTest {
     source.replica.releaseEntries(2);
 
     source.receiveMessage(
-        "b", 4, new Message.CopyRequest(1, new LogPosition(3, 3), LogPosition.EMPTY));
+        "b",
+        4,
+        new Message.CopyRequest(
+            1,
+            new LineagePosition(ScriptedReplica.LINEAGE, new LogPosition(3, 3)),
+            LogPosition.EMPTY));
 
     assertThat(source.takeMessages("b", Message.CopyRefusal.class)).hasSize(1);
   }
@@ -70,9 +74,10 @@ class RejoinTargetTest {
 
   @Test
   void discardsItsUncommittedRemovalButNoEarlierEntry() {
-    var finalVoters = new Configuration(List.of("b", "c"));
+    var finalVoters = new Configuration(List.of("b", "c")).withLineage(ScriptedReplica.LINEAGE);
     var jointVoters =
-        new Configuration(finalVoters.voterNames(), ScriptedReplica.VOTERS.voterNames());
+        new Configuration(finalVoters.voterNames(), ScriptedReplica.VOTERS.voterNames())
+            .withLineage(ScriptedReplica.LINEAGE);
     receiveAnswer("b", 1, new LogPosition(1, 4), 2);
     receiveAnswer("c", 1, new LogPosition(1, 4), 2);
     long requestId = rejoiner.takeMessages("b", Message.CopyRequest.class).getLast().requestId();
@@ -91,10 +96,26 @@ class RejoinTargetTest {
   }
 
   private void receiveAnswer(String name, long term, LogPosition lastPosition, long commitIndex) {
+    rejoiner.committedByPeer.put(
+        name,
+        new LineagePosition(
+            ScriptedReplica.LINEAGE,
+            new LogPosition(
+                commitIndex == lastPosition.index()
+                    ? lastPosition.term()
+                    : Math.min(commitIndex, 1),
+                commitIndex)));
     rejoiner.receiveMessage(
         name,
         term,
         new Message.PositionAnswer(
-            nonce, lastPosition, commitIndex, ScriptedReplica.VOTERS, List.of(), true, false, 0));
+            nonce,
+            lastPosition,
+            ScriptedReplica.VOTERS,
+            List.of(),
+            Assignment.createInitial(ScriptedReplica.VOTERS.voterNames()),
+            true,
+            false,
+            LossTerms.NONE));
   }
 }

@@ -10,7 +10,10 @@ import java.util.stream.IntStream;
 
 /** The replica of shard 0 on server a. The test sends its peers' messages and ends its syncs. */
 final class ScriptedReplica {
-  static final Configuration VOTERS = new Configuration(List.of("a", "b", "c"));
+  static final Lineage LINEAGE =
+      new Lineage(List.of(new Lineage.Branch(1, 1, List.of())), LossTerms.NONE);
+  static final Configuration VOTERS =
+      new Configuration(List.of("a", "b", "c")).withLineage(LINEAGE);
   static final Payload DATA = () -> 36;
   static final long ENTRY_BYTES = new Entry(1, 1, DATA).getSizeBytes();
 
@@ -20,15 +23,22 @@ final class ScriptedReplica {
 
   private final List<Event> events = new ArrayList<>();
   private final Map<String, List<Message>> messagesByRecipient = new HashMap<>();
+
+  /** What each peer's messages carry. */
+  final Map<String, LineagePosition> committedByPeer = new HashMap<>();
+
   private long nowMillis;
   private long sequence;
   private long lastBatchId;
 
   ScriptedReplica(RaftOptions options, long incarnation, StoredLog storedLog) {
+    this(options, incarnation, storedLog, Snapshot.EMPTY);
+  }
+
+  ScriptedReplica(RaftOptions options, long incarnation, StoredLog storedLog, Snapshot store) {
     server = new RaftServer("a", options, incarnation, 0);
     replica =
-        server.addReplica(
-            0, storedLog, new Assignment(VOTERS.voterNames(), LogPosition.EMPTY), true, 0);
+        server.addReplica(0, storedLog, store, Assignment.createInitial(VOTERS.voterNames()), 0);
     flushOutput();
   }
 
@@ -54,7 +64,7 @@ final class ScriptedReplica {
             .mapToObj(i -> new LogPosition(entryTerms[i], i + 1))
             .toList();
     return new StoredLog(
-        new HardState(term, null, 0, false, 0),
+        new HardState(term, null, 0, false, LossTerms.NONE),
         new Snapshot(LogPosition.EMPTY, voters, 0),
         LogPosition.EMPTY,
         positions,
@@ -72,6 +82,11 @@ final class ScriptedReplica {
     return new Message.Append(previous, entries, commitIndex, 0, 0);
   }
 
+  static Message.VoteResponse createVote(
+      long campaignId, boolean isGranted, LogPosition lastPosition) {
+    return new Message.VoteResponse(campaignId, isGranted, lastPosition, LossTerms.NONE);
+  }
+
   ReplicaStatus getStatus() {
     return replica.getStatus();
   }
@@ -84,7 +99,7 @@ final class ScriptedReplica {
 
   /** Wins with votes from logs that equal its own, and syncs its first entry. */
   void winElection(String... voterNames) {
-    var vote = new Message.VoteResponse(startCampaign(), true, getStatus().lastPosition());
+    var vote = createVote(startCampaign(), true, getStatus().lastPosition());
     completeSync();
     for (String name : voterNames) {
       receiveMessage(name, getStatus().term(), vote);
@@ -120,7 +135,20 @@ final class ScriptedReplica {
             sequence, body instanceof Message.Suspicion ? Map.of() : Map.of(0, term));
     server.receiveEnvelope(
         new Envelope(
-            senderName, "a", 0, sequence, sequence, claims, 0, List.of(new Message(0, term, body))),
+            senderName,
+            "a",
+            0,
+            sequence,
+            sequence,
+            claims,
+            0,
+            List.of(
+                new Message(
+                    0,
+                    term,
+                    committedByPeer.getOrDefault(
+                        senderName, new LineagePosition(LINEAGE, LogPosition.EMPTY)),
+                    body))),
         nowMillis);
     flushOutput();
   }

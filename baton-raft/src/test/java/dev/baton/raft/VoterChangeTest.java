@@ -28,7 +28,8 @@ class VoterChangeTest {
     leader.confirmReadRound(2, 2, "b");
     assertThat(leader.listEvents(Event.VotersChanged.class))
         .containsExactly(
-            new Event.VotersChanged(0, new Assignment(OLD_NAMES, new LogPosition(2, 2))));
+            new Event.VotersChanged(
+                0, new Assignment(OLD_NAMES, new LogPosition(2, 2), ScriptedReplica.LINEAGE)));
   }
 
   @Test
@@ -52,7 +53,8 @@ class VoterChangeTest {
     leader.clearOutput();
     leader.acknowledgeEntries(4, "c");
 
-    assertThat(leader.getStatus().configuration()).isEqualTo(new Configuration(NEW_NAMES));
+    assertThat(leader.getStatus().configuration())
+        .isEqualTo(new Configuration(NEW_NAMES).withLineage(ScriptedReplica.LINEAGE));
     assertThat(leader.takeMessages("c", Message.Append.class)).isEmpty();
   }
 
@@ -76,14 +78,15 @@ class VoterChangeTest {
     leader.acknowledgeEntries(5, "b");
     leader.completeSync();
     assertThat(leader.writes)
-        .endsWith(new Write.SaveHardState(0, new HardState(2, "a", 5, false, 0)));
+        .endsWith(new Write.SaveHardState(0, new HardState(2, "a", 5, false, LossTerms.NONE)));
     assertThat(leader.listEvents(Event.VotersChanged.class)).isEmpty();
 
     leader.acknowledgeEntries(5, "b");
 
     assertThat(leader.listEvents(Event.VotersChanged.class))
         .containsExactly(
-            new Event.VotersChanged(0, new Assignment(NEW_NAMES, new LogPosition(2, 5))));
+            new Event.VotersChanged(
+                0, new Assignment(NEW_NAMES, new LogPosition(2, 5), ScriptedReplica.LINEAGE)));
   }
 
   @Test
@@ -99,14 +102,15 @@ class VoterChangeTest {
 
   @Test
   void newLeaderFinishesStoredJointConfiguration() {
-    var joint = new Configuration(NEW_NAMES, OLD_NAMES);
+    var joint = new Configuration(NEW_NAMES, OLD_NAMES).withLineage(ScriptedReplica.LINEAGE);
     var newLeader =
         new ScriptedReplica(RaftOptions.DEFAULT, 0, ScriptedReplica.createStoredLog(joint, 1, 1));
     newLeader.winElection("c", "d");
 
     newLeader.acknowledgeEntries(2, "b");
 
-    assertThat(newLeader.getStatus().configuration()).isEqualTo(new Configuration(NEW_NAMES));
+    assertThat(newLeader.getStatus().configuration())
+        .isEqualTo(new Configuration(NEW_NAMES).withLineage(ScriptedReplica.LINEAGE));
   }
 
   /** Commits the announcement, and leaves the joint entry at index 4 synced on the leader alone. */
@@ -116,10 +120,11 @@ class VoterChangeTest {
     leader.completeSync();
     leader.acknowledgeEntries(3, "d");
     assertThat(leader.getStatus().configuration())
-        .isEqualTo(new Configuration(OLD_NAMES, List.of(), newNames));
+        .isEqualTo(
+            new Configuration(OLD_NAMES, List.of(), newNames).withLineage(ScriptedReplica.LINEAGE));
     leader.acknowledgeEntries(3, "b");
     leader.completeSync();
     assertThat(leader.getStatus().configuration())
-        .isEqualTo(new Configuration(newNames, OLD_NAMES));
+        .isEqualTo(new Configuration(newNames, OLD_NAMES).withLineage(ScriptedReplica.LINEAGE));
   }
 }

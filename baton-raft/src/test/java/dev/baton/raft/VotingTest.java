@@ -51,7 +51,7 @@ class VotingTest {
 
   @Test
   void leadsOnlyAfterItsOwnVoteIsSynced() {
-    var vote = new Message.VoteResponse(node.startCampaign(), true, LAST_POSITION);
+    var vote = ScriptedReplica.createVote(node.startCampaign(), true, LAST_POSITION);
     node.receiveMessage("b", 3, vote);
     node.receiveMessage("c", 3, vote);
     assertThat(node.listEvents(Event.Elected.class)).isEmpty();
@@ -59,7 +59,7 @@ class VotingTest {
     node.completeSync();
 
     assertThat(node.listEvents(Event.Elected.class))
-        .containsExactly(new Event.Elected(0, 3, 4, 0, 0));
+        .containsExactly(new Event.Elected(0, 3, 4, 0, LossTerms.NONE));
     assertThat(node.writes)
         .endsWith(new Write.AppendEntries(0, List.of(new Entry(3, 4, ScriptedReplica.VOTERS))));
   }
@@ -99,8 +99,9 @@ class VotingTest {
     long campaignId = node.startCampaign();
     node.completeSync();
 
-    node.receiveMessage("c", 3, new Message.VoteResponse(campaignId, false, LAST_POSITION));
-    node.receiveMessage("b", 3, new Message.VoteResponse(campaignId, true, new LogPosition(1, 3)));
+    node.receiveMessage("c", 3, ScriptedReplica.createVote(campaignId, false, LAST_POSITION));
+    node.receiveMessage(
+        "b", 3, ScriptedReplica.createVote(campaignId, true, new LogPosition(1, 3)));
 
     assertThat(node.getStatus().leaderName()).isEqualTo("a");
     assertThat(node.getStatus().commitIndex()).isZero();
@@ -131,7 +132,7 @@ class VotingTest {
     restarted.completeSync();
 
     restarted.receiveMessage(
-        "b", 3, new Message.VoteResponse(earlierCampaignId, true, LAST_POSITION));
+        "b", 3, ScriptedReplica.createVote(earlierCampaignId, true, LAST_POSITION));
 
     assertThat(restarted.listEvents(Event.Elected.class)).isEmpty();
   }
@@ -141,7 +142,7 @@ class VotingTest {
     var candidate = ScriptedReplica.startFollower(1, 1);
     var laterPosition = new LogPosition(1, 2);
     long campaignId = candidate.startCampaign();
-    candidate.receiveMessage("b", 2, new Message.VoteResponse(campaignId, false, laterPosition));
+    candidate.receiveMessage("b", 2, ScriptedReplica.createVote(campaignId, false, laterPosition));
     candidate.advanceTime(RaftOptions.DEFAULT.retryIntervalMillis(), "b", "c");
     candidate.clearOutput();
 
@@ -186,7 +187,7 @@ class VotingTest {
 
   @Test
   void learnerIgnoresRequestToCampaign() {
-    var voters = new Configuration(List.of("b", "c", "d"));
+    var voters = new Configuration(List.of("b", "c", "d")).withLineage(ScriptedReplica.LINEAGE);
     var learner =
         new ScriptedReplica(RaftOptions.DEFAULT, 0, ScriptedReplica.createStoredLog(voters, 1, 1));
 
@@ -197,7 +198,7 @@ class VotingTest {
 
   @Test
   void singleVoterElectsItselfAndCommitsAtItsSync() {
-    var voters = new Configuration(List.of("a"));
+    var voters = new Configuration(List.of("a")).withLineage(ScriptedReplica.LINEAGE);
     var single =
         new ScriptedReplica(RaftOptions.DEFAULT, 0, ScriptedReplica.createStoredLog(voters, 1, 1));
     single.completeSync();
@@ -210,7 +211,7 @@ class VotingTest {
   }
 
   private static void winWithVote(ScriptedReplica candidate, LogPosition voterPosition) {
-    var vote = new Message.VoteResponse(candidate.startCampaign(), true, voterPosition);
+    var vote = ScriptedReplica.createVote(candidate.startCampaign(), true, voterPosition);
     candidate.completeSync();
     candidate.receiveMessage("b", candidate.getStatus().term(), vote);
     assertThat(candidate.getStatus().leaderName()).isEqualTo("a");
@@ -228,7 +229,7 @@ class VotingTest {
     long campaignId = node.takeMessages("b", Message.VoteRequest.class).getLast().campaignId();
     node.completeSync();
     for (String name : List.of("b", "c")) {
-      node.receiveMessage(name, term, new Message.VoteResponse(campaignId, false, LAST_POSITION));
+      node.receiveMessage(name, term, ScriptedReplica.createVote(campaignId, false, LAST_POSITION));
     }
     for (long elapsedMillis = 0; ; elapsedMillis += 10) {
       node.receiveMessage("b", term, new Message.Suspicion(LAST_POSITION, true, true, 0));

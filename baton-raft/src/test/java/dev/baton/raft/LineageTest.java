@@ -1,0 +1,173 @@
+package dev.baton.raft;
+
+import static dev.baton.raft.ScriptedReplica.LINEAGE;
+import static dev.baton.raft.ScriptedReplica.VOTERS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LineageTest {
+  private static final LossTerms POSSIBLE_LOSS = new LossTerms(0, 2, 0);
+
+  /** Its leader had inherited the entries 3 and 4 of term 2 without knowing them as committed. */
+  private static final Lineage BRANCHED =
+      LINEAGE.withBranch(new Lineage.Branch(2, 5, List.of(new LogPosition(2, 3))), POSSIBLE_LOSS);
+
+  private static final LineagePosition CURRENT = createPosition(BRANCHED, 3, 6);
+
+  @Test
+  void conflictsOnlyWithPositionsThatTheBranchHasReplaced() {
+    assertThat(createPosition(LINEAGE, 2, 4).conflictsWith(CURRENT)).isFalse();
+    assertThat(createPosition(Lineage.EMPTY, 0, 0).conflictsWith(CURRENT)).isFalse();
+    assertThat(createPosition(LINEAGE, 3, 6).conflictsWith(CURRENT)).isTrue();
+    assertThat(CURRENT.conflictsWith(createPosition(LINEAGE, 2, 9))).isTrue();
+  }
+
+  @Test
+  void conflictsWithLostCommitBeforeTheBranch() {
+    assertThat(createPosition(LINEAGE, 3, 4).conflictsWith(CURRENT)).isTrue();
+  }
+
+  @Test
+  void startsFirstBranchInLogWithoutLineageAndReportsItsEarlierLoss() {
+    var lossTerms = new LossTerms(1, 1, 0);
+    var voters = new Configuration(VOTERS.voterNames());
+    var storedLog =
+        new StoredLog(
+            new HardState(2, null, 0, false, lossTerms),
+            new Snapshot(new LogPosition(1, 7), voters, 7),
+            new LogPosition(1, 7),
+            List.of(),
+            7,
+            List.of(),
+            true);
+    var store = new Snapshot(new LogPosition(1, 7), Configuration.UNKNOWN, 7);
+    var node = new ScriptedReplica(RaftOptions.DEFAULT, 0, storedLog, store);
+    List.of("b", "c").forEach(name -> node.committedByPeer.put(name, store.getLineagePosition()));
+
+    node.winElection("b");
+
+    assertThat(node.replica.proposeEntry(3, ScriptedReplica.DATA))
+        .isEqualTo(RequestResult.NOT_LEADER);
+    assertThat(node.listEvents(Event.Elected.class)).isEmpty();
+    node.acknowledgeEntries(8, "b");
+    assertThat(node.listEvents(Event.Elected.class))
+        .containsExactly(new Event.Elected(0, 3, 8, 0, lossTerms));
+    assertThat(node.getStatus().committed().lineage().branches())
+        .extracting(Lineage.Branch::firstIndex)
+        .containsExactly(8L);
+    assertThat(node.replica.hasCommitted(store.getLineagePosition())).isTrue();
+    assertThat(node.getStatus().hasState()).isTrue();
+  }
+
+  @Test
+  void continuesFromStoreWithoutConfigurationThatIsAheadOfLog() {
+    var store = new Snapshot(new LogPosition(4, 9), Configuration.UNKNOWN, 9);
+
+    var node = new ScriptedReplica(RaftOptions.DEFAULT, 0, StoredLog.EMPTY, store);
+
+    assertThat(node.writes)
+        .endsWith(
+            new Write.SaveSnapshot(
+                0,
+                new Snapshot(store.position(), new Configuration(VOTERS.voterNames()), 9),
+                true));
+    assertThat(node.getStatus().term()).isEqualTo(4);
+    assertThat(node.getStatus().hasState()).isTrue();
+  }
+
+  @Test
+  void rejoinsIfStoreIsAheadOfCurrentLog() {
+    var store = new Snapshot(new LogPosition(1, 9), VOTERS, 9);
+
+    var node =
+        new ScriptedReplica(
+            RaftOptions.DEFAULT, 0, ScriptedReplica.createStoredLog(VOTERS, 1, 1), store);
+
+    assertThat(node.getStatus().hasJoined()).isFalse();
+  }
+
+  @Test
+  void divergesOnceBothPeersHaveConfirmedTheirConflict() {
+    ScriptedReplica node = startWithLostEntries();
+    long nonce = receiveConflicts(node, "b", "c");
+
+    node.receiveMessage("b", 3, new Message.LineageAnswer(nonce));
+    assertThat(node.listEvents(Event.ReplicaDiverged.class)).isEmpty();
+    node.receiveMessage("c", 3, new Message.LineageAnswer(nonce));
+
+    assertThat(node.listEvents(Event.ReplicaDiverged.class)).hasSize(1);
+    assertThat(node.getStatus().hasJoined()).isFalse();
+    assertThat(node.getStatus().term()).isEqualTo(2);
+  }
+
+  @Test
+  void countsNoAnswerFromBeforeAnotherPeerConflicted() {
+    ScriptedReplica node = startWithLostEntries();
+    node.receiveMessage("b", 3, new Message.LineageAnswer(receiveConflicts(node, "b")));
+
+    node.receiveMessage("c", 3, new Message.LineageAnswer(receiveConflicts(node, "c")));
+
+    assertThat(node.listEvents(Event.ReplicaDiverged.class)).isEmpty();
+    assertThat(node.getStatus().conflictingNames()).containsExactly("b", "c");
+  }
+
+  @Test
+  void yieldsToNoPeersThatConflictWithEachOther() {
+    ScriptedReplica node = startWithLostEntries();
+    long nonce = receiveConflicts(node, "b", "c");
+    Lineage otherLineage = LINEAGE.withBranch(new Lineage.Branch(3, 5, List.of()), POSSIBLE_LOSS);
+    node.committedByPeer.put("c", createPosition(otherLineage, 3, 6));
+
+    node.receiveMessage("b", 3, new Message.LineageAnswer(nonce));
+    node.receiveMessage("c", 3, new Message.LineageAnswer(nonce));
+
+    assertThat(node.listEvents(Event.ReplicaDiverged.class)).isEmpty();
+  }
+
+  @Test
+  void stopsOnlyTheReplicaThatViolatesAnInvariant() {
+    var node = ScriptedReplica.startLeader(RaftOptions.DEFAULT);
+    Replica other =
+        node.server.addReplica(
+            1,
+            ScriptedReplica.createStoredLog(VOTERS, 1, 1),
+            Snapshot.EMPTY,
+            Assignment.createInitial(VOTERS.voterNames()),
+            0);
+
+    node.acknowledgeEntries(99, "b");
+    other.startElection();
+    node.flushOutput();
+
+    assertThat(node.listEvents(Event.ReplicaFailed.class))
+        .extracting(Event::shard)
+        .containsExactly(0);
+    assertThat(node.replica.proposeEntry(2, ScriptedReplica.DATA))
+        .isEqualTo(RequestResult.NOT_LEADER);
+    assertThat(node.takeMessages("b", Message.VoteRequest.class)).hasSize(1);
+  }
+
+  /** Starts a follower that has committed the entries up to index 5 without the branch. */
+  private static ScriptedReplica startWithLostEntries() {
+    return new ScriptedReplica(
+        RaftOptions.DEFAULT,
+        0,
+        ScriptedReplica.createStoredLog(VOTERS, 2, 1, 1, 2, 2, 2),
+        new Snapshot(new LogPosition(2, 5), VOTERS, 5));
+  }
+
+  /** Returns the nonce of the query that follows. */
+  private static long receiveConflicts(ScriptedReplica node, String... senderNames) {
+    for (String name : senderNames) {
+      node.committedByPeer.put(name, CURRENT);
+      node.receiveMessage(name, 3, ScriptedReplica.createAppend(CURRENT.position(), 6));
+    }
+    return node.takeMessages("b", Message.LineageQuery.class).getLast().nonce();
+  }
+
+  private static LineagePosition createPosition(Lineage lineage, long term, long index) {
+    return new LineagePosition(lineage, new LogPosition(term, index));
+  }
+}
