@@ -17,7 +17,10 @@ public enum RecordType {
    * or is empty.
    */
   VOTE(5),
-  /** Sets the snapshot descriptor, which is the payload. */
+  /**
+   * Sets the snapshot descriptor, which is the payload. The index and the term are 0, or the
+   * position after which the log holds every entry.
+   */
   SNAPSHOT(6),
   /** Sets the snapshot descriptor and removes every entry, atomically. */
   RESET(7),

@@ -51,8 +51,10 @@ public final class ShardLog {
   private volatile RecoveryStatus recoveryStatus = RecoveryStatus.getDefaultInstance();
   private long firstLocationIndex;
 
-  // The snapshot after which the entries started. Later snapshots do not replace it.
-  private LogPosition startPosition = LogPosition.EMPTY;
+  // The terms of committed entries that the log may not hold. An entry can be sent to a peer only
+  // with the term of the one before it.
+  private final NavigableMap<Long, Long> committedTermsByIndex = new TreeMap<>();
+
   private long term;
   private String votedFor = "";
   private long commitIndex;
@@ -242,8 +244,9 @@ public final class ShardLog {
     if (locations.isEmpty() || firstLocationIndex > getSnapshotIndex()) {
       return snapshot.position();
     }
-    return startPosition.index() == firstLocationIndex - 1
-        ? startPosition
+    Long previousTerm = committedTermsByIndex.get(firstLocationIndex - 1);
+    return previousTerm != null
+        ? new LogPosition(previousTerm, firstLocationIndex - 1)
         : new LogPosition(locations.getFirst().term(), firstLocationIndex);
   }
 
@@ -305,6 +308,7 @@ public final class ShardLog {
     locations.subList(0, removedCount).clear();
     firstLocationIndex += removedCount;
     configurationsByIndex.headMap(firstRetainedIndex).clear();
+    committedTermsByIndex.headMap(firstRetainedIndex - 1).clear();
   }
 
   public boolean hasCorruptEntry() {
@@ -398,10 +402,18 @@ public final class ShardLog {
   }
 
   synchronized List<LogRecord> getStateRecords() {
-    return LogRecords.encodeWrites(
-        List.of(
-            new Write.SaveHardState(shard, getHardState()),
-            new Write.SaveSnapshot(shard, snapshot, /* discardsEntries= */ false)));
+    var records =
+        new ArrayList<>(
+            LogRecords.encodeWrites(List.of(new Write.SaveHardState(shard, getHardState()))));
+    LogPosition base = getEarliestPosition();
+    records.add(
+        new LogRecord(
+            RecordType.SNAPSHOT,
+            shard,
+            base.index(),
+            base.term(),
+            LogRecords.encodeSnapshot(snapshot).toByteString()));
+    return records;
   }
 
   /** Returns records that supersede every earlier removal of entries. */
@@ -441,6 +453,7 @@ public final class ShardLog {
       }
       case SNAPSHOT -> setSnapshot(record);
       case RESET -> {
+        committedTermsByIndex.clear();
         setSnapshot(record);
         removeEntriesFrom(0);
       }
@@ -453,12 +466,13 @@ public final class ShardLog {
     SnapshotDescriptor descriptor = record.parsePayload(SnapshotDescriptor.parser());
     snapshot = LogRecords.decodeSnapshot(descriptor);
     descriptorCommitIndex = descriptor.getCommittedIndex();
+    committedTermsByIndex.put(getSnapshotIndex(), snapshot.position().term());
+    committedTermsByIndex.put(record.index(), record.term());
   }
 
   private void extendLocations(long index) {
     if (locations.isEmpty()) {
       firstLocationIndex = index;
-      startPosition = snapshot.position();
     }
     if (index < firstLocationIndex) {
       locations.addAll(
