@@ -54,12 +54,27 @@ clean:
 SEED_COUNT ?= 10000
 FIRST_SEED ?= $$((-$(SEED_COUNT) / 2))
 
-.PHONY: simulate
-simulate:
-	bin/maven --quiet --projects baton-cli,baton-simulation --also-make -Dmaven.test.skip package
-	"$$(bin/find-jdk)/bin/java" -XX:+UseParallelGC --sun-misc-unsafe-memory-access=allow \
-		-cp 'baton-simulation/target/classes:baton-cli/target/lib/*' \
-		dev.baton.simulation.Simulation $(FIRST_SEED) $(SEED_COUNT)
+SIMULATION_JAVA = cd baton-simulation && "$$(../bin/find-jdk)/bin/java" -XX:+UseParallelGC \
+	--sun-misc-unsafe-memory-access=allow --enable-native-access=ALL-UNNAMED -Dtrace=$(TRACE) \
+	-cp 'target/classes:target/test-classes:../baton-cli/target/lib/*'
+
+.PHONY: compile-simulation simulate simulate-raft mutate-raft benchmark-raft
+compile-simulation:
+	bin/baton --version
+	bin/maven --quiet --projects baton-simulation --also-make test-compile
+
+simulate: compile-simulation
+	$(SIMULATION_JAVA) dev.baton.simulation.Simulation $(FIRST_SEED) $(SEED_COUNT)
+
+simulate-raft: compile-simulation
+	$(SIMULATION_JAVA) dev.baton.simulation.raft.RaftSimulation $(FIRST_SEED) $(SEED_COUNT)
+
+mutate-raft: SEED_COUNT = 50000
+mutate-raft: compile-simulation
+	$(SIMULATION_JAVA) dev.baton.simulation.raft.MutationTable $(SEED_COUNT)
+
+benchmark-raft: compile-simulation
+	$(SIMULATION_JAVA) dev.baton.simulation.raft.TakeoverBenchmark
 
 # Saves a data directory of the current format versions, which the tests of later releases open.
 .PHONY: data-fixture

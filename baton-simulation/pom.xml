@@ -11,7 +11,7 @@
   </parent>
 
   <artifactId>baton-simulation</artifactId>
-  <description>Seeded simulation of the protocol code.</description>
+  <description>Seeded simulation of the shard core and of Raft.</description>
 
   <dependencies>
     <dependency>
@@ -24,7 +24,7 @@
     </dependency>
     <dependency>
       <groupId>dev.baton</groupId>
-      <artifactId>baton-storage</artifactId>
+      <artifactId>baton-replica</artifactId>
     </dependency>
   </dependencies>
 </project>

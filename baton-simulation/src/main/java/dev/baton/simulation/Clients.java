@@ -18,6 +18,7 @@ import dev.baton.protocol.StartTask;
 import dev.baton.protocol.TaskSnapshot;
 import dev.baton.protocol.TaskSpecification;
 import dev.baton.protocol.TerminateTask;
+import dev.baton.simulation.raft.Scheduler;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -144,7 +145,7 @@ final class Clients {
       Predicate<HistoryEvent> isExpectedEvent) {
     Command command = builder.build();
     unacknowledgedCommands.add(command);
-    scheduler.schedule(delayMillis, () -> submitCommand(command, taskId, isExpectedEvent));
+    scheduler.scheduleTask(delayMillis, () -> submitCommand(command, taskId, isExpectedEvent));
   }
 
   private void submitCommand(
@@ -152,7 +153,7 @@ final class Clients {
     if (!unacknowledgedCommands.contains(command)) {
       return;
     }
-    scheduler.schedule(
+    scheduler.scheduleTask(
         RETRY_INTERVAL_MILLIS, () -> submitCommand(command, taskId, isExpectedEvent));
     ServerProcess server = cluster.drawServer();
     long isolationEndMillis = cluster.network.getIsolationEndMillis(server.region);
@@ -166,7 +167,7 @@ final class Clients {
               || result.getCode() == RESULT_CODE_DUPLICATE) {
             unacknowledgedCommands.remove(command);
             Invariant.MINORITY_REFUSAL.check(
-                scheduler.getMillis() >= isolationEndMillis,
+                scheduler.getNowMillis() >= isolationEndMillis,
                 "region=%d acknowledged %s",
                 server.region,
                 command);

@@ -4,8 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.LogEntry;
+import dev.baton.raft.RaftOptions;
+import dev.baton.simulation.raft.Scheduler;
+import dev.baton.simulation.raft.SimulatedCluster;
+import dev.baton.simulation.raft.SimulatedServer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,13 +20,15 @@ final class Cluster {
   static final String NAME = "simulation";
   static final Duration ID_RETENTION = Duration.ofDays(1);
 
+  private static final int RAFT_TICK_MILLIS = 25;
   private static final int NANOS_PER_MILLISECOND = 1_000_000;
   private static final int MAX_CLOCK_DRIFT_NANOS_PER_MILLISECOND = 40_000;
 
+  final SimulatedCluster raft;
   final Scheduler scheduler;
   final Network network;
   final Simulation.Mode mode;
-  final ReplicaMover mover = new ReplicaMover(this);
+
   final CommittedLog committedLog = new CommittedLog();
   final Map<String, SimulatedProvider> providers = new LinkedHashMap<>();
   final List<Machine> machines = new ArrayList<>();
@@ -39,8 +46,17 @@ final class Cluster {
 
   Cluster(long seed, Simulation.Mode mode) {
     this.mode = mode;
-    scheduler = new Scheduler(seed);
-    network = new Network(scheduler);
+    int serverCount = Network.REGION_COUNT * (mode == Simulation.Mode.MOVING_REPLICAS ? 2 : 1);
+    raft =
+        new SimulatedCluster(
+            seed,
+            RaftOptions.DEFAULT,
+            RAFT_TICK_MILLIS,
+            serverCount,
+            Network.REGION_COUNT,
+            /* shardCount= */ 1);
+    scheduler = raft.scheduler;
+    network = new Network(raft);
     hasClockFaults = scheduler.drawBoolean(0.5);
     upgradeMillis = seed % 4 == 0 ? 10_000 : 0;
     oldEntryFormat =
@@ -53,21 +69,39 @@ final class Cluster {
 
   void startProcesses() {
     int maxDriftNanos = hasClockFaults ? MAX_CLOCK_DRIFT_NANOS_PER_MILLISECOND : 0;
-    for (int id = 0;
-        id < Network.REGION_COUNT * (mode == Simulation.Mode.MOVING_REPLICAS ? 2 : 1);
-        id++) {
-      machines.add(
-          new Machine(
-              this, id, NANOS_PER_MILLISECOND + scheduler.drawInt(-maxDriftNanos, maxDriftNanos)));
-      if (id < Network.REGION_COUNT) {
-        workers.add(new ModelWorker(this, id));
+    for (SimulatedServer server : raft.servers) {
+      server.nanosPerMillisecond =
+          NANOS_PER_MILLISECOND + scheduler.drawInt(-maxDriftNanos, maxDriftNanos);
+      machines.add(new Machine(this, server));
+      if (server.id < Network.REGION_COUNT) {
+        workers.add(new ModelWorker(this, server.id));
       }
     }
-    machines.forEach(Machine::startServer);
+    raft.startObserver = server -> machines.get(server.id).startServer();
+    raft.crashObserver = server -> machines.get(server.id).killServer();
+    raft.applicationFactory =
+        replica -> machines.get(replica.server.id).getServer().startReplica(replica);
+    raft.commitObserver = (entry, _) -> committedLog.recordCommit(entry);
+    raft.servers.forEach(SimulatedServer::startProcess);
+  }
+
+  /** Starts to replace the voter of a random region with the other machine of that region. */
+  void startMove() {
+    int region = scheduler.drawInt(0, Network.REGION_COUNT - 1);
+    raft.moves.startMove(
+        0,
+        listVoters().stream()
+            .map(
+                voter ->
+                    voter.region == region
+                        ? machines.get((voter.id + Network.REGION_COUNT) % machines.size())
+                        : voter)
+            .map(machine -> machine.raftServer.name)
+            .toList());
   }
 
   boolean isUpgraded() {
-    return scheduler.getMillis() >= upgradeMillis;
+    return scheduler.getNowMillis() >= upgradeMillis;
   }
 
   /** Before the upgrade, returns {@code entry} as a leader of an earlier release wrote it. */
@@ -83,8 +117,12 @@ final class Cluster {
     return requireNonNull(providers.get(name));
   }
 
-  List<Machine> listAssignedMachines() {
-    return mover.getAssignment().listIds().stream().map(machines::get).toList();
+  /** Returns the assigned voters, by region. */
+  List<Machine> listVoters() {
+    return raft.moves.getRecord(0).assignment().voterNames().stream()
+        .map(name -> machines.get(raft.getServer(name).id))
+        .sorted(Comparator.comparingInt(machine -> machine.region))
+        .toList();
   }
 
   ServerProcess drawServer() {

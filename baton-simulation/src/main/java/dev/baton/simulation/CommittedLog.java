@@ -20,20 +20,17 @@ import dev.baton.protocol.Messages;
 import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.TaskSnapshot;
-import dev.baton.simulation.Disk.RaftEntry;
+import dev.baton.raft.Entry;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /** The entries that any replica knows to be committed, and the state that results from them. */
 final class CommittedLog {
-  private final List<RaftEntry> entries = new ArrayList<>();
-  private final Set<Long> termsWithLeader = new HashSet<>();
+
   private final Map<Long, Long> clockOffsetsByTerm = new HashMap<>();
   private final InMemoryStateStore store = new InMemoryStateStore();
   private final ShardState state = new ShardState(store);
@@ -62,14 +59,6 @@ final class CommittedLog {
     return state;
   }
 
-  Voters getVoters() {
-    return entries.isEmpty() ? Voters.INITIAL : entries.getLast().voters();
-  }
-
-  int getElectionCount() {
-    return termsWithLeader.size();
-  }
-
   ImmutableMultiset<Command.KindCase> getAppliedKinds() {
     return ImmutableMultiset.copyOf(appliedKinds);
   }
@@ -87,10 +76,6 @@ final class CommittedLog {
 
   boolean isDeleted(String taskId) {
     return deletedTaskIds.contains(taskId);
-  }
-
-  void recordElection(long term) {
-    Invariant.SINGLE_LOG.check(termsWithLeader.add(term), "term=%d has a second leader", term);
   }
 
   /** Records log time minus real time. */
@@ -149,20 +134,12 @@ final class CommittedLog {
     }
   }
 
-  void recordCommit(int index, RaftEntry entry) {
-    if (index <= entries.size()) {
-      Invariant.SINGLE_LOG.check(
-          entries.get(index - 1).equals(entry),
-          "the committed entry at index=%d was replaced",
-          index);
-      return;
-    }
-    entries.add(entry);
-    if (entry.payload() != null) {
+  void recordCommit(Entry entry) {
+    if (entry.payload() instanceof TaskEntry payload) {
       checkClockOffset(entry.term());
-      unappliedCommands.addAll(entry.payload().getCommandsList());
+      unappliedCommands.addAll(payload.entry.getCommandsList());
       saveTaskBeforeDeletion();
-      stateMachine.applyEntry(index, entry.term(), entry.payload());
+      stateMachine.applyEntry(entry.index(), entry.term(), payload.entry);
       state.saveChanges();
     }
   }

@@ -1,15 +1,20 @@
 package dev.baton.simulation;
 
+import dev.baton.simulation.raft.Scheduler;
+import dev.baton.simulation.raft.ServerFaults;
+import dev.baton.simulation.raft.SimulatedReplica;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
 
 /**
  * Injects random faults, each of which ends by itself. A seed uses a random subset of the kinds.
  */
 final class FaultInjector {
   static final int MAX_DURATION_MILLIS = 12_000;
+
+  /** The Raft servers also get faults of their own, which must leave time for the tasks. */
+  private static final int RAFT_FAULT_GAP_FACTOR = 10;
 
   private enum Fault {
     ISOLATE_REGION,
@@ -19,7 +24,7 @@ final class FaultInjector {
     CUT_POWER,
     CUT_POWER_EVERYWHERE,
     ROLL_BACK_DISK,
-    ROLL_BACK_ACKNOWLEDGEMENT,
+    LOSE_DISK,
     PAUSE_SERVER,
     PAUSE_SHARD_THREAD,
     PAUSE_GATEWAY_THREAD,
@@ -34,12 +39,14 @@ final class FaultInjector {
   }
 
   private final List<Fault> faults = new ArrayList<>(List.of(Fault.ISOLATE_REGION));
+  private final ServerFaults serverFaults;
   private final Cluster cluster;
   private final Scheduler scheduler;
 
   FaultInjector(Cluster cluster) {
     this.cluster = cluster;
     this.scheduler = cluster.scheduler;
+    serverFaults = new ServerFaults(cluster.raft, RAFT_FAULT_GAP_FACTOR);
     Arrays.stream(Fault.values()).filter(fault -> scheduler.drawBoolean(0.5)).forEach(faults::add);
   }
 
@@ -51,25 +58,25 @@ final class FaultInjector {
     int peer = scheduler.drawElement(Network.getPeers(machine.region));
     int durationMillis =
         scheduler.drawInt(1, scheduler.drawBoolean(0.05) ? MAX_DURATION_MILLIS : 2_000);
-    machine.backUpDisk();
+    machine.raftServer.disk.saveBackup();
     switch (scheduler.drawElement(faults)) {
       case ISOLATE_REGION -> isolateRegion(machine.region, durationMillis);
       case ISOLATE_REGION_AND_START_ELECTION -> {
         isolateRegion(machine.region, durationMillis);
-        cluster.machines.get(peer).getServer().runOnRaft(ModelRaft::startElection);
+        injectServerFault(ServerFaults.Fault.ELECTION, cluster.listVoters().get(peer), 0);
       }
       case CUT_ONE_WAY -> cluster.network.cutLink(machine.region, peer, durationMillis);
-      case KILL_SERVER -> restartAfter(machine, Machine::killServer, durationMillis);
-      case CUT_POWER -> restartAfter(machine, Machine::cutPower, durationMillis);
+      case KILL_SERVER -> injectServerFault(ServerFaults.Fault.CRASH, machine, durationMillis);
+      case CUT_POWER -> injectServerFault(ServerFaults.Fault.REBOOT, machine, durationMillis);
       case CUT_POWER_EVERYWHERE ->
-          cluster.machines.forEach(each -> restartAfter(each, Machine::cutPower, durationMillis));
-      case ROLL_BACK_DISK -> {
-        if (canLoseData(machine)) {
-          restartAfter(machine, Machine::rollBackDisk, durationMillis / 10);
-        }
-      }
-      case ROLL_BACK_ACKNOWLEDGEMENT -> rollBackAcknowledgement(server, peer);
+          cluster.machines.forEach(
+              each -> injectServerFault(ServerFaults.Fault.REBOOT, each, durationMillis));
+      case ROLL_BACK_DISK ->
+          injectServerFault(ServerFaults.Fault.DISK_ROLLBACK, machine, durationMillis / 10);
+      case LOSE_DISK ->
+          injectServerFault(ServerFaults.Fault.DISK_LOSS, machine, durationMillis / 10);
       case PAUSE_SERVER -> {
+        injectServerFault(ServerFaults.Fault.PAUSE, machine, durationMillis);
         server.thread.pause(durationMillis);
         server.gatewayThread.pause(durationMillis);
       }
@@ -85,26 +92,17 @@ final class FaultInjector {
         cluster.workers.set(machine.region, new ModelWorker(cluster, machine.region));
       }
       case EXPIRE_WORKER_LEASES -> worker.expireLeases();
-      case START_ELECTION -> server.runOnRaft(ModelRaft::startElection);
-      case HAND_OVER ->
-          server.thread.execute(
-              () ->
-                  server.shard.prepareHandover(
-                      () -> server.runOnRaft(raft -> raft.transferLeadership(peer))));
-      case RELOAD_STATE ->
-          server.runOnRaft(
-              raft -> {
-                raft.stepDown();
-                server.reloadState();
-              });
-      case BECOME_WITNESS ->
-          server.runOnRaft(
-              raft -> {
-                raft.actAsWitness(durationMillis);
-                if (scheduler.drawBoolean(0.5)) {
-                  raft.startElection();
-                }
-              });
+      case START_ELECTION -> injectServerFault(ServerFaults.Fault.ELECTION, machine, 0);
+      case HAND_OVER -> {
+        String successorName = cluster.listVoters().get(peer).raftServer.name;
+        server.thread.execute(
+            () ->
+                server.shard.prepareHandover(
+                    () ->
+                        server.runOnReplica(replica -> replica.transferLeadership(successorName))));
+      }
+      case RELOAD_STATE -> injectServerFault(ServerFaults.Fault.REPLICA_RESTART, machine, 0);
+      case BECOME_WITNESS -> server.runOnReplica(replica -> replica.runInput(this::discardState));
       case SHIFT_WALL_CLOCK -> shiftWallClock(machine);
     }
   }
@@ -119,49 +117,18 @@ final class FaultInjector {
     }
   }
 
-  /** Random faults almost never coincide with a leader that rejoining peers no longer ask. */
-  void injectFaultAtRemovedLeader() {
-    for (Machine machine : cluster.machines) {
-      machine
-          .getServer()
-          .runOnRaft(
-              raft -> {
-                if (raft.isRemovedLeader()) {
-                  rollBackAcknowledgement(
-                      machine.getServer(), scheduler.drawElement(Network.getPeers(machine.region)));
-                }
-              });
-    }
+  void repairFaults() {
+    serverFaults.repairFaults();
   }
 
-  /** Durability covers the loss of one region's disks at a time. */
-  private boolean canLoseData(Machine machine) {
-    return cluster.machines.stream()
-        .allMatch(other -> other.region == machine.region || !other.hasLostData());
-  }
-
-  /**
-   * One follower alone acknowledges entries, and forgets them. When it has had time to rejoin, the
-   * second follower acknowledges them too, and the first one campaigns.
-   */
-  private void rollBackAcknowledgement(ServerProcess leader, int followerRegion) {
-    Voters voters = leader.disk.getVoters();
-    Machine follower = cluster.machines.get(voters.newIds().get(followerRegion));
-    for (int id : voters.listIds()) {
-      if (id != follower.id) {
-        leader.dropMessagesTo(id, cluster.machines.get(id).region == leader.region ? 1_500 : 450);
+  private void discardState(SimulatedReplica replica) {
+    if (serverFaults.areDisksIntact(/* requiresMarkers= */ false)
+        && cluster.raft.servers.stream().noneMatch(server -> server.isWitness(0))) {
+      replica.discardState();
+      if (scheduler.drawBoolean(0.5)) {
+        replica.replica.startElection();
       }
     }
-    Disk backup = follower.backUpDisk();
-    scheduler.schedule(
-        100,
-        () -> {
-          if (canLoseData(follower)) {
-            leader.dropMessagesTo(follower.id, 1_400);
-            restartAfter(follower, machine -> machine.restoreDisk(backup), 0);
-          }
-        });
-    scheduler.schedule(650, () -> follower.getServer().runOnRaft(ModelRaft::startElection));
   }
 
   private void isolateRegion(int region, int durationMillis) {
@@ -171,8 +138,7 @@ final class FaultInjector {
     }
   }
 
-  private void restartAfter(Machine machine, Consumer<Machine> failure, int durationMillis) {
-    failure.accept(machine);
-    scheduler.schedule(durationMillis, machine::startServer);
+  private void injectServerFault(ServerFaults.Fault fault, Machine machine, int durationMillis) {
+    serverFaults.injectFault(fault, machine.raftServer, machine.raftServer, durationMillis);
   }
 }

@@ -77,7 +77,7 @@ final class FinalStateChecker {
 
   static void checkReplicas(Cluster cluster) {
     long expectedDigest = computeDigest(cluster.committedLog.getStore());
-    for (Machine machine : cluster.listAssignedMachines()) {
+    for (Machine machine : cluster.listVoters()) {
       Invariant.DETERMINISTIC_APPLY.check(
           computeDigest(machine.getServer().saveStore()) == expectedDigest,
           "the store of region=%d differs",

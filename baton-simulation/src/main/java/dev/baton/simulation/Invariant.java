@@ -3,7 +3,7 @@ package dev.baton.simulation;
 import com.google.errorprone.annotations.FormatMethod;
 import java.util.Locale;
 
-/** The properties that every run must have. */
+/** The properties that every run must have, besides those that the Raft simulation checks. */
 enum Invariant {
   /** P1: an acknowledged start or signal is in the committed state. */
   DURABLE_ACKNOWLEDGEMENT,
@@ -19,8 +19,7 @@ enum Invariant {
   MINORITY_REFUSAL,
   /** P6: once faults stop, every task finishes or has an unresolved effect that is listed. */
   RECOVERY,
-  /** P7: a term has one leader, and a committed entry is never replaced. */
-  SINGLE_LOG,
+
   /** Log time never gains on real time, while at most one region's wall clock is wrong. */
   NO_EARLY_TIMER,
   /** A task's ID outlives its history, whatever the history retention becomes. */

@@ -19,6 +19,7 @@ import dev.baton.protocol.TaskHistory;
 import dev.baton.protocol.TaskNotification;
 import dev.baton.protocol.TaskUpdate;
 import dev.baton.protocol.WorkerMessage;
+import dev.baton.simulation.raft.Scheduler;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -239,8 +240,8 @@ final class ModelSession implements WorkerSession {
       }
       if (!isBroken) {
         lastDeliveryMillis =
-            Math.max(lastDeliveryMillis, scheduler.getMillis() + scheduler.drawInt(0, 30));
-        receiver.schedule(lastDeliveryMillis - scheduler.getMillis(), delivery);
+            Math.max(lastDeliveryMillis, scheduler.getNowMillis() + scheduler.drawInt(0, 30));
+        receiver.schedule(lastDeliveryMillis - scheduler.getNowMillis(), delivery);
       }
     }
   }

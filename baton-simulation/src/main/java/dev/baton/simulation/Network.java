@@ -1,5 +1,8 @@
 package dev.baton.simulation;
 
+import dev.baton.simulation.raft.Scheduler;
+import dev.baton.simulation.raft.SimulatedCluster;
+import dev.baton.simulation.raft.SimulatedServer;
 import java.util.List;
 
 /** The links between regions, which lose, repeat and reorder messages and can be cut one way. */
@@ -7,11 +10,13 @@ final class Network {
   static final int REGION_COUNT = 3;
 
   private final long[][] cutUntilMillis = new long[REGION_COUNT][REGION_COUNT];
+  private final SimulatedCluster raft;
   private final Scheduler scheduler;
   private double faultProbability;
 
-  Network(Scheduler scheduler) {
-    this.scheduler = scheduler;
+  Network(SimulatedCluster raft) {
+    this.raft = raft;
+    scheduler = raft.scheduler;
   }
 
   static List<Integer> getPeers(int region) {
@@ -23,13 +28,21 @@ final class Network {
     this.faultProbability = faultProbability;
   }
 
+  /** Also cuts the links of the Raft servers, which have further faults of their own. */
   void cutLink(int source, int destination, long durationMillis) {
+    for (SimulatedServer sender : raft.servers) {
+      for (SimulatedServer recipient : raft.servers) {
+        if (sender.id % REGION_COUNT == source && recipient.id % REGION_COUNT == destination) {
+          scheduler.scheduleTask(durationMillis, raft.network.cutLink(sender, recipient));
+        }
+      }
+    }
     cutUntilMillis[source][destination] =
-        Math.max(cutUntilMillis[source][destination], scheduler.getMillis() + durationMillis);
+        Math.max(cutUntilMillis[source][destination], scheduler.getNowMillis() + durationMillis);
   }
 
   boolean isCut(int source, int destination) {
-    return scheduler.getMillis() < cutUntilMillis[source][destination];
+    return scheduler.getNowMillis() < cutUntilMillis[source][destination];
   }
 
   /** Returns the time until which nothing that {@code region} sends reaches another region. */
@@ -45,7 +58,7 @@ final class Network {
       return;
     }
     do {
-      scheduler.schedule(
+      scheduler.scheduleTask(
           scheduler.drawInt(20, scheduler.drawBoolean(faultProbability) ? 3_000 : 40), delivery);
     } while (scheduler.drawBoolean(faultProbability));
   }

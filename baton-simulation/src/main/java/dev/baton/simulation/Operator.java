@@ -12,6 +12,7 @@ import dev.baton.core.state.Task;
 import dev.baton.protocol.Attribution;
 import dev.baton.protocol.CancelRequested;
 import dev.baton.protocol.Command;
+import dev.baton.protocol.DecideDataLoss;
 import dev.baton.protocol.DeletePayloads;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.HistoryEvent;
@@ -107,7 +108,7 @@ final class Operator {
           .setCondition(condition.setAction(TASK_ACTION_TERMINATE))
           .setAttribution(attribution);
     }
-    cluster.scheduler.schedule(cluster.scheduler.drawInt(0, 300), () -> submitCommand(command));
+    cluster.scheduler.scheduleTask(cluster.scheduler.drawInt(0, 300), () -> submitCommand(command));
   }
 
   /** Also for a task that is live, so that the deletion races with its end. */
@@ -129,6 +130,11 @@ final class Operator {
         .getPausedProvidersMap()
         .keySet()
         .forEach(provider -> setProviderPaused(provider, false));
+    if (state.isDataLossSuspected()) {
+      // A power loss and a wrong clock look like a restore. No disk of these runs is one.
+      submitCommand(
+          Command.newBuilder().setDecideDataLoss(DecideDataLoss.newBuilder().setAccepted(false)));
+    }
     int missingVersion = ModelWorker.TASK_TYPE.getVersion() + 1;
     for (Task task : state.getTasks().getLiveTasks().values()) {
       if (task.getProgress().getState() == TASK_STATE_SUSPENDED

@@ -13,25 +13,23 @@ import dev.baton.core.port.WorkerSession;
 import dev.baton.core.state.InMemoryStateStore;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
+import dev.baton.raft.Entry;
+import dev.baton.simulation.raft.SavedState;
+import dev.baton.simulation.raft.SimulatedReplica;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One run of a server: the real {@link Shard} on the model log and the simulated gateway. */
+/** One run of a server: the real {@link Shard} on the Raft core and the simulated gateway. */
 final class ServerProcess {
   private static final int TICK_INTERVAL_MILLIS = 15;
-  private static final int FLUSH_INTERVAL_MILLIS = 2_500;
-  private static final int MAINTENANCE_INTERVAL_MILLIS = 250;
+
   private static final int COMMAND_TIMEOUT_MILLIS = 2_000;
 
-  final int id;
   final int region;
-  final boolean hasReplica;
-  final Disk disk;
   final SimulatedThread thread;
   final SimulatedThread gatewayThread;
   final Shard shard;
@@ -39,20 +37,19 @@ final class ServerProcess {
   private final Cluster cluster;
   private final Machine machine;
   private final List<WorkerSession> sessions = new ArrayList<>();
-  private final long[] dropUntilMillis = new long[2 * Network.REGION_COUNT];
-  private InMemoryStateStore store;
-  private @Nullable ModelRaft raft;
+  private InMemoryStateStore store = new InMemoryStateStore();
+  private long appliedIndex;
+  private @Nullable HostedReplica replica;
 
-  ServerProcess(Cluster cluster, Machine machine, Disk disk) {
+  ServerProcess(Cluster cluster, Machine machine) {
     this.cluster = cluster;
     this.machine = machine;
-    this.disk = disk;
-    id = machine.id;
+
     region = machine.region;
-    hasReplica = disk.assignment.listIds().contains(id);
+
     thread = new SimulatedThread(cluster.scheduler);
     gatewayThread = new SimulatedThread(cluster.scheduler);
-    store = disk.flushedState.createCopy();
+
     shard =
         new Shard(
             new ShardSettings(
@@ -62,7 +59,7 @@ final class ServerProcess {
                 cluster.historyRetention,
                 Cluster.ID_RETENTION),
             new ShardEnvironment(
-                machine::getNanos,
+                machine.raftServer::getNanos,
                 machine::getWallTime,
                 new SimulatedSampler(cluster, region),
                 new SimulatedGateway(cluster, gatewayThread),
@@ -73,16 +70,10 @@ final class ServerProcess {
                 new ShardMetrics() {}));
     shard.loadState(store);
     thread.repeat(TICK_INTERVAL_MILLIS, shard::tick);
-    thread.repeat(FLUSH_INTERVAL_MILLIS, this::flushState);
-    thread.repeat(MAINTENANCE_INTERVAL_MILLIS, this::flushStateAfterRemoval);
-  }
-
-  long getNanos() {
-    return machine.getNanos();
   }
 
   long getAppliedIndex() {
-    return raft == null ? store.getAppliedIndex() : raft.getAppliedIndex();
+    return appliedIndex;
   }
 
   InMemoryStateStore saveStore() {
@@ -90,23 +81,31 @@ final class ServerProcess {
     return store;
   }
 
-  /** Returns null until the process has satisfied the rejoin rules. */
-  @Nullable ModelRaft getRaft() {
-    return raft;
+  HostedReplica startReplica(SimulatedReplica raftReplica) {
+    replica = new HostedReplica(cluster, this, raftReplica);
+    return replica;
   }
 
-  void startRaft() {
-    raft = new ModelRaft(cluster, this, disk);
+  /** Does nothing unless a replica runs. */
+  void runOnReplica(Consumer<HostedReplica> action) {
+    Optional.ofNullable(replica).ifPresent(action);
   }
 
-  void runOnRaft(Consumer<ModelRaft> action) {
-    thread.execute(() -> Optional.ofNullable(raft).ifPresent(action));
-  }
-
-  /** Rebuilds the heap from the store, as the installation of a snapshot does. */
-  void reloadState() {
-    store = saveStore().createCopy();
+  void loadState(SavedState state) {
+    store = state.store().createCopy();
+    appliedIndex = state.index();
     shard.loadState(store);
+  }
+
+  SavedState saveState() {
+    return new SavedState(appliedIndex, saveStore().createCopy());
+  }
+
+  void applyEntry(Entry entry) {
+    appliedIndex = entry.index();
+    if (entry.payload() instanceof TaskEntry payload) {
+      shard.applyEntry(entry.index(), entry.term(), payload.entry);
+    }
   }
 
   void addSession(WorkerSession session) {
@@ -122,33 +121,19 @@ final class ServerProcess {
   /**
    * Like a message on a connection, it reaches only the process that was running when it was sent.
    */
-  void sendMessage(int destination, Consumer<ServerProcess> handler) {
+  private void sendMessage(int destination, Consumer<ServerProcess> handler) {
     ServerProcess receiver = cluster.machines.get(destination).getServer();
     sendReply(receiver, () -> handler.accept(receiver));
   }
 
-  void sendReply(ServerProcess receiver, Runnable handler) {
-    if (cluster.scheduler.getMillis() >= dropUntilMillis[receiver.id]) {
-      cluster.network.sendMessage(region, receiver.region, () -> receiver.thread.execute(handler));
-    }
-  }
-
-  /** Unlike a cut link, this affects no other machine of the two regions. */
-  void dropMessagesTo(int destination, long durationMillis) {
-    dropUntilMillis[destination] = cluster.scheduler.getMillis() + durationMillis;
+  private void sendReply(ServerProcess receiver, Runnable handler) {
+    cluster.network.sendMessage(region, receiver.region, () -> receiver.thread.execute(handler));
   }
 
   @Override
   public String toString() {
-    return "id=%d assignment=%s joined=%b term=%d position=%s committedIndex=%d voters=%s"
-        .formatted(
-            id,
-            disk.assignment,
-            raft != null,
-            disk.term,
-            disk.getLastPosition(),
-            disk.committedIndex,
-            disk.getLastIndexByVoter());
+    return "name=%s appliedIndex=%d replica=%s"
+        .formatted(machine.raftServer.name, appliedIndex, replica);
   }
 
   /** Offers the command to every server, which covers whatever a real router might try. */
@@ -173,24 +158,5 @@ final class ServerProcess {
             answer.accept(
                 CommandResults.buildRejection(
                     RESULT_CODE_COMMIT_UNKNOWN, "No leader of shard=%d answered.", shardIndex)));
-  }
-
-  private void flushStateAfterRemoval() {
-    if (raft != null) {
-      Voters appliedVoters = disk.getVotersAt(raft.getAppliedIndex());
-      if (!appliedVoters.isJoint() && !appliedVoters.equals(disk.getVotersAt(disk.snapshotIndex))) {
-        flushState();
-      }
-    }
-  }
-
-  private void flushState() {
-    disk.syncLog();
-    disk.flushedState = saveStore().createCopy();
-    if (raft != null && raft.getAppliedIndex() > disk.snapshotIndex) {
-      disk.snapshotIndex = raft.getAppliedIndex();
-      disk.committedIndex = Math.max(disk.committedIndex, disk.snapshotIndex);
-      disk.successors = Map.of();
-    }
   }
 }

@@ -12,6 +12,7 @@ import dev.baton.core.port.StatusQueryResult;
 import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.AttemptStatus;
 import dev.baton.protocol.ProviderRequest;
+import dev.baton.simulation.raft.Scheduler;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

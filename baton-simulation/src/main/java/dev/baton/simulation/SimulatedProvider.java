@@ -18,6 +18,7 @@ import dev.baton.core.port.StatusQueryResult;
 import dev.baton.protocol.AttemptStatus;
 import dev.baton.protocol.Outcome;
 import dev.baton.protocol.StepResult;
+import dev.baton.simulation.raft.Scheduler;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -91,7 +92,7 @@ final class SimulatedProvider {
   void transmitCall(ProviderCall call, Consumer<AttemptStatus> reply) {
     int maxLateMillis = kind.deduplicates ? MAX_DEDUPLICATED_DELIVERY_MILLIS : MAX_DELIVERY_MILLIS;
     pathsInTransit.add(call.request().getPath());
-    scheduler.schedule(
+    scheduler.scheduleTask(
         scheduler.drawInt(1, scheduler.drawBoolean(0.05) ? maxLateMillis : 10),
         () -> {
           pathsInTransit.remove(call.request().getPath());
@@ -107,7 +108,7 @@ final class SimulatedProvider {
     if (application == null || isLookupLagging) {
       return new StatusQueryResult.NotFound();
     }
-    return scheduler.getMillis() < application.completedAtMillis()
+    return scheduler.getNowMillis() < application.completedAtMillis()
         ? new StatusQueryResult.InProgress()
         : new StatusQueryResult.Completed(
             StepResult.newBuilder().setOutcome(application.outcome()).build());
@@ -119,7 +120,7 @@ final class SimulatedProvider {
       reply.accept(ATTEMPT_STATUS_NOT_APPLIED);
     } else if (earlier == null) {
       applyCall(call, reply);
-    } else if (scheduler.getMillis() < earlier.completedAtMillis()) {
+    } else if (scheduler.getNowMillis() < earlier.completedAtMillis()) {
       reply.accept(ATTEMPT_STATUS_UNKNOWN);
     } else if (scheduler.drawBoolean(0.2)) {
       // A validation error that precedes the key lookup, and says nothing about the stored result.
@@ -144,8 +145,9 @@ final class SimulatedProvider {
     int latencyMillis = scheduler.drawInt(1, scheduler.drawBoolean(0.1) ? 4_000 : 400);
     applicationsByKey.put(
         call.effectKey(),
-        new Application(outcome, scheduler.getMillis(), scheduler.getMillis() + latencyMillis));
-    scheduler.schedule(
+        new Application(
+            outcome, scheduler.getNowMillis(), scheduler.getNowMillis() + latencyMillis));
+    scheduler.scheduleTask(
         latencyMillis,
         () -> reply.accept(isDeclined ? ATTEMPT_STATUS_DECLINED : ATTEMPT_STATUS_SUCCEEDED));
   }
@@ -155,7 +157,7 @@ final class SimulatedProvider {
     boolean isExpired =
         expiresKeys
             && application != null
-            && scheduler.getMillis() > application.arrivedAtMillis() + KEY_RETENTION.toMillis();
+            && scheduler.getNowMillis() > application.arrivedAtMillis() + KEY_RETENTION.toMillis();
     return isExpired ? null : application;
   }
 }

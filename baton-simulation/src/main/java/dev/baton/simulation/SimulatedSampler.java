@@ -12,7 +12,7 @@ record SimulatedSampler(Cluster cluster, int localRegion) implements PeerSampler
   public List<PeerSampler.ClockSample> getClockSamples() {
     List<PeerSampler.ClockSample> samples = new ArrayList<>();
     for (int region : Network.getPeers(localRegion)) {
-      Machine machine = cluster.machines.get(cluster.mover.getAssignment().newIds().get(region));
+      Machine machine = cluster.listVoters().get(region);
       if (!machine.getServer().thread.isStopped() && !cluster.network.isCut(region, localRegion)) {
         long wallMillis = machine.getWallTime().toEpochMilli();
         samples.add(

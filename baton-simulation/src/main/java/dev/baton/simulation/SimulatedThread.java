@@ -1,5 +1,6 @@
 package dev.baton.simulation;
 
+import dev.baton.simulation.raft.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Executor;
@@ -21,7 +22,7 @@ final class SimulatedThread implements Executor {
   }
 
   void schedule(long delayMillis, Runnable action) {
-    scheduler.schedule(
+    scheduler.scheduleTask(
         delayMillis,
         () -> {
           backlog.add(action);
@@ -39,8 +40,8 @@ final class SimulatedThread implements Executor {
   }
 
   void pause(long durationMillis) {
-    pausedUntilMillis = Math.max(pausedUntilMillis, scheduler.getMillis() + durationMillis);
-    scheduler.schedule(durationMillis, this::runBacklog);
+    pausedUntilMillis = Math.max(pausedUntilMillis, scheduler.getNowMillis() + durationMillis);
+    scheduler.scheduleTask(durationMillis, this::runBacklog);
   }
 
   void stop() {
@@ -52,7 +53,7 @@ final class SimulatedThread implements Executor {
   }
 
   private void runBacklog() {
-    while (!isStopped && !backlog.isEmpty() && scheduler.getMillis() >= pausedUntilMillis) {
+    while (!isStopped && !backlog.isEmpty() && scheduler.getNowMillis() >= pausedUntilMillis) {
       backlog.remove().run();
     }
   }

@@ -11,6 +11,9 @@ import dev.baton.core.state.Task;
 import dev.baton.core.state.TaskTable;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.HistoryEvent;
+import dev.baton.simulation.raft.InvariantViolation;
+import dev.baton.simulation.raft.Scheduler;
+import dev.baton.simulation.raft.SimulatedServer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -67,10 +70,10 @@ public final class Simulation {
     Simulation simulation = new Simulation(seed);
     try {
       return simulation.runPhases();
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | InvariantViolation e) {
       throw new IllegalStateException(
           "seed=%d failed at time_millis=%d. Replay it with `make simulate FIRST_SEED=%d SEED_COUNT=1`."
-              .formatted(seed, simulation.scheduler.getMillis(), seed),
+              .formatted(seed, simulation.scheduler.getNowMillis(), seed),
           e);
     }
   }
@@ -150,9 +153,9 @@ public final class Simulation {
     }
     FinalStateChecker.checkErasure(cluster.committedLog, clients.getTaskIds());
     return new Summary(
-        scheduler.getEventCount(),
-        cluster.committedLog.getElectionCount(),
-        cluster.mover.getMoveCount(),
+        scheduler.getTaskCount(),
+        cluster.raft.getElectionCount(),
+        cluster.raft.moves.finishedMoveCount,
         cluster.providers.values().stream().mapToInt(SimulatedProvider::getApplicationCount).sum(),
         cluster.committedLog.getAppliedKinds(),
         resetCount,
@@ -173,7 +176,7 @@ public final class Simulation {
     // Only a shard with many live tasks sends samples.
     double startProbability = scheduler.drawBoolean(0.15) ? 0.3 : 0.1;
     clients.startTask();
-    while (scheduler.getMillis() < FAULT_PHASE_MILLIS) {
+    while (scheduler.getNowMillis() < FAULT_PHASE_MILLIS) {
       scheduleWithinStep(faultProbability, faults::injectFault);
       scheduleWithinStep(startProbability, clients::startTask);
       scheduleWithinStep(0.03, () -> operator.stopTaskConditionally(drawTaskId()));
@@ -183,12 +186,13 @@ public final class Simulation {
       scheduleWithinStep(0.3, operator::resumeWork);
       scheduleWithinStep(1, clients::readStatus);
       if (cluster.mode == Mode.MOVING_REPLICAS) {
-        scheduleWithinStep(0.1, cluster.mover::startMove);
-        scheduleWithinStep(0.1, faults::injectFaultAtRemovedLeader);
+        scheduleWithinStep(0.1, cluster::startMove);
       }
       scheduler.runFor(STEP_MILLIS);
     }
     cluster.network.setFaultProbability(0);
+    scheduler.runFor(STEP_MILLIS);
+    faults.repairFaults();
     scheduler.runFor(FaultInjector.MAX_DURATION_MILLIS);
   }
 
@@ -224,19 +228,19 @@ public final class Simulation {
 
   private void restartServers(Duration historyRetention) {
     cluster.historyRetention = historyRetention;
-    cluster.machines.forEach(Machine::killServer);
-    cluster.machines.forEach(Machine::startServer);
+    cluster.raft.servers.forEach(SimulatedServer::crashProcess);
+    cluster.raft.servers.forEach(SimulatedServer::startProcess);
   }
 
   private void scheduleWithinStep(double probability, Runnable action) {
     if (scheduler.drawBoolean(probability)) {
-      scheduler.schedule(scheduler.drawInt(0, STEP_MILLIS), action);
+      scheduler.scheduleTask(scheduler.drawInt(0, STEP_MILLIS), action);
     }
   }
 
   private void waitUntil(BooleanSupplier condition, Runnable actionPerStep) {
-    long deadlineMillis = scheduler.getMillis() + RECOVERY_TIMEOUT_MILLIS;
-    while (!condition.getAsBoolean() && scheduler.getMillis() < deadlineMillis) {
+    long deadlineMillis = scheduler.getNowMillis() + RECOVERY_TIMEOUT_MILLIS;
+    while (!condition.getAsBoolean() && scheduler.getNowMillis() < deadlineMillis) {
       actionPerStep.run();
       scheduler.runFor(STEP_MILLIS);
     }
@@ -251,8 +255,8 @@ public final class Simulation {
 
   private boolean areReplicasCurrent() {
     long committedIndex = cluster.committedLog.getStore().getAppliedIndex();
-    return !cluster.mover.getAssignment().isJoint()
-        && cluster.listAssignedMachines().stream()
+    return !cluster.raft.moves.isMoving(0)
+        && cluster.listVoters().stream()
             .allMatch(machine -> machine.getServer().getAppliedIndex() >= committedIndex);
   }
 

@@ -23,7 +23,10 @@ final class AppliedEntries {
   private final @Nullable Entry lastEntry;
 
   private AppliedEntries(
-      @Nullable AppliedEntries previous, @Nullable Entry lastEntry, Snapshot descriptor, long digest) {
+      @Nullable AppliedEntries previous,
+      @Nullable Entry lastEntry,
+      Snapshot descriptor,
+      long digest) {
     this.previous = previous;
     this.lastEntry = lastEntry;
     this.descriptor = descriptor;

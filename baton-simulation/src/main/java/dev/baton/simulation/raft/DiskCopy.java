@@ -8,4 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param files null unless the disk runs the real log
  */
-record DiskCopy(List<@Nullable ShardImage> images, List<ShardRecord> records, @Nullable SimulatedSegmentStore files) {}
+record DiskCopy(
+    List<@Nullable ShardImage> images,
+    List<ShardRecord> records,
+    @Nullable SimulatedSegmentStore files) {}

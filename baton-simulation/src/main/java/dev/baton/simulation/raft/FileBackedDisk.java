@@ -1,12 +1,12 @@
 package dev.baton.simulation.raft;
 
-import java.util.function.IntPredicate;
-import dev.baton.raft.HardState;
 import dev.baton.raft.Entry;
+import dev.baton.raft.HardState;
 import dev.baton.raft.StoredLog;
 import dev.baton.raft.Write;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
@@ -70,9 +70,8 @@ final class FileBackedDisk extends SimulatedDisk {
         }
       }
     }
-    if (!matchesImages(recovered)) for (int i=0;i<images.length;i++) if (images[i]!=null && !images[i].isRecoveredAs(recovered.get(i))) cluster.trace(server,"DBG "+images[i].recoverLog()+"\nDBG "+recovered.get(i).recoverLog());//DBG
- checkRecovery(matchesImages(recovered), "is no prefix of its writes");
- adoptLog(recovered);
+    checkRecovery(matchesImages(recovered), "is no prefix of its writes");
+    adoptLog(recovered);
   }
 
   @Override
@@ -117,7 +116,9 @@ final class FileBackedDisk extends SimulatedDisk {
     adoptLog(recovered);
   }
 
-  /** The marker file covers all shards, so the real log cannot vouch for some of a returned copy. */
+  /**
+   * The marker file covers all shards, so the real log cannot vouch for some of a returned copy.
+   */
   @Override
   void setMarkers(IntPredicate shardFilter) {}
 
@@ -145,7 +146,15 @@ final class FileBackedDisk extends SimulatedDisk {
     if (write instanceof Write.SaveHardState save) {
       HardState earlier = images[shard].hardState;
       HardState later = save.hardState();
-      parts.add(new Write.SaveHardState(shard, new HardState(later.term(), later.votedFor(), later.commitIndex(), earlier.hasLostRecords(), earlier.lossTerms())));
+      parts.add(
+          new Write.SaveHardState(
+              shard,
+              new HardState(
+                  later.term(),
+                  later.votedFor(),
+                  later.commitIndex(),
+                  earlier.hasLostRecords(),
+                  earlier.lossTerms())));
     }
     parts.add(write);
     return parts;

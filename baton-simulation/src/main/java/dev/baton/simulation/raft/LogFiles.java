@@ -1,6 +1,5 @@
 package dev.baton.simulation.raft;
 
-import dev.baton.storage.log.EntryRelocator;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
@@ -12,9 +11,10 @@ import dev.baton.raft.Payload;
 import dev.baton.raft.StoredLog;
 import dev.baton.raft.Write;
 import dev.baton.storage.log.EntryPayload;
+import dev.baton.storage.log.EntryRelocator;
+import dev.baton.storage.log.Marker;
 import dev.baton.storage.log.ShardLog;
 import dev.baton.storage.log.SharedLog;
-import dev.baton.storage.log.Marker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogFiles implements AutoCloseable {
   private static final int MAX_SEGMENT_BYTES = 2_048;
- private static final int RELOCATION_INTERVAL_BYTES = 256;
+  private static final int RELOCATION_INTERVAL_BYTES = 256;
 
   /** A write that starts a segment makes nine changes, so some crashes follow the last one. */
   private static final int MAX_CHANGE_COUNT_BEFORE_CRASH = 9;
@@ -46,7 +46,7 @@ final class LogFiles implements AutoCloseable {
   private final List<Payload> payloads = new ArrayList<>();
 
   private SimulatedSegmentStore store;
-  
+
   private @Nullable Marker marker;
   private @Nullable SharedLog log;
 
@@ -146,11 +146,12 @@ final class LogFiles implements AutoCloseable {
   /** As in the server, the entry at {@code index} stays. */
   void releaseEntries(int shard, long index) {
     getShardLog(shard).truncatePrefix(index);
- runOperation(new EntryRelocator(getLog(), RELOCATION_INTERVAL_BYTES)::relocateEntries);
+    runOperation(new EntryRelocator(getLog(), RELOCATION_INTERVAL_BYTES)::relocateEntries);
     runOperation(() -> getLog().deleteSegmentsBefore(getLog().getRetainedPosition()));
   }
 
-  void discardLog(int shard) { runOperation(getShardLog(shard)::discardLog);
+  void discardLog(int shard) {
+    runOperation(getShardLog(shard)::discardLog);
   }
 
   @Override

@@ -47,7 +47,8 @@ public final class MoveController {
 
   /** Replaces the record with one from a restored disk. */
   void restoreRecord(int shard, ShardRecord record) {
-    records[shard] = new ShardRecord(records[shard].version() + 1, record.assignment(), record.targetNames());
+    records[shard] =
+        new ShardRecord(records[shard].version() + 1, record.assignment(), record.targetNames());
     isCancelled[shard] = false;
   }
 
@@ -64,7 +65,9 @@ public final class MoveController {
 
   /** The old replicas are kept until each new voter has its state. */
   void finishMove(int shard, Assignment assignment) {
-    if (isMoving(shard) && !cluster.checkers.get(shard).isRecovering() && assignment.voterNames().equals(getExpectedVoters(shard))
+    if (isMoving(shard)
+        && !cluster.checkers.get(shard).isRecovering()
+        && assignment.voterNames().equals(getExpectedVoters(shard))
         && assignment.voterNames().stream().allMatch(name -> hasState(name, shard))) {
       cluster.checkers.get(shard).checkAssignment(assignment);
       records[shard] = new ShardRecord(records[shard].version() + 1, assignment, null);

@@ -1,9 +1,9 @@
 package dev.baton.simulation.raft;
 
-import java.util.Arrays;
 import dev.baton.raft.Configuration;
 import dev.baton.raft.Entry;
 import dev.baton.raft.Message;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -154,7 +154,8 @@ final class PromiseChecker {
       SimulatedServer sender, SimulatedServer recipient, long term, long index) {
     SimulatedReplica process = recipient.replicas[shard];
     // The recipient may have forgotten the term, or the sender may be a learner.
-    boolean canBeCounted = process != null && process.claimedTerm == term && !log.isRecovering() && isMember(sender);
+    boolean canBeCounted =
+        process != null && process.claimedTerm == term && !log.isRecovering() && isMember(sender);
     lastPromises[sender.id] =
         canBeCounted ? new OpenPromise(recipient, process, term, index) : null;
   }

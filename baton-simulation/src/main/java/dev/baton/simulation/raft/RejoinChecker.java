@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class RejoinChecker {
   /** One process's rejoin, which began when {@code lastChange} was the last committed change. */
-  private record Rejoin(long startMillis,
+  private record Rejoin(
+      long startMillis,
       @Nullable Entry lastChange,
       Set<Long> nonces,
       Set<String> answeredNames,
@@ -39,7 +40,9 @@ final class RejoinChecker {
     rejoinsByName.put(
         server.name,
         new Rejoin(
-            nowMillis, log.getLastChange(), new HashSet<>(),
+            nowMillis,
+            log.getLastChange(),
+            new HashSet<>(),
             new HashSet<>(Set.of(server.name)),
             new HashMap<>()));
   }
@@ -48,7 +51,9 @@ final class RejoinChecker {
     switch (message.body()) {
       case Message.PositionQuery query -> getRejoin(sender).nonces().add(query.nonce());
       case Message.CopyRequest request ->
-          getRejoin(sender).targetByRequestId().put(request.requestId(), request.target().position());
+          getRejoin(sender)
+              .targetByRequestId()
+              .put(request.requestId(), request.target().position());
       case Message.CopiedEntries copied when !copied.entries().isEmpty() && !log.hasHadLoss() -> {
         LogPosition target = getRejoin(recipient).targetByRequestId().get(copied.requestId());
         if (target != null && !log.isPrefix(copied.entries().getLast().getPosition(), target)) {
@@ -73,7 +78,8 @@ final class RejoinChecker {
     var memberNames = new HashSet<String>();
     Stream.of(voters.voterNames(), voters.oldVoterNames(), voters.nextVoterNames())
         .forEach(memberNames::addAll);
-    if (log.isStableSince(rejoin.startMillis()) && Objects.equals(rejoin.lastChange(), log.getLastChange())
+    if (log.isStableSince(rejoin.startMillis())
+        && Objects.equals(rejoin.lastChange(), log.getLastChange())
         && memberNames.contains(server.name)
         && !rejoin.answeredNames().containsAll(memberNames)) {
       throw new InvariantViolation(

@@ -1,12 +1,12 @@
 package dev.baton.simulation.raft;
 
-import java.util.Collections;
 import dev.baton.raft.Configuration;
 import dev.baton.raft.Envelope;
 import dev.baton.raft.Message;
 import dev.baton.raft.Replica;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,7 +25,9 @@ public final class ServerFaults {
     REBOOT,
     POWER_LOSS,
     DISK_ROLLBACK,
-    DISK_LOSS, DISK_RETURN, PAUSE,
+    DISK_LOSS,
+    DISK_RETURN,
+    PAUSE,
     REPLICA_RESTART,
     SLOW_DISK,
     ISOLATION,
@@ -81,9 +83,9 @@ public final class ServerFaults {
       enabledFaults.add(Fault.ELECTION);
     }
     if (cluster.checkers.getFirst().hasHadLoss()) {
- enabledFaults.addAll(Collections.nCopies(enabledFaults.size(), Fault.DISK_RETURN));
-}
- maxGapMillis = gapFactor * (int) Scheduler.drawValue(random, 200, 600, 1_500);
+      enabledFaults.addAll(Collections.nCopies(enabledFaults.size(), Fault.DISK_RETURN));
+    }
+    maxGapMillis = gapFactor * (int) Scheduler.drawValue(random, 200, 600, 1_500);
     maxDurationMillis = (int) Scheduler.drawValue(random, 100, 700, 2_000);
     trigger =
         MESSAGE_TYPES
@@ -148,7 +150,8 @@ public final class ServerFaults {
         boolean mustBeIntact = isVoter || (image != null && record.containsServer(server.name));
         if ((mustBeIntact || (image != null && server.equals(damagedServer)))
             && (image == null
-                || !image.hasState() || !isAfterLoss(shard, image)
+                || !image.hasState()
+                || !isAfterLoss(shard, image)
                 || image.hardState.hasLostRecords()
                 || (!image.hasMarker && (requiresMarkers || server.equals(damagedServer))))) {
           return false;
@@ -254,8 +257,11 @@ public final class ServerFaults {
               random.nextInt(4) == 0 ? cluster.servers : List.of(server, peer),
               SimulatedDisk::clearMarkers);
       case DISK_ROLLBACK -> damageDisk(server, SimulatedDisk::loseRecords);
-      case DISK_RETURN -> server.disk.lostCopies.isEmpty() ? () -> {} : damageDisk(server, SimulatedDisk::returnLostCopy);
- case DISK_LOSS -> damageDisk(server, SimulatedDisk::eraseData);
+      case DISK_RETURN ->
+          server.disk.lostCopies.isEmpty()
+              ? () -> {}
+              : damageDisk(server, SimulatedDisk::returnLostCopy);
+      case DISK_LOSS -> damageDisk(server, SimulatedDisk::eraseData);
       case PAUSE -> {
         server.setPaused(true);
         yield () -> server.setPaused(false);

@@ -1,6 +1,5 @@
 package dev.baton.simulation.raft;
 
-import dev.baton.raft.LossTerms;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.FormatMethod;
@@ -10,6 +9,7 @@ import dev.baton.raft.Configuration;
 import dev.baton.raft.Entry;
 import dev.baton.raft.Event;
 import dev.baton.raft.LogPosition;
+import dev.baton.raft.LossTerms;
 import dev.baton.raft.Snapshot;
 import dev.baton.raft.Write;
 import java.util.ArrayList;
@@ -62,10 +62,10 @@ final class ShardChecker {
   private Configuration committedVoters;
   private @Nullable Entry lastChange;
   private int electionCount;
- private @Nullable Loss openLoss;
+  private @Nullable Loss openLoss;
   private boolean isLossAccepted;
   private long lossMillis = -1;
- private long recoveryMillis = -1;
+  private long recoveryMillis = -1;
 
   /** The index of the first command after the last loss, or 0 before any loss. */
   private long recoveryIndex;
@@ -132,7 +132,8 @@ final class ShardChecker {
   boolean isCommitted(AppliedEntries entries) {
     long index = entries.getIndex();
     return index == 0
-        || (index <= commits.size() && commits.get((int) index - 1).prefix().digest == entries.digest);
+        || (index <= commits.size()
+            && commits.get((int) index - 1).prefix().digest == entries.digest);
   }
 
   boolean isRecovering() {
@@ -140,9 +141,11 @@ final class ShardChecker {
   }
 
   /** Returns whether the committed log has been the same since {@code startMillis}. */
- boolean isStableSince(long startMillis) { return !isRecovering() && startMillis > recoveryMillis; }
+  boolean isStableSince(long startMillis) {
+    return !isRecovering() && startMillis > recoveryMillis;
+  }
 
- boolean hasHadLoss() {
+  boolean hasHadLoss() {
     return lossMillis >= 0;
   }
 
@@ -153,7 +156,8 @@ final class ShardChecker {
     }
     long snapshotIndex = image.snapshot.position().index();
     return snapshotIndex >= recoveryIndex
-        ? snapshotIndex > commits.size() || !commits.get((int) snapshotIndex - 1).prefix().descriptor.equals(image.snapshot)
+        ? snapshotIndex > commits.size()
+            || !commits.get((int) snapshotIndex - 1).prefix().descriptor.equals(image.snapshot)
         : !getCommittedEntry(recoveryIndex).equals(image.findEntry(recoveryIndex));
   }
 
@@ -214,7 +218,8 @@ final class ShardChecker {
   /** Checks a store that applies new commands or serves reads. */
   void checkState(SimulatedServer server, AppliedEntries entries) {
     if (!isCommitted(entries)) {
-      throw createViolation("CommittedState", "%s uses a store at %s", server.name, entries.descriptor);
+      throw createViolation(
+          "CommittedState", "%s uses a store at %s", server.name, entries.descriptor);
     }
   }
 
@@ -226,7 +231,9 @@ final class ShardChecker {
   }
 
   private boolean isProposedAfterLoss(Entry entry) {
-    return entry.payload() instanceof Command command ? command.proposedAtMillis > lossMillis : !hasHadLoss();
+    return entry.payload() instanceof Command command
+        ? command.proposedAtMillis > lossMillis
+        : !hasHadLoss();
   }
 
   private void addCommit(AppliedEntries prefix, long term) {
@@ -242,29 +249,40 @@ final class ShardChecker {
   private void endRecovery(Loss loss, SimulatedServer leader, AppliedEntries entries) {
     cluster.trace(leader, "ends the recovery of shard " + shard + " at " + entries.descriptor);
     if (loss.needsAcceptance() && !isLossAccepted) {
- throw createViolation("AcceptedLoss", "%s continues without the operator", leader.name); }
- AppliedEntries survivors = loss.survivingEntries();
+      throw createViolation("AcceptedLoss", "%s continues without the operator", leader.name);
+    }
+    AppliedEntries survivors = loss.survivingEntries();
     if (entries.getPrefix(survivors.getIndex()).digest != survivors.digest) {
-      throw createViolation("SurvivingEntries", "%s continues without %s", leader.name, survivors.descriptor);
+      throw createViolation(
+          "SurvivingEntries", "%s continues without %s", leader.name, survivors.descriptor);
     }
     AppliedEntries lastOldCommand = findLastCommand(getCommittedEntries());
     long lastTerm = findLastCommand(entries).descriptor.position().term();
-    LossTerms reported = reportedLossByTerm.getOrDefault(entries.getLastEntry().term(), LossTerms.NONE);
-    boolean isCommandLost = entries.getPrefix(lastOldCommand.getIndex()).digest != lastOldCommand.digest;
-    long reportedTerm = loss.needsAcceptance() ? reported.acceptedTerm() : Math.max(reported.acceptedTerm(), reported.possibleTerm());
+    LossTerms reported =
+        reportedLossByTerm.getOrDefault(entries.getLastEntry().term(), LossTerms.NONE);
+    boolean isCommandLost =
+        entries.getPrefix(lastOldCommand.getIndex()).digest != lastOldCommand.digest;
+    long reportedTerm =
+        loss.needsAcceptance()
+            ? reported.acceptedTerm()
+            : Math.max(reported.acceptedTerm(), reported.possibleTerm());
     if (loss.isReported() && isCommandLost && reportedTerm < lastTerm) {
-      throw createViolation("ReportedLoss", "%s got %s after a command of term=%d", leader.name, reported, lastTerm);
+      throw createViolation(
+          "ReportedLoss", "%s got %s after a command of term=%d", leader.name, reported, lastTerm);
     }
-    openLoss = null; recoveryMillis = cluster.scheduler.getNowMillis();
+    openLoss = null;
+    recoveryMillis = cluster.scheduler.getNowMillis();
     recoveryIndex = entries.getIndex();
     commits.clear();
     entries.listPrefixes().forEach(prefix -> addCommit(prefix, entries.getLastEntry().term()));
   }
 
   /** Returns the prefix that ends with the last command from before the loss. */
- private AppliedEntries findLastCommand(AppliedEntries entries) {
+  private AppliedEntries findLastCommand(AppliedEntries entries) {
     AppliedEntries prefix = entries;
-    while (prefix.getIndex() > 0 && (prefix.getLastEntry().payload() instanceof Configuration || isProposedAfterLoss(prefix.getLastEntry()))) {
+    while (prefix.getIndex() > 0
+        && (prefix.getLastEntry().payload() instanceof Configuration
+            || isProposedAfterLoss(prefix.getLastEntry()))) {
       prefix = prefix.getPrefix(prefix.getIndex() - 1);
     }
     return prefix;
@@ -274,7 +292,8 @@ final class ShardChecker {
     electionCount++;
     String otherName = leaderNameByTerm.put(term, leader.name);
     if (otherName != null) {
-      throw createViolation("ElectionSafety", "%s and %s won term=%d", otherName, leader.name, term);
+      throw createViolation(
+          "ElectionSafety", "%s and %s won term=%d", otherName, leader.name, term);
     }
     ShardImage image = leader.disk.images[shard];
     predecessorByTerm.put(term, image.getLastPosition());
@@ -289,7 +308,6 @@ final class ShardChecker {
     if (image.hardState.term() == term && !leader.name.equals(image.hardState.votedFor())) {
       throw createViolation("DurablePromise", "%s won with %s", leader.name, image.hardState);
     }
-    
   }
 
   void checkLeadership(SimulatedServer leader, Event.Elected election) {
@@ -311,7 +329,9 @@ final class ShardChecker {
 
   /** Checks a write that is about to become durable in {@code image}. */
   void checkWrite(ShardImage image, Write write) {
-    if (write instanceof Write.SaveSnapshot save && save.discardsEntries()) {
+    if (write instanceof Write.SaveSnapshot save
+        && save.discardsEntries()
+        && !predatesLoss(image)) {
       Entry lastEntry = image.findEntry(save.snapshot().position().index());
       if (lastEntry != null
           && lastEntry.getPosition().equals(save.snapshot().position())
@@ -322,7 +342,8 @@ final class ShardChecker {
       // Its holder can campaign, so a rejoining replica must be able to learn of the new voters.
       for (Entry entry : append.entries()) {
         if (entry.payload() instanceof Configuration voters
-            && voters.isJoint() && !isRecovering()
+            && voters.isJoint()
+            && !isRecovering()
             && !announcedVoters.contains(voters.voterNames())) {
           throw createViolation("AnnouncedVoters", "No committed entry announces %s", entry);
         }
@@ -337,14 +358,21 @@ final class ShardChecker {
     }
   }
 
-  void checkSnapshot(Snapshot snapshot) { if (!isRecovering()) { checkCommittedVoters("CommittedSnapshot", snapshot.position(), snapshot.configuration()); }
+  void checkSnapshot(Snapshot snapshot) {
+    if (!isRecovering()) {
+      checkCommittedVoters("CommittedSnapshot", snapshot.position(), snapshot.configuration());
+    }
   }
 
   /** A reported change must be committed, and so must no later one. */
   void checkAssignment(Assignment assignment) {
-    var configuration = new Configuration(assignment.voterNames()).withLineage(assignment.lineage());
+    var configuration =
+        new Configuration(assignment.voterNames()).withLineage(assignment.lineage());
     checkCommittedVoters("CurrentAssignment", assignment.position(), configuration);
-    checkCommittedVoters("CurrentAssignment", commits.getLast().entry().getPosition(), configuration.withLineage(committedVoters.lineage()));
+    checkCommittedVoters(
+        "CurrentAssignment",
+        commits.getLast().entry().getPosition(),
+        configuration.withLineage(committedVoters.lineage()));
   }
 
   /**
@@ -352,11 +380,16 @@ final class ShardChecker {
    * processes. This finds a lost entry without waiting for the faults that would expose it.
    */
   void checkElectableLogs() {
-    if (commits.isEmpty() || isRecovering()) { return; }
+    if (commits.isEmpty() || isRecovering()) {
+      return;
+    }
     Entry lastCommitted = commits.getLast().entry();
     for (SimulatedServer candidate : cluster.servers) {
       ShardImage image = candidate.disk.images[shard];
-      if (image == null || !image.hasMarker || image.coversEntry(lastCommitted) || predatesLoss(image)) {
+      if (image == null
+          || !image.hasMarker
+          || image.coversEntry(lastCommitted)
+          || predatesLoss(image)) {
         continue;
       }
       Configuration voters = image.getConfiguration();

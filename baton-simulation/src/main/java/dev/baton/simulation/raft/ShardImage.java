@@ -14,14 +14,13 @@ import org.jspecify.annotations.Nullable;
 
 /** What one server's disk durably holds of one shard. */
 final class ShardImage {
-  
 
   HardState hardState;
   Snapshot snapshot;
   boolean hasMarker;
 
   /** The entries that the state store includes. */
- AppliedEntries storedEntries = AppliedEntries.EMPTY;
+  AppliedEntries storedEntries = AppliedEntries.EMPTY;
 
   InMemoryStateStore store = new InMemoryStateStore();
 
@@ -48,7 +47,8 @@ final class ShardImage {
 
   /** A log that was found damaged reports that at each recovery, until a marker describes it. */
   boolean hasSamePromises(ShardImage recovered) {
-    boolean isLost = hardState.hasLostRecords() || (!hasMarker && recovered.hardState.hasLostRecords());
+    boolean isLost =
+        hardState.hasLostRecords() || (!hasMarker && recovered.hardState.hasLostRecords());
     return hardState.withLostRecords(isLost).equals(recovered.hardState)
         && snapshot.equals(recovered.snapshot)
         && getLastPosition().equals(recovered.getLastPosition());
@@ -171,7 +171,8 @@ final class ShardImage {
       throw new InvariantViolation("MonotonicHardState", newState + " replaces " + hardState);
     }
     hardState = newState;
- hasMarker &= !newState.hasLostRecords(); }
+    hasMarker &= !newState.hasLostRecords();
+  }
 
   private void truncateSuffix(long lastRetainedIndex) {
     entries.subList((int) (lastRetainedIndex - basePosition.index()), entries.size()).clear();

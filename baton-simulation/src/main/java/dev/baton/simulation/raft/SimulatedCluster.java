@@ -1,11 +1,10 @@
 package dev.baton.simulation.raft;
 
-import dev.baton.raft.LineagePosition;
 import dev.baton.raft.Assignment;
 import dev.baton.raft.Entry;
 import dev.baton.raft.Envelope;
 import dev.baton.raft.Event;
-import dev.baton.raft.LogPosition;
+import dev.baton.raft.LineagePosition;
 import dev.baton.raft.Output;
 import dev.baton.raft.RaftOptions;
 import dev.baton.raft.RequestResult;
@@ -48,9 +47,9 @@ public final class SimulatedCluster implements AutoCloseable {
   public double gossipProbability = 1;
 
   /** How many logs and stores were set aside. */
- int divergenceCount;
+  int divergenceCount;
 
- final SplittableRandom random;
+  final SplittableRandom random;
   public final RaftOptions options;
   final long tickMillis;
   final int shardCount;
@@ -60,7 +59,7 @@ public final class SimulatedCluster implements AutoCloseable {
   final List<PromiseChecker> promiseCheckers = new ArrayList<>();
   final List<RejoinChecker> rejoinCheckers = new ArrayList<>();
 
-  SimulatedCluster(
+  public SimulatedCluster(
       long seed,
       RaftOptions options,
       long tickMillis,
@@ -75,7 +74,7 @@ public final class SimulatedCluster implements AutoCloseable {
    *
    * @param hasLogFiles the disks run the real log, which is slower than the model
    */
-  public SimulatedCluster(
+  SimulatedCluster(
       long seed,
       RaftOptions options,
       long tickMillis,
@@ -106,7 +105,7 @@ public final class SimulatedCluster implements AutoCloseable {
       servers.add(new SimulatedServer(this, id, hasLogFiles));
     }
     servers.forEach(server -> server.disk.createShards());
- scheduler.repeatTask(MAINTENANCE_INTERVAL_MILLIS, this::runMaintenance);
+    scheduler.repeatTask(MAINTENANCE_INTERVAL_MILLIS, this::runMaintenance);
   }
 
   public SimulatedServer getServer(String name) {
@@ -180,12 +179,17 @@ public final class SimulatedCluster implements AutoCloseable {
     }
   }
 
-  /** Returns the highest index that the state stores of two voters include. */ long getReleasableIndex(int shard, LineagePosition committed) {
+  /** Returns the highest index that the state stores of two voters include. */
+  long getReleasableIndex(int shard, LineagePosition committed) {
     long highestIndex = 0;
     long secondIndex = 0;
     for (String name : moves.getRecord(shard).assignment().voterNames()) {
       ShardImage image = getServer(name).disk.images[shard];
-      long index = image == null || image.storedEntries.descriptor.getLineagePosition().conflictsWith(committed) ? 0 : image.getStoreIndex();
+      long index =
+          image == null
+                  || image.storedEntries.descriptor.getLineagePosition().conflictsWith(committed)
+              ? 0
+              : image.getStoreIndex();
       secondIndex = Math.max(secondIndex, Math.min(highestIndex, index));
       highestIndex = Math.max(highestIndex, index);
     }
@@ -224,13 +228,15 @@ public final class SimulatedCluster implements AutoCloseable {
       boolean receivesRecord = random.nextDouble() < gossipProbability;
       for (int shard = 0; shard < shardCount; shard++) {
         server.discardCopyIfDiverged(shard);
- if (receivesRecord) {
+        if (receivesRecord) {
           server.refreshRecord(shard);
         }
         SimulatedReplica replica = server.replicas[shard];
         if (replica != null) {
           replica.advanceDownload();
-          if (replica.leaderTerm != 0 && replica.application.canChangeVoters() && !checkers.get(shard).isRecovering()) {
+          if (replica.leaderTerm != 0
+              && replica.application.canChangeVoters()
+              && !checkers.get(shard).isRecovering()) {
             moves.requestChange(replica.replica);
           }
         }

@@ -1,16 +1,17 @@
 package dev.baton.simulation.raft;
 
-import dev.baton.raft.HardState;
-import java.util.function.IntPredicate;
-import java.util.Collections;
 import static java.util.Objects.requireNonNull;
+
 import dev.baton.raft.Entry;
+import dev.baton.raft.HardState;
 import dev.baton.raft.Output;
 import dev.baton.raft.StoredLog;
 import dev.baton.raft.Write;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,24 +33,23 @@ public sealed class SimulatedDisk permits FileBackedDisk {
   private final LongConsumer syncListener;
   private @Nullable DiskCopy backup;
 
- /** The copies that hold entries which a loss may have given up. */
- final List<DiskCopy> lostCopies = new ArrayList<>();
+  /** The copies that hold entries which a loss may have given up. */
+  final List<DiskCopy> lostCopies = new ArrayList<>();
 
   private @Nullable List<Runnable> heldReads;
   private long lastBatchId;
   private boolean isSyncing;
   private boolean isStalled;
   private int crashCount;
-  
 
   SimulatedDisk(SimulatedCluster cluster, SimulatedServer server, LongConsumer syncListener) {
     this.server = server;
     this.cluster = cluster;
     this.syncListener = syncListener;
     images = new ShardImage[cluster.shardCount];
-    
+
     records = cluster.initialRecords.clone();
-    }
+  }
 
   /** Saves what a server saves when it takes part in creating the cluster. */
   void createShards() {
@@ -162,7 +162,8 @@ public sealed class SimulatedDisk permits FileBackedDisk {
   }
 
   DiskCopy createEmptyCopy() {
-    return new DiskCopy(Collections.nCopies(images.length, null), List.of(cluster.initialRecords), null);
+    return new DiskCopy(
+        Collections.nCopies(images.length, null), List.of(cluster.initialRecords), null);
   }
 
   /**
@@ -212,7 +213,10 @@ public sealed class SimulatedDisk permits FileBackedDisk {
   /** Reverts the log to an earlier state, which may go undetected, with or without the stores. */
   void loseRecords() {
     DiskCopy logCopy = cluster.random.nextInt(8) == 0 ? createEmptyCopy() : requireNonNull(backup);
-    installCopies(logCopy, cluster.random.nextInt(4) == 0 ? createCopy() : logCopy, cluster.random.nextBoolean());
+    installCopies(
+        logCopy,
+        cluster.random.nextInt(4) == 0 ? createCopy() : logCopy,
+        cluster.random.nextBoolean());
   }
 
   /** Returns the log, the stores or all of one of the {@link #lostCopies}, which must exist. */
@@ -234,7 +238,9 @@ public sealed class SimulatedDisk permits FileBackedDisk {
   /** Sets markers that the disk has not earned. */
   void setMarkers(IntPredicate shardFilter) {
     for (int shard = 0; shard < images.length; shard++) {
-      if (images[shard] != null && !images[shard].hardState.hasLostRecords() && shardFilter.test(shard)) {
+      if (images[shard] != null
+          && !images[shard].hardState.hasLostRecords()
+          && shardFilter.test(shard)) {
         images[shard].hasMarker = true;
       }
     }
@@ -278,8 +284,11 @@ public sealed class SimulatedDisk permits FileBackedDisk {
     }
     for (Write write : writes) {
       cluster.checkers.get(write.shard()).checkElectableLogs();
-      if (write instanceof Write.MarkJoined && !cluster.checkers.get(write.shard()).isRecovering()) { cluster.promiseCheckers.get(write.shard()).checkJoin(server, images[write.shard()]);
-        cluster.rejoinCheckers.get(write.shard()).checkJoin(server); }
+      if (write instanceof Write.MarkJoined
+          && !cluster.checkers.get(write.shard()).isRecovering()) {
+        cluster.promiseCheckers.get(write.shard()).checkJoin(server, images[write.shard()]);
+        cluster.rejoinCheckers.get(write.shard()).checkJoin(server);
+      }
     }
   }
 }

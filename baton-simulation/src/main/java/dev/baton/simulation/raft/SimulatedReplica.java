@@ -1,10 +1,10 @@
 package dev.baton.simulation.raft;
 
-import dev.baton.raft.LineagePosition;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.raft.Entry;
 import dev.baton.raft.Event;
+import dev.baton.raft.LineagePosition;
 import dev.baton.raft.Replica;
 import dev.baton.raft.ReplicaStatus;
 import java.util.ArrayDeque;
@@ -25,13 +25,13 @@ public final class SimulatedReplica {
 
   private record Download(SavedState state, AppliedEntries entries) {}
 
- public final Replica replica;
+  public final Replica replica;
   public final SimulatedServer server;
 
   ReplicaApplication application = ReplicaApplication.NONE;
   AppliedEntries appliedEntries;
- public boolean hasState;
- boolean hasDiverged;
+  public boolean hasState;
+  boolean hasDiverged;
 
   /** The term in which this replica leads, or 0. */
   long leaderTerm;
@@ -49,7 +49,7 @@ public final class SimulatedReplica {
   private long reportedIndex;
   private long installedIndex;
   private boolean isDownloading;
- private @Nullable Download finishedDownload;
+  private @Nullable Download finishedDownload;
 
   SimulatedReplica(
       SimulatedCluster cluster, SimulatedServer server, Replica replica, ShardImage image) {
@@ -63,8 +63,10 @@ public final class SimulatedReplica {
     appliedEntries = image.storedEntries;
     hasState = image.hasState();
     // A store that the log does not cover becomes the snapshot.
-    reportedIndex = appliedEntries.getIndex() == 0 || image.coversEntry(appliedEntries.getLastEntry())
-            ? image.snapshot.position().index() : appliedEntries.getIndex();
+    reportedIndex =
+        appliedEntries.getIndex() == 0 || image.coversEntry(appliedEntries.getLastEntry())
+            ? image.snapshot.position().index()
+            : appliedEntries.getIndex();
     installedIndex = reportedIndex;
   }
 
@@ -103,7 +105,7 @@ public final class SimulatedReplica {
     reads.add(
         new Read(
             replica.requestRead(),
-             checker.getCommitIndex(),
+            checker.getCommitIndex(),
             cluster.scheduler.getNowMillis(),
             leaderTerm == 0 ? null : replica.getStatus(),
             callback));
@@ -168,7 +170,10 @@ public final class SimulatedReplica {
   }
 
   public void releaseEntries() {
-    long index = Math.min(image.snapshot.position().index(), cluster.getReleasableIndex(shard, replica.getStatus().committed()));
+    long index =
+        Math.min(
+            image.snapshot.position().index(),
+            cluster.getReleasableIndex(shard, replica.getStatus().committed()));
     replica.releaseEntries(index);
     server.disk.releaseEntries(shard, index);
   }
@@ -225,7 +230,9 @@ public final class SimulatedReplica {
       return;
     }
     LineagePosition position = download.entries().descriptor.getLineagePosition();
-    boolean isObsolete = download.state().index() < installedIndex || position.conflictsWith(replica.getStatus().committed());
+    boolean isObsolete =
+        download.state().index() < installedIndex
+            || position.conflictsWith(replica.getStatus().committed());
     if (!isObsolete && !replica.hasCommitted(position)) {
       return;
     }

@@ -1,9 +1,9 @@
 package dev.baton.simulation.raft;
 
-import java.io.EOFException;
 import static java.util.Objects.requireNonNull;
 
 import dev.baton.storage.log.SegmentStore;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -23,8 +23,8 @@ final class SimulatedSegmentStore implements SegmentStore {
   private final Map<Long, SegmentFile> files = new TreeMap<>();
   private final SplittableRandom random;
   private byte[] bounds = {};
- private byte[] syncedBounds = {};
- private long remainingChangeCount = Long.MAX_VALUE;
+  private byte[] syncedBounds = {};
+  private long remainingChangeCount = Long.MAX_VALUE;
 
   SimulatedSegmentStore(SplittableRandom random) {
     this.random = random;
@@ -41,8 +41,8 @@ final class SimulatedSegmentStore implements SegmentStore {
           copy.files.put(segment, fileCopy);
         });
     copy.bounds = bounds;
- copy.syncedBounds = bounds;
- return copy;
+    copy.syncedBounds = bounds;
+    return copy;
   }
 
   /** Fails every change and sync after the next {@code changeCount}, until {@link #endCrash}. */

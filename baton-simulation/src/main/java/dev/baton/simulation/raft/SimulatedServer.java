@@ -54,9 +54,10 @@ public final class SimulatedServer {
   }
 
   boolean isStarted() {
- return raft != null; }
+    return raft != null;
+  }
 
- boolean isRunning() {
+  boolean isRunning() {
     return raft != null && !isPaused;
   }
 
@@ -100,7 +101,7 @@ public final class SimulatedServer {
     }
   }
 
-  void crashProcess() {
+  public void crashProcess() {
     cluster.trace(this, "crash");
     raft = null;
     isPaused = false;
@@ -173,7 +174,7 @@ public final class SimulatedServer {
     }
   }
 
-  boolean isWitness(int shard) {
+  public boolean isWitness(int shard) {
     return replicas[shard] != null && !replicas[shard].hasState;
   }
 
@@ -215,7 +216,7 @@ public final class SimulatedServer {
   }
 
   private boolean isRemovable(int shard) {
-    return !isFlushScheduled && !disk.hasUnsyncedWrites(shard);
+    return !isPaused && !isFlushScheduled && !disk.hasUnsyncedWrites(shard);
   }
 
   private void startReplicaIfAssigned(int shard) {
@@ -230,10 +231,17 @@ public final class SimulatedServer {
         image.copyStore(null);
       }
       Replica replica =
-          getRaft().addReplica(shard, storedLog, image.storedEntries.descriptor, record.assignment(), readClock());
+          getRaft()
+              .addReplica(
+                  shard,
+                  storedLog,
+                  image.storedEntries.descriptor,
+                  record.assignment(),
+                  readClock());
       replicas[shard] = new SimulatedReplica(cluster, this, replica, image);
       cluster.rejoinCheckers.get(shard).recordStart(this, cluster.scheduler.getNowMillis());
       replicas[shard].startApplication();
+      runInput(() -> {});
     }
   }
 

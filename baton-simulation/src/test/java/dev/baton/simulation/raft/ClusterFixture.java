@@ -56,7 +56,8 @@ final class ClusterFixture {
             cluster.findLeader(0) != null
                 && cluster.proposeCommand(cluster.findLeader(0), 0, 1) == RequestResult.ACCEPTED);
     long index = cluster.findLeader(0).getStatus(0).lastPosition().index();
-    waitUntil(() -> !cluster.checkers.getFirst().isRecovering() && cluster.getCommitIndex(0) >= index);
+    waitUntil(
+        () -> !cluster.checkers.getFirst().isRecovering() && cluster.getCommitIndex(0) >= index);
     return index;
   }
 

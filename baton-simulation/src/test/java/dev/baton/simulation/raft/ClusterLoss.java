@@ -14,8 +14,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces the disks of most servers at once, and acts as the operator afterward. The replaced disks
- * become {@link SimulatedDisk#lostCopies}, which later faults return.
+ * Replaces the disks of most servers at once, and acts as the operator afterward. The replaced
+ * disks become {@link SimulatedDisk#lostCopies}, which later faults return.
  */
 final class ClusterLoss {
   private static final int OPERATOR_INTERVAL_MILLIS = 500;
@@ -27,9 +27,11 @@ final class ClusterLoss {
   private record Backup(DiskCopy copy, List<ShardRecord> records) {}
 
   /** The copies of all disks at one time, and the entries that were committed then. */
-  private record ClusterBackup(Map<String, Backup> backupsByName, List<AppliedEntries> storedEntries) {}
+  private record ClusterBackup(
+      Map<String, Backup> backupsByName, List<AppliedEntries> storedEntries) {}
 
-  int earlyReturnCount;
+  /** The copies that the operator had to erase. */
+  int erasureCount;
 
   private final SimulatedCluster cluster;
   private final SplittableRandom random;
@@ -41,11 +43,12 @@ final class ClusterLoss {
   private final List<SimulatedServer> survivors = new ArrayList<>();
   private final List<Runnable> survivorRepairs = new ArrayList<>();
   private @Nullable SimulatedServer earlyReturnServer;
-  private long conflictMillis;
+  private final long[] conflictMillis;
 
   ClusterLoss(SimulatedCluster cluster) {
     this.cluster = cluster;
     random = cluster.random;
+    conflictMillis = new long[cluster.shardCount];
     cluster.scheduler.repeatTask(OPERATOR_INTERVAL_MILLIS, this::runOperator);
   }
 
@@ -59,7 +62,8 @@ final class ClusterLoss {
     } else if (cluster.servers.stream().allMatch(this::isComplete)) {
       cluster.servers.forEach(server -> backupsByName.put(server.name, createBackup(server)));
       clusterBackups.add(
-          new ClusterBackup(Map.copyOf(backupsByName), streamShards().mapToObj(this::findNewestStore).toList()));
+          new ClusterBackup(
+              Map.copyOf(backupsByName), streamShards().mapToObj(this::findNewestStore).toList()));
     }
   }
 
@@ -90,8 +94,11 @@ final class ClusterLoss {
   /** Replaces the disks, and starts every server. */
   void replaceDisks() {
     cluster.trace("loss", "survivors=" + survivors.stream().map(server -> server.name).toList());
-    boolean isClusterRestore = survivors.isEmpty() && !clusterBackups.isEmpty() && random.nextBoolean();
-    cluster.servers.stream().filter(server -> !survivors.contains(server)).forEach(SimulatedServer::crashProcess);
+    boolean isClusterRestore =
+        survivors.isEmpty() && !clusterBackups.isEmpty() && random.nextBoolean();
+    cluster.servers.stream()
+        .filter(server -> !survivors.contains(server))
+        .forEach(SimulatedServer::crashProcess);
     // The connections of the stopped processes end.
     cluster.scheduler.runFor(2L * SimulatedNetwork.MAX_LONG_DELAY_MILLIS);
     cluster.servers.forEach(server -> server.disk.lostCopies.add(server.disk.createCopy()));
@@ -117,7 +124,8 @@ final class ClusterLoss {
     }
     restoreRecords(backup.backupsByName().get("a").records());
     for (int shard = 0; shard < cluster.shardCount; shard++) {
-      cluster.recordLoss(shard, new ShardChecker.Loss(backup.storedEntries().get(shard), !isConfirmed, false));
+      cluster.recordLoss(
+          shard, new ShardChecker.Loss(backup.storedEntries().get(shard), !isConfirmed, false));
     }
     for (SimulatedServer server : cluster.servers) {
       // The marker of the copy's own time would have vouched for these shards.
@@ -134,19 +142,24 @@ final class ClusterLoss {
   private void replaceEachDisk() {
     double erasureProbability = Scheduler.drawValue(random, 0, 0.3, 0.8, 1);
     double newerStoreProbability = Scheduler.drawValue(random, 0, 0, 0.5);
-    boolean keepsRecords = random.nextBoolean() || !survivors.isEmpty();
+    boolean returnsEarly = random.nextInt(3) == 0;
+    boolean keepsRecords = random.nextBoolean() || returnsEarly || !survivors.isEmpty();
     var recordLists = new ArrayList<List<ShardRecord>>();
     var erasedServers = new ArrayList<SimulatedServer>();
     for (SimulatedServer server : cluster.servers) {
-      if (survivors.contains(server) || (isLearnerOnly(server) && random.nextBoolean())) {
+      if (survivors.contains(server)
+          || (isLearnerOnly(server) && isComplete(server) && random.nextBoolean())) {
         keepsRecords = true;
         continue;
       }
-      Backup backup = random.nextDouble() < erasureProbability ? null : backupsByName.get(server.name);
+      Backup backup =
+          random.nextDouble() < erasureProbability ? null : backupsByName.get(server.name);
       DiskCopy logCopy = backup == null ? server.disk.createEmptyCopy() : backup.copy();
-      boolean keepsStores = random.nextDouble() < newerStoreProbability && hasNewerStores(server, logCopy);
+      boolean keepsStores =
+          random.nextDouble() < newerStoreProbability && hasNewerStores(server, logCopy);
       cluster.trace(server, "is restored=" + (backup != null) + " keepsStores=" + keepsStores);
-      server.disk.installCopies(logCopy, keepsStores ? server.disk.createCopy() : logCopy, random.nextInt(4) == 0);
+      server.disk.installCopies(
+          logCopy, keepsStores ? server.disk.createCopy() : logCopy, random.nextInt(4) == 0);
       keepsRecords |= keepsStores;
       if (backup != null) {
         recordLists.add(backup.records());
@@ -158,10 +171,16 @@ final class ClusterLoss {
     restoreRecords(
         keepsRecords || recordLists.isEmpty()
             ? listRecords()
-            : Collections.max(recordLists, Comparator.comparingInt(records -> records.stream().mapToInt(ShardRecord::version).sum())));
-    boolean returnsEarly = random.nextInt(3) == 0;
+            : Collections.max(
+                recordLists,
+                Comparator.comparingInt(
+                    records -> records.stream().mapToInt(ShardRecord::version).sum())));
+
     for (int shard = 0; shard < cluster.shardCount; shard++) {
-      cluster.recordLoss(shard, new ShardChecker.Loss(findSurvivingEntries(shard), true, !returnsEarly && hasMajorityLostRecords(shard)));
+      cluster.recordLoss(
+          shard,
+          new ShardChecker.Loss(
+              findSurvivingEntries(shard), true, !returnsEarly && hasMajorityLostRecords(shard)));
     }
     if (random.nextInt(4) == 0) {
       runWithOriginalConfiguration(erasedServers);
@@ -169,7 +188,8 @@ final class ClusterLoss {
     startServers();
     if (returnsEarly) {
       SimulatedServer server = cluster.scheduler.drawElement(cluster.servers);
-      cluster.scheduler.scheduleTask(random.nextInt(random.nextBoolean() ? 200 : 1_000), () -> returnDiskEarly(server));
+      cluster.scheduler.scheduleTask(
+          random.nextInt(random.nextBoolean() ? 200 : 1_000), () -> returnDiskEarly(server));
     }
   }
 
@@ -193,17 +213,29 @@ final class ClusterLoss {
     }
   }
 
-  /** Returns a disk while the first leader may not have committed its branch. Either log may win. */
+  /**
+   * Returns a disk while the first leader may not have committed its branch. Either log may win.
+   */
   private void returnDiskEarly(SimulatedServer server) {
     DiskCopy copy = server.disk.lostCopies.getLast();
     boolean hasOtherStates =
-        streamShards().allMatch(shard -> getVoterNames(shard).stream().map(cluster::getServer)
-            .allMatch(voter -> isComplete(voter.equals(server) ? copy.images().get(shard) : voter.disk.images[shard])));
-    if (cluster.checkers.stream().anyMatch(ShardChecker::isRecovering) && hasOtherStates && copy.images().stream().filter(Objects::nonNull).allMatch(ShardImage::hasState)) {
+        streamShards()
+            .allMatch(
+                shard ->
+                    getVoterNames(shard).stream()
+                        .map(cluster::getServer)
+                        .allMatch(
+                            voter ->
+                                isComplete(
+                                    voter.equals(server)
+                                        ? copy.images().get(shard)
+                                        : voter.disk.images[shard])));
+    if (cluster.checkers.stream().anyMatch(ShardChecker::isRecovering)
+        && hasOtherStates
+        && copy.images().stream().filter(Objects::nonNull).allMatch(ShardImage::hasState)) {
       cluster.trace(server, "returns its disk early");
-      earlyReturnCount++;
+
       earlyReturnServer = server;
-      conflictMillis = 0;
       boolean wasStarted = server.isStarted();
       server.crashProcess();
       server.disk.installCopies(copy, copy, /* isDetected= */ false);
@@ -214,26 +246,38 @@ final class ClusterLoss {
     }
   }
 
-  /** Accepts each loss, and erases a disk that has returned before a majority could outvote it. */
+  /** Accepts each loss, and ends the conflicts of a recovery that have no majority on one side. */
   private void runOperator() {
-    streamShards().filter(shard -> cluster.checkers.get(shard).isRecovering()).forEach(cluster::acceptLoss);
-    SimulatedServer server = earlyReturnServer;
-    if (server == null || !server.isRunning()) {
-      return;
-    }
-    boolean hasConflict =
-        streamShards().anyMatch(shard -> server.findStatus(shard).filter(status -> !status.conflictingNames().isEmpty()).isPresent());
-    conflictMillis = hasConflict ? conflictMillis + OPERATOR_INTERVAL_MILLIS : 0;
-    if (conflictMillis > CONFLICT_TIMEOUT_MILLIS) {
-      cluster.trace(server, "is erased by the operator");
-      server.crashProcess();
-      for (int shard = 0; shard < cluster.shardCount; shard++) {
-        if (server.disk.images[shard] != null && cluster.checkers.get(shard).predatesLoss(server.disk.images[shard])) {
-          server.disk.deleteShard(shard);
-        }
+    for (int shard = 0; shard < cluster.shardCount; shard++) {
+      if (cluster.checkers.get(shard).isRecovering()) {
+        cluster.acceptLoss(shard);
       }
-      server.startProcess();
+      SimulatedServer server = findServerToErase(shard);
+      conflictMillis[shard] = server == null ? 0 : conflictMillis[shard] + OPERATOR_INTERVAL_MILLIS;
+      if (server != null && conflictMillis[shard] > CONFLICT_TIMEOUT_MILLIS) {
+        cluster.trace(server, "is erased by the operator in shard " + shard);
+        erasureCount++;
+        conflictMillis[shard] = 0;
+        server.crashProcess();
+        server.disk.deleteShard(shard);
+        server.startProcess();
+      }
     }
+  }
+
+  /** Once a command is committed, only the disk that returned before that may need the operator. */
+  private @Nullable SimulatedServer findServerToErase(int shard) {
+    ShardChecker checker = cluster.checkers.get(shard);
+    return cluster.servers.stream()
+        .filter(server -> server.isRunning() && server.replicas[shard] != null)
+        .filter(server -> !server.getStatus(shard).conflictingNames().isEmpty())
+        .filter(
+            server ->
+                checker.isRecovering()
+                    || (server.equals(earlyReturnServer)
+                        && checker.predatesLoss(server.disk.images[shard])))
+        .min(Comparator.comparingLong(server -> server.getStatus(shard).commitIndex()))
+        .orElse(null);
   }
 
   private AppliedEntries findSurvivingEntries(int shard) {
@@ -251,7 +295,8 @@ final class ClusterLoss {
   }
 
   private boolean hasMajorityLostRecords(int shard) {
-    long intactCount = streamVoterImages(shard).filter(image -> !image.hardState.hasLostRecords()).count();
+    long intactCount =
+        streamVoterImages(shard).filter(image -> !image.hardState.hasLostRecords()).count();
     return !cluster.moves.isMoving(shard) && 2 * intactCount < getVoterNames(shard).size();
   }
 
@@ -261,7 +306,8 @@ final class ClusterLoss {
             shard -> {
               ShardImage older = copy.images().get(shard);
               ShardImage current = server.disk.images[shard];
-              return older == null || (current != null && current.getStoreIndex() >= older.getStoreIndex());
+              return older == null
+                  || (current != null && current.getStoreIndex() >= older.getStoreIndex());
             });
   }
 
@@ -271,7 +317,8 @@ final class ClusterLoss {
         .allMatch(
             shard -> {
               Configuration voters = cluster.checkers.get(shard).getCommittedVoters();
-              return !voters.listAllMembers().contains(server.name) && !getVoterNames(shard).contains(server.name);
+              return !voters.listAllMembers().contains(server.name)
+                  && !getVoterNames(shard).contains(server.name);
             });
   }
 
@@ -283,7 +330,9 @@ final class ClusterLoss {
               ShardChecker checker = cluster.checkers.get(shard);
               return image == null
                   ? !getVoterNames(shard).contains(server.name)
-                  : isComplete(image) && !checker.predatesLoss(image) && checker.isCommitted(image.storedEntries)
+                  : isComplete(image)
+                      && !checker.predatesLoss(image)
+                      && checker.isCommitted(image.storedEntries)
                       && !server.isWitness(shard);
             });
   }
@@ -305,7 +354,9 @@ final class ClusterLoss {
   }
 
   private Stream<ShardImage> streamVoterImages(int shard) {
-    return getVoterNames(shard).stream().map(name -> cluster.getServer(name).disk.images[shard]).filter(Objects::nonNull);
+    return getVoterNames(shard).stream()
+        .map(name -> cluster.getServer(name).disk.images[shard])
+        .filter(Objects::nonNull);
   }
 
   private List<String> getVoterNames(int shard) {

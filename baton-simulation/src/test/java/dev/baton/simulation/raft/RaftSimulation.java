@@ -7,7 +7,6 @@ import com.google.common.base.Throwables;
 import dev.baton.raft.RaftOptions;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -26,7 +25,7 @@ import java.util.stream.Stream;
 public final class RaftSimulation {
   private static final int SAFETY_PHASE_MILLIS = 8_000;
   private static final int LOSS_PHASE_MILLIS = 2_000;
- private static final int LIVENESS_TIMEOUT_MILLIS = 30_000;
+  private static final int LIVENESS_TIMEOUT_MILLIS = 30_000;
   private static final int PROGRESS_INTERVAL_SEEDS = 50_000;
 
   /** Below the default, so that it can expire during the safety phase. */
@@ -36,11 +35,19 @@ public final class RaftSimulation {
   private static final int SEQUENCE_PERIOD = 64;
 
   /** This many of those seeds have a {@link ClusterLoss} instead. */
- private static final int LOSS_SEED_COUNT = 20;
+  private static final int LOSS_SEED_COUNT = 20;
 
- /** What a run has exercised. Equal seeds give equal summaries. */
+  /** What a run has exercised. Equal seeds give equal summaries. */
   public record Summary(
-      long stepCount, long commitCount, long electionCount, long moveCount, long diskLossCount, long clusterLossCount, long earlyReturnCount, long divergenceCount) { static final Summary ZERO = new Summary(0, 0, 0, 0, 0, 0, 0, 0);
+      long stepCount,
+      long commitCount,
+      long electionCount,
+      long moveCount,
+      long diskLossCount,
+      long clusterLossCount,
+      long erasureCount,
+      long divergenceCount) {
+    static final Summary ZERO = new Summary(0, 0, 0, 0, 0, 0, 0, 0);
 
     Summary add(Summary other) {
       return new Summary(
@@ -48,15 +55,18 @@ public final class RaftSimulation {
           commitCount + other.commitCount,
           electionCount + other.electionCount,
           moveCount + other.moveCount,
-          diskLossCount + other.diskLossCount, clusterLossCount + other.clusterLossCount, earlyReturnCount + other.earlyReturnCount, divergenceCount + other.divergenceCount);
+          diskLossCount + other.diskLossCount,
+          clusterLossCount + other.clusterLossCount,
+          erasureCount + other.erasureCount,
+          divergenceCount + other.divergenceCount);
     }
   }
 
   private final SimulatedCluster cluster;
   private final SplittableRandom random;
   private final int sequenceIndex;
- private int clusterLossCount;
- private int earlyReturnCount;
+  private int clusterLossCount;
+  private int erasureCount;
 
   private RaftSimulation(long seed) {
     sequenceIndex = Math.floorMod(seed, SEQUENCE_PERIOD);
@@ -156,7 +166,7 @@ public final class RaftSimulation {
     var workload = new Workload(cluster, hasLoss || random.nextBoolean() ? 1 : 6);
     cluster.scheduler.runFor(random.nextInt(600));
     if (hasLoss) {
-      runLosses();
+      runLosses(workload);
     }
     var faults = new ServerFaults(cluster, /* gapFactor= */ 1);
     cluster.scheduler.runFor(hasLoss ? SAFETY_PHASE_MILLIS / 2 : SAFETY_PHASE_MILLIS);
@@ -179,7 +189,10 @@ public final class RaftSimulation {
         IntStream.range(0, cluster.shardCount).mapToLong(cluster::getCommitIndex).sum(),
         cluster.getElectionCount(),
         cluster.moves.finishedMoveCount,
-        faults.diskLossCount, clusterLossCount, earlyReturnCount, cluster.divergenceCount);
+        faults.diskLossCount,
+        clusterLossCount,
+        erasureCount,
+        cluster.divergenceCount);
   }
 
   private boolean hasFaultSequence() {
@@ -201,7 +214,7 @@ public final class RaftSimulation {
         shard -> streamVoters(shard).allMatch(server -> server.disk.images[shard].hasMarker));
   }
 
-  private void runLosses() {
+  private void runLosses(Workload workload) {
     var loss = new ClusterLoss(cluster);
     do {
       var faults = new ServerFaults(cluster, /* gapFactor= */ 1);
@@ -210,7 +223,7 @@ public final class RaftSimulation {
         cluster.scheduler.runFor(LOSS_PHASE_MILLIS / 10);
       }
       faults.repairFaults();
-      awaitIntactDisks(faults);
+      awaitIntactDisks(faults, workload);
       loss.stopSurvivors();
       cluster.scheduler.runFor(random.nextInt(LOSS_PHASE_MILLIS));
       loss.replaceDisks();
@@ -221,13 +234,15 @@ public final class RaftSimulation {
         faults.repairFaults();
       }
       awaitCommits("LossRecoveryLiveness");
-      awaitIntactDisks(faults);
+      awaitIntactDisks(faults, workload);
     } while (random.nextInt(4) == 0);
-    earlyReturnCount = loss.earlyReturnCount;
+    erasureCount = loss.erasureCount;
   }
 
-  private void awaitIntactDisks(ServerFaults faults) {
+  private void awaitIntactDisks(ServerFaults faults, Workload workload) {
+    workload.changesMoves = false;
     awaitCondition("DiskLiveness", _ -> faults.areDisksIntact(/* requiresMarkers= */ true));
+    workload.changesMoves = true;
   }
 
   /** Waits until each shard has committed a new command. */
@@ -241,7 +256,8 @@ public final class RaftSimulation {
             cluster.proposeCommand(leader, shard, 1);
           }
           long index = cluster.getCommitIndex(shard);
-          return index > 0 && !cluster.checkers.get(shard).isRecovering()
+          return index > 0
+              && !cluster.checkers.get(shard).isRecovering()
               && cluster.checkers.get(shard).getCommittedEntry(index).payload()
                   instanceof Command command
               && command.proposedAtMillis > startMillis;
@@ -270,7 +286,8 @@ public final class RaftSimulation {
             replica ->
                 replica != null
                     && replica.hasState
-                    && replica.appliedEntries.digest == cluster.checkers.get(shard).getCommittedEntries().digest
+                    && replica.appliedEntries.digest
+                        == cluster.checkers.get(shard).getCommittedEntries().digest
                     && !replica.hasPendingReads());
   }
 

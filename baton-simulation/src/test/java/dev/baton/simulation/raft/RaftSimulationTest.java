@@ -8,12 +8,14 @@ import org.junit.jupiter.api.Test;
 
 class RaftSimulationTest {
   @Test
-  void passesSeedsThatExerciseElectionsMovesAndLostDisks() {
+  void passesSeedsThatExerciseElectionsMovesAndLosses() {
     RaftSimulation.Summary summary = RaftSimulation.runSeeds(0, 200);
 
     assertThat(summary.electionCount()).isGreaterThan(1_000);
     assertThat(summary.moveCount()).isGreaterThan(100);
     assertThat(summary.diskLossCount()).isGreaterThan(100);
+    assertThat(summary.clusterLossCount()).isGreaterThan(50);
+    assertThat(summary.divergenceCount()).isGreaterThan(50);
   }
 
   @Test

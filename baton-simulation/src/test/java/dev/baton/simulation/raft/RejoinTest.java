@@ -74,8 +74,9 @@ class RejoinTest {
     b.crashProcess();
     fixture.commitCommand();
     assertThat(a.getReplica(0).acceptLoss()).isFalse();
- cluster.recordLoss(0, new ShardChecker.Loss(survivors, true, true));
- fixture.restartServer(a, SimulatedDisk::eraseData); fixture.restartServer(c, SimulatedDisk::eraseData);
+    cluster.recordLoss(0, new ShardChecker.Loss(survivors, true, true));
+    fixture.restartServer(a, SimulatedDisk::eraseData);
+    fixture.restartServer(c, SimulatedDisk::eraseData);
     b.startProcess();
     cluster.scheduler.runFor(10_000);
     assertThat(a.getStatus(0).isAwaitingLossAcceptance()).isTrue();
@@ -88,7 +89,6 @@ class RejoinTest {
           }
         };
 
-    
     cluster.acceptLoss(0);
 
     fixture.commitCommand();

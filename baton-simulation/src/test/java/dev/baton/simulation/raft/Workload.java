@@ -16,8 +16,11 @@ final class Workload {
   private final int maxReplacementCount;
   private boolean isStopped;
 
+  /** A slow copy may never end while moves are started and cancelled. */
+  boolean changesMoves = true;
+
   /** {@code maxReplacementCount} limits the voters that one move replaces. */
- Workload(SimulatedCluster cluster, int maxReplacementCount) {
+  Workload(SimulatedCluster cluster, int maxReplacementCount) {
     this.cluster = cluster;
     random = cluster.random;
     proposalProbability = Scheduler.drawValue(random, 0.02, 0.2, 0.7);
@@ -43,7 +46,7 @@ final class Workload {
         sendRequests(server, shard);
       }
     }
-    if (random.nextDouble() < moveProbability) {
+    if (changesMoves && random.nextDouble() < moveProbability) {
       changeMove(shard);
     }
   }
@@ -60,7 +63,8 @@ final class Workload {
     }
     if (random.nextDouble() < compactionProbability) {
       server.runInput(replica::releaseEntries);
-      server.runInput(random.nextInt(4) == 0 ? replica::flushStore : replica::saveSnapshot); }
+      server.runInput(random.nextInt(4) == 0 ? replica::flushStore : replica::saveSnapshot);
+    }
   }
 
   /** Replaces one or more voters, or cancels the pending move. */
