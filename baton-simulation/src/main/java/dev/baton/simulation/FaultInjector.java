@@ -124,6 +124,7 @@ final class FaultInjector {
   private void discardState(SimulatedReplica replica) {
     if (serverFaults.areDisksIntact(/* requiresMarkers= */ false)
         && cluster.raft.servers.stream().noneMatch(server -> server.isWitness(0))) {
+      replica.replica.stepDown();
       replica.discardState();
       if (scheduler.drawBoolean(0.5)) {
         replica.replica.startElection();
