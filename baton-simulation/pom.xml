@@ -11,12 +11,20 @@
   </parent>
 
   <artifactId>baton-simulation</artifactId>
-  <description>Seeded simulation of the protocol code.</description>
+  <description>Seeded simulation of the shard core and of Raft.</description>
 
   <dependencies>
     <dependency>
       <groupId>dev.baton</groupId>
       <artifactId>baton-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.baton</groupId>
+      <artifactId>baton-raft</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.baton</groupId>
+      <artifactId>baton-replica</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -25,6 +25,8 @@ final class Rejoiner implements Role {
   /** It is not saved, so that it cannot apply to a later loss. */
   private boolean isLossAccepted;
 
+  private boolean isQueryRepeated;
+
   Rejoiner(ReplicaState state) {
     this.state = state;
     this.log = state.log;
@@ -40,6 +42,11 @@ final class Rejoiner implements Role {
   boolean acceptLoss() {
     isLossAccepted |= isAwaitingLossAcceptance();
     return isAwaitingLossAcceptance();
+  }
+
+  /** After a loss, only the new voter of an unrecorded move may know that it is one. */
+  void recordVoter(String name) {
+    query.addName(name);
   }
 
   void handleResponse(String senderName, Message message) {
@@ -61,6 +68,15 @@ final class Rejoiner implements Role {
       if (target == null || isBlocked) {
         query.sendQueries();
         return true;
+      }
+      if (target.isLossPossible()
+          && !isLossAccepted
+          && log.getLastIndex() > 0
+          && !isQueryRepeated) {
+        // An old answer can hide that the others have joined, and would cause a second branch.
+        isQueryRepeated = true;
+        restartQuery();
+        return poll();
       }
       saveLoss(target);
       copy = new TargetCopy(state, target);
@@ -88,9 +104,12 @@ final class Rejoiner implements Role {
     long lastTerm = target.end().position().term();
     var ownTerms =
         new LossTerms(
-            target.needsAcceptance() ? lastTerm : 0, target.isLossPossible() ? lastTerm : 0, 0);
-    state.saveHardState(state.getHardState().withLoss(target.lossTerms()).withLoss(ownTerms));
-    if (!ownTerms.equals(LossTerms.NONE)) {
+            target.needsAcceptance() ? Math.max(lastTerm, 1) : 0,
+            target.isLossPossible() ? lastTerm : 0,
+            0);
+    HardState hardState = state.getHardState().withLoss(target.lossTerms());
+    state.saveHardState(hardState.withLoss(ownTerms));
+    if (!hardState.lossTerms().covers(ownTerms)) {
       // A running leader or candidate would continue without a branch.
       state.adoptTerm(state.getTerm() + 1);
     }

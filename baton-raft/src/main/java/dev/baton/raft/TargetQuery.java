@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -52,6 +53,10 @@ final class TargetQuery {
       return body.lastPosition();
     }
 
+    boolean conflictsWithAny(Collection<Answer> others) {
+      return others.stream().anyMatch(other -> committed.conflictsWith(other.committed));
+    }
+
     LineagePosition getEnd() {
       return new LineagePosition(committed.lineage(), body.lastPosition());
     }
@@ -70,6 +75,7 @@ final class TargetQuery {
   /** The latest answer of each peer, and a description of this replica. */
   private final Map<String, Answer> answersByName = new TreeMap<>();
 
+  private final Set<String> addedNames = new HashSet<>();
   private final Set<String> queriedNames = new HashSet<>();
   private final Stopwatch sinceQuery;
 
@@ -88,9 +94,14 @@ final class TargetQuery {
     }
   }
 
+  /** Asks {@code name} too, without waiting for it. */
+  void addName(String name) {
+    addedNames.add(name);
+  }
+
   /** Asks each newly named server at once, and all of them again after the retry interval. */
   void sendQueries() {
-    var names = new TreeSet<String>();
+    var names = new TreeSet<>(addedNames);
     for (Answer answer : answersByName.values()) {
       names.addAll(answer.body().assignment().voterNames());
       List<Configuration> configurations =
@@ -119,6 +130,7 @@ final class TargetQuery {
         state.server.name,
         state.log.getCommittedPosition(),
         CopySource.describeReplica(state, nonce));
+    discardConflictsOfUnassignedPeers();
     if (hasConflictingAnswers()) {
       return null;
     }
@@ -175,13 +187,23 @@ final class TargetQuery {
         lostAssignment);
   }
 
+  /** Such a peer yields only once a majority has joined the other side, which it would prevent. */
+  private void discardConflictsOfUnassignedPeers() {
+    List<String> assignedNames = state.assignment.voterNames();
+    List<Answer> assigned =
+        assignedNames.stream().map(answersByName::get).filter(Objects::nonNull).toList();
+    answersByName
+        .entrySet()
+        .removeIf(
+            answer ->
+                !state.isSelf(answer.getKey())
+                    && !assignedNames.contains(answer.getKey())
+                    && answer.getValue().conflictsWithAny(assigned));
+  }
+
   private boolean hasConflictingAnswers() {
-    Collection<Answer> answers = answersByName.values();
-    return answers.stream()
-        .anyMatch(
-            first ->
-                answers.stream()
-                    .anyMatch(second -> first.committed().conflictsWith(second.committed())));
+    return answersByName.values().stream()
+        .anyMatch(answer -> answer.conflictsWithAny(answersByName.values()));
   }
 
   /** The membership record outlasts a loss, so it can name a move that the shard has given up. */
