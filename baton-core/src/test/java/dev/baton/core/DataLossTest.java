@@ -16,9 +16,9 @@ import static dev.baton.protocol.StepKind.STEP_KIND_QUERY;
 import static dev.baton.protocol.StepKind.STEP_KIND_SIGNAL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.port.LossTerms;
 import dev.baton.core.port.SendPermit;
 import dev.baton.core.port.StatusQueryResult;
-import dev.baton.core.port.LossTerms;
 import dev.baton.core.state.InMemoryStateStore;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.DecideDataLoss;

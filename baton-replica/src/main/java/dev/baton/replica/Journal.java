@@ -30,6 +30,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -314,7 +315,10 @@ public final class Journal implements AutoCloseable {
   /** Lets the {@link #listLostShards} join with the longest remaining log, and returns them. */
   public List<Integer> acceptDataLoss() {
     List<Integer> shards = listLostShards();
-    replicas.values().forEach(SupervisedReplica::acceptDataLoss);
+    shards.stream()
+        .map(replicas::get)
+        .filter(Objects::nonNull)
+        .forEach(SupervisedReplica::acceptDataLoss);
     return shards;
   }
 

@@ -162,7 +162,8 @@ final class SupervisedReplica implements Replica, StateProgress {
 
   @Override
   public boolean hasState() {
-    return testNode(RaftNode::hasState);
+    // Either side of a conflict may hold the writes that were given up.
+    return testNode(node -> node.hasState() && node.getStatus().conflictingNames().isEmpty());
   }
 
   @Override

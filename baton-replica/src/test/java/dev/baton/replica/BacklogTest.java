@@ -3,29 +3,32 @@ package dev.baton.replica;
 import static dev.baton.replica.TestCluster.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
-import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
-import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Multiset;
-import com.google.protobuf.UnknownFieldSet;
-import dev.baton.replica.catchup.ReplicaStatus;
-import dev.baton.replica.format.LeaderStatus;
+import dev.baton.raft.Envelope;
+import dev.baton.raft.LineagePosition;
+import dev.baton.raft.LogPosition;
+import dev.baton.raft.Message;
+import dev.baton.replica.catchup.StateProgress;
 import dev.baton.replica.raft.BacklogScheduler;
-import dev.baton.replica.rpc.RpcDispatcher;
+import dev.baton.replica.raft.EnvelopeCodec;
+import dev.baton.replica.raft.EnvelopeSender;
 import dev.baton.replica.rpc.RpcMethod;
 import dev.baton.testsupport.ExpectedFailure;
 import dev.baton.transport.Lane;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Returns a replica that lacks several snapshot intervals of entries. */
 class BacklogTest extends ClusterTestBase {
@@ -42,6 +45,7 @@ class BacklogTest extends ClusterTestBase {
   private String returningName;
   private String otherName;
   private volatile boolean isAnotherShardAdmitted;
+  private volatile boolean isAnotherShardApplying;
   private volatile boolean isOtherFollowerStalled;
 
   @Override
@@ -52,8 +56,9 @@ class BacklogTest extends ClusterTestBase {
   @BeforeEach
   void assignRoles() {
     leader = cluster.awaitLeader();
-    returningName = TestCluster.getOtherNames(leader.name).getFirst();
-    otherName = TestCluster.getOtherNames(leader.name).getLast();
+    // Not the preferred leader, which would be admitted before any other shard.
+    returningName = TestCluster.getOtherNames(leader.name).getLast();
+    otherName = TestCluster.getOtherNames(leader.name).getFirst();
     cluster.network.setFilter(this::observeRequest);
   }
 
@@ -73,7 +78,7 @@ class BacklogTest extends ClusterTestBase {
     Path firstSegment = cluster.listFiles(otherName, ".segment").getFirst();
     createBacklog(Outage.CRASH);
     TestNode follower = cluster.getNode(otherName);
-    awaitCondition().until(() -> ((ReplicaStatus) follower.replica).findStateIndex().orElse(0) > 0);
+    awaitCondition().until(() -> ((StateProgress) follower.replica).findStateIndex().orElse(0) > 0);
 
     cluster.crashNode(leader.name);
     cluster.startNode(returningName);
@@ -131,24 +136,100 @@ class BacklogTest extends ClusterTestBase {
   }
 
   @Test
-  void receivesBacklogNoFasterThanItIsApplied() throws IOException {
+  void acknowledgesEntriesWhileItsBacklogAwaitsApply() throws IOException {
     startDeferredReplica(Outage.CRASH);
     TestNode node = cluster.getNode(returningName);
     Semaphore applyPermit = blockApplyOfBacklog(node);
     try {
+      isAnotherShardApplying = true;
       isAnotherShardAdmitted = false;
-      awaitCondition()
-          .until(() -> cluster.network.getReceivedRequestBytes(returningName) > 4 << 20);
-
-      awaitCondition()
-          .during(Duration.ofMillis(300))
-          .until(() -> cluster.network.getReceivedRequestBytes(returningName) < BACKLOG_BYTES);
+      cluster.crashNode(otherName);
+      cluster.commitValues(5);
     } finally {
       applyPermit.release();
     }
+
+    assertThat(node.readValues()).failsWithin(TIMEOUT);
+    assertThat(node.replica.hasBacklog()).isTrue();
+    assertThat(leader.replica.isFollowerCurrent(returningName)).isFalse();
+
+    isAnotherShardApplying = false;
     cluster.assertNoLoss(returningName);
+    awaitCondition().until(() -> leader.replica.isFollowerCurrent(returningName));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesEntriesBeyondTheLogLimitOnlyWhileTheOthersCommit(boolean isOtherFollowerAlive) {
+    TestNode node = cluster.getNode(returningName);
     cluster.commitValues(1);
-    awaitCondition().until(() -> !node.replica.hasBacklog());
+    cluster.assertNoLoss(returningName);
+    var applyPermit = new Semaphore(0);
+    node.shardExecutor.execute(applyPermit::acquireUninterruptibly);
+    try {
+      cluster.commitValues(2 * BACKLOG_BYTES / (256 << 10), 256 << 10);
+      // The leader's window fills once the follower refuses entries.
+      awaitCondition()
+          .until(
+              () -> {
+                long receivedBytes = cluster.network.getReceivedRequestBytes(returningName);
+                cluster.commitValues(4, 256 << 10);
+                return cluster.network.getReceivedRequestBytes(returningName) - receivedBytes
+                    < 256 << 10;
+              });
+      if (isOtherFollowerAlive) {
+        isOtherFollowerStalled = true;
+      } else {
+        cluster.crashNode(otherName);
+      }
+
+      cluster.commitValues(5);
+    } finally {
+      applyPermit.release();
+    }
+
+    cluster.assertNoLoss(returningName);
+  }
+
+  @Test
+  void delaysOtherTasksOfItsExecutorByOneEntryOfItsBacklog() throws IOException {
+    startDeferredReplica(Outage.CRASH);
+    TestNode node = cluster.getNode(returningName);
+    Semaphore applyPermit = blockApplyOfBacklog(node);
+    List<Integer> entryCounts = new ArrayList<>();
+    var lastProbe = new CompletableFuture<Void>();
+    try {
+      cluster.crashNode(otherName);
+      cluster.commitValues(1);
+      probeExecutor(node, entryCounts, lastProbe);
+    } finally {
+      applyPermit.release();
+    }
+
+    assertThat(lastProbe).succeedsWithin(TIMEOUT.multipliedBy(10));
+    // The first probe also waits for the entries that arrived before the replica fell behind.
+    assertThat(entryCounts)
+        .hasSizeGreaterThan(100)
+        .containsExactlyElementsOf(
+            ContiguousSet.closed(entryCounts.getFirst(), entryCounts.getLast()));
+  }
+
+  /**
+   * Records each entry count that a task sees, and repeats that task until the backlog is applied.
+   */
+  private static void probeExecutor(
+      TestNode node, List<Integer> entryCounts, CompletableFuture<Void> lastProbe) {
+    node.shardExecutor.execute(
+        () -> {
+          if (entryCounts.isEmpty() || entryCounts.getLast() != node.entryCount.get()) {
+            entryCounts.add(node.entryCount.get());
+          }
+          if (node.replica.hasBacklog()) {
+            probeExecutor(node, entryCounts, lastProbe);
+          } else {
+            lastProbe.complete(null);
+          }
+        });
   }
 
   @Test
@@ -167,30 +248,27 @@ class BacklogTest extends ClusterTestBase {
   }
 
   @Test
-  void leaderIgnoresDeferrableRequestOfEarlierTerm() {
-    AppendEntriesRequest request =
-        AppendEntriesRequest.newBuilder()
-            .setGroupId("g")
-            .setServerId("x:1")
-            .setPeerId("y:1")
-            .setTerm(0)
-            .setPrevLogTerm(0)
-            .setPrevLogIndex(3)
-            .setCommittedIndex(3)
-            .addEntries(EntryMeta.newBuilder().setTerm(0).setType(EntryType.ENTRY_TYPE_NO_OP))
-            .setUnknownFields(
-                UnknownFieldSet.newBuilder()
-                    .mergeVarintField(LeaderStatus.DEFERRABLE_FIELD_NUMBER, 1)
-                    .build())
-            .build();
+  void ignoresCommitIndexOfEarlierTerm() {
+    var probe = new Message.Append(LogPosition.EMPTY, List.of(), 1_000_000, 0, 0);
+    List<Message> messages = List.of(new Message(0, 0, LineagePosition.EMPTY, probe));
+    var envelope = new Envelope("x", returningName, 1, 1, 0, null, 0, messages);
+    var _ =
+        cluster
+            .network
+            .createTransport("x")
+            .sendRequest(
+                returningName,
+                Lane.REPLICATION,
+                0,
+                EnvelopeSender.SERVICE_ID,
+                EnvelopeCodec.encodeEnvelope(envelope, messages),
+                TIMEOUT)
+            .join();
 
-    var response =
-        new RpcDispatcher(cluster.network.createTransport("x"))
-            .openChannel(0)
-            .sendRequest(leader.name, Lane.REPLICATION, RpcMethod.APPEND_ENTRIES, request, TIMEOUT);
-
-    assertThat(response.join().getSuccess()).isFalse();
-    assertThat(leader.replica.hasBacklog()).isFalse();
+    awaitCondition()
+        .failFast(cluster.getNode(returningName).replica::hasBacklog)
+        .during(TestCluster.ELECTION_WINDOW)
+        .until(() -> true);
   }
 
   private void createBacklog(Outage outage) throws IOException {
@@ -210,16 +288,19 @@ class BacklogTest extends ClusterTestBase {
     isAnotherShardAdmitted = true;
     returningNodeServiceIds.clear();
     cluster.startNode(returningName);
-    awaitCondition()
-        .until(() -> returningNodeServiceIds.count(RpcMethod.APPEND_ENTRIES.serviceId()) >= 15);
+    awaitCondition().until(() -> returningNodeServiceIds.count(EnvelopeSender.SERVICE_ID) >= 120);
   }
 
   private boolean observeRequest(String senderName, String receiverName, Lane lane, int serviceId) {
-    TestNode node = cluster.getNode(returningName);
-    if (node != null && isAnotherShardAdmitted) {
-      var candidate = new BacklogScheduler.Candidate(1, node.shardExecutor, true);
-      var _ = node.journal.copyScheduler.requestAdmission(candidate);
-      var _ = node.journal.applyScheduler.requestAdmission(candidate);
+    TestNode sender = cluster.getNode(senderName);
+    if (sender != null) {
+      var candidate = new BacklogScheduler.Candidate(1, sender.shardExecutor, true);
+      if (isAnotherShardAdmitted) {
+        var _ = sender.journal.getCopyScheduler(returningName).requestAdmission(candidate);
+      }
+      if (isAnotherShardApplying && senderName.equals(returningName)) {
+        var _ = sender.journal.applyScheduler.requestAdmission(candidate);
+      }
     }
     if (lane == Lane.REPLICATION) {
       return !isOtherFollowerStalled || !receiverName.equals(otherName);

@@ -1,6 +1,7 @@
 package dev.baton.replica;
 
 import static dev.baton.replica.TestCluster.awaitCondition;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -43,6 +44,12 @@ abstract class ClusterTestBase {
     return awaitCondition()
         .ignoreExceptions()
         .until(() -> cluster.getNode(name).readValues().get(), Objects::nonNull);
+  }
+
+  /** Asserts that the first read of {@code name} already lacks the writes that were given up. */
+  void assertStoreIsReplaced(String name, List<Long> expectedValues) {
+    assertThat(awaitValues(name)).isEqualTo(expectedValues);
+    assertThat(cluster.hasStoreSetAside(name)).as("store of node=%s set aside", name).isTrue();
   }
 
   void assertLogDoesNotJoin(String name) {

@@ -3,17 +3,23 @@ package dev.baton.replica;
 import static dev.baton.replica.TestCluster.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
-import dev.baton.replica.rpc.RpcDispatcher;
-import dev.baton.replica.rpc.RpcMethod;
-import dev.baton.replica.rpc.ShardChannel;
+import com.google.protobuf.ByteString;
+import dev.baton.raft.Envelope;
+import dev.baton.raft.LineagePosition;
+import dev.baton.raft.LogPosition;
+import dev.baton.raft.Message;
+import dev.baton.replica.raft.EnvelopeCodec;
+import dev.baton.replica.raft.EnvelopeSender;
 import dev.baton.storage.FaultySegmentStore;
 import dev.baton.transport.Lane;
+import dev.baton.transport.PeerTransport;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,35 +81,39 @@ class DiskFaultTest extends ClusterTestBase {
     cluster.assertNoLossOnAnyNode();
   }
 
+  /** A candidate would otherwise wait for this server's vote as for a slow disk. */
   @Test
-  void failsVoteRequestsWhileItsReplicaIsStopped() {
+  void refusesVotesWhileItsReplicaIsStopped() {
     TestNode node = cluster.awaitLeader();
-    ShardChannel channel =
-        new RpcDispatcher(cluster.network.createTransport("candidate")).openChannel(0);
-    RequestVoteRequest request =
-        RequestVoteRequest.newBuilder()
-            .setGroupId("shard")
-            .setServerId("candidate:1")
-            .setPeerId(node.name + ":1")
-            .setTerm(1)
-            .setLastLogTerm(0)
-            .setLastLogIndex(0)
-            .setPreVote(false)
-            .build();
-
+    var responses = new CopyOnWriteArrayList<Message.Body>();
+    PeerTransport candidate = cluster.network.createTransport("x");
+    candidate.registerHandler(
+        EnvelopeSender.SERVICE_ID,
+        (senderName, bytes) -> {
+          EnvelopeCodec.decodeEnvelope(senderName, "x", bytes)
+              .messages()
+              .forEach(message -> responses.add(message.body()));
+          return CompletableFuture.completedFuture(ByteString.EMPTY);
+        });
+    var request = new Message.VoteRequest(7, new LogPosition(1000, 1000));
+    List<Message> messages = List.of(new Message(0, 1000, LineagePosition.EMPTY, request));
+    ByteString envelope =
+        EnvelopeCodec.encodeEnvelope(
+            new Envelope("x", node.name, 1, 1, 0, null, 0, messages), messages);
     node.disk.setFull(true);
     cluster.commitValues(5);
 
-    // A candidate repeats a request that times out, and supports no other candidate meanwhile.
     awaitCondition()
-        .untilAsserted(
-            () ->
-                assertThat(
-                        channel.sendRequest(
-                            node.name, Lane.CONTROL, RpcMethod.REQUEST_VOTE, request, TIMEOUT))
-                    .failsWithin(TIMEOUT)
-                    .withThrowableThat()
-                    .withMessageContaining("has stopped"));
+        .until(
+            () -> {
+              candidate.sendMessage(
+                  node.name, Lane.CONTROL, 0, EnvelopeSender.SERVICE_ID, envelope);
+              return !responses.isEmpty();
+            });
+
+    assertThat(responses.getFirst())
+        .isInstanceOfSatisfying(
+            Message.VoteResponse.class, response -> assertThat(response.isGranted()).isFalse());
   }
 
   @Test
@@ -151,7 +161,7 @@ class DiskFaultTest extends ClusterTestBase {
               lane != Lane.REPLICATION
                   || (receiverName.equals(follower.name) && requestCount.incrementAndGet() > 0));
       var _ = cluster.proposeValues(leader, 1);
-      // The entry, a probe after its timeout, and the entry again.
+      // The entry, and two probes that refer to it.
       awaitCondition().until(() -> requestCount.get() >= 3);
       disk.setSyncFailing(true);
     }

@@ -1,6 +1,10 @@
 package dev.baton.replica;
 
 import com.google.protobuf.ByteString;
+import dev.baton.raft.Envelope;
+import dev.baton.raft.Message;
+import dev.baton.replica.raft.EnvelopeCodec;
+import dev.baton.replica.raft.EnvelopeSender;
 import dev.baton.transport.Lane;
 import dev.baton.transport.PeerTransport;
 import dev.baton.transport.PeerUnreachableException;
@@ -24,6 +28,12 @@ final class InMemoryNetwork implements AutoCloseable {
     boolean allowsRequest(String senderName, String receiverName, Lane lane, int serviceId);
   }
 
+  /** Observes each Raft message at delivery, and drops it by returning false. Heartbeats pass. */
+  @FunctionalInterface
+  interface MessageFilter {
+    boolean allowsMessage(String senderName, String receiverName, Message.Body body);
+  }
+
   // Stands for the real transport's detection of a dead connection.
   private static final long MAX_TIMEOUT_MILLIS = 3000;
 
@@ -32,6 +42,7 @@ final class InMemoryNetwork implements AutoCloseable {
   private final ExecutorService deliveryExecutor = Executors.newSingleThreadExecutor();
   private volatile RequestFilter filter = (_, _, _, _) -> true;
 
+  private volatile MessageFilter messageFilter;
   private volatile int suspendedServiceId = -1;
   private final Queue<Runnable> suspendedDeliveries = new LinkedBlockingQueue<>();
 
@@ -60,7 +71,12 @@ final class InMemoryNetwork implements AutoCloseable {
     filter = newFilter;
   }
 
+  void setMessageFilter(MessageFilter newFilter) {
+    messageFilter = newFilter;
+  }
+
   void clearFilter() {
+    messageFilter = null;
     filter = (_, _, _, _) -> true;
   }
 
@@ -82,7 +98,10 @@ final class InMemoryNetwork implements AutoCloseable {
         });
   }
 
-  /** Returns the size of the requests that the latest process of {@code nodeName} has received. */
+  /**
+   * Returns the size of the requests that the latest process of {@code nodeName} has received,
+   * without the copies that it has asked for.
+   */
   long getReceivedRequestBytes(String nodeName) {
     return transports.get(nodeName).receivedRequestBytes.get();
   }
@@ -163,8 +182,25 @@ final class InMemoryNetwork implements AutoCloseable {
       if (handler == null || !filter.allowsRequest(localName, nodeName, lane, serviceId)) {
         return CompletableFuture.failedFuture(new PeerUnreachableException(nodeName));
       }
-      receiver.receivedRequestBytes.addAndGet(request.size());
-      return handler.handleRequest(localName, request);
+      if (lane != Lane.BULK) {
+        receiver.receivedRequestBytes.addAndGet(request.size());
+      }
+      return handler.handleRequest(
+          localName,
+          serviceId == EnvelopeSender.SERVICE_ID ? filterMessages(nodeName, request) : request);
+    }
+
+    private ByteString filterMessages(String nodeName, ByteString bytes) {
+      MessageFilter currentFilter = messageFilter;
+      if (currentFilter == null) {
+        return bytes;
+      }
+      Envelope envelope = EnvelopeCodec.decodeEnvelope(localName, nodeName, bytes);
+      return EnvelopeCodec.encodeEnvelope(
+          envelope,
+          envelope.messages().stream()
+              .filter(message -> currentFilter.allowsMessage(localName, nodeName, message.body()))
+              .toList());
     }
 
     private void deliverMessage(String peerName, CompletableFuture<?> response, Runnable delivery) {

@@ -6,10 +6,13 @@ import static dev.baton.replica.TestCluster.getOtherNames;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.baton.raft.LogPosition;
+import dev.baton.raft.Configuration;
+import dev.baton.raft.LineagePosition;
+import dev.baton.raft.Message;
 import dev.baton.transport.Lane;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -82,7 +85,7 @@ class MembershipTest extends ClusterTestBase {
     List.of("b", "c").forEach(cluster::crashNode);
     cluster.restoreDisk("b");
 
-    // Among the original voters, only the tombstone of c names d.
+    // No log of the original voters names d.
     cluster.startAllNodes();
 
     awaitCondition()
@@ -97,7 +100,7 @@ class MembershipTest extends ClusterTestBase {
   }
 
   @Test
-  void waitsForSuccessorWhenRemovedReplicaHasLostItsTombstone() throws IOException {
+  void waitsForSuccessorWhenRemovedReplicaHasLostItsDisk() throws IOException {
     cluster.startNode("d");
     awaitCondition().until(cluster.getNode("d").replica::hasJoined);
     cluster.crashNode("a");
@@ -166,18 +169,24 @@ class MembershipTest extends ClusterTestBase {
     TestNode leader = cluster.awaitLeader();
     cluster.startNode("d");
     awaitCondition().until(cluster.getNode("d").replica::hasJoined);
-    cluster.network.setFilter(
-        (_, receiverName, lane, _) -> receiverName.equals("d") || lane != Lane.REPLICATION);
+    var isJoint = new AtomicBoolean();
+    cluster.network.setMessageFilter(
+        (_, receiverName, body) -> {
+          if (body instanceof Message.Append append
+              && append.entries().stream()
+                  .anyMatch(
+                      entry ->
+                          entry.payload() instanceof Configuration voters && voters.isJoint())) {
+            isJoint.set(true);
+          }
+          return !isJoint.get() || receiverName.equals("d");
+        });
     awaitCondition()
         .until(
             () -> {
               var _ = leader.replica.replaceVoter(cluster.getFollowerName(), "d");
-              return leader.replica.getVoterNames().contains("d");
+              return isJoint.get();
             });
-
-    cluster.network.setFilter(
-        (senderName, receiverName, _, _) ->
-            receiverName.equals("d") || !senderName.equals(leader.name));
 
     assertThat(leader.readValues())
         .failsWithin(TIMEOUT)
@@ -193,23 +202,32 @@ class MembershipTest extends ClusterTestBase {
     awaitCondition().until(cluster.getNode("d").replica::hasJoined);
     var outgoingVoterElected = new AtomicBoolean();
     // The outgoing voter's log ends with the joint entry. The third voter lacks it, and so cannot
-    // be elected. The new voter may not campaign.
-    cluster.network.setFilter(
-        (senderName, receiverName, lane, _) -> {
-          if (senderName.equals(outgoingVoter.name) && lane == Lane.REPLICATION) {
+    // be elected. The new voter has the lowest priority.
+    var jointNames = ConcurrentHashMap.<String>newKeySet();
+    cluster.network.setMessageFilter(
+        (senderName, receiverName, body) -> {
+          if (!(body instanceof Message.Append append)) {
+            return !(body instanceof Message.ForwardedEntries);
+          }
+          if (senderName.equals(outgoingVoter.name)) {
             outgoingVoterElected.set(true);
           }
-          if (senderName.equals(leader.name) && lane == Lane.REPLICATION) {
-            return List.of("d", outgoingVoter.name).contains(receiverName)
-                && !cluster.getNode(receiverName).replica.getVoterNames().contains("d");
+          if (!senderName.equals(leader.name) || append.entries().isEmpty()) {
+            return true;
           }
-          return !senderName.equals("d") || outgoingVoterElected.get();
+          if (append.entries().getLast().payload() instanceof Configuration voters
+              && voters.containsVoter("d")) {
+            return voters.isJoint()
+                && List.of("d", outgoingVoter.name).contains(receiverName)
+                && jointNames.add(receiverName);
+          }
+          return true;
         });
     awaitCondition()
         .until(
             () -> {
               var _ = leader.replica.replaceVoter(outgoingVoter.name, "d");
-              return outgoingVoter.replica.getVoterNames().contains("d");
+              return jointNames.size() == 2;
             });
     List<Long> expectedTerms = List.copyOf(outgoingVoter.leaderTerms);
 
@@ -232,7 +250,7 @@ class MembershipTest extends ClusterTestBase {
     cluster.startNode("d");
     awaitCondition().until(cluster.getNode("d").replica::hasJoined);
     cluster.network.isolateNode("a");
-    LogPosition movePosition = cluster.replaceVoter("c", "d");
+    LineagePosition movePosition = cluster.replaceVoter("c", "d");
     cluster.crashNode("c");
 
     // Only b and d have a snapshot after the change, and each loses it in turn.

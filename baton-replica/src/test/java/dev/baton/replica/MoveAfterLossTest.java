@@ -4,16 +4,20 @@ import static dev.baton.replica.TestCluster.NODE_NAMES;
 import static dev.baton.replica.TestCluster.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.raft.Lineage;
+import dev.baton.raft.LineagePosition;
 import dev.baton.raft.LogPosition;
-import dev.baton.replica.rpc.RpcMethod;
 import dev.baton.storage.file.FileOperations;
-import dev.baton.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 /** Node d copies the shard before an accepted loss, and replaces node c after it. */
 class MoveAfterLossTest extends ClusterTestBase {
+  private static final LineagePosition LOST_MOVE =
+      new LineagePosition(Lineage.EMPTY, new LogPosition(1, 1));
+
   @Test
   void rejoinsAfterRebootWithTargetThatCopiedOnlySurvivingWrites() throws IOException {
     copyShardToTarget();
@@ -39,8 +43,7 @@ class MoveAfterLossTest extends ClusterTestBase {
     cluster.commitUntilLogIsTruncated();
     copyShardToTarget();
     cluster.cutPower(List.of("d"));
-    cluster.network.setFilter(
-        (_, _, _, serviceId) -> serviceId != RpcMethod.REQUEST_VOTE.serviceId());
+    cluster.dropVoteRequests();
     acceptLossOfTwoDisks();
     cluster.startNode("d");
     awaitCondition().until(() -> cluster.hasJoinedLog("d"));
@@ -91,28 +94,36 @@ class MoveAfterLossTest extends ClusterTestBase {
       awaitCondition().until(() -> cluster.getNode(name).journal.hasCompleteCopy(0));
     }
     // The log has used the index of the lost move for another entry.
-    var assignment = new VoterAssignment(List.of("a", "b", "d"), new LogPosition(1, 1));
+    var assignment = new VoterAssignment(List.of("a", "b", "d"), LOST_MOVE);
 
     assertThat(cluster.getNode("c").journal.canRemoveReplica(0, assignment)).isFalse();
   }
 
   @Test
-  @ExpectedFailure("T-returned-disk")
-  void reportsOrRepeatsAssignedMoveThatJoinedVotersLack() throws IOException {
+  void reportsAndRepeatsAssignedMoveThatJoinedVotersLack() throws IOException {
     copyShardToTarget();
-    var assignment = new VoterAssignment(List.of("a", "b", "d"), new LogPosition(1, 1));
+    List<String> voterNames = List.of("a", "b", "d");
+    var assignment = new VoterAssignment(voterNames, LOST_MOVE);
+    voterNames.forEach(name -> cluster.getNode(name).journal.updateAssignment(0, assignment));
 
-    for (String name : assignment.voterNames()) {
-      cluster.getNode(name).journal.updateAssignment(0, assignment);
-    }
+    awaitCondition().until(() -> cluster.awaitLeader().replica.differsFromAssignment(assignment));
+    LineagePosition position =
+        awaitCondition()
+            .ignoreExceptions()
+            .until(
+                () -> cluster.awaitLeader().replica.restoreVoters(voterNames).get(),
+                Objects::nonNull);
 
-    TestNode node = cluster.getNode("a");
-    awaitCondition()
-        .atMost(TestCluster.ELECTION_WINDOW)
-        .until(
-            () ->
-                node.replica.getVoterNames().contains("d")
-                    || !node.journal.listLostShards().isEmpty());
+    cluster.crashNode("c");
+    cluster.crashNode("b");
+    cluster.commitValues(1);
+    cluster.assertNoLoss("d");
+    assertThat(
+            cluster
+                .awaitLeader()
+                .replica
+                .differsFromAssignment(new VoterAssignment(voterNames, position)))
+        .isFalse();
   }
 
   /** Returns the assigned voters, which run with logs that lack the move from c to d. */

@@ -4,9 +4,10 @@ import static dev.baton.replica.TestCluster.awaitCondition;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import com.google.common.base.Stopwatch;
-import dev.baton.raft.LogPosition;
+import dev.baton.raft.Configuration;
+import dev.baton.raft.LineagePosition;
+import dev.baton.raft.Message;
 import dev.baton.replica.rpc.RpcMethod;
-import dev.baton.transport.Lane;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +16,6 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -32,7 +32,7 @@ class MoveFaultTest extends ClusterTestBase {
     STATE_COPY,
     HISTORY_COPY,
     COMPLETED,
-    /** Only the leader and the target have the entry that starts the change of voters. */
+    /** Only the leader and the target have the joint configuration. */
     JOINT_CONSENSUS,
     /** The source has deleted its replica. */
     SOURCE_REMOVED
@@ -53,7 +53,7 @@ class MoveFaultTest extends ClusterTestBase {
   }
 
   private String sourceName;
-  private volatile LogPosition movePosition;
+  private volatile LineagePosition movePosition;
 
   static List<Arguments> listCases() {
     var random = new Random(Long.getLong("moveSeed", 1));
@@ -119,6 +119,12 @@ class MoveFaultTest extends ClusterTestBase {
           hasBlockedRequest.compareAndSet(false, isBlocked);
           return !isBlocked;
         });
+    cluster.network.setMessageFilter(
+        (_, _, body) -> {
+          boolean isBlocked = stage == Stage.LOG_COPY && body instanceof Message.CopyRequest;
+          hasBlockedRequest.compareAndSet(false, isBlocked);
+          return !isBlocked;
+        });
     cluster.startNode(TARGET_NAME);
     awaitCondition()
         .until(
@@ -147,15 +153,25 @@ class MoveFaultTest extends ClusterTestBase {
                 tryCompleteMove();
                 return false;
               }
-              cluster.network.setFilter(
-                  (_, receiverName, lane, _) ->
-                      lane != Lane.REPLICATION || receiverName.equals(TARGET_NAME));
-              CompletableFuture<LogPosition> move =
+              var isJoint = new AtomicBoolean();
+              cluster.network.setMessageFilter(
+                  (_, receiverName, body) -> {
+                    if (!(body instanceof Message.Append append)) {
+                      return true;
+                    }
+                    isJoint.compareAndSet(
+                        false,
+                        append.entries().stream()
+                            .anyMatch(
+                                entry ->
+                                    entry.payload() instanceof Configuration voters
+                                        && voters.isJoint()));
+                    return !isJoint.get() || receiverName.equals(TARGET_NAME);
+                  });
+              CompletableFuture<LineagePosition> move =
                   leader.replica.replaceVoter(sourceName, TARGET_NAME);
-              BooleanSupplier hasStarted =
-                  () -> leader.replica.getVoterNames().contains(TARGET_NAME);
-              awaitCondition().until(() -> move.isDone() || hasStarted.getAsBoolean());
-              return hasStarted.getAsBoolean() || movePosition != null;
+              awaitCondition().until(() -> move.isDone() || isJoint.get());
+              return isJoint.get() || movePosition != null;
             });
   }
 
@@ -169,13 +185,12 @@ class MoveFaultTest extends ClusterTestBase {
   private boolean isRequestOfStage(Stage stage, int serviceId) {
     TestNode target = cluster.getNode(TARGET_NAME);
     return switch (stage) {
-      case LOG_COPY -> serviceId == RpcMethod.READ_LOG.serviceId();
       case STATE_COPY -> serviceId == RpcMethod.READ_CHUNK.serviceId();
       case HISTORY_COPY ->
           serviceId == RpcMethod.READ_HISTORY.serviceId()
               && target != null
               && !target.isCopyingRecentHistories();
-      case JOINT_CONSENSUS, COMPLETED, SOURCE_REMOVED -> false;
+      case LOG_COPY, JOINT_CONSENSUS, COMPLETED, SOURCE_REMOVED -> false;
     };
   }
 

@@ -4,9 +4,9 @@ import static dev.baton.replica.TestCluster.NODE_NAMES;
 import static dev.baton.replica.TestCluster.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.raft.Message;
 import dev.baton.replica.rpc.RpcMethod;
 import dev.baton.storage.file.FileOperations;
-import dev.baton.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,14 +55,12 @@ class NewerStoreTest extends ClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure("T-returned-disk")
   void deletesNewerStoreThatLogHasPassedWhilePeerRejoins() throws IOException {
     List<Long> expectedValues = installNewerStoreBehindNewWrites();
     cluster.cutPower(List.of("b"));
-    cluster.network.setFilter(
-        (sourceName, _, _, serviceId) ->
-            !sourceName.equals("b") || serviceId != RpcMethod.GET_POSITION.serviceId());
-
+    cluster.network.setMessageFilter(
+        (senderName, _, body) ->
+            !senderName.equals("b") || !(body instanceof Message.PositionQuery));
     cluster.startNode("b");
     cluster.startNode("c");
 
@@ -70,7 +68,6 @@ class NewerStoreTest extends ClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure("T-returned-disk")
   void deletesNewerStoreOfMoveTargetThatLogHasPassed() throws IOException {
     restoreLogsAndMoveStoresAside();
     cluster.startAllNodes();
@@ -125,11 +122,11 @@ class NewerStoreTest extends ClusterTestBase {
     cluster.crashNode("a");
     // Node b answers a rejoining peer but obtains no entry, and node a obtains no state.
     cluster.network.setFilter(
-        (senderName, receiverName, _, serviceId) ->
-            serviceId == RpcMethod.GET_POSITION.serviceId()
-                || (!senderName.equals("b")
-                    && serviceId != RpcMethod.OPEN_CHECKPOINT.serviceId()
-                    && (!receiverName.equals("b") || serviceId == RpcMethod.READ_LOG.serviceId())));
+        (_, _, _, serviceId) -> serviceId != RpcMethod.OPEN_CHECKPOINT.serviceId());
+    cluster.network.setMessageFilter(
+        (senderName, receiverName, body) ->
+            body instanceof Message.RejoinBody
+                || (!senderName.equals("b") && !receiverName.equals("b")));
     cluster.startNode("b");
     FileOperations.deleteDirectory(cluster.getDataDirectory("a"));
     cluster.startNode("a");

@@ -8,9 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
-import dev.baton.raft.LogPosition;
-import dev.baton.replica.format.PositionResponse;
-import dev.baton.replica.rpc.RpcDispatcher;
+import dev.baton.raft.LineagePosition;
+import dev.baton.raft.Message;
 import dev.baton.replica.rpc.RpcMethod;
 import dev.baton.storage.FaultySegmentStore;
 import dev.baton.storage.file.FileOperations;
@@ -34,8 +33,7 @@ class RejoinTest extends ClusterTestBase {
     cluster.commitUntilLogIsTruncated();
     NODE_NAMES.forEach(cluster::crashNode);
     FileOperations.deleteDirectory(cluster.getDataDirectory("c"));
-    cluster.network.setFilter(
-        (_, _, _, serviceId) -> serviceId != RpcMethod.REQUEST_VOTE.serviceId());
+    cluster.dropVoteRequests();
 
     cluster.startAllNodes();
 
@@ -72,7 +70,9 @@ class RejoinTest extends ClusterTestBase {
     assertThat(cluster.getNode(restoredName).readValues()).isCompletedExceptionally();
 
     // The holder only supplies its log. The other two then elect a leader that has the writes.
-    cluster.network.setFilter((senderName, _, _, _) -> !senderName.equals(holderName));
+    cluster.network.setMessageFilter(
+        (senderName, _, body) ->
+            !senderName.equals(holderName) || body instanceof Message.RejoinBody);
     cluster.network.reconnectNode(holderName);
     cluster.assertNoLoss(laggingName);
     cluster.assertNoLoss(restoredName);
@@ -184,7 +184,7 @@ class RejoinTest extends ClusterTestBase {
     awaitCondition().until(cluster.getNode("b").journal::listLostShards, List.of(0)::equals);
 
     cluster.network.reconnectNode("d");
-    var assignment = new VoterAssignment(List.of("a", "b", "d"), LogPosition.EMPTY);
+    var assignment = new VoterAssignment(List.of("a", "b", "d"), LineagePosition.EMPTY);
     cluster.getNode("b").journal.updateAssignment(0, assignment);
     cluster.assertNoLoss("b");
   }
@@ -285,35 +285,18 @@ class RejoinTest extends ClusterTestBase {
   }
 
   @Test
-  void waitsAfterAcceptedLossForVoterThatCannotSaveIt() throws IOException {
-    NODE_NAMES.forEach(cluster::crashNode);
-    for (String name : List.of("a", "c")) {
+  void createsNoShardFromThreeErasedDisks() throws IOException {
+    for (String name : NODE_NAMES) {
+      cluster.cutPower(List.of(name));
       FileOperations.deleteDirectory(cluster.getDataDirectory(name));
-      cluster.startNode(name);
     }
-    // A server with data directory format 4 answers without a recovery status.
-    new RpcDispatcher(cluster.network.createTransport("b"))
-        .openChannel(0)
-        .setHandler(
-            RpcMethod.GET_POSITION,
-            (_, request) ->
-                CompletableFuture.completedFuture(
-                    PositionResponse.newBuilder()
-                        .setNonce(request.getNonce())
-                        .setTerm(1)
-                        .setJoined(true)
-                        .build()));
-    cluster.network.reconnectNode("b");
 
-    for (String name : List.of("a", "c")) {
-      awaitCondition().until(cluster.getNode(name).journal::listLostShards, List.of(0)::equals);
-    }
-    List.of("a", "c").forEach(name -> cluster.getNode(name).journal.acceptDataLoss());
+    cluster.startAllNodes();
 
-    assertLogDoesNotJoin("a");
-    assertThat(cluster.hasJoinedLog("c")).isFalse();
-    cluster.startNode("b");
-    assertThat(cluster.awaitLeader().lossTerms.acceptedTerm()).isPositive();
+    awaitCondition().until(cluster.getNode("a").journal::listLostShards, List.of(0)::equals);
+    assertNotJoining("a");
+    acceptLossUntilLeaderIsElected(NODE_NAMES);
+    assertThat(awaitValues("a")).isEmpty();
   }
 
   @Test
@@ -330,7 +313,7 @@ class RejoinTest extends ClusterTestBase {
   }
 
   @Test
-  void refusesDiskFromBeforeAcceptedLossUntilItIsErased() throws IOException {
+  void replacesDiskFromBeforeAcceptedLoss() throws IOException {
     acceptLossOfWritesInBackup();
     cluster.cutPower(List.of("a"));
     // The peers release every index that the backup holds, so no log comparison finds a conflict.
@@ -339,15 +322,7 @@ class RejoinTest extends ClusterTestBase {
     cluster.restoreDisk("a");
 
     cluster.startNode("a");
-    awaitCondition()
-        .failFast(() -> cluster.hasJoinedLog("a"))
-        .during(ELECTION_WINDOW)
-        .until(() -> !cluster.hasJoinedLog("a"));
-
-    cluster.crashNode("a");
-    FileOperations.deleteDirectory(cluster.getDataDirectory("a"));
-    cluster.startNode("a");
-    assertThat(awaitValues("a")).isEqualTo(awaitValues("b"));
+    assertStoreIsReplaced("a", awaitValues("b"));
   }
 
   @Test
@@ -359,18 +334,17 @@ class RejoinTest extends ClusterTestBase {
     List<Long> expectedValues = awaitValues("b");
     cluster.cutPower(List.of("a", "b"));
     cluster.restoreDisk("a");
-    // Node a gets no answer, so it cannot refuse its own disk.
-    cluster.network.setFilter((senderName, _, _, _) -> !senderName.equals("a"));
-
+    // Node a gets no answer, so it cannot find that it has diverged.
+    cluster.network.setMessageFilter(
+        (_, receiverName, body) ->
+            !receiverName.equals("a") || !(body instanceof Message.LineageAnswer));
     cluster.startNode("a");
     cluster.startNode("b");
 
     assertLogDoesNotJoin("b");
-    cluster.crashNode("a");
-    FileOperations.deleteDirectory(cluster.getDataDirectory("a"));
     cluster.network.clearFilter();
-    cluster.startNode("a");
     assertThat(awaitValues("b")).isEqualTo(expectedValues);
+    assertStoreIsReplaced("a", expectedValues);
   }
 
   @Test
@@ -392,9 +366,8 @@ class RejoinTest extends ClusterTestBase {
   void informsRunningVoterOfPossibleLossAfterTwoOthersReboot() throws IOException {
     long term = cluster.awaitLeader().leaderTerms.getLast();
     cluster.cutPower(List.of("a", "c"));
-    cluster.network.setFilter(
-        (senderName, _, _, serviceId) ->
-            senderName.equals("b") || serviceId != RpcMethod.REQUEST_VOTE.serviceId());
+    cluster.network.setMessageFilter(
+        (senderName, _, body) -> senderName.equals("b") || !(body instanceof Message.VoteRequest));
     awaitCondition().until(() -> !cluster.hasLeader());
 
     cluster.startNode("a");
@@ -404,7 +377,7 @@ class RejoinTest extends ClusterTestBase {
   }
 
   @Test
-  void stopsReplicaWhoseCommittedEntryTheLeaderLacks() throws IOException {
+  void setsAsideStoreWhoseCommittedEntryTheLeaderLacks() throws IOException {
     cluster.crashNode("c");
     cluster.crashNode("a");
     cluster.backUpDisk("a");
@@ -426,7 +399,7 @@ class RejoinTest extends ClusterTestBase {
 
     cluster.network.reconnectNode("b");
 
-    awaitCondition().during(ELECTION_WINDOW).until(() -> !cluster.getNode("b").replica.hasJoined());
+    assertStoreIsReplaced("b", awaitValues("a"));
   }
 
   @Test

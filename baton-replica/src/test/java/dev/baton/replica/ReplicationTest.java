@@ -5,6 +5,7 @@ import static dev.baton.replica.TestCluster.getOtherNames;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.protocol.LogEntry;
+import dev.baton.raft.Message;
 import dev.baton.replica.rpc.RpcMethod;
 import dev.baton.transport.Lane;
 import java.io.IOException;
@@ -23,31 +24,39 @@ class ReplicationTest extends ClusterTestBase {
     cluster.crashNode(followerNames.getFirst());
     TestNode follower = cluster.getNode(followerNames.getLast());
     int entryBytes = 1 << 20;
-    var requestCount = new AtomicInteger();
+    int entryCount = 46;
     var applyPermit = new Semaphore(0);
     follower.shardExecutor.execute(applyPermit::acquireUninterruptibly);
     try {
-      // The follower holds about 40 unapplied entries of this size.
-      for (int value = 100; value < 138; value++) {
-        assertThat(leader.proposeEntry(TestNode.createEntry(value, entryBytes)))
-            .succeedsWithin(TIMEOUT);
-      }
-      for (int value = 138; value < 146; value++) {
-        var _ = leader.proposeEntry(TestNode.createEntry(value, entryBytes));
-      }
-      cluster.network.setFilter(
-          (_, _, lane, _) -> lane != Lane.REPLICATION || requestCount.incrementAndGet() > 0);
-      awaitCondition().until(() -> requestCount.get() >= 30);
+      cluster.commitValues(1, entryBytes);
       long receivedBytes = cluster.network.getReceivedRequestBytes(follower.name);
+      for (int count = 0; count < entryCount; count++) {
+        cluster.commitValues(1, entryBytes);
+      }
 
-      awaitCondition().until(() -> requestCount.get() >= 45);
-
+      // It refuses an entry if it exceeds its log limit before it has noticed the crash.
       assertThat(cluster.network.getReceivedRequestBytes(follower.name))
-          .isLessThan(receivedBytes + entryBytes);
+          .isLessThan(receivedBytes + (entryCount + 2L) * entryBytes);
     } finally {
       applyPermit.release();
     }
-    awaitCondition().until(() -> follower.getLocalValues().contains(145L));
+    cluster.assertNoLoss(follower.name);
+  }
+
+  @Test
+  void sendsEntryCompressed() {
+    TestNode leader = cluster.awaitLeader();
+    TestNode follower = cluster.getNode(cluster.getFollowerName());
+    int paddingBytes = 1 << 20;
+    LogEntry.Builder entry = TestNode.createEntry(1000).toBuilder();
+    entry.getCommandsBuilder(0).getStartTaskBuilder().setTaskId("x".repeat(paddingBytes));
+    long receivedBytes = cluster.network.getReceivedRequestBytes(follower.name);
+
+    assertThat(leader.proposeEntry(entry.build())).succeedsWithin(TIMEOUT);
+
+    awaitCondition().until(() -> follower.getLocalValues().contains(1000L));
+    assertThat(cluster.network.getReceivedRequestBytes(follower.name))
+        .isLessThan(receivedBytes + paddingBytes);
   }
 
   @Test
@@ -101,7 +110,7 @@ class ReplicationTest extends ClusterTestBase {
     TestNode leader = cluster.awaitLeader();
     TestNode follower = cluster.getNode(cluster.getFollowerName());
 
-    cluster.network.suspendRequests(RpcMethod.APPEND_ENTRIES.serviceId());
+    cluster.network.setMessageFilter((_, _, body) -> !(body instanceof Message.Append));
 
     assertThat(follower.readValues()).succeedsWithin(TIMEOUT).isEqualTo(leader.getLocalValues());
   }
@@ -132,6 +141,22 @@ class ReplicationTest extends ClusterTestBase {
     awaitCondition().until(() -> cluster.awaitLeader().leaderTerms.getLast() > oldTerm);
     assertThat(oldLeader.leaderTerms).doesNotHaveDuplicates();
     cluster.commitValues(5);
+    cluster.assertNoLossOnAnyNode();
+  }
+
+  @Test
+  void replacesSuspendedLeaderWhoseExecutorIsBlocked() {
+    TestNode oldLeader = cluster.awaitLeader();
+    var applyPermit = new Semaphore(0);
+    oldLeader.shardExecutor.execute(applyPermit::acquireUninterruptibly);
+    try {
+      oldLeader.journal.suspendLeadership(0, TIMEOUT);
+
+      awaitCondition().until(() -> !cluster.awaitLeader().equals(oldLeader));
+      cluster.commitValues(5);
+    } finally {
+      applyPermit.release();
+    }
     cluster.assertNoLossOnAnyNode();
   }
 

@@ -3,8 +3,9 @@ package dev.baton.replica;
 import static dev.baton.replica.TestCluster.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.baton.replica.catchup.ReplicaStatus;
+import dev.baton.raft.Message;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class SlowDiskHandoverTest extends ClusterTestBase {
@@ -16,10 +17,15 @@ class SlowDiskHandoverTest extends ClusterTestBase {
     long oldTerm = oldLeader.leaderTerms.getLast();
     String successorName = cluster.getFollowerName();
     // The successor has to sync this entry before it is asked to campaign.
-    long lastIndex = ((ReplicaStatus) oldLeader.replica).getLastAppendedIndex();
+    var isEntrySent = new AtomicBoolean();
+    cluster.network.setMessageFilter(
+        (_, _, body) -> {
+          isEntrySent.compareAndSet(
+              false, body instanceof Message.Append append && !append.entries().isEmpty());
+          return true;
+        });
     var _ = cluster.proposeValues(oldLeader, 1);
-    awaitCondition()
-        .until(() -> ((ReplicaStatus) oldLeader.replica).getLastAppendedIndex() > lastIndex);
+    awaitCondition().until(isEntrySent::get);
 
     oldLeader.replica.transferLeadership(successorName);
 

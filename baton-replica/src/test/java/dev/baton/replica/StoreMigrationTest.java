@@ -8,6 +8,7 @@ import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.Mutation;
 import dev.baton.replica.rpc.RpcMethod;
 import dev.baton.storage.BlobStoreWriter;
+import dev.baton.storage.format.SnapshotDescriptor;
 import dev.baton.storage.store.RocksStateStore;
 import dev.baton.storage.store.StoreResources;
 import java.io.IOException;
@@ -110,10 +111,10 @@ class StoreMigrationTest extends ClusterTestBase {
 
   private static void convertToBlobStore(Path directory) throws IOException, RocksDBException {
     var puts = new ArrayList<Mutation>();
-    long appliedIndex;
+    SnapshotDescriptor descriptor;
     try (var resources = new StoreResources();
         var store = new RocksStateStore(directory, resources, _ -> {})) {
-      appliedIndex = store.getAppliedIndex();
+      descriptor = store.findDescriptor();
       for (Keyspace keyspace : Keyspace.values()) {
         store.scan(
             keyspace,
@@ -123,6 +124,12 @@ class StoreMigrationTest extends ClusterTestBase {
       }
     }
     MoreFiles.deleteDirectoryContents(directory);
-    BlobStoreWriter.writeStore(directory, appliedIndex, puts);
+    BlobStoreWriter.writeStore(directory, descriptor.getIndex(), puts);
+    // Unlike a log of that format, this one has a lineage, with which the store would conflict.
+    try (var resources = new StoreResources();
+        var store = new RocksStateStore(directory, resources, _ -> {})) {
+      store.write(descriptor, List.of());
+      store.flush();
+    }
   }
 }

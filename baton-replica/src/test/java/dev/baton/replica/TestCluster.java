@@ -5,8 +5,9 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.io.MoreFiles;
-import dev.baton.raft.LogPosition;
-import dev.baton.replica.format.PositionRequest;
+import com.google.protobuf.Empty;
+import dev.baton.raft.LineagePosition;
+import dev.baton.raft.Message;
 import dev.baton.replica.format.PositionResponse;
 import dev.baton.replica.rpc.RpcDispatcher;
 import dev.baton.replica.rpc.RpcMethod;
@@ -29,7 +30,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import org.apache.commons.io.FileUtils;
 import org.awaitility.core.ConditionFactory;
 
@@ -42,7 +42,7 @@ final class TestCluster implements AutoCloseable {
   static final Duration ELECTION_WINDOW = Duration.ofMillis(2500);
 
   private static final VoterAssignment INITIAL_ASSIGNMENT =
-      new VoterAssignment(NODE_NAMES, LogPosition.EMPTY);
+      new VoterAssignment(NODE_NAMES, LineagePosition.EMPTY);
 
   final InMemoryNetwork network = new InMemoryNetwork();
 
@@ -59,7 +59,9 @@ final class TestCluster implements AutoCloseable {
   TestCluster(Path root, long snapshotIntervalBytes) throws IOException {
     this.snapshotIntervalBytes = snapshotIntervalBytes;
     this.root = root;
-    startAllNodes();
+    for (String name : NODE_NAMES) {
+      openNode(name, INITIAL_ASSIGNMENT, false, journal -> journal.finishFirstStart(List.of(0)));
+    }
     awaitCondition()
         .until(() -> nodes.values().stream().allMatch(node -> node.replica.hasJoined()));
   }
@@ -157,16 +159,13 @@ final class TestCluster implements AutoCloseable {
     awaitCondition().until(() -> queryPosition(name).getLastLogIndex() >= appliedIndex);
   }
 
-  /** Returns once the node has saved the start of the term of its last entry. */
-  void awaitTermStart(String name) {
-    awaitCondition()
-        .until(
-            () -> {
-              commitValues(1);
-              PositionResponse position = queryPosition(name);
-              return position.getRecoveryStatus().getTermStartsList().stream()
-                  .anyMatch(start -> start.getTerm() == position.getLastLogTerm());
-            });
+  /** Returns whether the node has found writes in its store that the shard has given up. */
+  boolean hasStoreSetAside(String name) {
+    return Files.exists(getDataDirectory(name).resolve("shards/0/diverged"));
+  }
+
+  void dropVoteRequests() {
+    network.setMessageFilter((_, _, body) -> !(body instanceof Message.VoteRequest));
   }
 
   private PositionResponse queryPosition(String name) {
@@ -176,7 +175,7 @@ final class TestCluster implements AutoCloseable {
             name,
             Lane.CONTROL,
             RpcMethod.GET_POSITION,
-            PositionRequest.getDefaultInstance(),
+            Empty.getDefaultInstance(),
             Duration.ofSeconds(60))
         .join();
   }
@@ -266,17 +265,17 @@ final class TestCluster implements AutoCloseable {
   }
 
   /** Retries until the move has ended, and returns its position. */
-  LogPosition replaceVoter(String oldName, String newName) {
+  LineagePosition replaceVoter(String oldName, String newName) {
     return awaitCondition()
         .ignoreExceptions()
         .until(() -> tryReplaceVoter(oldName, newName), Objects::nonNull);
   }
 
-  LogPosition tryReplaceVoter(String oldName, String newName) {
+  LineagePosition tryReplaceVoter(String oldName, String newName) {
     return tryReplaceVoter(awaitLeader(), oldName, newName);
   }
 
-  LogPosition tryReplaceVoter(TestNode leader, String oldName, String newName) {
+  LineagePosition tryReplaceVoter(TestNode leader, String oldName, String newName) {
     if (leader.name.equals(oldName)) {
       leader.replica.getVoterNames().stream()
           .filter(leader.replica::isFollowerCurrent)
@@ -300,7 +299,8 @@ final class TestCluster implements AutoCloseable {
    * Asserts that the node's first successful read has every acknowledged value once and in order.
    */
   void assertNoLoss(String name) {
-    List<Long> expectedValues = List.copyOf(acknowledgedValues);
+    // A former leader can acknowledge its values after its successor has acknowledged later ones.
+    List<Long> expectedValues = acknowledgedValues.stream().sorted().toList();
     List<Long> values =
         awaitCondition()
             .ignoreExceptions()
@@ -337,7 +337,7 @@ final class TestCluster implements AutoCloseable {
       String name,
       VoterAssignment assignment,
       boolean diskConfirmedCurrent,
-      Consumer<Journal> journalSetup)
+      TestNode.JournalSetup journalSetup)
       throws IOException {
     var options =
         new JournalOptions(

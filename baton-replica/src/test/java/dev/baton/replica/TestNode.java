@@ -11,7 +11,7 @@ import dev.baton.protocol.ExpireTasks;
 import dev.baton.protocol.LogEntry;
 import dev.baton.protocol.ResolveEffect;
 import dev.baton.protocol.StartTask;
-import dev.baton.replica.catchup.ReplicaStatus;
+import dev.baton.replica.catchup.StateProgress;
 import dev.baton.storage.FaultySegmentStore;
 import dev.baton.storage.store.RocksStateStore;
 import dev.baton.transport.PeerTransport;
@@ -22,26 +22,32 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 
 /** One run of a server with one shard, whose state is the list of the committed values. */
 final class TestNode implements ReplicaListener, AutoCloseable {
 
+  /** Runs before the replica starts. */
+  @FunctionalInterface
+  interface JournalSetup {
+    void prepareJournal(Journal journal) throws IOException;
+  }
+
   final String name;
   final Replica replica;
   final AtomicInteger loadCount = new AtomicInteger();
+  final AtomicInteger entryCount = new AtomicInteger();
   final List<Long> leaderTerms = new CopyOnWriteArrayList<>();
   final AtomicBoolean failNextEntry = new AtomicBoolean();
   FaultySegmentStore disk;
   volatile LossTerms lossTerms = LossTerms.NONE;
 
   final Journal journal;
-  final ExecutorService shardExecutor = Executors.newSingleThreadExecutor();
+  final ThreadPoolExecutor shardExecutor = (ThreadPoolExecutor) Executors.newFixedThreadPool(1);
   private final Map<Long, CompletableFuture<LogEntry>> proposals = new HashMap<>();
   private volatile StateStore store;
   private volatile long leaderTerm;
@@ -51,13 +57,13 @@ final class TestNode implements ReplicaListener, AutoCloseable {
       JournalOptions options,
       PeerTransport transport,
       VoterAssignment assignment,
-      Consumer<Journal> journalSetup)
+      JournalSetup journalSetup)
       throws IOException {
     name = options.nodeName();
     journal =
         Journal.open(
             options, transport, segmentStore -> disk = new FaultySegmentStore(segmentStore));
-    journalSetup.accept(journal);
+    journalSetup.prepareJournal(journal);
     replica = journal.startReplica(0, assignment, shardExecutor, this);
   }
 
@@ -123,7 +129,7 @@ final class TestNode implements ReplicaListener, AutoCloseable {
   }
 
   boolean isCopyingRecentHistories() {
-    return ((ReplicaStatus) replica).findStateIndex().isEmpty();
+    return ((StateProgress) replica).findStateIndex().isEmpty();
   }
 
   StateStore getStore() {
@@ -153,6 +159,7 @@ final class TestNode implements ReplicaListener, AutoCloseable {
   public void onEntryCommitted(long index, long term, LogEntry entry) {
     checkState(!failNextEntry.getAndSet(false), "Injected listener failure");
     lastAppliedIndex = index;
+    entryCount.incrementAndGet();
     store.write(
         index,
         entry.getCommands(0).hasStartTask()

@@ -6,6 +6,7 @@ import static dev.baton.replica.TestCluster.getOtherNames;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.baton.raft.Message;
 import dev.baton.replica.rpc.RpcMethod;
 import java.io.IOException;
 import java.time.Duration;
@@ -54,11 +55,11 @@ class WitnessTest extends ClusterTestBase {
     cluster.commitUntilLogIsTruncated();
     cluster.crashNode("c");
     // Node b answers the rejoin queries of c, but obtains none of the entries that it lacks.
-    cluster.network.setFilter(
-        (senderName, receiverName, _, serviceId) ->
-            (senderName.equals("b") || receiverName.equals("b"))
-                ? serviceId == RpcMethod.GET_POSITION.serviceId()
-                : serviceId != RpcMethod.OPEN_CHECKPOINT.serviceId());
+    cluster.network.setMessageFilter(
+        (senderName, receiverName, body) ->
+            !(senderName.equals("b") || receiverName.equals("b"))
+                || body instanceof Message.PositionQuery
+                || body instanceof Message.PositionAnswer);
     cluster.startNode("b");
     startWithEmptyDisk("c");
 
@@ -156,7 +157,7 @@ class WitnessTest extends ClusterTestBase {
   void sendsNoEntriesFromBeforeSnapshotOfWitness() throws IOException {
     String name = cluster.getFollowerName();
     cluster.crashNode(name);
-    // Too few for a truncation, after which the library would resume at its own snapshot.
+    // Too few for a truncation, after which the leader would resume at its own snapshot.
     int missedValueCount = 120;
     cluster.commitValues(missedValueCount);
     cluster.assertNoLossOnAnyNode();
@@ -185,6 +186,11 @@ class WitnessTest extends ClusterTestBase {
   @Test
   void keepsSourceOfMoveUntilStateIsCopied() throws IOException {
     String sourceName = cluster.getFollowerName();
+    // The new voter learns of no other store, and so retains the entries that the source lacks.
+    cluster.network.setFilter(
+        (senderName, _, _, serviceId) ->
+            serviceId != RpcMethod.OPEN_CHECKPOINT.serviceId()
+                && !(senderName.equals("d") && serviceId == RpcMethod.GET_POSITION.serviceId()));
     cluster.startNode("d");
     awaitCondition()
         .untilAsserted(
@@ -194,8 +200,10 @@ class WitnessTest extends ClusterTestBase {
 
     // The source is no longer a voter, but still serves its checkpoint.
     cluster.network.setFilter(
-        (_, receiverName, _, serviceId) ->
-            serviceId != RpcMethod.OPEN_CHECKPOINT.serviceId() || receiverName.equals(sourceName));
+        (senderName, receiverName, _, serviceId) ->
+            serviceId == RpcMethod.OPEN_CHECKPOINT.serviceId()
+                ? receiverName.equals(sourceName)
+                : !(senderName.equals("d") && serviceId == RpcMethod.GET_POSITION.serviceId()));
     cluster.replaceVoter(sourceName, "d");
 
     assertThat(cluster.getNode("d").replica.hasState()).isTrue();

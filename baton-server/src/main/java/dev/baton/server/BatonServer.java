@@ -120,7 +120,9 @@ public final class BatonServer implements Closeable {
     HostAndPort listenAddress = options.resolveListenAddress(node);
     membership =
         new LocalMembership(
-            InitialMembership.createProposal(config.nodes(), config.shardCount()), config.findClusterId(), options.dataDirectory(),
+            InitialMembership.createProposal(config.nodes(), config.shardCount()),
+            config.findClusterId(),
+            options.dataDirectory(),
             this::updateAddresses);
     security = new ServerSecurity(config, node.name());
     security.setProviderExpiries(ProviderCertificates.checkKeys(config));
@@ -274,7 +276,10 @@ public final class BatonServer implements Closeable {
             "membership-gossip",
                 new MembershipGossip(
                         node.name(),
-                        membership, client, transport, exchange::getStatus,
+                        membership,
+                        client,
+                        transport,
+                        exchange::getStatus,
                         Lists.transform(config.nodes(), NodeConfig::name))
                     ::tick,
             "replica-reconciler",

@@ -54,7 +54,9 @@ abstract class DataFixtureTestBase extends ServerTestBase {
   void startServers(long snapshotIntervalBytes, Duration retention) throws IOException {
     ClusterConfig base = cluster.getConfig();
     var config =
-        new ClusterConfig(base.clusterName(), null,
+        new ClusterConfig(
+            base.clusterName(),
+            null,
             base.shardCount(),
             retention,
             RETENTION,

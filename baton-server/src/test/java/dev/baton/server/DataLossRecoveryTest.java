@@ -5,10 +5,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Stopwatch;
 import dev.baton.sdk.BatonClient;
 import dev.baton.storage.file.FileOperations;
-import dev.baton.testsupport.ExpectedFailure;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -131,12 +131,16 @@ class DataLossRecoveryTest extends ServerTestBase {
   }
 
   @Test
-  @ExpectedFailure("N6")
   void createsNoSecondClusterWhileNoMemberReachesEmptyServers() throws Exception {
     List<String> oldNames = List.of("a1", "b1", "c1");
     InProcessCluster cluster = startCluster("a1", "b1", "c1");
     replyPermits.release();
     createClient(cluster, "a1", TIMEOUT).startTask("saved", TASK_TYPE, 1);
+    String clusterId =
+        new ObjectMapper()
+            .readTree(cluster.fetchPath("a1", "/v1/cluster").body())
+            .path("cluster_id")
+            .asText();
     // Members that have taken over the shards, but are cut off, send these servers nothing either.
     for (String name : oldNames) {
       cluster.stopServer(name);
@@ -144,7 +148,9 @@ class DataLossRecoveryTest extends ServerTestBase {
     }
     FileOperations.deleteDirectory(cluster.getDataDirectory("a1").resolveSibling("markers"));
 
-    cluster.startServers(oldNames);
+    for (String name : oldNames) {
+      cluster.startServer(name, cluster.createConfig(oldNames, clusterId));
+    }
 
     var stopwatch = Stopwatch.createStarted();
     await()

@@ -66,7 +66,13 @@ final class InProcessCluster implements AutoCloseable {
   }
 
   ClusterConfig createConfig(List<String> nodeNames) {
-    return new ClusterConfig(config.clusterName(), null,
+    return createConfig(nodeNames, /* clusterId= */ null);
+  }
+
+  ClusterConfig createConfig(List<String> nodeNames, @Nullable String clusterId) {
+    return new ClusterConfig(
+        config.clusterName(),
+        clusterId,
         SHARD_COUNT,
         null,
         null,

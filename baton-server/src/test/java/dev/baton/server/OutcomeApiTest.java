@@ -75,7 +75,9 @@ class OutcomeApiTest extends ServerTestBase {
     cluster
         .getServer("a1")
         .reloadConfig(
-            new ClusterConfig(config.clusterName(), null,
+            new ClusterConfig(
+                config.clusterName(),
+                null,
                 config.shardCount(),
                 null,
                 null,

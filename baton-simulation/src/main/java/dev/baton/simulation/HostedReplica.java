@@ -128,6 +128,11 @@ final class HostedReplica implements ReplicaApplication, Leadership.Host {
   }
 
   @Override
+  public boolean isDiskSlow() {
+    return false;
+  }
+
+  @Override
   public long getDeliveredIndex() {
     return replica.getDeliveredIndex();
   }

@@ -1,15 +1,15 @@
 package dev.baton.replica.catchup;
-import java.util.ArrayList;
-import com.google.common.collect.Ordering;
-import dev.baton.storage.log.LogRecords;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.Ordering;
 import dev.baton.replica.format.PositionResponse;
 import dev.baton.replica.raft.ReplicaContext;
+import dev.baton.storage.log.LogRecords;
 import dev.baton.storage.log.ShardLog;
 import dev.baton.storage.log.SnapshotPolicy;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.Map;

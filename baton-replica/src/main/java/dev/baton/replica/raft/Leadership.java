@@ -11,6 +11,7 @@ import dev.baton.raft.Replica;
 import dev.baton.raft.ReplicaStatus;
 import dev.baton.raft.RequestResult;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One term that a replica has won, as its listener sees it. Confined to the Raft thread.
@@ -30,6 +31,9 @@ public final class Leadership {
 
     boolean areAllVotersAlive();
 
+    /** Returns whether the last write of the log took much longer than usual. */
+    boolean isDiskSlow();
+
     /** Returns the last committed index that the listener has been sent, or 0 without a state. */
     long getDeliveredIndex();
 
@@ -40,9 +44,10 @@ public final class Leadership {
     void reportStepDown(long term, String cause);
   }
 
-  // Slightly more than the core waits for the target of a transfer.
-  private static final long TRANSFER_TIMEOUT_MILLIS =
-      2 * RaftLoop.OPTIONS.failureTimeoutMillis() + RaftLoop.CHECK_INTERVAL_MILLIS;
+  private static final long TRANSFER_TIMEOUT_MILLIS = 2 * RaftLoop.OPTIONS.failureTimeoutMillis();
+
+  // The target has to sync the last entry first, and its disk is probably as slow as the local one.
+  private static final long SLOW_DISK_TRANSFER_TIMEOUT_MILLIS = 10_000;
 
   private enum Phase {
     /** The listener has yet to receive the entries of earlier terms. */
@@ -55,7 +60,8 @@ public final class Leadership {
   private final Replica core;
   private final Event.Elected election;
   private Phase phase = Phase.ELECTED;
-  private long stepDownMillis = Long.MAX_VALUE;
+  private @Nullable String transferTargetName;
+  private long transferDeadlineMillis;
 
   public Leadership(Host host, Replica core, Event.Elected election) {
     this.host = host;
@@ -109,17 +115,31 @@ public final class Leadership {
   public void startTransfer(String targetName) {
     if (isActive()) {
       stopListener();
-      stepDownMillis = host.getNowMillis() + TRANSFER_TIMEOUT_MILLIS;
-      RequestResult result = core.transferLeadership(targetName);
-      if (result != RequestResult.ACCEPTED) {
-        stepDown("the transfer to node=%s has result=%s".formatted(targetName, result));
-      }
+      transferTargetName = targetName;
+      transferDeadlineMillis =
+          host.getNowMillis()
+              + (host.isDiskSlow() ? SLOW_DISK_TRANSFER_TIMEOUT_MILLIS : TRANSFER_TIMEOUT_MILLIS);
+      requestTransfer(targetName);
     }
   }
 
   public void runChecks() {
-    if (host.getNowMillis() >= stepDownMillis) {
+    String targetName = transferTargetName;
+    if (targetName == null) {
+      return;
+    }
+    if (host.getNowMillis() >= transferDeadlineMillis) {
       stepDown("its transfer has timed out");
+    } else {
+      requestTransfer(targetName);
+    }
+  }
+
+  /** Has no effect while the core's own attempt lasts, and repeats that after its timeout. */
+  private void requestTransfer(String targetName) {
+    RequestResult result = core.transferLeadership(targetName);
+    if (result != RequestResult.ACCEPTED) {
+      stepDown("the transfer to node=%s has result=%s".formatted(targetName, result));
     }
   }
 
@@ -132,7 +152,7 @@ public final class Leadership {
 
   void stepDown(String cause) {
     stopListener();
-    stepDownMillis = Long.MAX_VALUE;
+    transferTargetName = null;
     ReplicaStatus status = core.getStatus();
     if (status.term() == getTerm() && host.getNodeName().equals(status.leaderName())) {
       host.reportStepDown(getTerm(), cause);

@@ -29,6 +29,11 @@ record LeadershipHost(ReplicaContext context, EntryApplier applier) implements L
   }
 
   @Override
+  public boolean isDiskSlow() {
+    return context.loop().isDiskSlow();
+  }
+
+  @Override
   public long getDeliveredIndex() {
     return applier.hasState() ? applier.getDeliveredIndex() : 0;
   }

@@ -161,6 +161,10 @@ public final class RaftLoop implements Executor, Closeable {
     server.tick(getNowMillis());
   }
 
+  boolean isDiskSlow() {
+    return log.isLastWriteSlow();
+  }
+
   boolean isServerAlive(String name) {
     return name.equals(nodeName) || !server.hasFailed(name);
   }

@@ -73,13 +73,7 @@ public record ReplicaContext(
 
   /** Fails if either replica holds committed entries that the other has given up. */
   public CompletableFuture<PositionResponse> queryPosition(String peerName) {
-    return channel
-        .sendRequest(
-            peerName,
-            Lane.CONTROL,
-            RpcMethod.GET_POSITION,
-            Empty.getDefaultInstance(),
-            POSITION_TIMEOUT)
+    return queryPositionOfAnyLineage(peerName)
         .thenApply(
             answer -> {
               checkState(
@@ -89,6 +83,15 @@ public record ReplicaContext(
                   getShard());
               return answer;
             });
+  }
+
+  CompletableFuture<PositionResponse> queryPositionOfAnyLineage(String peerName) {
+    return channel.sendRequest(
+        peerName,
+        Lane.CONTROL,
+        RpcMethod.GET_POSITION,
+        Empty.getDefaultInstance(),
+        POSITION_TIMEOUT);
   }
 
   public boolean conflictsWithCommitted(LineagePosition position) {

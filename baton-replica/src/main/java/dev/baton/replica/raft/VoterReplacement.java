@@ -106,8 +106,9 @@ public record VoterReplacement(
         context.getPeerNames().stream().anyMatch(node::isFollowerCurrent),
         "No follower of shard=%s is current",
         context.getShard());
+    // A target with writes that were given up finds that out only as a learner.
     return context
-        .queryPosition(newName)
+        .queryPositionOfAnyLineage(newName)
         .thenAccept(
             answer ->
                 checkState(

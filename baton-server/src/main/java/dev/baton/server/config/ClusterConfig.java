@@ -1,6 +1,4 @@
 package dev.baton.server.config;
-import java.util.HexFormat;
-import org.jspecify.annotations.Nullable;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
@@ -10,8 +8,10 @@ import dev.baton.gateway.config.ProviderConfig;
 import dev.baton.protocol.Limits;
 import dev.baton.replica.JournalOptions;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The configuration that all servers of a cluster share.
@@ -23,7 +23,9 @@ import java.util.Map;
  * @param snapshotIntervalBytes the growth of the log after which a snapshot is taken
  */
 public record ClusterConfig(
-    String clusterName, @Nullable String clusterId, Integer shardCount,
+    String clusterName,
+    @Nullable String clusterId,
+    Integer shardCount,
     Duration retention,
     Duration idRetention,
     Long snapshotIntervalBytes,

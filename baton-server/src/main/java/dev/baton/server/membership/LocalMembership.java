@@ -17,7 +17,7 @@ public final class LocalMembership implements MembershipHolder {
   private static final Logger logger = LoggerFactory.getLogger(LocalMembership.class);
 
   private final @Nullable Long configuredClusterId;
-private final MembershipFile file;
+  private final MembershipFile file;
   private final Consumer<Membership> listener;
   private volatile Placement placement;
   private volatile Membership savedMembership = Membership.getDefaultInstance();

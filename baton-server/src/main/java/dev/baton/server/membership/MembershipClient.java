@@ -47,7 +47,9 @@ public final class MembershipClient implements MembershipUpdater {
                 RESULT_CODE_NO_QUORUM, "This server has not joined the cluster.");
           }
           // Version 1 is never saved.
-          if (known.getVersion() <= 1 || !MembershipVersion.of(known).isNewerThan(MembershipVersion.of(result.getMembership()))) {
+          if (known.getVersion() <= 1
+              || !MembershipVersion.of(known)
+                  .isNewerThan(MembershipVersion.of(result.getMembership()))) {
             return CompletableFuture.completedFuture(local.getPlacement());
           }
           long savedVersion = Math.max(result.getMembership().getVersion(), 1);
@@ -100,11 +102,7 @@ public final class MembershipClient implements MembershipUpdater {
     if (changed.equals(expected)) {
       return CompletableFuture.completedFuture(Optional.of(expected));
     }
-    return submitUpdate(
-        changed.toBuilder()
-            .setVersion(expected.getVersion() + 1)
-            
-            .build());
+    return submitUpdate(changed.toBuilder().setVersion(expected.getVersion() + 1).build());
   }
 
   private CompletableFuture<Optional<Membership>> submitUpdate(Membership update) {

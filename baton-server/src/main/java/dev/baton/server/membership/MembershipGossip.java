@@ -1,9 +1,9 @@
 package dev.baton.server.membership;
-import com.google.common.collect.Lists;
 
 import static dev.baton.transport.PeerMessages.parseMessage;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.Member;
 import dev.baton.protocol.Membership;
@@ -28,8 +28,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Invariant: a proposal is established only if every node in it makes the same proposal. Servers
  * that are being added to an existing cluster therefore never create empty shards among themselves.
- * Only the first member establishes it, so that the cluster has one ID. A server whose configuration
- * names a cluster ID makes no proposal.
+ * Only the first member establishes it, so that the cluster has one ID. A server whose
+ * configuration names a cluster ID makes no proposal.
  */
 public final class MembershipGossip {
   private static final Logger logger = LoggerFactory.getLogger(MembershipGossip.class);
@@ -42,28 +42,29 @@ public final class MembershipGossip {
   private final Stopwatch agreement = Stopwatch.createUnstarted();
   private final LocalMembership local;
   private final MembershipClient client;
-private final PeerTransport transport;
+  private final PeerTransport transport;
   private final Function<String, NodeStatus> statuses;
   private final List<String> seedNames;
   private final Set<String> disagreeingNames = new HashSet<>();
-private boolean isMissingIdReported;
+  private boolean isMissingIdReported;
 
   /** {@code seedNames} are the nodes in the configuration file, this server included. */
   public MembershipGossip(
       String nodeName,
-      LocalMembership local, MembershipClient client, PeerTransport transport,
+      LocalMembership local,
+      MembershipClient client,
+      PeerTransport transport,
       Function<String, NodeStatus> statuses,
       List<String> seedNames) {
     this.nodeName = nodeName;
     this.local = local;
-this.client = client;
+    this.client = client;
     this.transport = transport;
     this.statuses = statuses;
     this.seedNames = seedNames;
     transport.registerHandler(
         ServiceIds.MEMBERSHIP,
-        (_, _) ->
-            CompletableFuture.completedFuture(getAnswer().toByteString()));
+        (_, _) -> CompletableFuture.completedFuture(getAnswer().toByteString()));
   }
 
   /** Blocks. */

@@ -119,7 +119,8 @@ public final class MoveExecutor {
           .ifPresent(host::startHandover);
       return CompletableFuture.completedFuture(null);
     }
-    return host.changeVoters(term, leader -> leader.replaceVoter(move.getSourceName(), move.getTargetName()))
+    return host.changeVoters(
+            term, leader -> leader.replaceVoter(move.getSourceName(), move.getTargetName()))
         // A target that is leaving may never finish its copy. The next move replaces it.
         .exceptionallyCompose(
             failure ->
@@ -144,7 +145,8 @@ public final class MoveExecutor {
   }
 
   /** The membership outlasts a data loss, so a shard whose log disagrees with it adapts. */
-  private CompletableFuture<Void> restoreVoters(ShardHost host, long term, ShardAssignment assignment) {
+  private CompletableFuture<Void> restoreVoters(
+      ShardHost host, long term, ShardAssignment assignment) {
     int shard = host.getIndex();
     List<String> voterNames = assignment.getReplicaNamesList();
     return host.changeVoters(term, leader -> leader.restoreVoters(voterNames))
@@ -156,7 +158,8 @@ public final class MoveExecutor {
                             ? MovePlanner.recordMovePosition(current, shard, position)
                             : current))
         .thenRun(
-            () -> logger.warn("Restored voters={} of shard={} after a data loss", voterNames, shard));
+            () ->
+                logger.warn("Restored voters={} of shard={} after a data loss", voterNames, shard));
   }
 
   /** Saves nothing after any change of {@code expected}, which may have reactivated the target. */

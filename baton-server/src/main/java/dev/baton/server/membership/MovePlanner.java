@@ -1,5 +1,4 @@
 package dev.baton.server.membership;
-import dev.baton.storage.log.LogRecords;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ListMultimap;
@@ -7,12 +6,13 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
-import dev.baton.raft.LineagePosition;
 import dev.baton.protocol.Member;
 import dev.baton.protocol.MemberState;
 import dev.baton.protocol.Membership;
 import dev.baton.protocol.ReplicaMove;
 import dev.baton.protocol.ShardAssignment;
+import dev.baton.raft.LineagePosition;
+import dev.baton.storage.log.LogRecords;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -93,8 +93,7 @@ public final class MovePlanner {
             .clearMove()
             .setReplicaNames(
                 assignment.getReplicaNamesList().indexOf(move.getSourceName()),
-                move.getTargetName())
-            ;
+                move.getTargetName());
     return recordMovePosition(
         membership.toBuilder().setShards(shard, completed).build(), shard, position);
   }

@@ -1,18 +1,18 @@
 package dev.baton.server.membership;
-import java.util.HexFormat;
-import dev.baton.raft.LineagePosition;
-import dev.baton.storage.log.LogRecords;
-import dev.baton.storage.format.StoredLineage;
-import dev.baton.protocol.Messages;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.baton.raft.LogPosition;
-import dev.baton.replica.VoterAssignment;
 import dev.baton.protocol.Member;
 import dev.baton.protocol.MemberState;
 import dev.baton.protocol.Membership;
+import dev.baton.protocol.Messages;
 import dev.baton.protocol.ShardAssignment;
+import dev.baton.raft.LineagePosition;
+import dev.baton.raft.LogPosition;
+import dev.baton.replica.VoterAssignment;
+import dev.baton.storage.format.StoredLineage;
+import dev.baton.storage.log.LogRecords;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;

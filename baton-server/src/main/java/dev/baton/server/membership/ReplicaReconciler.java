@@ -1,6 +1,6 @@
 package dev.baton.server.membership;
-import dev.baton.replica.Journal;
 
+import dev.baton.replica.Journal;
 import dev.baton.server.shard.LocalShards;
 import dev.baton.server.shard.ShardHost;
 import java.io.IOException;

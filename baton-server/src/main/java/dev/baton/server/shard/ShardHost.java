@@ -1,24 +1,23 @@
 package dev.baton.server.shard;
-import com.google.common.collect.Lists;
-import dev.baton.raft.Lineage;
 
 import static com.google.common.base.Preconditions.checkState;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_NO_QUORUM;
 
+import com.google.common.collect.Lists;
 import dev.baton.core.Shard;
 import dev.baton.core.port.Election;
 import dev.baton.core.port.ReplicatedLog;
 import dev.baton.core.port.StateStore;
 import dev.baton.core.port.WorkerSession;
 import dev.baton.core.query.QueryPlanner;
-import dev.baton.raft.LineagePosition;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.LogEntry;
 import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
-import dev.baton.protocol.ReplicaMove;
 import dev.baton.protocol.WorkerMessage;
+import dev.baton.raft.Lineage;
+import dev.baton.raft.LineagePosition;
 import dev.baton.replica.Replica;
 import dev.baton.replica.ReplicaListener;
 import java.time.Duration;
@@ -192,7 +191,8 @@ public final class ShardHost {
         .getUpdateMembershipBuilder()
         .clearBranchIds()
         .addAllBranchIds(
-            Lists.transform(replica.getCommittedPosition().lineage().branches(), Lineage.Branch::id));
+            Lists.transform(
+                replica.getCommittedPosition().lineage().branches(), Lineage.Branch::id));
     return builder.build();
   }
 

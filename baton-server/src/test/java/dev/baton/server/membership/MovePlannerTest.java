@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
-import dev.baton.raft.LogPosition;
 import dev.baton.protocol.Membership;
 import dev.baton.protocol.ShardAssignment;
+import dev.baton.raft.Lineage;
+import dev.baton.raft.LineagePosition;
+import dev.baton.raft.LogPosition;
 import dev.baton.server.config.NodeConfig;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -180,7 +182,9 @@ class MovePlannerTest {
         }
         var position = new LogPosition(7, ++moveCount);
         movePositionsByShard.put(shard, position);
-        membership = MovePlanner.completeMove(membership, shard, position);
+        membership =
+            MovePlanner.completeMove(
+                membership, shard, new LineagePosition(Lineage.EMPTY, position));
       }
       var placement = new Placement(membership);
       movePositionsByShard.forEach(

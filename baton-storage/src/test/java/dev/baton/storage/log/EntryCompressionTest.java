@@ -1,11 +1,13 @@
 package dev.baton.storage.log;
 
+import static dev.baton.storage.log.LogOperations.appendEntries;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.baton.protocol.LogEntry;
+import dev.baton.raft.Entry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -55,18 +57,17 @@ class EntryCompressionTest {
   @Test
   void countsUncompressedBytesInRecoveredLog(@TempDir Path directory) throws IOException {
     int entryBytes = LARGE_ENTRY.getSerializedSize();
-    List<LogRecord> entries =
+    List<Entry> entries =
         LongStream.rangeClosed(1, 3)
             .mapToObj(
                 index ->
-                    new LogRecord(
-                        RecordType.DATA, 0, index, 1, EntryCompression.encodeEntry(LARGE_ENTRY)))
+                    LogOperations.createEntry(index, EntryCompression.encodeEntry(LARGE_ENTRY)))
             .toList();
     try (var segments = new FileSegmentStore(directory.resolve("log"));
         var marker = new Marker(directory.resolve("marker"))) {
       try (var log =
           new SharedLog(segments, marker, 1, 1 << 20, /* diskConfirmedCurrent= */ false)) {
-        log.getShardLog(0).appendEntries(entries);
+        appendEntries(log.getShardLog(0), entries);
       }
 
       try (var log =
@@ -74,7 +75,7 @@ class EntryCompressionTest {
         ShardLog shardLog = log.getShardLog(0);
         assertThat(log.getSyncedPosition()).isLessThan(entryBytes);
         assertThat(shardLog.getBytesSince(1)).isGreaterThan(3L * entryBytes);
-        assertThat(shardLog.listEntries(1, /* maxBytes= */ entryBytes)).containsOnlyKeys(1L);
+        assertThat(shardLog.readEntries(1, 3, /* maxBytes= */ entryBytes)).hasSize(1);
         ByteString payload =
             UnsafeByteOperations.unsafeWrap(shardLog.readPayload(1, shardLog.findEntry(1)));
         assertThat(EntryCompression.decodeEntry(payload)).isEqualTo(LARGE_ENTRY);

@@ -1,5 +1,10 @@
 package dev.baton.storage.log;
 
+import static dev.baton.storage.log.LogOperations.appendEntries;
+import static dev.baton.storage.log.LogOperations.createEntry;
+import static dev.baton.storage.log.LogOperations.markJoined;
+import static dev.baton.storage.log.LogOperations.saveSnapshot;
+import static dev.baton.storage.log.LogOperations.saveVote;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -7,10 +12,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
+import dev.baton.raft.Configuration;
+import dev.baton.raft.Lineage;
+import dev.baton.raft.LogPosition;
+import dev.baton.raft.LossTerms;
+import dev.baton.raft.Snapshot;
+import dev.baton.raft.Write;
 import dev.baton.storage.FaultySegmentStore;
 import dev.baton.storage.file.FileOperations;
-import dev.baton.storage.format.SnapshotDescriptor;
-import dev.baton.storage.format.TermStart;
 import dev.baton.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -19,6 +28,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -53,34 +63,22 @@ class LogDamageTest {
     marker.close();
   }
 
-  /** After an accepted loss, the term start would conflict with the entries that replace it. */
+  /** A returned disk may have no other branch in common with this log. */
   @Test
-  void dropsTermStartWhoseEntryIsLost() throws IOException {
-    log.getShardLog(0).addTermStart(TermStart.newBuilder().setTerm(1).setIndex(1).build());
+  void retainsEveryBranchOfLineageAfterItsEntriesAreReleased() throws IOException {
+    List<Lineage.Branch> branches =
+        LongStream.rangeClosed(1, 17)
+            .mapToObj(index -> new Lineage.Branch(-index, index, List.of(new LogPosition(1, 1))))
+            .toList();
+    var voters =
+        new Configuration(List.of("a")).withLineage(new Lineage(branches, new LossTerms(1, 2, 3)));
+    var snapshot = new Snapshot(new LogPosition(17, 1000), voters, 1000);
+    log.getShardLog(0).saveWrites(new Write.SaveSnapshot(0, snapshot, true));
+    log.deleteSegmentsBefore(log.rotateSegment());
+
     restartProcess();
-    assertThat(log.getShardLog(0).getRecoveryStatus().getTermStartsList()).hasSize(1);
-    closeLog();
-    for (Path file : listSegmentFiles().reversed().stream().skip(1).toList()) {
-      Files.delete(file);
-    }
 
-    openLog(false);
-
-    assertThat(log.getShardLog(0).getRecoveryStatus().getTermStartsList()).isEmpty();
-  }
-
-  /** A returned disk may have no other term in common with this log. */
-  @Test
-  @ExpectedFailure("T-returned-disk")
-  void retainsTermStartAfterSixteenFurtherTerms() throws IOException {
-    ShardLog shardLog = log.getShardLog(0);
-    for (int term = 1; term <= 17; term++) {
-      shardLog.addTermStart(TermStart.newBuilder().setTerm(term).setIndex(term).build());
-    }
-
-    assertThat(shardLog.getRecoveryStatus().getTermStartsList())
-        .extracting(TermStart::getTerm)
-        .contains(1L);
+    assertThat(log.getShardLog(0).getSnapshot()).isEqualTo(snapshot);
   }
 
   @Test
@@ -115,15 +113,15 @@ class LogDamageTest {
     }
     FileOperations.deleteDirectory(logDirectory);
     openLog(false);
-    log.getShardLog(0).markJoined();
+    markJoined(log.getShardLog(0));
     closeLog();
     FileOperations.deleteDirectory(logDirectory);
     Files.move(returningDirectory, logDirectory);
 
     openLog(true);
 
-    assertThat(log.getShardLog(0).getRecoveryStatus().getRecordsLost()).isTrue();
-    assertThat(log.getShardLog(1).getRecoveryStatus().getRecordsLost()).isEqualTo(isRolledBack);
+    assertThat(log.getShardLog(0).getHardState().hasLostRecords()).isTrue();
+    assertThat(log.getShardLog(1).getHardState().hasLostRecords()).isEqualTo(isRolledBack);
     assertThat(log.getShardLog(1).hasJoined()).isFalse();
   }
 
@@ -158,7 +156,7 @@ class LogDamageTest {
 
     assertThat(log.getShardLog(1).hasJoined()).as("joined without an acknowledged entry").isFalse();
     // It may be a torn write, so a power loss of two servers must not need an operator.
-    assertThat(log.getShardLog(1).getRecoveryStatus().getRecordsLost()).isFalse();
+    assertThat(log.getShardLog(1).getHardState().hasLostRecords()).isFalse();
   }
 
   @Test
@@ -226,18 +224,17 @@ class LogDamageTest {
       throws IOException {
     ShardLog shardLog = log.getShardLog(0);
     if (snapshotIndex > 0) {
-      shardLog.saveSnapshot(
-          SnapshotDescriptor.newBuilder().setIndex(snapshotIndex).setTerm(1).build());
+      saveSnapshot(shardLog, snapshotIndex, 1);
     }
     overwriteBytes(createPayload(0, 4), damagedBytes);
     assertThatThrownBy(() -> shardLog.readPayload(4, shardLog.findEntry(4)))
         .isInstanceOf(IOException.class);
     repairShards();
-    shardLog.saveVote(7, "a");
+    saveVote(shardLog, 7, "a");
 
     restartProcess();
 
-    assertThat(log.getShardLog(0).getTerm()).isEqualTo(7);
+    assertThat(log.getShardLog(0).getHardState().term()).isEqualTo(7);
     assertLogComplete();
   }
 
@@ -343,8 +340,7 @@ class LogDamageTest {
     for (int count = 0; count < entryCount; count++) {
       appendEntry(1, shardLog.getLastIndex() + 1);
     }
-    shardLog.saveSnapshot(
-        SnapshotDescriptor.newBuilder().setIndex(shardLog.getLastIndex()).setTerm(1).build());
+    saveSnapshot(shardLog, shardLog.getLastIndex(), 1);
     shardLog.truncatePrefix(shardLog.getLastIndex());
   }
 
@@ -364,14 +360,13 @@ class LogDamageTest {
       }
     }
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
-      log.getShardLog(shard).markJoined();
+      markJoined(log.getShardLog(shard));
     }
   }
 
   private void appendEntry(int shard, long index) throws IOException {
     ByteString payload = ByteString.copyFromUtf8(createPayload(shard, index));
-    log.getShardLog(shard)
-        .appendEntries(List.of(new LogRecord(RecordType.DATA, shard, index, 1, payload)));
+    appendEntries(log.getShardLog(shard), List.of(createEntry(index, payload)));
   }
 
   private void assertLogComplete() throws IOException {
@@ -383,7 +378,7 @@ class LogDamageTest {
   }
 
   private static void assertEntriesReadable(ShardLog shardLog) throws IOException {
-    assertThat(shardLog.getSnapshot().getIndex())
+    assertThat(shardLog.getSnapshotIndex())
         .isBetween(shardLog.getFirstIndex() - 1, shardLog.getLastIndex());
     for (long index = shardLog.getFirstIndex(); index <= shardLog.getLastIndex(); index++) {
       ByteBuffer payload = shardLog.readPayload(index, shardLog.findEntry(index));

@@ -1,13 +1,19 @@
 package dev.baton.storage.log;
 
+import static dev.baton.storage.log.LogOperations.appendEntries;
+import static dev.baton.storage.log.LogOperations.markJoined;
+import static dev.baton.storage.log.LogOperations.saveSnapshot;
+import static dev.baton.storage.log.LogOperations.saveVote;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Strings;
 import com.google.protobuf.ByteString;
+import dev.baton.raft.Entry;
+import dev.baton.raft.Write;
 import dev.baton.storage.FaultySegmentStore;
 import dev.baton.storage.FaultySegmentStore.UnsyncedData;
-import dev.baton.storage.format.SnapshotDescriptor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -78,18 +84,18 @@ class SharedLogTest {
     try (SharedLog sharedLog = openLog(store);
         var executor = Executors.newSingleThreadExecutor()) {
       ShardLog log = sharedLog.getShardLog(0);
-      log.appendEntries(List.of(createEntry(0, 1, "x".repeat(SEGMENT_BYTES))));
+      appendEntries(log, List.of(createEntry(1, "x".repeat(SEGMENT_BYTES))));
       store.setSyncLatency(Duration.ofSeconds(2));
 
       Future<?> write =
           executor.submit(
               () -> {
-                log.saveVote(1, "a");
+                saveVote(log, 1, "a");
                 return null;
               });
 
-      await().atMost(Duration.ofSeconds(30)).failFast(log::isStalled).until(write::isDone);
-      assertThat(log.getVotedFor()).isEqualTo("a");
+      await().atMost(Duration.ofSeconds(30)).failFast(sharedLog::isStalled).until(write::isDone);
+      assertThat(log.getHardState().votedFor()).isEqualTo("a");
     }
   }
 
@@ -125,7 +131,8 @@ class SharedLogTest {
     var faultyDisk = new FaultySegmentStore(disk);
     try (SharedLog log = openLog(faultyDisk)) {
       faultyDisk.failAfter(1);
-      assertThatThrownBy(() -> log.getShardLog(0).saveVote(3, "a")).isInstanceOf(IOException.class);
+      assertThatThrownBy(() -> saveVote(log.getShardLog(0), 3, "a"))
+          .isInstanceOf(IOException.class);
     }
     faultyDisk.failAfter(Long.MAX_VALUE);
     openLog(faultyDisk).close();
@@ -133,7 +140,7 @@ class SharedLogTest {
     faultyDisk.cutPower(UnsyncedData.DISCARDED);
 
     try (SharedLog log = openLog(disk)) {
-      assertThat(log.getShardLog(0).getTerm()).isEqualTo(3);
+      assertThat(log.getShardLog(0).getHardState().term()).isEqualTo(3);
     }
   }
 
@@ -142,14 +149,14 @@ class SharedLogTest {
     var faultyDisk = new FaultySegmentStore(disk);
     try (SharedLog log = openLog(faultyDisk)) {
       faultyDisk.setSyncFailing(true);
-      assertThatThrownBy(() -> log.getShardLog(0).saveVote(3, "a"))
+      assertThatThrownBy(() -> saveVote(log.getShardLog(0), 3, "a"))
           .hasMessageContaining("Input/output");
       faultyDisk.setSyncFailing(false);
       faultyDisk.setFull(true);
-      assertThatThrownBy(() -> log.getShardLog(0).saveVote(4, "a"))
+      assertThatThrownBy(() -> saveVote(log.getShardLog(0), 4, "a"))
           .hasMessageContaining("No space");
       faultyDisk.setFull(false);
-      log.getShardLog(1).saveVote(5, "b");
+      saveVote(log.getShardLog(1), 5, "b");
     }
 
     try (SharedLog log = openLog(disk)) {
@@ -188,8 +195,8 @@ class SharedLogTest {
     disk.segments.clear();
     try (SharedLog log = openLog(disk)) {
       assertThat(log.getShardLog(0).hasJoined()).isFalse();
-      log.getShardLog(0).markJoined();
-      log.getShardLog(0).saveVote(100, "a");
+      markJoined(log.getShardLog(0));
+      saveVote(log.getShardLog(0), 100, "a");
     }
 
     restoreSegments(longerSegments);
@@ -222,11 +229,11 @@ class SharedLogTest {
     List<String> entries = List.of("first", "x".repeat(9 << 20), "last");
     try (var files = new FileSegmentStore(directory.resolve("log"));
         SharedLog log = openLog(files)) {
-      log.getShardLog(0)
-          .appendEntries(
-              IntStream.range(0, 3)
-                  .mapToObj(index -> createEntry(0, index + 1L, entries.get(index)))
-                  .toList());
+      appendEntries(
+          log.getShardLog(0),
+          IntStream.range(0, 3)
+              .mapToObj(index -> createEntry(index + 1L, entries.get(index)))
+              .toList());
     }
 
     try (var files = new FileSegmentStore(directory.resolve("log"));
@@ -243,7 +250,7 @@ class SharedLogTest {
     var random = new Random(SEED);
     try (SharedLog log = openLog(faultyDisk)) {
       for (int count = 0; count < operationCount; count++) {
-        log.getShardLog(0).markJoined();
+        markJoined(log.getShardLog(0));
         runRandomOperation(log.getShardLog(random.nextInt(SHARD_COUNT)), random);
         history.add(history.getLast());
         log.deleteSegmentsBefore(log.getRetainedPosition());
@@ -267,28 +274,27 @@ class SharedLogTest {
         String candidate = "node-" + random.nextInt(3);
         recordExpectedState(
             log, new ShardState(state.term() + 1, candidate, state.snapshotIndex(), entries));
-        log.saveVote(state.term() + 1, candidate);
+        saveVote(log, state.term() + 1, candidate);
       }
       case 2 -> {
         recordExpectedState(
             log, state.withLog(state.snapshotIndex(), entries.subList(0, prefixCount)));
-        log.truncateSuffix(prefixIndex);
+        log.saveWrites(new Write.TruncateSuffix(log.getShard(), prefixIndex));
       }
       case 3, 4 -> {
         recordExpectedState(
             log, state.withLog(prefixIndex, entries.subList(prefixCount, entries.size())));
-        log.saveSnapshot(createSnapshot(prefixIndex, log.getEntryTerm(prefixIndex)));
+        saveSnapshot(log, prefixIndex, log.getEntryTerm(prefixIndex));
         log.truncatePrefix(prefixIndex + 1);
       }
       case 5 -> {
         recordExpectedState(log, state.withLog(state.getLastIndex() + 3, List.of()));
-        log.saveSnapshot(createSnapshot(state.getLastIndex() + 3, 1));
+        saveSnapshot(log, state.getLastIndex() + 3, 1);
       }
       default -> {
         entries.add("value-" + random.nextLong());
         recordExpectedState(log, state.withLog(state.snapshotIndex(), entries));
-        log.appendEntries(
-            List.of(createEntry(log.getShard(), state.getLastIndex() + 1, entries.getLast())));
+        appendEntries(log, List.of(createEntry(state.getLastIndex() + 1, entries.getLast())));
       }
     }
   }
@@ -304,12 +310,16 @@ class SharedLogTest {
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
       ShardLog log = sharedLog.getShardLog(shard);
       var entries = new ArrayList<String>();
-      for (long index = log.getSnapshot().getIndex() + 1; index <= log.getLastIndex(); index++) {
+      for (long index = log.getSnapshotIndex() + 1; index <= log.getLastIndex(); index++) {
         entries.add(
             ByteString.copyFrom(log.readPayload(index, log.findEntry(index))).toStringUtf8());
       }
       states.add(
-          new ShardState(log.getTerm(), log.getVotedFor(), log.getSnapshot().getIndex(), entries));
+          new ShardState(
+              log.getHardState().term(),
+              Strings.nullToEmpty(log.getHardState().votedFor()),
+              log.getSnapshotIndex(),
+              entries));
     }
     return states;
   }
@@ -323,11 +333,7 @@ class SharedLogTest {
     return new SharedLog(store, marker, SHARD_COUNT, SEGMENT_BYTES, false);
   }
 
-  private static LogRecord createEntry(int shard, long index, String payload) {
-    return new LogRecord(RecordType.DATA, shard, index, 1, ByteString.copyFromUtf8(payload));
-  }
-
-  private static SnapshotDescriptor createSnapshot(long index, long term) {
-    return SnapshotDescriptor.newBuilder().setIndex(index).setTerm(term).build();
+  private static Entry createEntry(long index, String payload) {
+    return LogOperations.createEntry(index, ByteString.copyFromUtf8(payload));
   }
 }

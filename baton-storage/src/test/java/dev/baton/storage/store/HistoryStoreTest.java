@@ -15,6 +15,7 @@ import dev.baton.core.state.StoredValues;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.LogEntry;
 import dev.baton.storage.BlobStoreWriter;
+import dev.baton.storage.format.SnapshotDescriptor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -541,7 +542,12 @@ class HistoryStoreTest {
     IntStream.range(0, TASK_COUNT)
         .forEach(instance -> model.applyMutations(model.listDeletions(instance)));
 
-    store.startImport(/* deletesHistories= */ true, List.of(), new byte[1], new byte[1]);
+    store.startImport(
+        SnapshotDescriptor.getDefaultInstance(),
+        /* deletesHistories= */ true,
+        List.of(),
+        new byte[1],
+        new byte[1]);
     model.assertContents(store);
     // The peer has used the instance again.
     writeMutations(List.of(model.createEvent(1, 0, 100)));

@@ -29,7 +29,7 @@ public final class ClusterDocuments {
 
   private static void writeMembership(JsonOutput json, Membership membership) throws IOException {
     json.writeStringField("cluster_id", new Placement(membership).getClusterId());
-json.writeNumberField("membership_version", membership.getVersion());
+    json.writeNumberField("membership_version", membership.getVersion());
     json.writeBooleanField("rebalancing", MovePlanner.isRebalancing(membership));
     json.writeObjects(
         "moves",

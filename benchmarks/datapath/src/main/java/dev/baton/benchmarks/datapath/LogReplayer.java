@@ -1,4 +1,10 @@
 package dev.baton.benchmarks.datapath;
+import dev.baton.raft.Entry;
+import dev.baton.raft.Write;
+import dev.baton.raft.LogPosition;
+import dev.baton.raft.Configuration;
+import dev.baton.raft.Snapshot;
+import dev.baton.storage.log.EntryPayload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -13,13 +19,9 @@ import dev.baton.core.state.StateKeys;
 import dev.baton.protocol.LogEntry;
 import dev.baton.protocol.Messages;
 import dev.baton.replica.JournalOptions;
-import dev.baton.storage.format.SnapshotDescriptor;
 import dev.baton.storage.log.EntryCompression;
 import dev.baton.storage.log.FileSegmentStore;
-import dev.baton.storage.log.LogRecord;
 import dev.baton.storage.log.Marker;
-import dev.baton.storage.log.RecordType;
-import dev.baton.storage.log.ShardLog;
 import dev.baton.storage.log.SharedLog;
 import dev.baton.storage.store.RocksStateStore;
 import java.io.Closeable;
@@ -49,7 +51,7 @@ final class LogReplayer implements Closeable {
 
   private final CostMeter meter = new CostMeter();
   private final StatusPoller poller = new StatusPoller(meter);
-  private final List<LogRecord> unsyncedEntries = new ArrayList<>();
+  private final List<Entry> unsyncedEntries = new ArrayList<>();
   private final Closer resources = Closer.create();
   private final Path dataDirectory;
   private final RocksStateStore store;
@@ -128,7 +130,7 @@ final class LogReplayer implements Closeable {
     ByteString payload =
         meter.computeValue(
             CostMeter.Part.LEADER_ENCODING, () -> EntryCompression.encodeEntry(proposedEntry));
-    unsyncedEntries.add(new LogRecord(RecordType.DATA, 0, ++lastIndex, TERM, payload));
+    unsyncedEntries.add(new Entry(TERM, ++lastIndex, new EntryPayload(payload)));
     // On a server, one entry of each shard shares a sync.
     if (unsyncedEntries.size() == Shards.SHARD_COUNT) {
       appendEntries();
@@ -151,26 +153,16 @@ final class LogReplayer implements Closeable {
   }
 
   private void syncEntries() {
-    try {
-      sharedLog.getShardLog(0).appendEntries(unsyncedEntries);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    sharedLog.submitWrites(List.of(new Write.AppendEntries(0, unsyncedEntries))).join();
   }
 
   private void saveSnapshot() throws IOException {
     appendEntries();
     meter.runAction(CostMeter.Part.APPLY, requireNonNull(shard)::saveState);
     meter.runAction(CostMeter.Part.FLUSH, store::flush);
-    ShardLog log = sharedLog.getShardLog(0);
-    log.saveSnapshot(
-        SnapshotDescriptor.newBuilder()
-            .setIndex(lastIndex)
-            .setTerm(TERM)
-            .setStoreAppliedIndex(lastIndex)
-            .build());
-    log.setFirstRequiredIndex(lastIndex + 1);
-    log.releaseEntries(lastIndex + 1);
+    var snapshot = new Snapshot(new LogPosition(TERM, lastIndex), Configuration.UNKNOWN, lastIndex);
+    sharedLog.submitWrites(List.of(new Write.SaveSnapshot(0, snapshot, false))).join();
+    sharedLog.getShardLog(0).truncatePrefix(lastIndex + 1);
     sharedLog.deleteSegmentsBefore(sharedLog.getRetainedPosition());
     snapshotPosition = sharedLog.getUncompressedPosition();
   }
