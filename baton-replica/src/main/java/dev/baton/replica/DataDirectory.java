@@ -24,13 +24,13 @@ import org.slf4j.LoggerFactory;
 /** The layout of a data directory, with the exclusive right to use it. */
 final class DataDirectory implements Closeable {
   private static final Logger logger = LoggerFactory.getLogger(DataDirectory.class);
-  private static final int FORMAT_VERSION = 6;
+  private static final int FORMAT_VERSION = 7;
   private static final String FORMAT_VERSION_KEY = "format_version";
   private static final String FORMAT_VERSION_WITHOUT_BOUNDS = "4";
 
   /** Each store migrates its own contents in the background. */
   private static final Set<String> MIGRATED_FORMAT_VERSIONS =
-      Set.of(FORMAT_VERSION_WITHOUT_BOUNDS, "5");
+      Set.of(FORMAT_VERSION_WITHOUT_BOUNDS, "5", "6");
 
   private static final String IDENTITY_FILE_NAME = "identity.properties";
   private static final String CONFIRMATION_FILE_NAME = "disk-confirmed";

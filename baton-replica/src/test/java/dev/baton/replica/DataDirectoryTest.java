@@ -33,24 +33,24 @@ class DataDirectoryTest {
   void refusesNewerFormat() throws IOException {
     Files.writeString(root.resolve("identity.properties"), "format_version=99\n");
 
-    assertRefusedWithoutChange("zimlo", "a1", 24, "format_version=99, expected 6");
+    assertRefusedWithoutChange("zimlo", "a1", 24, "format_version=99, expected 7");
   }
 
   @Test
   void migratesFormatWithoutLogBounds() throws IOException {
     Path file = root.resolve("identity.properties");
-    Files.writeString(file, Files.readString(file).replace("format_version=6", "format_version=4"));
+    Files.writeString(file, Files.readString(file).replace("format_version=7", "format_version=4"));
 
     openDirectory("zimlo", "a1", 24).close();
 
-    assertThat(file).content().contains("format_version=6");
+    assertThat(file).content().contains("format_version=7");
     assertThat(root.resolve("log/bounds")).isNotEmptyFile();
   }
 
   @Test
   void keepsLogBoundsOfFormat5() throws IOException {
     Path file = root.resolve("identity.properties");
-    Files.writeString(file, Files.readString(file).replace("format_version=6", "format_version=5"));
+    Files.writeString(file, Files.readString(file).replace("format_version=7", "format_version=5"));
     Path boundsFile = Files.createDirectory(root.resolve("log")).resolve("bounds");
     Files.writeString(boundsFile, "saved bounds");
     // An earlier migration was interrupted before its rename.
@@ -58,7 +58,7 @@ class DataDirectoryTest {
 
     openDirectory("zimlo", "a1", 24).close();
 
-    assertThat(file).content().contains("format_version=6");
+    assertThat(file).content().contains("format_version=7");
     assertThat(boundsFile).hasContent("saved bounds");
   }
 

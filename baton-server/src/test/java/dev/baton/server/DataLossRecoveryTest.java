@@ -1,4 +1,6 @@
 package dev.baton.server;
+import dev.baton.replica.Replica;
+import com.fasterxml.jackson.databind.JsonNode;
 
 import static dev.baton.server.InProcessCluster.TIMEOUT;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -136,9 +138,7 @@ class DataLossRecoveryTest extends ServerTestBase {
     InProcessCluster cluster = startCluster("a1", "b1", "c1");
     replyPermits.release();
     createClient(cluster, "a1", TIMEOUT).startTask("saved", TASK_TYPE, 1);
-    String clusterId =
-        new ObjectMapper()
-            .readTree(cluster.fetchPath("a1", "/v1/cluster").body())
+    String clusterId = fetchCluster(cluster)
             .path("cluster_id")
             .asText();
     // Members that have taken over the shards, but are cut off, send these servers nothing either.
@@ -157,6 +157,36 @@ class DataLossRecoveryTest extends ServerTestBase {
         .forever()
         .until(() -> cluster.isReady("a1") || stopwatch.elapsed().compareTo(TIMEOUT) > 0);
     assertThat(cluster.isReady("a1")).as("ready without the saved task").isFalse();
+  }
+
+  @Test
+  void restoresVotersOfShardWhoseLogDisagreesWithTheMembership() throws Exception {
+    List<String> names = List.of("a1", "b1", "c1");
+    InProcessCluster cluster = startCluster("a1", "b1", "c1");
+    List<Replica> replicas =
+        names.stream()
+            .map(name -> cluster.getServer(name).getShards().findHost(1).getReplica())
+            .toList();
+
+    // Stands for a log that has lost the move which made c1 a voter.
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                replicas.stream()
+                    .map(replica -> replica.restoreVoters(List.of("a1", "b1")))
+                    .anyMatch(change -> change.handle((_, failure) -> failure == null).join()));
+
+    await().atMost(TIMEOUT).until(() -> fetchCluster(cluster).path("membership_version").asInt() > 1);
+    cluster.stopServer("b1");
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptions()
+        .untilAsserted(() -> replicas.getLast().awaitReadIndex().get());
+  }
+
+  private static JsonNode fetchCluster(InProcessCluster cluster) throws Exception {
+    return new ObjectMapper().readTree(cluster.fetchPath("a1", "/v1/cluster").body());
   }
 
   private static void acceptLossUntilReady(InProcessCluster cluster) {

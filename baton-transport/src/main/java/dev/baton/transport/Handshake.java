@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps servers whose configurations or formats are incompatible from exchanging requests. */
 final class Handshake {
-  static final int FORMAT_VERSION = 4;
+  static final int FORMAT_VERSION = 5;
 
   private static final String FORMAT_KEY = "format_version";
   private static final String UPGRADE_HINT =

@@ -28,10 +28,10 @@ class HandshakeTest {
     return Stream.of(
         arguments(createHello().setClusterName("other"), "cluster_name=other, expected test"),
         arguments(createHello().setShardCount(8), "shard_count=8, expected 4"),
-        arguments(createHello().setFormatVersion(99), "format_version=99, expected 4"),
+        arguments(createHello().setFormatVersion(99), "format_version=99, expected 5"),
         arguments(
             createHello().setFormatVersion(3),
-            "format_version=3, expected 4; these two releases cannot run in one cluster"),
+            "format_version=3, expected 5; these two releases cannot run in one cluster"),
         arguments(createHello().setTargetName("b"), "target node=b, expected a"),
         arguments(createHello().setSenderName("x"), "sender node=x"));
   }

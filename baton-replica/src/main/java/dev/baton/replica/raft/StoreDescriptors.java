@@ -27,7 +27,7 @@ public final class StoreDescriptors {
     return descriptor == null ? Snapshot.EMPTY : LogRecords.decodeSnapshot(descriptor);
   }
 
-  /** Gives a store of data directory format 4 or 5 its descriptor, which has no lineage. */
+  /** Gives a store of data directory format 4 to 6 its descriptor, which has no lineage. */
   public static void addMissingDescriptor(RocksStateStore store, ShardLog log) {
     long index = store.getAppliedIndex();
     if (index <= 0 || store.findDescriptor() != null) {

@@ -1,4 +1,5 @@
 package dev.baton.server.membership;
+import dev.baton.raft.LossTerms;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -180,11 +181,12 @@ class MovePlannerTest {
         if (assignment.getReplicaNames(0).equals(assignment.getMove().getSourceName())) {
           handoverCount += 2;
         }
-        var position = new LogPosition(7, ++moveCount);
+        var lineage = new Lineage(List.of(new Lineage.Branch(5, 1, List.of())), LossTerms.NONE);
+var position = new LineagePosition(lineage, new LogPosition(7, ++moveCount));
         movePositionsByShard.put(shard, position);
         membership =
             MovePlanner.completeMove(
-                membership, shard, new LineagePosition(Lineage.EMPTY, position));
+                membership, shard, position);
       }
       var placement = new Placement(membership);
       movePositionsByShard.forEach(

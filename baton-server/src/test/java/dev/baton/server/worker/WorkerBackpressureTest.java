@@ -11,7 +11,7 @@ import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.Hello;
 import dev.baton.protocol.WorkerFrame;
 import dev.baton.protocol.WorkerMessage;
-import dev.baton.raft.LogPosition;
+import dev.baton.raft.LineagePosition;
 import dev.baton.replica.Journal;
 import dev.baton.replica.JournalOptions;
 import dev.baton.replica.VoterAssignment;
@@ -77,7 +77,7 @@ class WorkerBackpressureTest {
             unconnectedTransport);
     shards.startReplica(
         0,
-        new VoterAssignment(List.of("a1", "b1", "c1"), LogPosition.EMPTY),
+        new VoterAssignment(List.of("a1", "b1", "c1"), LineagePosition.EMPTY),
         new LocalShards.ReplicaDependencies("a1", journal, TestShards::createShard, (_, _) -> {}));
   }
 

@@ -60,7 +60,7 @@ public final class ShardLog {
   private long commitIndex;
   private boolean isConfirmed;
   private Snapshot snapshot = Snapshot.EMPTY;
-  // Data directory formats 4 and 5 saved the commit index in the snapshot descriptor.
+  // Data directory formats 4 to 6 saved the commit index in the snapshot descriptor.
   private long descriptorCommitIndex;
 
   ShardLog(int shard, SharedLog sharedLog, Marker marker) {

@@ -145,7 +145,7 @@ public final class RocksStateStore implements StateStore, AutoCloseable {
 
   /**
    * Describes the last entry that was written or, during an import, the checkpoint. Returns null
-   * for a store that is empty, or has not been written since data directory format 5.
+   * for a store that is empty, or has not been written since data directory format 6.
    */
   public @Nullable SnapshotDescriptor findDescriptor() {
     return readDescriptor(null);
