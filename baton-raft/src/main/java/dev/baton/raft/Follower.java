@@ -46,7 +46,8 @@ final class Follower implements Role {
         isResponseDue = true;
       }
       case Message.VoteRequest request -> handleVoteRequest(senderName, request, lineage);
-      case Message.ForwardedEntries forwarded when !lineage.excludes(log.getEnd()) ->
+      // A forwarded branch could return to a replica as often as a conflicting commit discards it.
+      case Message.ForwardedEntries forwarded when lineage.equals(log.getLineage()) ->
           preVote.storeForwardedEntries(forwarded);
       case Message.TimeoutNow() -> startElection();
       default -> {} // A late response to an earlier role.

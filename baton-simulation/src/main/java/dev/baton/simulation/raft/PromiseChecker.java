@@ -2,9 +2,12 @@ package dev.baton.simulation.raft;
 
 import dev.baton.raft.Configuration;
 import dev.baton.raft.Entry;
+import dev.baton.raft.Lineage;
+import dev.baton.raft.LogPosition;
 import dev.baton.raft.Message;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 
@@ -49,11 +52,15 @@ final class PromiseChecker {
       case Message.VoteRequest request ->
           campaignIdByCandidate.put(sender.name, request.campaignId());
       case Message.VoteResponse vote when vote.isGranted() -> {
-        // A vote acknowledges the log, which only this term's leader can have replaced since.
+        // A vote acknowledges the log, which only this term's leader or a loss can have replaced
+        // since.
         boolean isLogSaved =
-            !image.getLastPosition().isBefore(vote.lastPosition()) || log.hasLeader(term);
+            !image.getLastPosition().isBefore(vote.lastPosition())
+                || log.hasLeader(term)
+                || log.isRecovering();
         checkDurable(
             sender, message, recipient.name.equals(image.hardState.votedFor()) && isLogSaved);
+        checkSharedEntry(image, recipient, term, vote.lastPosition());
         lastIndexByVote.merge(
             new Vote(sender.name, vote.campaignId()), vote.lastPosition().index(), Math::max);
         recordPromise(sender, recipient, term, 0);
@@ -70,7 +77,24 @@ final class PromiseChecker {
       }
       case Message.Append append ->
           checkDurable(sender, message, append.commitIndex() <= image.getLastPosition().index());
+      case Message.Suspicion suspicion ->
+          checkKnownBranch(sender, message, suspicion.lastPosition());
       default -> {}
+    }
+  }
+
+  /** Otherwise a returned disk could replace the branch, and with it an acknowledged command. */
+  private void checkKnownBranch(SimulatedServer sender, Message message, LogPosition lastPosition) {
+    Entry lastEntry = sender.disk.images[shard].findEntry(lastPosition.index());
+    List<Lineage.Branch> branches = message.committed().lineage().branches();
+    if (lastEntry != null
+        && lastEntry.payload() instanceof Command
+        && !sender.disk.hasUnsyncedWrites(shard)
+        && lastEntry.getPosition().equals(lastPosition)
+        && !branches.isEmpty()
+        && message.committed().position().index() < branches.getLast().firstIndex()) {
+      throw new InvariantViolation(
+          "KnownBranch", sender.name + " holds a command, and sent " + message);
     }
   }
 
@@ -147,6 +171,28 @@ final class PromiseChecker {
                   promise.term(),
                   promise.index(),
                   promise.recipient().name));
+    }
+  }
+
+  /** A candidate takes a position in a vote for its own entry, if the terms are equal. */
+  private void checkSharedEntry(
+      ShardImage voter, SimulatedServer candidate, long term, LogPosition position) {
+    ShardImage image = candidate.disk.images[shard];
+    Entry entry = voter.findEntry(position.index());
+    Entry other = image == null ? null : image.findEntry(position.index());
+    if (entry != null
+        && other != null
+        && entry.term() == position.term()
+        && other.term() == position.term()
+        && !entry.equals(other)
+        && candidate.replicas[shard] != null
+        && candidate.replicas[shard].claimedTerm == term
+        && voter.hardState.term() == term
+        && !log.hasLeader(term)
+        && !candidate.disk.hasUnsyncedWrites(shard)) {
+      throw new InvariantViolation(
+          "LogMatching",
+          "A vote for %s acknowledges %s as %s".formatted(candidate.name, entry, other));
     }
   }
 

@@ -58,6 +58,7 @@ final class ShardChecker {
   /** The position before the first entry of each term. */
   private final Map<Long, LogPosition> predecessorByTerm = new HashMap<>();
 
+  private final Map<Entry, Entry> predecessorByEntry = new HashMap<>();
   private final Set<List<String>> announcedVoters = new HashSet<>();
   private Configuration committedVoters;
   private @Nullable Entry lastChange;
@@ -339,6 +340,7 @@ final class ShardChecker {
         throw createViolation("RetainedSuffix", "%s discards entries without a conflict", save);
       }
     } else if (write instanceof Write.AppendEntries append) {
+      checkPredecessor(image, append.entries().getFirst());
       // Its holder can campaign, so a rejoining replica must be able to learn of the new voters.
       for (Entry entry : append.entries()) {
         if (entry.payload() instanceof Configuration voters
@@ -348,6 +350,15 @@ final class ShardChecker {
           throw createViolation("AnnouncedVoters", "No committed entry announces %s", entry);
         }
       }
+    }
+  }
+
+  /** Without a loss, the check of terms ensures this, and the other checks cover that. */
+  private void checkPredecessor(ShardImage image, Entry entry) {
+    Entry predecessor = hasHadLoss() ? image.findEntry(entry.index() - 1) : null;
+    if (predecessor != null
+        && !predecessor.equals(predecessorByEntry.computeIfAbsent(entry, _ -> predecessor))) {
+      throw createViolation("LogMatching", "%s follows %s in one log only", entry, predecessor);
     }
   }
 

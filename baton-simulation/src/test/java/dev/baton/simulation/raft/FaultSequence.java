@@ -1,10 +1,15 @@
 package dev.baton.simulation.raft;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.baton.raft.Entry;
 import dev.baton.raft.Message;
 import dev.baton.raft.ReplicaStatus;
+import dev.baton.raft.RequestResult;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -14,7 +19,8 @@ import java.util.function.Consumer;
  * still decides the cluster, its options, each server's role and all delays.
  *
  * <p>A sequence asserts nothing, and continues after a step that times out. It damages at most one
- * disk, so every invariant must hold whichever steps take effect.
+ * disk, or records a loss with the checkers, so every invariant must hold whichever steps take
+ * effect.
  */
 final class FaultSequence {
   private static final int STEP_TIMEOUT_MILLIS = 5_000;
@@ -31,7 +37,11 @@ final class FaultSequence {
           FaultSequence::loseDiskAfterAnnouncement,
           FaultSequence::restoreVotersFromBeforeMove,
           FaultSequence::forwardEntriesBetweenVoteRequests,
-          FaultSequence::readThroughDeposedLeader);
+          FaultSequence::readThroughDeposedLeader,
+          FaultSequence::returnDiskBeforeBranch,
+          FaultSequence::returnDiskBeforeBranch,
+          FaultSequence::acceptLossAfterUnrecordedMove,
+          FaultSequence::returnDiskAfterFirstCommand);
 
   private final SimulatedCluster cluster;
   private final SimulatedServer leader;
@@ -257,6 +267,161 @@ final class FaultSequence {
     first.runInput(first.replicas[0]::requestRead);
   }
 
+  /** The lost log and the restored ones have uncommitted entries with equal terms and indexes. */
+  private void returnDiskBeforeBranch() {
+    DiskCopy lostCopy = restoreCluster();
+    List<Runnable> resumptions = preventPreVotes();
+    List<Runnable> appendResumptions =
+        cluster.servers.stream().map(server -> dropMessages(server, Message.Append.class)).toList();
+    cluster.servers.forEach(SimulatedServer::startProcess);
+    awaitVoters();
+    Entry lostEntry =
+        requireNonNull(lostCopy.images().getFirst())
+            .findEntry(getStatus(first).lastPosition().index() + 1);
+    skipTerms(first, lostEntry == null ? 0 : lostEntry.term() - getStatus(first).term() - 1);
+    if (cluster.random.nextInt(4) > 0) {
+      electServer(first);
+    }
+    restartServer(leader, disk -> disk.installCopies(lostCopy, lostCopy, /* isDetected= */ false));
+    awaitVoters();
+    List<SimulatedServer> voters = List.of(leader, first, second);
+    electRandomServers(cluster.random.nextBoolean() ? voters : List.of(first), 2);
+    if (cluster.random.nextBoolean()) {
+      resumptions.forEach(Runnable::run);
+      voters.forEach(server -> server.runInput(server.getReplica(0)::stepDown));
+      awaitDelivery();
+    }
+    if (cluster.random.nextBoolean()) {
+      Runnable reconnect =
+          cluster.random.nextBoolean()
+              ? addRepair(cluster.network.isolateServer(leader))
+              : dropMessages(leader, (_, _) -> true);
+      appendResumptions.forEach(Runnable::run);
+      electServer(first);
+      awaitDelivery();
+      commitCommands(first);
+      dropMessages(first, Message.Append.class);
+      reconnect.run();
+      electServer(leader);
+    }
+  }
+
+  /** The membership names only voters that have lost their disks, while the new one has it all. */
+  private void acceptLossAfterUnrecordedMove() {
+    if (nonVoters.isEmpty() || cluster.shardCount > 1) {
+      return;
+    }
+    SimulatedServer target = nonVoters.getFirst();
+    List<String> oldNames = getVoterNames();
+    // The move is recorded only once the majority has confirmed its last entry.
+    followers.forEach(
+        follower ->
+            dropMessages(
+                follower,
+                (_, body) ->
+                    body instanceof Message.AppendResponse
+                        && !getStatus(leader).configuration().containsVoter(first.name)));
+    cluster.moves.startMove(0, replaceVoter(first, target));
+    awaitCondition(() -> !getStatus(leader).configuration().containsVoter(first.name));
+    awaitDelivery();
+    if (!cluster.moves.isMoving(0) || target.replicas[0] == null || !target.replicas[0].hasState) {
+      return;
+    }
+    AppliedEntries survivors =
+        cluster.checkers.getFirst().findSurvivingEntries(target.disk.images[0]);
+    oldNames.forEach(name -> cluster.getServer(name).crashProcess());
+    List.copyOf(repairs).forEach(Runnable::run);
+    awaitDelivery();
+    cluster.recordLoss(
+        0, new ShardChecker.Loss(survivors, /* isReported= */ true, /* needsAcceptance= */ true));
+    oldNames.forEach(name -> restartServer(cluster.getServer(name), SimulatedDisk::eraseData));
+    cluster.scheduler.runFor(STEP_TIMEOUT_MILLIS);
+    dropMessages(target, (_, body) -> !(body instanceof Message.RejoinBody));
+    cluster.acceptLoss(0);
+    awaitCondition(() -> cluster.findLeader(0) != null);
+    awaitDelivery();
+    Optional.ofNullable(cluster.findLeader(0)).ifPresent(this::commitCommands);
+  }
+
+  /** The leader's disk is replaced before it can tell anyone of its first commit. */
+  private void returnDiskAfterFirstCommand() {
+    DiskCopy lostCopy = restoreCluster();
+    preventPreVotes();
+    cluster.servers.forEach(SimulatedServer::startProcess);
+    awaitVoters();
+    electServer(leader);
+    awaitCondition(() -> cluster.proposeCommand(leader, 0, 1) == RequestResult.ACCEPTED);
+    long index = getStatus(leader).lastPosition().index();
+    dropMessages(
+        leader,
+        (_, body) -> body instanceof Message.Append append && append.previous().index() >= index);
+    awaitCondition(() -> !cluster.checkers.getFirst().isRecovering());
+    restartServer(leader, disk -> disk.installCopies(lostCopy, lostCopy, /* isDetected= */ false));
+    awaitVoters();
+  }
+
+  /**
+   * Commits further entries, stops all servers, and restores their disks from before. Returns a
+   * copy of the leader's disk that holds some of the lost entries.
+   */
+  private DiskCopy restoreCluster() {
+    List<Runnable> resumptions = preventPreVotes();
+    List<DiskCopy> backups =
+        cluster.servers.stream().map(server -> server.disk.createCopy()).toList();
+    if (cluster.random.nextInt(3) == 0) {
+      cluster.servers.forEach(server -> restartServer(server, SimulatedDisk::clearMarkers));
+      awaitVoters();
+    }
+    skipTerms(leader, cluster.random.nextInt(4));
+    electServer(leader);
+    awaitDelivery();
+    if (cluster.random.nextBoolean()) {
+      electRandomServers(List.of(leader), 2);
+      commitCommands(leader);
+    }
+    if (cluster.random.nextInt(4) == 0) {
+      saveSnapshot(leader);
+    }
+    DiskCopy lostCopy = leader.disk.createCopy();
+    commitCommands(leader);
+    cluster.servers.forEach(SimulatedServer::crashProcess);
+    resumptions.forEach(Runnable::run);
+    awaitDelivery();
+    for (SimulatedServer server : cluster.servers) {
+      server.disk.lostCopies.add(server.disk.createCopy());
+      server.disk.installCopies(
+          backups.get(server.id), backups.get(server.id), /* isDetected= */ false);
+    }
+    for (int shard = 0; shard < cluster.shardCount; shard++) {
+      cluster.recordLoss(
+          shard,
+          new ShardChecker.Loss(
+              AppliedEntries.EMPTY, /* isReported= */ true, /* needsAcceptance= */ false));
+    }
+    return lostCopy;
+  }
+
+  private void skipTerms(SimulatedServer server, long termCount) {
+    for (long i = 0; i < termCount; i++) {
+      server.runInput(server.getReplica(0)::stepDown);
+      server.runInput(server.getReplica(0)::startElection);
+      server.runInput(server.getReplica(0)::stepDown);
+    }
+  }
+
+  private void electRandomServers(List<SimulatedServer> servers, int maxCount) {
+    for (int count = cluster.random.nextInt(maxCount + 1); count > 0; count--) {
+      electServer(cluster.scheduler.drawElement(servers));
+    }
+  }
+
+  private void awaitVoters() {
+    awaitCondition(
+        () ->
+            getVoterNames().stream()
+                .allMatch(name -> cluster.getServer(name).disk.images[0].hasMarker));
+  }
+
   private List<String> getVoterNames() {
     return cluster.moves.getRecord(0).assignment().voterNames();
   }
@@ -346,8 +511,9 @@ final class FaultSequence {
   private Runnable addRepair(Runnable repair) {
     repairs.add(repair);
     return () -> {
-      repairs.remove(repair);
-      repair.run();
+      if (repairs.remove(repair)) {
+        repair.run();
+      }
     };
   }
 

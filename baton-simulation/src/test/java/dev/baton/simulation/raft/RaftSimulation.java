@@ -204,6 +204,9 @@ public final class RaftSimulation {
     awaitMarkers();
     awaitCondition("IdleLiveness", shard -> shard > 0 || doVotersKnowLeader(0));
     new FaultSequence(cluster).runSequence(sequenceIndex);
+    if (cluster.checkers.getFirst().hasHadLoss()) {
+      awaitCommits("LossRecoveryLiveness");
+    }
     awaitCondition("MoveLiveness", shard -> !cluster.moves.isMoving(shard));
     awaitMarkers();
   }
