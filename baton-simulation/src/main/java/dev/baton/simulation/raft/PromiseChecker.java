@@ -60,7 +60,9 @@ final class PromiseChecker {
                 || log.isRecovering();
         checkDurable(
             sender, message, recipient.name.equals(image.hardState.votedFor()) && isLogSaved);
-        checkSharedEntry(image, recipient, term, vote.lastPosition());
+        if (log.hasHadLoss() && isCampaigning(recipient, term) && image.hardState.term() == term) {
+          checkVotedLog(image, recipient.disk.images[shard], message, vote.lastPosition());
+        }
         lastIndexByVote.merge(
             new Vote(sender.name, vote.campaignId()), vote.lastPosition().index(), Math::max);
         recordPromise(sender, recipient, term, 0);
@@ -174,25 +176,30 @@ final class PromiseChecker {
     }
   }
 
+  private boolean isCampaigning(SimulatedServer candidate, long term) {
+    return candidate.replicas[shard] != null
+        && candidate.replicas[shard].claimedTerm == term
+        && candidate.getStatus(shard).term() == term
+        && !log.hasLeader(term)
+        && !candidate.disk.hasUnsyncedWrites(shard);
+  }
+
   /** A candidate takes a position in a vote for its own entry, if the terms are equal. */
-  private void checkSharedEntry(
-      ShardImage voter, SimulatedServer candidate, long term, LogPosition position) {
-    ShardImage image = candidate.disk.images[shard];
+  private static void checkVotedLog(
+      ShardImage voter, ShardImage candidate, Message vote, LogPosition position) {
     Entry entry = voter.findEntry(position.index());
-    Entry other = image == null ? null : image.findEntry(position.index());
+    Entry other = candidate.findEntry(position.index());
     if (entry != null
         && other != null
         && entry.term() == position.term()
         && other.term() == position.term()
-        && !entry.equals(other)
-        && candidate.replicas[shard] != null
-        && candidate.replicas[shard].claimedTerm == term
-        && voter.hardState.term() == term
-        && !log.hasLeader(term)
-        && !candidate.disk.hasUnsyncedWrites(shard)) {
+        && !entry.equals(other)) {
       throw new InvariantViolation(
-          "LogMatching",
-          "A vote for %s acknowledges %s as %s".formatted(candidate.name, entry, other));
+          "LogMatching", "%s acknowledges %s as %s".formatted(vote, entry, other));
+    }
+    if (candidate.getLastPosition().index() >= vote.committed().position().index()
+        && candidate.getConfiguration().lineage().excludes(vote.committed())) {
+      throw new InvariantViolation("VotedLineage", vote + " is for a log that conflicts with it");
     }
   }
 
