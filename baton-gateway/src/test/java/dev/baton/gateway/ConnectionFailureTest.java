@@ -10,6 +10,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.baton.core.port.ProviderCall;
 import dev.baton.core.port.SendPermit;
 import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.AttemptStatus;
@@ -169,28 +170,49 @@ class ConnectionFailureTest {
     assertThat(provider.countConnections()).isEqualTo(1);
   }
 
+  /** The provider has processed the request, as a Node.js server does after session.goaway(). */
   @ParameterizedTest
   @CsvSource({
-    "REFUSED_STREAM, ATTEMPT_STATUS_NOT_APPLIED",
-    "CANCEL, ATTEMPT_STATUS_UNKNOWN",
-    "NO_ERROR, ATTEMPT_STATUS_UNKNOWN"
+    "REFUSED_STREAM, '', stream_refused",
+    "REFUSED_STREAM, 'deduplication: {retention: 1h}', stream_refused",
+    "CANCEL, '', stream_reset",
+    "NO_ERROR, '', stream_reset"
   })
-  void classifiesStreamReset(Http2Error error, AttemptStatus expectedStatus) {
-    fixture.configureProvider(provider.getUrl(), HTTP_2);
+  void leavesResetStreamUnknown(Http2Error error, String setting, String expectedReason) {
+    fixture.configureProvider(provider.getUrl(), HTTP_2, setting);
     provider.setHandler(arrival -> arrival.request().response().reset(error.code()));
 
-    assertThat(fixture.sendCall("/holds").getStatus()).isEqualTo(expectedStatus);
+    assertThat(fixture.sendCall("/holds"))
+        .isEqualTo(AttemptResults.createResult(ATTEMPT_STATUS_UNKNOWN, expectedReason));
     assertThat(provider.arrivals).hasSize(1);
   }
 
   @ParameterizedTest
-  @CsvSource({"NO_ERROR, ATTEMPT_STATUS_NOT_APPLIED", "INTERNAL_ERROR, ATTEMPT_STATUS_UNKNOWN"})
-  void classifiesStreamAboveGoAway(Http2Error error, AttemptStatus expectedStatus) {
+  @ValueSource(strings = {"NO_ERROR", "INTERNAL_ERROR"})
+  void leavesStreamAboveGoAwayUnknown(Http2Error error) {
     fixture.configureProvider(provider.getUrl(), HTTP_2);
     provider.setHandler(arrival -> arrival.request().connection().goAway(error.code(), 0));
 
-    assertThat(fixture.sendCall("/holds").getStatus()).isEqualTo(expectedStatus);
+    assertThat(fixture.sendCall("/holds"))
+        .isEqualTo(AttemptResults.createResult(ATTEMPT_STATUS_UNKNOWN, "stream_refused"));
     assertThat(provider.arrivals).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1.1", "2"})
+  void replacesConnectionAfterMaxRequests(String httpVersion) {
+    fixture.configureProvider(
+        provider.getUrl(),
+        "http_version: '" + httpVersion + "'",
+        "idle_timeout: 10m",
+        "max_connections_per_server: 1",
+        "max_requests_per_connection: 3");
+
+    for (int index = 0; index < 7; index++) {
+      assertThat(fixture.sendCall("/holds").getStatus()).isEqualTo(ATTEMPT_STATUS_SUCCEEDED);
+    }
+
+    assertThat(provider.countConnections()).isEqualTo(3);
   }
 
   @Test
@@ -266,6 +288,7 @@ class ConnectionFailureTest {
   @ParameterizedTest
   @CsvSource({
     "'deduplication: {retention: 1h}', ATTEMPT_STATUS_UNKNOWN",
+    "'deduplication: {retention: 1h, methods: [PUT]}', ATTEMPT_STATUS_SUCCEEDED",
     "'', ATTEMPT_STATUS_SUCCEEDED"
   })
   void abandonsOpenCallsAfterConnectTimeoutOnlyWithDeduplication(
@@ -311,6 +334,29 @@ class ConnectionFailureTest {
 
       assertThat(fixture.sendCall("/holds").getStatus().name())
           .isEqualTo("ATTEMPT_STATUS_" + expectedStatus);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"POST, 1", "DELETE, 2"})
+  void limitsCallsThatCannotBeResentOnOneHttp2Connection(String method, int expectedCount) {
+    var options = new HttpServerOptions();
+    options.getInitialSettings().setMaxConcurrentStreams(1_000);
+    try (var server = new StubProvider(options)) {
+      server.setHandler(_ -> {});
+      fixture.configureProvider(
+          server.getUrl(),
+          HTTP_2,
+          "deduplication: {retention: 1h}",
+          "max_connections_per_server: 2");
+      var call = new ProviderCall(createPost("/holds", "").setMethod(method).build(), "key", 1, "");
+
+      for (int index = 0; index < 200; index++) {
+        var _ = fixture.startCall(call, VALID_PERMIT);
+      }
+
+      waitUntil(() -> server.arrivals.size() == 200);
+      assertThat(server.countConnections()).isEqualTo(expectedCount);
     }
   }
 

@@ -66,7 +66,13 @@ final class InProcessCluster implements AutoCloseable {
   }
 
   ClusterConfig createConfig(List<String> nodeNames) {
-    return new ClusterConfig(config.clusterName(), null,
+    return createConfig(nodeNames, /* clusterId= */ null);
+  }
+
+  ClusterConfig createConfig(List<String> nodeNames, @Nullable String clusterId) {
+    return new ClusterConfig(
+        config.clusterName(),
+        clusterId,
         SHARD_COUNT,
         null,
         null,
@@ -84,12 +90,15 @@ final class InProcessCluster implements AutoCloseable {
     startServer(nodeName, serverConfig, /* listenAddress= */ null);
   }
 
-  void startServer(
-      String nodeName, ClusterConfig serverConfig, @Nullable HostAndPort listenAddress)
+  void startServer(String nodeName, ClusterConfig serverConfig, @Nullable HostAndPort listenAddress)
       throws IOException {
     var options =
         new ServerOptions(
-            nodeName, getDataDirectory(nodeName), directory.resolve("markers"), false, listenAddress);
+            nodeName,
+            getDataDirectory(nodeName),
+            directory.resolve("markers"),
+            false,
+            listenAddress);
     servers.put(nodeName, BatonServer.start(serverConfig, options));
   }
 

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * describes each key.
  *
  * @param httpVersion "1.1" or "2"; null selects ALPN on https and HTTP/1.1 on http
+ * @param secretNames the settings that are secret although their names are not standard ones
  * @param maxCallsPerSecond a limit for the whole cluster; null means no limit
  */
 public record ProviderConfig(
@@ -25,6 +26,7 @@ public record ProviderConfig(
     Duration connectTimeout,
     Duration idleTimeout,
     Map<String, String> headers,
+    @Nullable List<String> secretNames,
     @Nullable ProviderTlsConfig tls,
     @Nullable ProxyConfig proxy,
     @Nullable OAuth2Config oauth2,
@@ -37,7 +39,14 @@ public record ProviderConfig(
     @Nullable Integer maxCallsPerSecond,
     Integer maxConcurrentCallsPerServer,
     Integer maxConnectionsPerServer,
+    Integer maxRequestsPerConnection,
     @Nullable PluginConfig plugin) {
+
+  /** The default of nginx, which refuses the HTTP/2 streams that were written after that many. */
+  private static final int DEFAULT_REQUESTS_PER_CONNECTION = 1_000;
+
+  /** Below the 2^30 stream IDs of an HTTP/2 client. */
+  private static final int MAX_REQUESTS_PER_CONNECTION = 1_000_000_000;
 
   public ProviderConfig {
     requestTimeout = requireNonNullElse(requestTimeout, Duration.ofSeconds(30));
@@ -46,6 +55,7 @@ public record ProviderConfig(
     // crosses the server's close of an idle connection has an unknown outcome.
     idleTimeout = requireNonNullElse(idleTimeout, Duration.ofSeconds(1));
     headers = ConfigChecks.copyMap("headers", headers);
+    secretNames = secretNames == null ? null : ConfigChecks.copyList("secret_names", secretNames);
     idempotencyKey = requireNonNullElse(idempotencyKey, IdempotencyKeyConfig.DEFAULT);
     reconciliationStrategy =
         requireNonNullElse(reconciliationStrategy, ReconciliationStrategy.AUTO);
@@ -53,6 +63,11 @@ public record ProviderConfig(
     responseRules = ConfigChecks.copyList("response_rules", responseRules);
     maxConcurrentCallsPerServer = requireNonNullElse(maxConcurrentCallsPerServer, 50_000);
     maxConnectionsPerServer = requireNonNullElse(maxConnectionsPerServer, 4_000);
+    boolean settlesRefusedStreams = deduplication != null && statusQuery != null;
+    maxRequestsPerConnection =
+        requireNonNullElse(
+            maxRequestsPerConnection,
+            settlesRefusedStreams ? MAX_REQUESTS_PER_CONNECTION : DEFAULT_REQUESTS_PER_CONNECTION);
 
     ConfigChecks.checkHttpUrl("base_url", baseUrl);
     checkArgument(baseUrl.getRawQuery() == null, "base_url must not contain a query");
@@ -70,6 +85,11 @@ public record ProviderConfig(
     ConfigChecks.checkPositive("max_calls_per_second", maxCallsPerSecond);
     ConfigChecks.checkPositive("max_concurrent_calls_per_server", maxConcurrentCallsPerServer);
     ConfigChecks.checkPositive("max_connections_per_server", maxConnectionsPerServer);
+    checkArgument(
+        maxRequestsPerConnection > 0 && maxRequestsPerConnection <= MAX_REQUESTS_PER_CONNECTION,
+        "max_requests_per_connection=%s must be from 1 to %s",
+        maxRequestsPerConnection,
+        MAX_REQUESTS_PER_CONNECTION);
     ConfigChecks.checkStatusCodes("not_applied_status_codes", notAppliedStatusCodes, 300);
     checkHeaders(headers, idempotencyKey);
     checkArgument(
@@ -78,6 +98,11 @@ public record ProviderConfig(
     checkArgument(
         reconciliationStrategy != ReconciliationStrategy.QUERY || statusQuery != null,
         "reconciliation_strategy=query requires status_query");
+  }
+
+  /** Returns the HTTP methods of the calls that can be resent after an unknown attempt. */
+  public Set<String> getDeduplicatedMethods() {
+    return deduplication == null ? Set.of() : deduplication.methods();
   }
 
   private static void checkHeaders(Map<String, String> headers, IdempotencyKeyConfig key) {

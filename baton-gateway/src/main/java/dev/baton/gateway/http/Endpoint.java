@@ -13,17 +13,19 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A server and the settings for connections to it.
  *
  * @param httpVersion "1.1" or "2"; null selects ALPN with TLS and HTTP/1.1 without
- * @param deduplicates an unanswered request can be resent, so abandoning it early loses nothing
+ * @param deduplicatedMethods the methods of the requests that the server applies only once
  */
 public record Endpoint(
     URI url,
     HostResolver resolver,
+    ConfirmedUploads confirmedUploads,
     @Nullable String httpVersion,
     @Nullable SslContext sslContext,
     @Nullable ProxyConfig proxy,
@@ -31,18 +33,24 @@ public record Endpoint(
     Duration requestTimeout,
     Duration idleTimeout,
     int maxConnectionCount,
-    boolean deduplicates) {
+    int maxRequestsPerConnection,
+    Set<String> deduplicatedMethods) {
 
   /**
    * Reads the TLS files of {@code config}, and throws IllegalArgumentException if they are invalid.
    */
   public static Endpoint createEndpoint(
-      URI url, @Nullable String httpVersion, ProviderConfig config, HostResolver resolver) {
+      URI url,
+      @Nullable String httpVersion,
+      ProviderConfig config,
+      HostResolver resolver,
+      ConfirmedUploads confirmedUploads) {
     SslContext sslContext =
         url.getScheme().equals("https") ? createSslContext(httpVersion, config.tls()) : null;
     return new Endpoint(
         url,
         resolver,
+        confirmedUploads,
         httpVersion,
         sslContext,
         config.proxy(),
@@ -50,13 +58,15 @@ public record Endpoint(
         config.requestTimeout(),
         config.idleTimeout(),
         config.maxConnectionsPerServer(),
-        config.deduplication() != null);
+        config.maxRequestsPerConnection(),
+        config.getDeduplicatedMethods());
   }
 
   Endpoint withMaxConnectionCount(int count) {
     return new Endpoint(
         url,
         resolver,
+        confirmedUploads,
         httpVersion,
         sslContext,
         proxy,
@@ -64,7 +74,17 @@ public record Endpoint(
         requestTimeout,
         idleTimeout,
         count,
-        deduplicates);
+        maxRequestsPerConnection,
+        deduplicatedMethods);
+  }
+
+  boolean deduplicates() {
+    return !deduplicatedMethods.isEmpty();
+  }
+
+  /** Returns whether abandoning an unanswered request loses nothing. A GET is taken for a query. */
+  boolean isRepeatable(String method) {
+    return deduplicatedMethods.contains(method) || (deduplicates() && method.equals("GET"));
   }
 
   boolean mayUseHttp2() {

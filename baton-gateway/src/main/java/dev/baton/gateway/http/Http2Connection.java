@@ -25,11 +25,12 @@ import io.netty.handler.codec.http2.Http2HeadersEncoder;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.handler.codec.http2.UniformStreamByteDistributor;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** An HTTP/2 connection, which carries one exchange on each stream. */
@@ -40,7 +41,6 @@ final class Http2Connection extends HttpConnection {
   /** These calls can be resent. On fewer connections, more replies share a system call. */
   private static final int MAX_DEDUPLICATED_STREAM_COUNT = 1_000;
 
-  private static final int MAX_STREAM_ID = 1 << 30;
   private static final int MAX_HEADER_BYTES = 64 << 10;
   private static final int RECEIVE_WINDOW_BYTES = 4 << 20;
   private static final int MIN_SEND_WINDOW_BYTES = 16 << 10;
@@ -55,6 +55,7 @@ final class Http2Connection extends HttpConnection {
   private final ChannelHandlerContext codecContext;
   private final PingSchedule pings = new PingSchedule();
   private final int maxStreamCount;
+  private final Set<Integer> unrepeatableStreamIds = new HashSet<>();
   // They have timed out without a reset, and still count toward the server's stream limit.
   private final SequencedSet<Integer> abandonedStreamIds = new LinkedHashSet<>();
   // A stream's value is the last stream ID that existed once its request had been written.
@@ -64,6 +65,7 @@ final class Http2Connection extends HttpConnection {
   private int highestAnsweredStreamId;
   private long repliesSinceResetCount;
   private int unwrittenBodyBytes;
+  private boolean retransmitting;
 
   /**
    * The connection is usable once {@code settingsListener} has run, because it then knows the
@@ -116,6 +118,11 @@ final class Http2Connection extends HttpConnection {
   }
 
   @Override
+  boolean hasUnrepeatableExchange() {
+    return !unrepeatableStreamIds.isEmpty();
+  }
+
+  @Override
   boolean hasAbandonedRequest() {
     return highestAnsweredStreamId <= abandonedEndStreamId;
   }
@@ -131,12 +138,13 @@ final class Http2Connection extends HttpConnection {
     int sendWindowBytes =
         codec.encoder().flowController().windowSize(connection.connectionStream());
     return connection.numActiveStreams() < maxStreamCount
+        && unrepeatableStreamIds.size() < MAX_STREAM_COUNT
         && connection.local().canOpenStream()
-        && connection.local().lastStreamCreated() < MAX_STREAM_ID
         && !connection.goAwayReceived()
         && !connection.goAwaySent()
         && sendWindowBytes - unwrittenBodyBytes >= MIN_SEND_WINDOW_BYTES
-        && pings.allowsRequest(nowNanos, isPoolFull());
+        && !retransmitting
+        && pings.allowsRequest(nowNanos);
   }
 
   @Override
@@ -144,6 +152,9 @@ final class Http2Connection extends HttpConnection {
     OutboundRequest request = exchange.takeRequest(nowNanos);
     int streamId = codec.connection().local().incrementAndGetNextStreamId();
     exchanges.put(streamId, exchange);
+    if (!endpoint.isRepeatable(request.method())) {
+      unrepeatableStreamIds.add(streamId);
+    }
     pings.recordRequest(nowNanos);
     int bodyBytes = request.body().size();
     Http2Headers headers =
@@ -209,6 +220,7 @@ final class Http2Connection extends HttpConnection {
     while (hasExchanges() && isRequestTimeoutExpired(exchanges.firstEntry().getValue(), nowNanos)) {
       abandonStream(exchanges.firstEntry().getKey(), nowNanos);
     }
+    retransmitting = TcpSockets.isRetransmitting(channel);
     // Servers tolerate resets that are rare among the requests.
     if (!abandonedStreamIds.isEmpty() && repliesSinceResetCount >= MIN_REPLIES_PER_RESET) {
       cancelStream(abandonedStreamIds.removeFirst());
@@ -274,13 +286,14 @@ final class Http2Connection extends HttpConnection {
   @Override
   void abortExchanges(String reason) {
     while (hasExchanges()) {
-      exchanges.pollFirstEntry().getValue().abortReply(reason);
+      removeExchange(exchanges.firstEntry().getKey(), exchange -> exchange.abortReply(reason));
     }
   }
 
   private void removeExchange(int streamId, Consumer<Exchange> finisher) {
     Exchange exchange = exchanges.remove(streamId);
     if (exchange != null) {
+      unrepeatableStreamIds.remove(streamId);
       lastUsedAtNanos = System.nanoTime();
       if (!hasExchanges()) {
         pings.recordIdle();
@@ -289,10 +302,12 @@ final class Http2Connection extends HttpConnection {
     }
   }
 
-  private void reportUnprocessed(int streamId) {
-    removeExchange(
-        streamId,
-        exchange -> exchange.finishWith(new ExchangeResult.Unprocessed("stream_refused")));
+  /**
+   * RFC 9113, section 8.7, says that a refused stream was not processed, but servers break that
+   * rule. See journal/refused-streams.md.
+   */
+  private void abortRefusedStream(int streamId) {
+    removeExchange(streamId, exchange -> exchange.abortReply("stream_refused"));
   }
 
   private void cancelStream(int streamId) {
@@ -322,7 +337,10 @@ final class Http2Connection extends HttpConnection {
       flowController.incrementWindowSize(
           connectionStream,
           RECEIVE_WINDOW_BYTES - flowController.initialWindowSize(connectionStream));
-      settingsListener.accept(Http2Connection.this);
+      // A limit of zero streams is temporary, and further connections would get it too.
+      if (codec.connection().local().maxActiveStreams() > 0) {
+        settingsListener.accept(Http2Connection.this);
+      }
     }
 
     @Override
@@ -396,11 +414,8 @@ final class Http2Connection extends HttpConnection {
 
     @Override
     public void onRstStreamRead(ChannelHandlerContext context, int streamId, long errorCode) {
-      Exchange exchange = exchanges.get(streamId);
-      if (errorCode == Http2Error.REFUSED_STREAM.code()
-          && exchange != null
-          && !exchange.hasStatus()) {
-        reportUnprocessed(streamId);
+      if (errorCode == Http2Error.REFUSED_STREAM.code()) {
+        abortRefusedStream(streamId);
       } else if (errorCode == Http2Error.NO_ERROR.code()) {
         // The server needs no more of the request, and its reply stands (RFC 9113, section 8.1).
         recordRequestEnd(streamId);
@@ -410,14 +425,10 @@ final class Http2Connection extends HttpConnection {
     @Override
     public void onGoAwayRead(
         ChannelHandlerContext context, int lastStreamId, long errorCode, ByteBuf debugData) {
-      // A resend depends on lastStreamId, so it is not trusted from a server that reports an error.
-      if (errorCode == Http2Error.NO_ERROR.code()) {
-        exchanges.entrySet().stream()
-            .filter(entry -> entry.getKey() > lastStreamId && !entry.getValue().hasStatus())
-            .map(Map.Entry::getKey)
-            .toList()
-            .forEach(Http2Connection.this::reportUnprocessed);
-      }
+      exchanges.keySet().stream()
+          .filter(streamId -> streamId > lastStreamId)
+          .toList()
+          .forEach(Http2Connection.this::abortRefusedStream);
     }
 
     @Override
