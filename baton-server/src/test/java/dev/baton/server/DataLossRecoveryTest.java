@@ -1,14 +1,14 @@
 package dev.baton.server;
-import dev.baton.replica.Replica;
-import com.fasterxml.jackson.databind.JsonNode;
 
 import static dev.baton.server.InProcessCluster.TIMEOUT;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Stopwatch;
+import dev.baton.replica.Replica;
 import dev.baton.sdk.BatonClient;
 import dev.baton.storage.file.FileOperations;
 import java.net.http.HttpResponse;
@@ -138,9 +138,7 @@ class DataLossRecoveryTest extends ServerTestBase {
     InProcessCluster cluster = startCluster("a1", "b1", "c1");
     replyPermits.release();
     createClient(cluster, "a1", TIMEOUT).startTask("saved", TASK_TYPE, 1);
-    String clusterId = fetchCluster(cluster)
-            .path("cluster_id")
-            .asText();
+    String clusterId = fetchCluster(cluster).path("cluster_id").asText();
     // Members that have taken over the shards, but are cut off, send these servers nothing either.
     for (String name : oldNames) {
       cluster.stopServer(name);
@@ -177,7 +175,9 @@ class DataLossRecoveryTest extends ServerTestBase {
                     .map(replica -> replica.restoreVoters(List.of("a1", "b1")))
                     .anyMatch(change -> change.handle((_, failure) -> failure == null).join()));
 
-    await().atMost(TIMEOUT).until(() -> fetchCluster(cluster).path("membership_version").asInt() > 1);
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> fetchCluster(cluster).path("membership_version").asInt() > 1);
     cluster.stopServer("b1");
     await()
         .atMost(TIMEOUT)

@@ -1,5 +1,4 @@
 package dev.baton.server.membership;
-import dev.baton.raft.LossTerms;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import dev.baton.protocol.ShardAssignment;
 import dev.baton.raft.Lineage;
 import dev.baton.raft.LineagePosition;
 import dev.baton.raft.LogPosition;
+import dev.baton.raft.LossTerms;
 import dev.baton.server.config.NodeConfig;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,7 +26,7 @@ class MovePlannerTest {
   private static final int SHARD_COUNT = 24;
 
   private final Set<String> deadNames = new HashSet<>();
-  private final Map<Integer, LogPosition> movePositionsByShard = new HashMap<>();
+  private final Map<Integer, LineagePosition> movePositionsByShard = new HashMap<>();
   private final Random random = new Random(1);
   private Membership membership =
       InitialMembership.createProposal(TestNodes.createNodes(1, 1, 1), SHARD_COUNT);
@@ -182,11 +182,9 @@ class MovePlannerTest {
           handoverCount += 2;
         }
         var lineage = new Lineage(List.of(new Lineage.Branch(5, 1, List.of())), LossTerms.NONE);
-var position = new LineagePosition(lineage, new LogPosition(7, ++moveCount));
+        var position = new LineagePosition(lineage, new LogPosition(7, ++moveCount));
         movePositionsByShard.put(shard, position);
-        membership =
-            MovePlanner.completeMove(
-                membership, shard, position);
+        membership = MovePlanner.completeMove(membership, shard, position);
       }
       var placement = new Placement(membership);
       movePositionsByShard.forEach(
