@@ -6,4 +6,8 @@
 - **Test:** `MembershipChangeTest.joinsExistingClusterWithEmptyDisksAndOriginalConfiguration` failed before the fix. Also `LocalMembershipTest`.
 - **Cost:** A cluster's first start takes 3 s longer.
 
-**Limit.** If no member reaches these servers, their disks, files and messages equal those of a first start, so no rule can tell the two apart. Only an explicit command to create a cluster could, and OPS7 promises one command for every start. `DataLossRecoveryTest.createsNoSecondClusterWhileNoMemberReachesEmptyServers` is expected to fail. After the conflict is detected, such a server still answers requests that are sent to it directly.
+**Without contact.** If no member reaches these servers, their disks and messages equal those of a first start, so only their file can differ. The key `cluster_id` states that the cluster exists:
+a server with it makes no proposal, and accepts no other ID. `DataLossRecoveryTest.createsNoSecondClusterWhileNoMemberReachesEmptyServers` passes with that key. Without it the case remains, and a server warns once its file lacks a member.
+After a conflict is detected, a server of the second cluster still answers requests that are sent to it directly.
+
+Shards need no key. Only the directories that created the cluster count their empty logs as new (`RejoinTest.createsNoShardFromThreeErasedDisks`).

@@ -1,6 +1,6 @@
 # A disk with writes that were given up returned to the cluster
 
-- **Status:** partly fixed.
+- **Status:** fixed by the [lineage](raft-driver.md#the-switch), and the nine expected failures now pass or have a replacement. The rest describes release 0.1.0, whose inferences it replaced.
 - **Found by:** the storage tester, and the operator tester for the overwritten writes.
 - **Symptom:** a server restarted with its original disk after `accept-data-loss` or a restore of older copies, and returned the steps of lost tasks for new tasks.
   Once such a disk was refused, a rebooted peer still took its log as the floor, and replaced acknowledged writes.
@@ -35,7 +35,7 @@
   A term start outlived its entry if only the last segment remained (`LogDamageTest.dropsTermStartWhoseEntryIsLost`).
 - **Rejected:** an identifier for each recovery, which every voter must hold. A move's target or a server of an older release can lack it, so its absence would refuse current disks.
 
-## Open
+## Open in release 0.1.0
 
 - The evidence must exist on both disks. It is missing if the one peer that answers has missed every write since the restore
   (`ReturnedDiskTest.refusesDiskWithMarkerWhoseOnlyPeerHasMissedEveryNewWrite` is expected to fail), or if there has been none (`refusesDiskThatReturnsWithItsMarkerBeforeAnyNewWrite`).

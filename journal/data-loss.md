@@ -1,4 +1,4 @@
-Not shipped: this describes the code of commit 86bc872. The fixes that were taken from it have their own files, named by bug ID.
+This describes commit 86bc872. The flag for lost records and the operator's acceptance ship. Markers have no ID, and the [lineage](raft-driver.md#the-switch) replaced the rules for a store that outlives its log.
 
 # More than one lost disk, and restored copies
 

@@ -1,6 +1,56 @@
-Not shipped: this describes the code of commit 86bc872. The fixes that were taken from it have their own files, named by bug ID.
+The driver ships, on the log, store, copying and membership code of release 0.1.0, without the partial index and the policy for slow regions.
+[The first section](#the-switch) describes that switch. The later ones, and their figures, are from commit 86bc872.
 
 # Running the Raft core in the server
+
+## The switch
+
+86bc872 failed 23 of 41 cases of release 0.1.0's tests of lost and returned disks, because its driver came with an older log, store and copying code. So only the driver was taken.
+The core's lineage replaced `ReplicaRecovery`, `DiskVerifier`, `LogVerifier`, `CommitEvidence`, `LogRebuilder`, the term starts, the tombstones and the membership's timestamp.
+
+| Question | Chosen | Rejected, by reasoning |
+|---|---|---|
+| How does a store name its last entry? | Each write saves the term and the configuration of its entry (`GuardedStore`), so checkpoints carry them. | Reading them from the log at a start: the two may come from different copies, which is the case to detect. |
+| What happens to a store that was given up? | It is renamed, and the replica catches up. | Refusing the disk: it needs an operator, and the shard has two copies meanwhile. Deleting it: it may hold the only copy of those writes. |
+| What orders two memberships? | The branch IDs of shard 0, which its leader adds to each proposal. A longer list wins, and then the number. If neither list is a prefix of the other, a linearizable read decides. | The position of the entry, which the state machine would have to record together with a lineage that it does not know. |
+| When is an empty log a new shard? | If the membership lists the random ID of its directory, which is deleted before the first replica starts. | An ID that lasts: a directory that later lost its log and its membership file would pass as new. |
+| When may empty servers create a cluster? | Unless their configuration has `cluster_id` ([N6](N6.md)). | A separate command: every documented first start would stop working. |
+| What does a violated invariant stop? | Its replica. Only a failed write of the shared log, or an error outside any shard, restarts all. | |
+
+A leader whose log disagrees with the membership, with no move pending, changes its voters back to the assigned ones (`MoveExecutor.restoreVoters`).
+
+### What the tests found
+
+| Observation | Change |
+|---|---|
+| A running move target with writes that were given up never learned of it: the leader's precondition refused its answer, so no Raft message reached it. | The precondition ignores the lineage. The target diverges as a learner. |
+| With syncs of 900 ms a handover timed out, which [K50](K50.md) had fixed in the wrapper. | `Leadership` repeats the transfer for 10 s while the local disk is slow. |
+| `accept-data-loss` could accept a shard that it did not report, because the published status is up to 50 ms old. | It accepts only the shards that it lists. |
+
+A directory that was stopped during a move needs no conversion: `UpgradeDuringMoveTest` starts from four stages that release 0.1.0 wrote.
+
+### Replaced tests
+
+| Deleted | Replacement |
+|---|---|
+| `RejoinProtocolTest` | `baton-raft`'s tests of the rejoin, and its simulation |
+| `CommitEvidenceTest`; `LogDamageTest`'s two cases of term starts | `baton-raft`'s tests of the lineage; `retainsEveryBranchOfLineageAfterItsEntriesAreReleased` |
+| `ElectionPolicyTest`, `HeartbeatCoalescerTest` | `TakeoverTest` and `VotingTest` of `baton-raft` |
+| `FollowerReadsTest` | `ReplicationTest.answersAFollowersReadWithoutHeartbeats`, and the simulation's `ReadQuorum` |
+| `ProbePredictorTest` | `BacklogTest.resendsNoEntriesThatReplicaHasCopied`, `WitnessTest.sendsNoEntriesFromBeforeSnapshotOfWitness` |
+| `RpcMessagesTest` | `EnvelopeCodecTest`. The library's parsers, which it guarded, are gone. |
+| `AlignedSchedulerTest` | None. All shards share one tick. |
+| `BacklogTest.receivesBacklogNoFasterThanItIsApplied` | `acknowledgesEntriesWhileItsBacklogAwaitsApply`, `refusesEntriesBeyondTheLogLimitOnlyWhileTheOthersCommit` and `SlowFollowerTest`, because storing no longer waits for the apply |
+| `RejoinTest.waitsAfterAcceptedLossForVoterThatCannotSaveIt` | None. The handshake refuses such a peer. |
+| The cases of `ReturnedDiskTest` and `RejoinTest` that expected a refusal | The same sequences, in which the first read must already return the current values. The forged entry became a restore whose lost log has the same terms. |
+
+`ReplicationTest.resendsNoEntriesWhileFollowerCannotApplyThem` now expects commits to continue, and allows one repeated entry. `WitnessTest.keepsSourceOfMoveUntilStateIsCopied` has [one more filter](#removed-replicas).
+
+### Limits
+
+- Writes that were given up before the upgrade have no branch, and release 0.1.0's evidence is no longer read. Such a copy is detected only if it reaches the first branch's index.
+- A peer's store can hold events beyond its applied index. If those were given up, it can supply them to a backfill until its own replay has replaced them. No test shows this.
+- Nothing enforces `cluster_id`. A server only warns once its file lacks both the key and a member.
 
 ## Problem
 
@@ -68,7 +118,7 @@ between the two other regions.
 ## Removed replicas
 
 A tombstone used to name the successors, for a rejoining peer. The core takes them from the membership record, which a server saves before it deletes a replica.
-The tombstone now only marks the log as lost.
+A removed replica's log is now discarded, and marked as lost.
 
 The source of a move never receives the entry that removes it. Its checkpoint therefore serves the new voter only until that releases its entries, which needs two other stores.
 `keepsSourceOfMoveUntilStateIsCopied` failed once on that order, and now fixes it.
@@ -101,11 +151,9 @@ The target of 750 ms is missed. Each survivor won four of the eight shards in on
 - **Its last backlog was applied only after 68 s**, for an outage of 45 s. The cause was not profiled. A backlog gets 16 entries for each turn of a busy shard thread's queue, which is the first suspect.
 - **Jitter of 20 ms and 1% loss**, for 100 s after 90 s of preload and warm-up: no server was logged as failed, and no leader changed. The call delay was 112/294 ms. The target is 30 minutes.
 
-## Open
+## Further runs
 
-- Workers negotiate their protocol version. Servers still require equal versions, and `cluster status` does not show their release.
-- `baton-journal` is not yet divided into transport, storage and replica modules.
-- At 300 calls/s with the first compiler tier only, the Raft thread takes about as much CPU as a shard thread. Its profile is flat, with a quarter in polling replicas.
+At 300 calls/s with the first compiler tier only, the Raft thread takes about as much CPU as a shard thread. Its profile is flat, with a quarter in polling replicas.
 
 `server-loss` and `crash-during-move` had only half of the eight cores that the [scenarios of six servers](../docs/fault-testing.md#scenarios) are specified for.
 

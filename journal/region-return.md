@@ -1,4 +1,4 @@
-The samples and the quota by time ship. The changes to the follower's admission and backlog belong to the unshipped Raft core, and a former leader's results are still committed before their owner sees them. The figures were measured on commit 86bc872.
+The samples, the quota by time and the changes to the follower's admission and backlog ship, but a former leader's results are still committed before their owner sees them. The figures were measured on commit 86bc872.
 
 # A region's return
 

@@ -1,3 +1,5 @@
+This describes the rejoin of release 0.1.0, beside SOFAJRaft. Its rules are now [part of the core](raft-core.md), with one query round and without tombstones.
+
 # Old and empty disks, and changing voters
 
 ## Problem

@@ -1,3 +1,5 @@
+This describes the SOFAJRaft wrapper, and its figures were measured there. [The driver](raft-driver.md#storing-is-separate-from-applying) replaced `AppendQueue`, and `SlowFollowerTest` ships with it.
+
 The routing of [reads](#reads) ships. The rest describes commit 86bc872, on which the figures were measured; the fixes that were taken from it have their own files, named by bug ID.
 
 # A slow follower

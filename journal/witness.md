@@ -1,3 +1,5 @@
+The rules ship. The figures and the remarks on the library are from release 0.1.0, before [the switch](raft-driver.md#the-switch) to `baton-raft`.
+
 # Joining before the state is copied
 
 ## Problem

@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.baton.protocol.LogEntry;
 import dev.baton.raft.LineagePosition;
+import dev.baton.raft.ReplicaStatus;
 import dev.baton.replica.catchup.CatchUpService;
 import dev.baton.replica.catchup.CheckpointDownloader;
 import dev.baton.replica.catchup.CheckpointExporter;
@@ -162,8 +163,12 @@ final class SupervisedReplica implements Replica, StateProgress {
 
   @Override
   public boolean hasState() {
-    // Either side of a conflict may hold the writes that were given up.
-    return testNode(node -> node.hasState() && node.getStatus().conflictingNames().isEmpty());
+    return testNode(node -> node.hasState() && !mayHaveDiverged(node.getStatus()));
+  }
+
+  /** Only a leader shows which side of a conflict holds the writes that were given up. */
+  private static boolean mayHaveDiverged(ReplicaStatus status) {
+    return !status.conflictingNames().isEmpty() && status.leaderName() == null;
   }
 
   @Override

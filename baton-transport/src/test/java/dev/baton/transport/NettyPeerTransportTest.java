@@ -26,6 +26,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Isolated("The concurrent cluster tests would share its heap and cores")
 class NettyPeerTransportTest {
@@ -123,6 +125,26 @@ class NettyPeerTransportTest {
 
     waitUntilReachable();
     assertOrderedDelivery();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deliversMessageWithoutReply(boolean isLinkCut) throws IOException {
+    startCluster("a", "b", "c");
+    var received = new CompletableFuture<List<Object>>();
+    registerHandler(
+        (senderName, message) -> {
+          received.complete(List.of(senderName, message));
+          return CompletableFuture.completedFuture(ByteString.EMPTY);
+        });
+    if (isLinkCut) {
+      links.get("a", "b").blockRequests();
+      waitUntilReachable();
+    }
+
+    transports.get("a").sendMessage("b", Lane.REPLICATION, 0, CUSTOM_SERVICE_ID, PAYLOAD);
+
+    assertThat(received).succeedsWithin(TIMEOUT).isEqualTo(List.of("a", PAYLOAD));
   }
 
   @Test

@@ -54,7 +54,7 @@ final class CatchUpReporter {
     } else if (status.isAwaitingLossAcceptance()) {
       if (!isLossReported) {
         logger.error(
-            "shard={} waits for an operator, because a majority of its replicas have lost their logs or parts of them, and acknowledged writes may be gone. Put a current disk back, or run `baton cluster accept-data-loss`.",
+            "shard={} waits for an operator, because a majority of its replicas have lost their logs or parts of them, and acknowledged writes may be lost. Put a current disk back, or run `baton cluster accept-data-loss`.",
             context.getShard());
       }
       isLossReported = true;

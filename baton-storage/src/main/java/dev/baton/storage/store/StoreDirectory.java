@@ -85,6 +85,7 @@ public final class StoreDirectory {
    * They replace those of an earlier call.
    */
   public Path setStoreAside() throws IOException {
+    getStore().flush();
     closeStore();
     Path divergedDirectory = stateDirectory.resolveSibling("diverged");
     FileOperations.deleteDirectory(divergedDirectory);
