@@ -21,7 +21,7 @@ final class Cluster {
   static final Duration ID_RETENTION = Duration.ofDays(1);
 
   private static final int RAFT_TICK_MILLIS = 25;
-  private static final int NANOS_PER_MILLISECOND = 1_000_000;
+  private static final long NANOS_PER_MILLISECOND = 1_000_000;
   private static final int MAX_CLOCK_DRIFT_NANOS_PER_MILLISECOND = 40_000;
 
   final SimulatedCluster raft;
