@@ -54,9 +54,14 @@ final class Leader implements Role {
             .map(Message.VoteResponse::lossTerms)
             .reduce(state.getHardState().lossTerms(), LossTerms::mergeWith);
     Lineage lineage = log.getLineage();
-    return lineage.branches().isEmpty() || !lineage.lossTerms().covers(lossTerms)
-        ? log.createBranch(lossTerms)
-        : lineage;
+    if (lineage.branches().isEmpty()) {
+      return log.createBranch(lossTerms);
+    }
+    if (lossTerms.possibleTerm() > lineage.lossTerms().possibleTerm()) {
+      // This log can end after the target of the rejoin, if that did not know this voter.
+      lossTerms = lossTerms.mergeWith(new LossTerms(0, log.getLastPosition().term(), 0));
+    }
+    return lineage.lossTerms().covers(lossTerms) ? lineage : log.createBranch(lossTerms);
   }
 
   /** Proposals wait for the commit of the branch, so that each of them proves that commit. */

@@ -232,6 +232,7 @@ final class TargetQuery {
   /**
    * Returns whether the voters await a branch, and only a rejoining replica holds the target. That
    * may be a part of the lost log, with a branch of its own that seems to follow the same loss.
+   * Voters that were restored to empty logs await the first branch.
    */
   private boolean hasReturnedBeforeBranch(Answer holder) {
     List<Answer> joined =
@@ -241,7 +242,8 @@ final class TargetQuery {
             joined.stream()
                 .map(answer -> answer.body().committedConfiguration().lineage().lossTerms()));
     return joined.stream().noneMatch(answer -> answer.getEnd().equals(holder.getEnd()))
-        && joined.stream().anyMatch(answer -> !branchedTerms.covers(answer.body().lossTerms()));
+        && (joined.stream().anyMatch(answer -> !branchedTerms.covers(answer.body().lossTerms()))
+            || joined.stream().allMatch(answer -> answer.getCommitIndex() == 0));
   }
 
   /**

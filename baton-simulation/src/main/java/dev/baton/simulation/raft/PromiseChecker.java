@@ -60,7 +60,10 @@ final class PromiseChecker {
                 || log.isRecovering();
         checkDurable(
             sender, message, recipient.name.equals(image.hardState.votedFor()) && isLogSaved);
-        if (log.hasHadLoss() && isCampaigning(recipient, term) && image.hardState.term() == term) {
+        if (log.hasHadLoss()
+            && campaignIdByCandidate.getOrDefault(recipient.name, 0L) == vote.campaignId()
+            && isCampaigning(recipient, term)
+            && image.hardState.term() == term) {
           checkVotedLog(image, recipient.disk.images[shard], message, vote.lastPosition());
         }
         lastIndexByVote.merge(

@@ -229,10 +229,21 @@ public sealed class SimulatedDisk permits FileBackedDisk {
       case 3 -> installCopies(copy, copy, cluster.random.nextBoolean());
       default -> {
         installCopies(copy, copy, /* isDetected= */ false);
-        // Nothing can tell a copy that only lags from the disk that has replaced it.
-        setMarkers(shard -> !cluster.checkers.get(shard).isCommitted(images[shard].storedEntries));
+        setMarkers(this::isKnownAsLost);
       }
     }
+  }
+
+  /**
+   * A marker that is wrong can be detected only by a conflict, and only by a peer with the branch.
+   */
+  private boolean isKnownAsLost(int shard) {
+    ShardChecker checker = cluster.checkers.get(shard);
+    return !checker.isCommitted(images[shard].storedEntries)
+        && cluster.servers.stream()
+            .filter(peer -> !peer.equals(server))
+            .map(peer -> peer.disk.images[shard])
+            .noneMatch(image -> image != null && checker.predatesLoss(image));
   }
 
   /** Sets markers that the disk has not earned. */

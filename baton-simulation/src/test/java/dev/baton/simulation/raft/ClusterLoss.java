@@ -280,8 +280,15 @@ final class ClusterLoss {
         .orElse(null);
   }
 
+  /** Depending on the surviving entries, either end of a pending move is no voter. */
   private AppliedEntries findSurvivingEntries(int shard) {
-    return streamVoterImages(shard)
+    List<String> targetNames =
+        Objects.requireNonNullElse(
+            cluster.moves.getRecord(shard).targetNames(), getVoterNames(shard));
+    return getVoterNames(shard).stream()
+        .filter(targetNames::contains)
+        .map(name -> cluster.getServer(name).disk.images[shard])
+        .filter(Objects::nonNull)
         .map(cluster.checkers.get(shard)::findSurvivingEntries)
         .max(Comparator.comparingLong(AppliedEntries::getIndex))
         .orElse(AppliedEntries.EMPTY);

@@ -41,6 +41,7 @@ final class FaultSequence {
           FaultSequence::returnDiskBeforeBranch,
           FaultSequence::returnDiskBeforeBranch,
           FaultSequence::acceptLossAfterUnrecordedMove,
+          FaultSequence::restoreVotersOfUnrecordedMove,
           FaultSequence::returnDiskAfterFirstCommand);
 
   private final SimulatedCluster cluster;
@@ -313,18 +314,7 @@ final class FaultSequence {
     }
     SimulatedServer target = nonVoters.getFirst();
     List<String> oldNames = getVoterNames();
-    // The move is recorded only once the majority has confirmed its last entry.
-    followers.forEach(
-        follower ->
-            dropMessages(
-                follower,
-                (_, body) ->
-                    body instanceof Message.AppendResponse
-                        && !getStatus(leader).configuration().containsVoter(first.name)));
-    cluster.moves.startMove(0, replaceVoter(first, target));
-    awaitCondition(() -> !getStatus(leader).configuration().containsVoter(first.name));
-    awaitDelivery();
-    if (!cluster.moves.isMoving(0) || target.replicas[0] == null || !target.replicas[0].hasState) {
+    if (!moveWithoutRecord(target)) {
       return;
     }
     AppliedEntries survivors =
@@ -341,6 +331,58 @@ final class FaultSequence {
     awaitCondition(() -> cluster.findLeader(0) != null);
     awaitDelivery();
     Optional.ofNullable(cluster.findLeader(0)).ifPresent(this::commitCommands);
+  }
+
+  /** The new voter misses the last entries, and campaigns only after the others have rejoined. */
+  private void restoreVotersOfUnrecordedMove() {
+    if (nonVoters.isEmpty() || cluster.shardCount > 1) {
+      return;
+    }
+    SimulatedServer target = nonVoters.getFirst();
+    List<SimulatedServer> oldVoters = getVoterNames().stream().map(cluster::getServer).toList();
+    oldVoters.forEach(server -> server.disk.saveBackup());
+    electServer(leader);
+    commitCommands(leader);
+    if (!moveWithoutRecord(target)) {
+      return;
+    }
+    ShardRecord pendingRecord = cluster.moves.getRecord(0);
+    cluster.gossipProbability = 0;
+    target.crashProcess();
+    List.copyOf(repairs).forEach(Runnable::run);
+    commitCommands(leader);
+    oldVoters.forEach(SimulatedServer::crashProcess);
+    awaitDelivery();
+    cluster.recordLoss(
+        0,
+        new ShardChecker.Loss(
+            AppliedEntries.EMPTY, /* isReported= */ true, /* needsAcceptance= */ false));
+    cluster.moves.restoreRecord(0, pendingRecord);
+    preventPreVotes();
+    oldVoters.forEach(
+        server -> restartServer(server, disk -> disk.restoreBackup(/* isDetected= */ false)));
+    awaitVoters();
+    target.startProcess();
+    skipTerms(target, 3);
+    electServer(target);
+    awaitDelivery();
+    commitCommands(target);
+  }
+
+  /**
+   * Returns whether {@code target} has replaced {@link #first} in the logs, but not in the record.
+   */
+  private boolean moveWithoutRecord(SimulatedServer target) {
+    BooleanSupplier isReplaced = () -> !getStatus(leader).configuration().containsVoter(first.name);
+    followers.forEach(
+        follower ->
+            dropMessages(
+                follower,
+                (_, body) -> body instanceof Message.AppendResponse && isReplaced.getAsBoolean()));
+    cluster.moves.startMove(0, replaceVoter(first, target));
+    awaitCondition(isReplaced);
+    awaitDelivery();
+    return cluster.moves.isMoving(0) && target.replicas[0] != null && target.replicas[0].hasState;
   }
 
   /** The leader's disk is replaced before it can tell anyone of its first commit. */

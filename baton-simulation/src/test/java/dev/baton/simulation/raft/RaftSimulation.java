@@ -170,7 +170,7 @@ public final class RaftSimulation {
     }
     var faults = new ServerFaults(cluster, /* gapFactor= */ 1);
     cluster.scheduler.runFor(hasLoss ? SAFETY_PHASE_MILLIS / 2 : SAFETY_PHASE_MILLIS);
-    workload.stop();
+    workload.setStopped(true);
     // With current disks, a majority must recover from any state without the remaining server.
     boolean areDisksIntact = faults.areDisksIntact(true);
     faults.repairFaults();
@@ -243,9 +243,10 @@ public final class RaftSimulation {
   }
 
   private void awaitIntactDisks(ServerFaults faults, Workload workload) {
-    workload.changesMoves = false;
+    // Under load, a copy on a slow link may never end.
+    workload.setStopped(true);
     awaitCondition("DiskLiveness", _ -> faults.areDisksIntact(/* requiresMarkers= */ true));
-    workload.changesMoves = true;
+    workload.setStopped(false);
   }
 
   /** Waits until each shard has committed a new command. */

@@ -16,9 +16,6 @@ final class Workload {
   private final int maxReplacementCount;
   private boolean isStopped;
 
-  /** A slow copy may never end while moves are started and cancelled. */
-  boolean changesMoves = true;
-
   /** {@code maxReplacementCount} limits the voters that one move replaces. */
   Workload(SimulatedCluster cluster, int maxReplacementCount) {
     this.cluster = cluster;
@@ -32,8 +29,8 @@ final class Workload {
     cluster.scheduler.repeatTask(20, this::sendRequests);
   }
 
-  void stop() {
-    isStopped = true;
+  void setStopped(boolean shouldStop) {
+    isStopped = shouldStop;
   }
 
   private void sendRequests() {
@@ -46,7 +43,7 @@ final class Workload {
         sendRequests(server, shard);
       }
     }
-    if (changesMoves && random.nextDouble() < moveProbability) {
+    if (random.nextDouble() < moveProbability) {
       changeMove(shard);
     }
   }
