@@ -1,6 +1,4 @@
-This describes the SOFAJRaft wrapper, and its figures were measured there. [The driver](raft-driver.md#storing-is-separate-from-applying) replaced `AppendQueue`, and `SlowFollowerTest` ships with it.
-
-The routing of [reads](#reads) ships. The rest describes commit 86bc872, on which the figures were measured; the fixes that were taken from it have their own files, named by bug ID.
+The routing of [reads](#reads) and `SlowFollowerTest` ship. The rest describes the SOFAJRaft wrapper, on which the figures were measured, and [the driver](raft-driver.md#storing-is-separate-from-applying) replaced it.
 
 # A slow follower
 
