@@ -20,6 +20,7 @@
     <module>baton-test-support</module>
     <module>baton-protocol</module>
     <module>baton-core</module>
+    <module>baton-raft</module>
     <module>baton-transport</module>
     <module>baton-storage</module>
     <module>baton-replica</module>
@@ -81,6 +82,11 @@
       </dependency>
       <dependency>
         <groupId>dev.baton</groupId>
+        <artifactId>baton-raft</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.baton</groupId>
         <artifactId>baton-transport</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -128,11 +134,6 @@
         <groupId>com.google.guava</groupId>
         <artifactId>guava</artifactId>
         <version>33.8.0-jre</version>
-      </dependency>
-      <dependency>
-        <groupId>com.alipay.sofa</groupId>
-        <artifactId>jraft-core</artifactId>
-        <version>1.4.1</version>
       </dependency>
       <dependency>
         <groupId>commons-io</groupId>

@@ -121,6 +121,7 @@ public final class BatonServer implements Closeable {
     membership =
         new LocalMembership(
             InitialMembership.createProposal(config.nodes(), config.shardCount()),
+            config.findClusterId(),
             options.dataDirectory(),
             this::updateAddresses);
     security = new ServerSecurity(config, node.name());
@@ -167,7 +168,7 @@ public final class BatonServer implements Closeable {
         .getRegistry()
         .getPrometheusRegistry()
         .register(new StateCollector(monitor, gateway, shards, security));
-    membership.loadFile();
+    membership.loadFile(journal.getFounderId());
     var membershipClient = new MembershipClient(router, membership);
     transport.start();
     startPeriodicTasks(directory, Files.getFileStore(options.dataDirectory()));
@@ -276,6 +277,7 @@ public final class BatonServer implements Closeable {
                 new MembershipGossip(
                         node.name(),
                         membership,
+                        client,
                         transport,
                         exchange::getStatus,
                         Lists.transform(config.nodes(), NodeConfig::name))

@@ -56,6 +56,7 @@ abstract class DataFixtureTestBase extends ServerTestBase {
     var config =
         new ClusterConfig(
             base.clusterName(),
+            null,
             base.shardCount(),
             retention,
             RETENTION,

@@ -77,6 +77,7 @@ class OutcomeApiTest extends ServerTestBase {
         .reloadConfig(
             new ClusterConfig(
                 config.clusterName(),
+                null,
                 config.shardCount(),
                 null,
                 null,

@@ -8,18 +8,23 @@ import dev.baton.gateway.config.ProviderConfig;
 import dev.baton.protocol.Limits;
 import dev.baton.replica.JournalOptions;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The configuration that all servers of a cluster share.
  *
+ * @param clusterId the ID of the existing cluster, in hexadecimal. Without it, the nodes create a
+ *     cluster if none of them knows one.
  * @param retention how long a finished task is kept
  * @param idRetention how long the ID of a finished task is refused for a new task
  * @param snapshotIntervalBytes the growth of the log after which a snapshot is taken
  */
 public record ClusterConfig(
     String clusterName,
+    @Nullable String clusterId,
     Integer shardCount,
     Duration retention,
     Duration idRetention,
@@ -39,6 +44,10 @@ public record ClusterConfig(
     providers = requireNonNullElse(providers, Map.of());
 
     NameChecks.checkName("cluster_name", clusterName);
+    checkArgument(
+        clusterId == null || clusterId.matches("[0-9a-f]{16}"),
+        "cluster_id=%s must be the 16 hexadecimal digits that `baton cluster status` shows, in quotes",
+        clusterId);
     checkArgument(
         shardCount >= 1 && shardCount <= MAX_SHARD_COUNT,
         "shard_count=%s must be from 1 to %s",
@@ -83,6 +92,10 @@ public record ClusterConfig(
     throw new IllegalArgumentException(
         "node=%s is not in the configuration, expected one of %s"
             .formatted(nodeName, nodes.stream().map(NodeConfig::name).toList()));
+  }
+
+  public @Nullable Long findClusterId() {
+    return clusterId == null ? null : HexFormat.fromHexDigitsToLong(clusterId);
   }
 
   private static void checkNodes(List<NodeConfig> nodes) {

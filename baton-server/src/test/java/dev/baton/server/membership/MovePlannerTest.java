@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
-import dev.baton.core.rejoin.LogPosition;
 import dev.baton.protocol.Membership;
 import dev.baton.protocol.ShardAssignment;
+import dev.baton.raft.Lineage;
+import dev.baton.raft.LineagePosition;
+import dev.baton.raft.LogPosition;
+import dev.baton.raft.LossTerms;
 import dev.baton.server.config.NodeConfig;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,7 +26,7 @@ class MovePlannerTest {
   private static final int SHARD_COUNT = 24;
 
   private final Set<String> deadNames = new HashSet<>();
-  private final Map<Integer, LogPosition> movePositionsByShard = new HashMap<>();
+  private final Map<Integer, LineagePosition> movePositionsByShard = new HashMap<>();
   private final Random random = new Random(1);
   private Membership membership =
       InitialMembership.createProposal(TestNodes.createNodes(1, 1, 1), SHARD_COUNT);
@@ -178,7 +181,8 @@ class MovePlannerTest {
         if (assignment.getReplicaNames(0).equals(assignment.getMove().getSourceName())) {
           handoverCount += 2;
         }
-        var position = new LogPosition(7, ++moveCount);
+        var lineage = new Lineage(List.of(new Lineage.Branch(5, 1, List.of())), LossTerms.NONE);
+        var position = new LineagePosition(lineage, new LogPosition(7, ++moveCount));
         movePositionsByShard.put(shard, position);
         membership = MovePlanner.completeMove(membership, shard, position);
       }

@@ -7,14 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
-import dev.baton.core.rejoin.LogPosition;
-import dev.baton.core.rejoin.VoterAssignment;
 import dev.baton.protocol.FormatVersions;
 import dev.baton.protocol.Hello;
 import dev.baton.protocol.WorkerFrame;
 import dev.baton.protocol.WorkerMessage;
+import dev.baton.raft.LineagePosition;
 import dev.baton.replica.Journal;
 import dev.baton.replica.JournalOptions;
+import dev.baton.replica.VoterAssignment;
 import dev.baton.server.BatchingTransport;
 import dev.baton.server.shard.LocalShards;
 import dev.baton.server.shard.OverloadDetector;
@@ -77,7 +77,7 @@ class WorkerBackpressureTest {
             unconnectedTransport);
     shards.startReplica(
         0,
-        new VoterAssignment(List.of("a1", "b1", "c1"), LogPosition.EMPTY),
+        new VoterAssignment(List.of("a1", "b1", "c1"), LineagePosition.EMPTY),
         new LocalShards.ReplicaDependencies("a1", journal, TestShards::createShard, (_, _) -> {}));
   }
 

@@ -12,9 +12,15 @@ public enum RecordType {
   CONFIGURATION(3),
   /** Removes the entries after the index. */
   TRUNCATION(4),
-  /** Sets the current term. The payload names the peer that received the vote, or is empty. */
+  /**
+   * Sets the current term and a committed index. The payload names the peer that received the vote,
+   * or is empty.
+   */
   VOTE(5),
-  /** Sets the snapshot descriptor, which is the payload. */
+  /**
+   * Sets the snapshot descriptor, which is the payload. The index and the term are 0, or the
+   * position after which the log holds every entry.
+   */
   SNAPSHOT(6),
   /** Sets the snapshot descriptor and removes every entry, atomically. */
   RESET(7),

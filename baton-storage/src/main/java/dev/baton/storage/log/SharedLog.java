@@ -2,8 +2,11 @@ package dev.baton.storage.log;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.baton.raft.HardState;
+import dev.baton.raft.Write;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,8 +49,7 @@ public final class SharedLog implements Closeable {
   private final SegmentRepairer repairer;
   // Bounded by the number of calling threads, because each waits for its own write.
   private final BlockingQueue<PendingWrite> pendingWrites = new LinkedBlockingQueue<>();
-  private final ExecutorService writerExecutor =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("log-writer").daemon().factory());
+  private final ExecutorService writerExecutor;
   private final AtomicLong uncompressedPosition = new AtomicLong();
   private volatile @Nullable Long writeStartNanos;
   private volatile boolean lastWriteSlow;
@@ -65,6 +67,26 @@ public final class SharedLog implements Closeable {
       long maxSegmentBytes,
       boolean diskConfirmedCurrent)
       throws IOException {
+    this(
+        store,
+        marker,
+        shardCount,
+        maxSegmentBytes,
+        diskConfirmedCurrent,
+        Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("log-writer").daemon().factory()));
+  }
+
+  /** Takes ownership of {@code writerExecutor}, which must run one task at a time, in order. */
+  public SharedLog(
+      SegmentStore store,
+      Marker marker,
+      int shardCount,
+      long maxSegmentBytes,
+      boolean diskConfirmedCurrent,
+      ExecutorService writerExecutor)
+      throws IOException {
+    this.writerExecutor = writerExecutor;
     this.store = store;
     this.marker = marker;
     bounds = new LogBounds(store);
@@ -90,7 +112,7 @@ public final class SharedLog implements Closeable {
       if (scan.invalidRecordFollows()) {
         marker.writeStatus(shard, Marker.ShardStatus.INCOMPLETE);
       } else if (diskConfirmedCurrent) {
-        marker.writeStatus(shard, Marker.ShardStatus.JOINED);
+        shardLog.confirmDisk();
       }
     }
   }
@@ -147,7 +169,8 @@ public final class SharedLog implements Closeable {
     writerExecutor.close();
   }
 
-  boolean isStalled() {
+  /** Returns whether the disk has left a write unfinished for several seconds. */
+  public boolean isStalled() {
     Long startNanos = writeStartNanos;
     long nowNanos = System.nanoTime();
     // A write that starts a segment has four syncs, and each gets the full timeout.
@@ -169,12 +192,41 @@ public final class SharedLog implements Closeable {
     return uncompressedPosition.get();
   }
 
-  /** Blocks until {@code records} are synced and have been applied to their shard's log. */
-  void writeRecords(List<LogRecord> records) throws IOException {
+  /**
+   * Saves the writes of the Raft core. A later write would follow a failed one, so the caller must
+   * wait for the result before it submits more.
+   */
+  public CompletableFuture<Void> submitWrites(List<Write> writes) {
+    return submitRecords(LogRecords.encodeWrites(writes)).thenRun(() -> setMarkers(writes));
+  }
+
+  /** Records that the logs of {@code shards} are empty because the cluster is being created. */
+  public void saveNewShards(List<Integer> shards) throws IOException {
+    awaitWrite(
+        submitWrites(
+            shards.stream()
+                .filter(shard -> getShardLog(shard).getHardState().equals(HardState.EMPTY))
+                .<Write>map(shard -> new Write.SaveHardState(shard, HardState.NEW_SHARD))
+                .toList()));
+  }
+
+  private CompletableFuture<Void> submitRecords(List<LogRecord> records) {
     var write = new PendingWrite(records, new CompletableFuture<>());
     pendingWrites.add(write);
     writerExecutor.execute(this::writePendingRecords);
-    awaitWrite(write.completion());
+    return write.completion();
+  }
+
+  private void setMarkers(List<Write> writes) {
+    try {
+      for (Write write : writes) {
+        if (write instanceof Write.MarkJoined(int shard)) {
+          shardLogs.get(shard).setMarker();
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Blocks until {@code task} has run. No other write changes a shard's log meanwhile. */
@@ -222,7 +274,7 @@ public final class SharedLog implements Closeable {
     return uncompressedPosition.getAndAdd(record.getUncompressedBytes());
   }
 
-  private static <T> T awaitWrite(CompletableFuture<T> completion) throws IOException {
+  static <T> T awaitWrite(CompletableFuture<T> completion) throws IOException {
     try {
       return completion.join();
     } catch (CompletionException e) {
