@@ -17,8 +17,8 @@ import static dev.baton.protocol.TaskState.TASK_STATE_COMPENSATING;
 import static dev.baton.protocol.TaskState.TASK_STATE_FAILED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.port.LossTerms;
 import dev.baton.core.port.SendPermit;
-import dev.baton.core.rejoin.LossTerms;
 import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.AttemptStatus;
 import dev.baton.protocol.Command;
