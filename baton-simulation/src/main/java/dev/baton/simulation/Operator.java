@@ -258,7 +258,8 @@ final class Operator {
 
   private void submitRepeatedly(Command.Builder command) {
     submitCommand(command);
-    cluster.scheduler.schedule(cluster.scheduler.drawInt(0, 20_000), () -> submitCommand(command));
+    cluster.scheduler.scheduleTask(
+        cluster.scheduler.drawInt(0, 20_000), () -> submitCommand(command));
   }
 
   private void countRefusal(CommandResult result) {
