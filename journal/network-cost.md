@@ -117,3 +117,18 @@ A plug-in had always run on one thread, so calls into it now take a lock.
 
 On a busier machine, HTTP/2 carried 3,100 to 8,200 calls/s with epoll and 3,200 to 4,700 with NIO. The gateway had under a third of the process's CPU time then.
 A peak run with HTTP/1.1 and TLS ended at its start, because the switch for carrier threads made `CarrierPool` request fewer than one. That is fixed, but the run was not repeated.
+
+## The shipped gateway
+
+`GatewayBenchmark` offered 6,000 calls/s over HTTP/2 without TLS, with deduplication, status queries and 300 ms of latency. It shared three cores with its server, on a busy machine.
+The ranges cover the last three rounds of each run.
+
+| Code | Threads | Runs | µs a call |
+|---|---|---|---|
+| Version 0.1.0 | 1 | 2 | 34 to 38 |
+| 86bc872 | 2 | 2 | 27 to 31 |
+| 86bc872 with the corrected select strategy | 2 | 3 | 33 to 38 |
+| Shipped | 2 | 5 | 36 to 47 |
+
+**Part of 86bc872's gain came from the defect**, which skipped polls and so read more replies at once. In one profile of each, the largest difference was in socket reads.
+The first row has one thread's wake-ups instead of two, so this benchmark does not show a gain over it.
