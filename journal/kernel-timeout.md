@@ -27,7 +27,7 @@ One byte was written on loopback to a socket that dropped its packets, and the s
 
 | Mechanism | Why the kernel does not replace it |
 |---|---|
-| Two PINGs between replies, and probe handshakes | A TCP proxy acknowledges the packets of a path that is dead behind it. An egress proxy, many load balancers and the harness's links are such proxies. |
+| Two PINGs between replies, and probe handshakes | A TCP proxy acknowledges the packets of a path that is dead behind it. An egress proxy and many load balancers are such proxies, and `ConnectionFailureTest` has two such cases. |
 | One stream reset for eight replies | It frees the provider's stream slots ([T-abandoned-streams](T-abandoned-streams.md)), on a connection that works. |
 | `SO_LINGER=0` | It discards a killed server's calls at once, where the timeout would allow 10 s. |
 
