@@ -54,3 +54,14 @@ An effect that had waited for over 60 s stayed listed when `confirm-disks` remov
 
 `OperatorDecisionTest`, `OperatorActionTest` and `EffectResendTest`. The simulation's operator decides during faults, from the provider's records alone, so `AT_MOST_ONCE` and `TRUE_OUTCOME` check the wait.
 `SINGLE_RESEND` and `HOLD_UNTIL_RELEASE` are new. Its data losses hold tasks but lose no write.
+
+## Measurements
+
+Three servers with six shards, a worker and a provider shared four cores on loopback. Each figure is one run of the command, with its preview and the JVM's start.
+
+| Command | 10 | 10,000 |
+|---|---|---|
+| `effect resend @FILE --yes` | 0.7 s | 7.2 s, and every task had finished 0.4 s later |
+| `task release-all --yes` | 0.6 s | 10.5 s, at the bulk limit of 1,000 tasks a second |
+
+After a server was killed with 20 calls that had not arrived, the decisions were refused for 46.7 s, or not at all with `--sender-off`. Each of the run's 30,202 calls was applied once.

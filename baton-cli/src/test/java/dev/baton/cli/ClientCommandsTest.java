@@ -85,6 +85,20 @@ class ClientCommandsTest {
     assertThat(result.exitCode()).isEqualTo(4);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "held_task_count, tasks held after a data loss: 20",
+    "held_effect_count, lost writes may have sent: 20"
+  })
+  void clusterStatusIsNotHealthyAfterADataLoss(String countName, String expectedWarning) {
+    addReply(200, "{'nodes':[],'shards':[],'workers':[{'name':'w'}]}");
+    addReply(200, "{'" + countName + "':20}");
+
+    assertThat(runClient("cluster status").output())
+        .contains(expectedWarning)
+        .doesNotContain("healthy");
+  }
+
   @Test
   void releaseAllSelectsTheHeldTasks() {
     addReply(200, "{'tasks':[{'id':'trip'}]}");

@@ -262,6 +262,7 @@ final class OperatorDecisionTest extends ShardFixture {
     takeOver();
     runFor(DELIVERY_TIME);
     assertThat(shard.buildSummary().getHeldTaskCount()).isZero();
+    assertThat(shard.buildSummary().getHeldEffectCount()).isOne();
     assertThat(gateway.calls).isEmpty();
     assertThat(getOnlyElement(listEffects(false)).getReason()).isEqualTo("data_loss");
 

@@ -94,6 +94,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
         "shards that wait for confirm-disks or accept-data-loss",
         counts.path("unconfirmed_shard_count"));
     addCount(warnings, "tasks held after a data loss", counts.path("held_task_count"));
+    addCount(warnings, "effects that lost writes may have sent", counts.path("held_effect_count"));
     addCount(warnings, "suspended tasks", counts.path("suspended_task_count"));
     addCount(warnings, "failed compensations", counts.path("compensation_failed_task_count"));
     for (JsonNode waiting : counts.path("tasks_without_worker")) {

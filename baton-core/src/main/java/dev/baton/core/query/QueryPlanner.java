@@ -10,6 +10,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import dev.baton.core.port.Keyspace;
 import dev.baton.core.port.StateReader;
+import dev.baton.core.state.DataLosses;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.StateKeys;
 import dev.baton.core.state.StoredValues;
@@ -75,6 +76,7 @@ public final class QueryPlanner {
         .putAllUnresolvedCountsByProvider(countNames(state.getSteps().getUnresolvedProviders()))
         .putAllConflictedCountsByProvider(countNames(state.getConflicts().getProviders()))
         .setHeldTaskCount(state.countHeldTasks())
+        .setHeldEffectCount(countHeldEffects(state))
         .setDataLossSuspected(state.isDataLossSuspected())
         .putAllPausedProviders(state.getRecord().getPausedProvidersMap())
         .build();
@@ -90,6 +92,14 @@ public final class QueryPlanner {
                     .setTaskCount(group.getRunnableTasks().size())
                     .build())
         .toList();
+  }
+
+  private static long countHeldEffects(ShardState state) {
+    return state.getRecord().getDataLossesCount() == 0
+        ? 0
+        : state.getSteps().getUnresolvedEffects(new byte[0]).stream()
+            .filter(DataLosses::hasLostAttempt)
+            .count();
   }
 
   private static Map<String, Long> countNames(Multiset<String> names) {

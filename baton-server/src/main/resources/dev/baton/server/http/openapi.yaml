@@ -940,6 +940,7 @@ components:
         suspended_task_count: {type: integer, format: int64}
         compensation_failed_task_count: {type: integer, format: int64}
         held_task_count: {type: integer, format: int64}
+        held_effect_count: {type: integer, format: int64, description: The open effects that lost writes may have sent.}
         unconfirmed_shard_count: {type: integer, format: int64}
         tasks_without_worker:
           type: array

@@ -107,6 +107,7 @@ public final class ProviderEndpoints {
         "compensation_failed_task_count",
         results.sumCounts(ShardSummary::getCompensationFailedTaskCount));
     json.writeNumberField("held_task_count", results.sumCounts(ShardSummary::getHeldTaskCount));
+    json.writeNumberField("held_effect_count", results.sumCounts(ShardSummary::getHeldEffectCount));
     json.writeObjects(
         "tasks_without_worker",
         results.countTasksWithoutWorker().entrySet(),
