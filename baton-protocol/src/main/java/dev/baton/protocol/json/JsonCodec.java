@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.StreamWriteConstraints;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -45,6 +46,15 @@ public final class JsonCodec {
   private final JsonParserFactory parsers;
   private final JsonMapper mapper;
 
+  /** A mapper would resolve the type and look up its deserializer for every value. */
+  private final ClassValue<ObjectReader> readersByType =
+      new ClassValue<>() {
+        @Override
+        protected ObjectReader computeValue(Class<?> type) {
+          return mapper.readerFor(type);
+        }
+      };
+
   private JsonCodec(JsonParserFactory parsers, JsonMapper mapper) {
     this.parsers = parsers;
     this.mapper = mapper;
@@ -65,6 +75,7 @@ public final class JsonCodec {
             .addModule(new JavaTimeModule())
             .addModule(
                 new SimpleModule()
+                    .addSerializer(Instant.class, new UtcInstantSerializer())
                     .addDeserializer(Instant.class, new UtcInstantDeserializer())
                     .addDeserializer(
                         OffsetDateTime.class,
@@ -126,9 +137,8 @@ public final class JsonCodec {
         new ExactNumberParser(
             createParser(json.toByteArray()), /* acceptsAnyExponent= */ equals(ENVELOPE));
     try (JsonParser parser = parserWrapper.apply(exactParser)) {
-      return attributes.isEmpty()
-          ? mapper.readValue(parser, type)
-          : mapper.reader().withAttributes(attributes).readValue(parser, type);
+      ObjectReader reader = readersByType.get(type);
+      return (attributes.isEmpty() ? reader : reader.withAttributes(attributes)).readValue(parser);
     }
   }
 

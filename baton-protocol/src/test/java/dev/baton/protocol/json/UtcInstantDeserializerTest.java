@@ -9,6 +9,9 @@ import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -55,6 +58,26 @@ class UtcInstantDeserializerTest {
     } catch (IOException e) {
       assertThatThrownBy(() -> JsonCodec.PAYLOAD.readValue(json, Instant.class), text)
           .isInstanceOf(InvalidJsonException.class);
+    }
+  }
+
+  @Test
+  void writesTheTextOfToString() {
+    var random = new SplittableRandom(1);
+    for (int index = 0; index < 5_000; index++) {
+      Instant time =
+          Instant.ofEpochSecond(
+              random.nextLong(-(1L << 36), 1L << 39), random.nextInt(1_000_000_000));
+      for (ChronoUnit unit :
+          List.of(
+              ChronoUnit.NANOS,
+              ChronoUnit.MICROS,
+              ChronoUnit.MILLIS,
+              ChronoUnit.SECONDS,
+              ChronoUnit.MINUTES)) {
+        assertThat(JsonCodec.PAYLOAD.writeValue(time.truncatedTo(unit)).toStringUtf8())
+            .isEqualTo("\"" + time.truncatedTo(unit) + "\"");
+      }
     }
   }
 }
