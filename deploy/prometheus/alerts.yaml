@@ -25,6 +25,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The cluster has live tasks and no worker."
+      - alert: BatonTasksWithoutWorker
+        expr: sum(baton_tasks_without_worker) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} tasks cannot run or time out, because no worker offers their type and version."
       - alert: BatonServerNotReady
         expr: baton_ready == 0
         for: 5m
@@ -66,7 +72,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} tasks are suspended until an operator retries or terminates them."
+          summary: "{{ $value }} tasks are suspended until their code is replaced or an operator acts."
       - alert: BatonManyTasksSuspended
         expr: sum by (type) (increase(baton_task_outcomes_total{state="suspended"}[10m])) >= 100 and on () sum(baton_suspended_tasks) >= 100
         labels: {severity: critical}

@@ -8,10 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.protocol.AttemptStatus;
 import dev.baton.protocol.Command;
+import dev.baton.protocol.ListTasks;
 import dev.baton.protocol.Outcome;
 import dev.baton.protocol.Query;
 import dev.baton.protocol.RetryTask;
 import dev.baton.protocol.ShardSummary;
+import dev.baton.protocol.TaskFilter;
+import dev.baton.protocol.TaskSummary;
 import dev.baton.protocol.TaskTypeCount;
 import dev.baton.protocol.TerminateTask;
 import java.time.Duration;
@@ -53,6 +56,13 @@ final class ShardSummaryTest extends ShardFixture {
     runFor(Duration.ofMinutes(1));
     startTask("current");
     assertThat(countTasksWithoutWorkerByVersion()).isEqualTo(Map.of(1, 2L));
+    var listing =
+        ListTasks.newBuilder()
+            .setLimit(10)
+            .setFilter(TaskFilter.newBuilder().setWithoutWorker(true));
+    assertThat(executeQuery(Query.newBuilder().setListTasks(listing)).getTasks().getTasksList())
+        .extracting(TaskSummary::getTaskId)
+        .containsExactlyInAnyOrder("first", "second");
     runFor(Duration.ofMinutes(10));
     assertThat(countTasksWithoutWorkerByVersion()).isEqualTo(Map.of(1, 3L));
 

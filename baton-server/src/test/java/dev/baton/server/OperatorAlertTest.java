@@ -33,6 +33,13 @@ class OperatorAlertTest extends ServerTestBase {
     worker =
         BatonWorker.builder(cluster.createEndpoint("a1", "worker"), "a")
             .registerTaskType("long-path", 1, Integer.class, OperatorAlertTest::sendLongPath)
+            .registerTaskType(
+                "defect",
+                1,
+                String.class,
+                (context, passport) -> {
+                  throw new IllegalStateException("Passport " + passport);
+                })
             .start();
   }
 
@@ -60,6 +67,24 @@ class OperatorAlertTest extends ServerTestBase {
     waitForText(TASK_PATH, "\"state\":\"cancelled\"");
     assertThat(receivedKeys).hasSize(3);
     assertThat(fetchMetrics()).contains(listAlertMetricNames());
+  }
+
+  @Test
+  void reportsAndListsATaskWhoseTypeHasNoWorker() throws Exception {
+    createClient(cluster, "a1", TIMEOUT).startTask("trip", "retired", 1);
+
+    waitForSample("baton_tasks_without_worker 1.0");
+    waitForText("/v1/tasks?without_worker=true", "\"id\":\"trip\"");
+  }
+
+  @Test
+  void showsTheExceptionOfASuspendedTaskOnlyWithPayloads() throws Exception {
+    createClient(cluster, "a1", TIMEOUT).startTask("trip", "defect", "X1234567");
+
+    waitForText(TASK_PATH, "\"exception\":\"java.lang.IllegalStateException: Passport X1234567");
+    assertThat(createClient(cluster, "a1", TIMEOUT).getStatusWithoutPayloads("trip").toString())
+        .contains("IllegalStateException")
+        .doesNotContain("X1234567");
   }
 
   @Test

@@ -37,6 +37,11 @@ final class TaskFilterOptions {
   @Option(names = "--held", description = "Held after a data loss.")
   private @Nullable Boolean isHeld;
 
+  @Option(
+      names = "--without-worker",
+      description = "Ready to run, but no worker offers the version.")
+  private @Nullable Boolean isWithoutWorker;
+
   ApiPath createListingPath() {
     ApiPath path = ApiPath.of("/v1/tasks");
     for (Map.Entry<String, JsonNode> field : createScalarFields().properties()) {
@@ -71,6 +76,7 @@ final class TaskFilterOptions {
         .put("started_from", startedFrom)
         .put("started_before", startedBefore)
         .put("held", isHeld)
+        .put("without_worker", isWithoutWorker)
         .removeNulls();
   }
 }

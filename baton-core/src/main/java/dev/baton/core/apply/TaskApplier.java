@@ -14,6 +14,7 @@ import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 import com.google.protobuf.ByteString;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
+import dev.baton.core.state.Suspensions;
 import dev.baton.core.state.Task;
 import dev.baton.core.state.TaskFilters;
 import dev.baton.core.state.TaskTable;
@@ -132,7 +133,8 @@ final class TaskApplier {
 
   /**
    * Applies the state that the task's code has reached. A cancelled task compensates instead if it
-   * would complete without one of its effects, or be suspended although it has been retried.
+   * would complete without one of its effects, or be suspended although it has been retried or has
+   * timed out.
    */
   void applyReportedState(Task task, TaskUpdate update) {
     StateChanged.Builder change = update.getStateChange().toBuilder().clearAttribution();
@@ -142,7 +144,8 @@ final class TaskApplier {
       startCompensating(task, StopReasons.DROPPED_EFFECT);
     } else if (isCancelling(task)
         && change.getState() == TASK_STATE_SUSPENDED
-        && task.getProgress().getRetried()) {
+        && (task.getProgress().getRetried()
+            || (task.getProgress().getTimedOut() && change.getResumable()))) {
       stopAfterRefusal(task, change.getReason());
     } else {
       changeState(
@@ -197,6 +200,9 @@ final class TaskApplier {
       return;
     }
     progress.setState(change.getState());
+    if (change.getState() == TASK_STATE_SUSPENDED) {
+      Suspensions.recordSuspension(task, progress, change.getResumable());
+    }
     if (change.getState() == TASK_STATE_COMPENSATING) {
       // After a retry, the only steps that are left to interrupt would be the detached effects.
       boolean isResumed = progress.getCompensating() && !state.isBeforeFormat5();
@@ -250,7 +256,9 @@ final class TaskApplier {
     } else {
       interruptTask(task, Set.of());
     }
-    return CommandResults.OK;
+    return request.getTimedOut() && Suspensions.isResumable(task)
+        ? retryTask(task, Suspensions.buildRetry("The task's timeout has passed.").build())
+        : CommandResults.OK;
   }
 
   private CommandResult retryTask(Task task, RetryTask command) {

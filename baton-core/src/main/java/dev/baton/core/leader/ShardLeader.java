@@ -40,6 +40,7 @@ public final class ShardLeader implements ApplyObserver {
   private final UpdateProposer updates;
   private final LoadTracker loads;
   private final TimerScheduler timers;
+  private final SuspensionResumer resumer;
   private final CommandAdmission admission;
   private final InheritedPermits inheritedPermits;
   private final InFlightValidator inFlightCalls;
@@ -90,6 +91,7 @@ public final class ShardLeader implements ApplyObserver {
     loads.setWorkers(workers);
     admission = new CommandAdmission(context, replica.admission());
     timers = new TimerScheduler(context, owners, dispatcher);
+    resumer = new SuspensionResumer(context, owners);
     inheritedPermits = new InheritedPermits(context, election, replica.outbox().listOpenTerms());
     inFlightCalls = new InFlightValidator(context, dispatcher, inheritedPermits);
     stateMachine = new StateMachine(replica.settings().clusterName(), state, this);
@@ -200,6 +202,7 @@ public final class ShardLeader implements ApplyObserver {
       if (mayChangeEpochs()) {
         assigner.proposeTransfers();
         reconciliation.startDueActions();
+        resumer.proposeRetries();
       }
       timers.proposeDueCommands(context.clock().getMillis());
       if (context.lease().isRenewalRequested() && proposals.isIdle()) {

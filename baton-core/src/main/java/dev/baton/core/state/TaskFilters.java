@@ -23,6 +23,7 @@ public final class TaskFilters {
         && (filter.getTypeVersion() == 0 || filter.getTypeVersion() == progress.getTypeVersion())
         && (!filter.hasStartedFromMillis() || startedAtMillis >= filter.getStartedFromMillis())
         && (!filter.hasStartedBeforeMillis() || startedAtMillis < filter.getStartedBeforeMillis())
+        && (!filter.getWithoutWorker() || isWithoutWorker(task))
         && isChangedByAction(filter.getAction(), task)
         && (!(filter.getHeld() || filter.getAction() == TASK_ACTION_RELEASE)
             || DataLosses.isHeld(state, task))
@@ -32,7 +33,14 @@ public final class TaskFilters {
   public static boolean canMatchFinishedTask(TaskFilter filter) {
     return filter.getAction() == TASK_ACTION_UNSPECIFIED
         && !filter.getHeld()
+        && !filter.getWithoutWorker()
         && (filter.getState() == TASK_STATE_UNSPECIFIED || Task.isFinalState(filter.getState()));
+  }
+
+  private static boolean isWithoutWorker(Task task) {
+    return task.isActive()
+        && !task.getProgress().getBlocked()
+        && !task.getGroup().getRecord().hasOwner();
   }
 
   private static boolean isChangedByAction(TaskAction action, Task task) {

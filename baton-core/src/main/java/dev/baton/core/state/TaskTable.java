@@ -17,10 +17,12 @@ import dev.baton.protocol.TaskProgress;
 import dev.baton.protocol.TaskState;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -46,7 +48,7 @@ public final class TaskTable {
   private final Map<String, Task> unsavedArchivedTasks = new HashMap<>();
 
   /** The state of each task that waits for an operator. */
-  private final Map<Task, TaskState> haltedTasks = new HashMap<>();
+  private final Map<Task, TaskState> haltedTasks = new LinkedHashMap<>();
 
   private final Set<Task> tasksAwaitingLateSuccess = new HashSet<>();
   private final Multiset<TaskState> haltedStates = EnumMultiset.create(TaskState.class);
@@ -86,6 +88,11 @@ public final class TaskTable {
   /** Returns a view, in an order that differs between replicas. */
   public Set<Task> getTasksAwaitingLateSuccess() {
     return Collections.unmodifiableSet(tasksAwaitingLateSuccess);
+  }
+
+  /** Returns the suspended tasks and those whose compensation has failed, oldest change first. */
+  public Collection<Task> getHaltedTasks() {
+    return Collections.unmodifiableSet(haltedTasks.keySet());
   }
 
   /** Returns the live tasks by {@link StateKeys#encodeArchiveKey}. */

@@ -24,7 +24,7 @@ record ReplayFailures(
         || history.getLastStepAtMillis() > workerStartedAtMillis) {
       suspendAfterDeploymentTimeout(summary, cause);
     } else {
-      Suspensions.suspendTask(execution, summary, cause);
+      Suspensions.suspendResumably(execution, summary, cause);
     }
   }
 
@@ -38,6 +38,6 @@ record ReplayFailures(
           Suspensions.quoteText(summary));
       execution.awaitEnd(deploymentTimeout);
     }
-    Suspensions.suspendTask(execution, summary, cause);
+    Suspensions.suspendResumably(execution, summary, cause);
   }
 }

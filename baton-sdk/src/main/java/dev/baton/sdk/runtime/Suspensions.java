@@ -19,6 +19,19 @@ final class Suspensions {
    * Does nothing if the execution has already ended.
    */
   static void suspendTask(Execution execution, String summary, @Nullable Throwable cause) {
+    suspendTask(execution, summary, cause, /* isResumable= */ false);
+  }
+
+  /**
+   * As {@link #suspendTask}, for deterministic code. Running it again repeats no effect, so the
+   * server retries the task on another worker, and at its timeout.
+   */
+  static void suspendResumably(Execution execution, String summary, @Nullable Throwable cause) {
+    suspendTask(execution, summary, cause, /* isResumable= */ true);
+  }
+
+  private static void suspendTask(
+      Execution execution, String summary, @Nullable Throwable cause, boolean isResumable) {
     if (!execution.isEnded()) {
       String reason =
           cause == null ? summary : summary + " " + RedactedException.describeException(cause);
@@ -27,7 +40,7 @@ final class Suspensions {
       if (cause != null) {
         change.setResult(JsonCodec.PAYLOAD.writeValue(RedactedException.describeUnredacted(cause)));
       }
-      execution.finish(change.build());
+      execution.finish(change.setResumable(isResumable).build());
       if (Messages.isSample(execution.getId())) {
         return;
       }

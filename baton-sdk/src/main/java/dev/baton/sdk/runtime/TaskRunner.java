@@ -76,7 +76,7 @@ final class TaskRunner {
       }
     } catch (Throwable e) {
       if (history.getNextStepName() == null) {
-        Suspensions.suspendTask(execution, "Task code threw", e);
+        Suspensions.suspendResumably(execution, "Task code threw", e);
       } else {
         replayFailures.suspendTask("Task code threw", e);
       }

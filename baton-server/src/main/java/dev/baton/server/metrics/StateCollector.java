@@ -10,6 +10,7 @@ import dev.baton.protocol.AttemptStatus;
 import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.ShardSummary;
+import dev.baton.protocol.TaskTypeCount;
 import dev.baton.server.cluster.ClusterMonitor;
 import dev.baton.server.cluster.ClusterStatus;
 import dev.baton.server.security.ServerSecurity;
@@ -169,6 +170,14 @@ public final class StateCollector implements MultiCollector {
         "Suspended tasks in the shards that this server leads.",
         Labels.EMPTY,
         summaries.stream().mapToLong(ShardSummary::getSuspendedTaskCount).sum());
+    samples.addGauge(
+        "baton_tasks_without_worker",
+        "Runnable tasks whose version no worker offers, in the shards that this server leads.",
+        Labels.EMPTY,
+        summaries.stream()
+            .flatMap(summary -> summary.getTasksWithoutWorkerList().stream())
+            .mapToLong(TaskTypeCount::getTaskCount)
+            .sum());
     samples.addGauge(
         "baton_compensation_failed_tasks",
         "Tasks whose compensation has failed, in the shards that this server leads.",

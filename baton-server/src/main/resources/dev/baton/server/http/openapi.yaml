@@ -23,6 +23,7 @@ paths:
         - {name: held, in: query, description: Only true is allowed., schema: {type: boolean}}
         - {name: started_from, in: query, schema: {type: string, format: date-time}}
         - {name: started_before, in: query, schema: {type: string, format: date-time}}
+        - {name: without_worker, in: query, description: Only the tasks that are ready to run while no worker offers their version., schema: {type: boolean, enum: [true]}}
         - $ref: "#/components/parameters/PageSize"
         - $ref: "#/components/parameters/PageToken"
       responses:
@@ -677,6 +678,7 @@ components:
         labels: {type: object, additionalProperties: {type: string}}
         started_from: {type: string, format: date-time}
         started_before: {type: string, format: date-time}
+        without_worker: {type: boolean, enum: [true]}
         held: {type: boolean, description: Only true is allowed.}
     BulkTaskRequest:
       type: object

@@ -19,11 +19,21 @@ final class TaskFilterParser {
   static final List<String> QUERY_NAMES = listNames("label");
   private static final List<String> FIELD_NAMES = listNames("labels");
 
+  private static final List<String> UNQUOTED_NAMES =
+      List.of("type_version", "held", "without_worker");
+
   private TaskFilterParser() {}
 
   private static List<String> listNames(String labelName) {
     return List.of(
-        "state", "type", "type_version", labelName, "started_from", "started_before", "held");
+        "state",
+        "type",
+        "type_version",
+        labelName,
+        "started_from",
+        "started_before",
+        "held",
+        "without_worker");
   }
 
   static TaskFilter parseQuery(ApiRequest request) {
@@ -47,7 +57,7 @@ final class TaskFilterParser {
     TaskFilter.Builder filter =
         parseScalars(
             name ->
-                (name.equals("type_version") || name.equals("held")) && body.hasField(name)
+                UNQUOTED_NAMES.contains(name) && body.hasField(name)
                     ? body.getPayload(name).source().toStringUtf8()
                     : body.getOptionalText(name));
     filter.putAllLabels(body.getOptionalNameMap("labels", LabelRules.MAX_LABEL_COUNT));
@@ -68,11 +78,7 @@ final class TaskFilterParser {
     if (!state.isEmpty()) {
       filter.setState(ApiRequest.parseConstant("state", state, EnumNames.TASK_STATES));
     }
-    String held = values.apply("held");
-    if (!held.isEmpty() && !held.equals("true")) {
-      throw ApiRequest.rejectChoice("held", held, List.of("true"));
-    }
-    filter.setHeld(!held.isEmpty());
+    filter.setHeld(parseFlag("held", values)).setWithoutWorker(parseFlag("without_worker", values));
     String version = values.apply("type_version");
     if (!version.isEmpty()) {
       if (filter.getType().isEmpty()) {
@@ -88,6 +94,14 @@ final class TaskFilterParser {
       throw ApiException.rejectRequest("started_from must be earlier than started_before");
     }
     return filter;
+  }
+
+  private static boolean parseFlag(String name, UnaryOperator<String> values) {
+    String text = values.apply(name);
+    if (!text.isEmpty() && !text.equals("true")) {
+      throw ApiRequest.rejectChoice(name, text, List.of("true"));
+    }
+    return !text.isEmpty();
   }
 
   private static OptionalLong parseTime(String name, UnaryOperator<String> values) {

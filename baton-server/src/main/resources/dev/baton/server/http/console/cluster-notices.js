@@ -61,7 +61,7 @@ export function renderTaskNotices(counts) {
         `Tasks waiting for a worker of type ${type}${type_version && ` v${type_version}`}`,
         task_count,
         "tasks",
-        { type, type_version },
+        { type, type_version, without_worker: "true" },
       ),
     ),
   ];

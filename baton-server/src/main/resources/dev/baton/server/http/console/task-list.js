@@ -39,7 +39,8 @@ const COLUMNS = {
 
 export function showTaskList(page, parameters) {
   const { state = "", type = "", type_version = "", label = "", held = "" } = parameters;
-  const filter = { state, type, type_version, label, held };
+  const { without_worker = "" } = parameters;
+  const filter = { state, type, type_version, label, held, without_worker };
   const query = { ...filter, page_size: TASKS_PER_PAGE, page_token: "" };
   const listedAtMillis = Date.now();
   const tasks = [];
@@ -79,7 +80,7 @@ export function showTaskList(page, parameters) {
   page.runTask(loadTasks);
 }
 
-function createSearchForm({ state, type, type_version, label, held }) {
+function createSearchForm({ state, type, type_version, label, held, without_worker }) {
   const stateLabels = new Map([["", "any"], ...STATES.map((name) => [name, name])]);
   const onsubmit = (event) => {
     event.preventDefault();
@@ -111,6 +112,15 @@ function createSearchForm({ state, type, type_version, label, held }) {
       createField(
         "Held",
         createElement("input", { name: "held", type: "checkbox", value: "true", checked: !!held }),
+      ),
+      createField(
+        "Without worker",
+        createElement("input", {
+          name: "without_worker",
+          type: "checkbox",
+          value: "true",
+          checked: !!without_worker,
+        }),
       ),
       createElement("button", { className: "primary" }, "Search"),
     ),
