@@ -255,8 +255,10 @@ class RequiredPrimitivesTest {
       }
     }
 
-    assertThat(readJson("{'amount':1}", Counted.class).amount()).isEqualTo(1);
+    Counted value = readJson("{'amount':1}", Counted.class);
+
     assertThat(Counted.constructionCount).hasValue(1);
+    assertThat(value).isEqualTo(new Counted(1));
   }
 
   @Test
