@@ -128,7 +128,8 @@ final class CommittedLog {
       deletedTaskIds.add(command.getDeletePayloads().getTaskId());
     } else if (command.hasResendEffect()) {
       checkResend(command.getResendEffect());
-    } else if (command.hasRecordDataLoss()) {
+    } else if (command.getRecordDataLoss().getAccepted()) {
+      // The operator ends every suspected loss by confirming the disks.
       recordSurvivors(command.getRecordDataLoss());
     }
   }
