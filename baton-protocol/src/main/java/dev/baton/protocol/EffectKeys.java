@@ -45,6 +45,21 @@ public final class EffectKeys {
     return BASE32.encode(bytes, 0, ENCODED_BYTE_COUNT).substring(0, KEY_LENGTH);
   }
 
+  /**
+   * Derives the key of a local effect, which its worker knows without the server. It depends on
+   * names instead of the step's index, which a reset changes. All steps that compensate one step
+   * share a key.
+   */
+  public static String deriveLocalKey(
+      String taskId, long instance, long startedAtMillis, StepDefinition definition) {
+    return deriveKey(
+        // No cluster has these names, so no other effect has the same key.
+        definition.getCompensation() ? "\0compensation" : "\0local",
+        StepId.newBuilder().setTaskId(taskId).setInstance(instance).build(),
+        startedAtMillis,
+        definition.getCompensation() ? definition.getCompensatedStepName() : definition.getName());
+  }
+
   public static boolean isWellFormed(String effectKey) {
     return KEY_PATTERN.matcher(effectKey).matches();
   }

@@ -12,6 +12,12 @@ public final class StepRules {
   /** Keeps every deadline far from overflow, also in nanoseconds. */
   public static final Duration MAX_DURATION = Duration.ofDays(36_500);
 
+  /** The provider under which local effects are listed. No configured provider has this name. */
+  public static final String LOCAL_PROVIDER = "baton:local";
+
+  /** The reason with which a worker reports that the attempt of a local effect has thrown. */
+  public static final String ATTEMPT_FAILED_REASON = "attempt_failed";
+
   private static final String COMPENSATION_PREFIX = "compensate:";
 
   private StepRules() {}
@@ -33,6 +39,18 @@ public final class StepRules {
             definition.getLocalFailure() ? Outcome.OUTCOME_DECLINED : Outcome.OUTCOME_SUCCEEDED)
         .setValue(definition.getLocalValue())
         .build();
+  }
+
+  /** Returns the kind that users see, for whom a local effect is a local step. */
+  public static StepKind getPublicKind(StepDefinition definition) {
+    return definition.getLocal() ? StepKind.STEP_KIND_LOCAL : definition.getKind();
+  }
+
+  /** Returns whether the worker runs local code next, which {@code update} has not yet survived. */
+  public static boolean requestsLocalPermit(TaskUpdateOrBuilder update) {
+    int stepCount = update.getStepsCount();
+    return update.getLocalReport().hasRequestedAttempt()
+        || (stepCount > 0 && update.getSteps(stepCount - 1).getLocal());
   }
 
   /** Returns the name of the step that compensates {@code stepName}; attempts count from 1. */

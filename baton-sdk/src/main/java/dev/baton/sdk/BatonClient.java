@@ -142,6 +142,19 @@ public final class BatonClient implements AutoCloseable {
         JsonCodec.ENVELOPE.writeValue(Map.of("reason", reason)));
   }
 
+  /**
+   * States that the step {@code stepName}, whose compensation has failed, was reversed by hand. The
+   * task continues without it. This requires the operator role.
+   */
+  public void skipCompensation(String taskId, String stepName, String reason)
+      throws InterruptedException {
+    String path = PathTemplate.expandPath("/compensations/{step_name}/skip", List.of(stepName));
+    httpClient.sendRequest(
+        "POST",
+        createTaskPath(taskId) + path,
+        JsonCodec.ENVELOPE.writeValue(Map.of("reason", reason)));
+  }
+
   public TaskStatus getStatus(String taskId) throws InterruptedException {
     return fetchStatus(createTaskPath(taskId));
   }

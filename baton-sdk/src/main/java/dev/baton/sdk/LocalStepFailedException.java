@@ -1,9 +1,9 @@
 package dev.baton.sdk;
 
 /**
- * A {@link LocalStep} threw a non-retryable exception, or threw in its last attempt. This exception
- * is built from the journal, so it is the same on every replay and has no cause. The worker logs
- * the original one.
+ * A {@link LocalStep} threw a non-retryable exception, and no earlier attempt has had an effect.
+ * This exception is built from the journal, so it is the same on every replay and has no cause. The
+ * worker logs the original one.
  */
 public final class LocalStepFailedException extends TaskFailedException {
   private static final long serialVersionUID = 1;
@@ -15,15 +15,19 @@ public final class LocalStepFailedException extends TaskFailedException {
   private final int attemptCount;
 
   public LocalStepFailedException(
-      String stepName, String failureType, String failureMessage, LocalAttempt lastAttempt) {
+      String stepName,
+      String failureType,
+      String failureMessage,
+      String idempotencyKey,
+      int attemptCount) {
     super(
         "Local step \"%s\" failed in attempt %d with %s"
-            .formatted(stepName, lastAttempt.number(), failureType));
+            .formatted(stepName, attemptCount, failureType));
     this.stepName = stepName;
     this.failureType = failureType;
     this.failureMessage = failureMessage;
-    idempotencyKey = lastAttempt.idempotencyKey();
-    attemptCount = lastAttempt.number();
+    this.idempotencyKey = idempotencyKey;
+    this.attemptCount = attemptCount;
   }
 
   public String getStepName() {
@@ -40,7 +44,6 @@ public final class LocalStepFailedException extends TaskFailedException {
     return failureMessage;
   }
 
-  /** An attempt that threw may have had its effect. This key finds it. */
   public String getIdempotencyKey() {
     return idempotencyKey;
   }

@@ -8,11 +8,12 @@ import java.util.HashSet;
 import java.util.Set;
 
 /**
- * How often a {@link LocalStep} runs after exceptions. The delay between attempts doubles from
- * {@code initialDelay} to {@code maxDelay}, less up to 20% of jitter. Attempts and delays are
- * journaled, so a takeover resets neither. A changed policy applies to later attempts.
+ * How often a {@link LocalStep} runs after exceptions and lost workers. The delay between attempts
+ * doubles from {@code initialDelay} to {@code maxDelay}, less up to 20% of jitter. Attempts and
+ * delays are journaled, so a takeover resets neither. A changed policy applies to later attempts.
  *
- * @param maxAttempts 1 to {@link #MAX_ATTEMPTS}, including the first attempt
+ * @param maxAttempts 1 to {@link #MAX_ATTEMPTS}, including the first attempt. With 1, the code runs
+ *     at most once
  * @param nonRetryableTypes exceptions of these types and their subtypes fail the step at once, as a
  *     {@link TaskFailedException} does
  */

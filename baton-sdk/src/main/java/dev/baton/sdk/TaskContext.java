@@ -49,24 +49,43 @@ public interface TaskContext {
   <T> StepFuture<T> startQuery(String stepName, EffectRequest<T> request);
 
   /**
-   * Runs {@code code} once all earlier results are committed, and saves its result. The code may
-   * run again if the result was not saved. It must not use this context. If it throws, the task is
-   * suspended. For retries, a failure that the task handles, or a compensation, pass a {@link
-   * LocalStep}.
+   * Saves the intent to run {@code code}, runs it, and saves its result. After a cancellation it
+   * starts only in code that has caught the {@link TaskCancelledException}. It runs again if its
+   * worker is lost, and after an exception, which suspends the task, at an operator's retry. A task
+   * that is stopped meanwhile lists the step as an unresolved effect instead. The code must not use
+   * this context, except for {@link #getOwnerEpoch}. For an idempotency key, retries, a status
+   * query or a compensation, pass a {@link LocalStep}.
    */
   @CanIgnoreReturnValue
   <T> T runLocalStep(String stepName, Class<T> resultType, Callable<T> code);
 
   /**
-   * Runs {@code step} once all earlier results are committed, retries it after exceptions, and
-   * saves its result or its failure. A cancellation does not interrupt the attempts. An {@link
-   * Error}, a {@link NullPointerException}, a {@link ClassCastException} or an {@link
-   * IndexOutOfBoundsException} is a defect, and suspends the task.
+   * Runs {@code step}, and waits until its outcome is known. An {@link Error}, a {@link
+   * NullPointerException}, a {@link ClassCastException} or an {@link IndexOutOfBoundsException} is
+   * a defect, and suspends the task.
    *
-   * @throws LocalStepFailedException if the retry policy allows no further attempt
+   * @throws LocalStepFailedException if the code threw a non-retryable exception, and no earlier
+   *     attempt has had an effect
    */
   @CanIgnoreReturnValue
   <T> T runLocalStep(String stepName, LocalStep<T> step);
+
+  /**
+   * Saves the result of {@code code}, which must have no side effects. It waits for no commit, runs
+   * after a cancellation too, and may run again. If it throws, the task is suspended.
+   */
+  <T> T computeValue(String stepName, Class<T> resultType, Callable<T> code);
+
+  /**
+   * Returns a fencing token for the writes of a local step. It increases whenever the task moves to
+   * another worker.
+   *
+   * @throws IllegalStateException outside a local step's code, where it would differ on replay
+   */
+  long getOwnerEpoch();
+
+  /** Returns a group of steps that can be compensated alone. Opening it is not a step. */
+  Scope openScope(String scopeName);
 
   /**
    * Replaces the compensation of an earlier step. It keeps that step's position in the order, and

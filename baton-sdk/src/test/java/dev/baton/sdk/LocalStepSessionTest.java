@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.baton.protocol.ExecutionId;
+import dev.baton.protocol.LocalPermit;
 import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.TaskNotification;
 import dev.baton.protocol.TaskSpecification;
+import dev.baton.protocol.Welcome;
 import dev.baton.protocol.WorkerMessage;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -28,6 +30,13 @@ class LocalStepSessionTest extends WorkerFixture {
               TaskNotification.newBuilder()
                   .setExecution(ExecutionId.newBuilder().setEpoch(1))
                   .setStarted(TaskSpecification.newBuilder().setType("test").setTypeVersion(1)));
+
+  private static final ServerMessage.Builder PERMIT =
+      ServerMessage.newBuilder()
+          .setNotification(
+              TaskNotification.newBuilder()
+                  .setExecution(ExecutionId.newBuilder().setEpoch(1))
+                  .setLocalPermit(LocalPermit.newBuilder().setGranted(true)));
 
   /** A worker process whose only task type ends it. */
   static final class ExitingWorker {
@@ -57,6 +66,8 @@ class LocalStepSessionTest extends WorkerFixture {
     Session session = sessions.take();
     session.sendWelcome("a1", Map.of(), 60_000);
     session.sendMessage(START);
+    assertThat(session.messages().take().getUpdate().getSteps(0).getLocal()).isTrue();
+    session.sendMessage(PERMIT);
     return session;
   }
 
@@ -93,14 +104,44 @@ class LocalStepSessionTest extends WorkerFixture {
       Session session = sessions.take();
       session.sendWelcome("a1", Map.of(), 60_000);
       await().forever().until(() -> worker.getSessionCount() == 1);
-      CountDownLatch discardedInput = discardInput(session);
       session.sendMessage(START);
+      session.messages().take();
+      CountDownLatch discardedInput = discardInput(session);
+      session.sendMessage(PERMIT);
       // Either the local step's result or the worker's probe.
       discardedInput.await();
       session.socket().close();
 
       codeEnded.await();
       assertThat(runCount).hasValue(0);
+    }
+  }
+
+  /** The replay's load shows that the interrupt preceded the end of the session. */
+  @Test
+  void interruptsALocalStepOnceTheLeaseMayHaveExpired() throws Exception {
+    var stepStarted = new CountDownLatch(1);
+    var stepEnded = new CountDownLatch(1);
+    Callable<Integer> blockingCode =
+        () -> {
+          stepStarted.countDown();
+          try {
+            return new CompletableFuture<Integer>().get();
+          } finally {
+            stepEnded.countDown();
+          }
+        };
+    try (BatonWorker worker = startWorker(startWorkerEndpoint(), blockingCode)) {
+      Session session = startTask();
+      stepStarted.await();
+
+      session.sendMessage(
+          ServerMessage.newBuilder()
+              .setWelcome(Welcome.newBuilder().setNodeName("a1").setIdleTimeoutMillis(6_000)));
+
+      stepEnded.await();
+      assertThat(session.messages().take().hasLoad()).isTrue();
+      assertThat(worker.getSessionCount()).isEqualTo(1);
     }
   }
 

@@ -9,7 +9,13 @@ import dev.baton.protocol.json.JsonCodec;
 import dev.baton.sdk.BatonClient;
 import dev.baton.sdk.BatonWorker;
 import dev.baton.sdk.EffectRequest;
+import dev.baton.sdk.LocalStep;
+import dev.baton.sdk.RetryPolicy;
+import dev.baton.sdk.Scope;
 import dev.baton.sdk.TaskContext;
+import dev.baton.sdk.TaskDefinition;
+import dev.baton.sdk.TaskFailedException;
+import java.net.SocketTimeoutException;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -69,6 +75,64 @@ class TaskRepairTest extends ServerTestBase {
     assertThat(cluster.sendRequest("c1", "PUT", "/v1/tasks/trip", start).statusCode())
         .isEqualTo(200);
     assertThat(receivedKeys).hasSize(2);
+  }
+
+  @Test
+  void skipFinishesATaskWhoseLocalChargeAnOperatorHasResolved() throws Exception {
+    InProcessCluster cluster = startCluster("a1", "b1", "c1");
+    LocalStep<Integer> charge =
+        LocalStep.<Integer>of(
+                Integer.class,
+                _ -> {
+                  throw new SocketTimeoutException();
+                })
+            .withRetryPolicy(RetryPolicy.DEFAULT.withMaxAttempts(1))
+            .withCompensation(
+                _ ->
+                    LocalStep.ofAction(
+                        _ -> {
+                          throw new TaskFailedException("declined");
+                        }));
+    TaskDefinition<Integer, Integer> code =
+        (context, _) -> {
+          Scope leg = context.openScope("leg/1");
+          int amount = leg.runLocalStep("charge", charge);
+          leg.compensate();
+          return amount;
+        };
+    try (var _ =
+            BatonWorker.builder(cluster.createEndpoint("a1", "worker"), "a")
+                .registerTaskType(TYPE, 1, Integer.class, code)
+                .start();
+        var operator = new BatonClient(cluster.createEndpoint("b1", "operator"))) {
+      operator.startTask("trip", TYPE, 0);
+      JsonNode effect = waitForField(cluster, "/v1/effects?provider=baton:local", "/effects/0");
+      assertThat(effect.path("reason").asText()).isEqualTo("attempt_failed");
+      String outcomePath = "/v1/effects/" + effect.path("effect_key").asText() + "/outcome";
+      String outcome = "{\"outcome\":\"succeeded\",\"body\":42,\"reason\":\"test\"}";
+      await()
+          .atMost(InProcessCluster.TIMEOUT)
+          .until(() -> cluster.sendRequest("c1", "PUT", outcomePath, outcome).statusCode() < 300);
+      assertThat(waitForField(cluster, "/v1/tasks/trip", "/uncompensated_steps/0").asText())
+          .isEqualTo("leg/1.charge");
+      postAction(cluster, "compensations/other/skip", "", 409);
+
+      operator.skipCompensation("trip", "leg/1.charge", "refunded by hand");
+
+      assertThat(waitForField(cluster, "/v1/tasks/trip", "/result").asInt()).isEqualTo(42);
+      postAction(cluster, "compensations/leg%2F1.charge/skip", "", 202);
+    }
+  }
+
+  private static JsonNode waitForField(InProcessCluster cluster, String path, String pointer) {
+    return await()
+        .atMost(InProcessCluster.TIMEOUT)
+        .until(
+            () ->
+                JsonCodec.ENVELOPE
+                    .readTree(ByteString.copyFromUtf8(cluster.fetchPath("c1", path).body()))
+                    .at(pointer),
+            field -> !field.isMissingNode());
   }
 
   /** Repeats the request during a change of leader, and returns the reply's body. */

@@ -29,6 +29,7 @@ final class Cluster {
   final Network network;
   final Simulation.Mode mode;
 
+  final LocalEffects localEffects = new LocalEffects(this);
   final CommittedLog committedLog = new CommittedLog();
   final Map<String, SimulatedProvider> providers = new LinkedHashMap<>();
   final List<Machine> machines = new ArrayList<>();

@@ -11,6 +11,7 @@ import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 
 import dev.baton.protocol.Attribution;
 import dev.baton.protocol.DiscardedSteps;
+import dev.baton.protocol.EffectProgressed;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.Outcome;
 import dev.baton.protocol.ProviderRequest;
@@ -36,6 +37,10 @@ final class HistoryChecker {
   private final TaskSnapshot snapshot;
   private final BitSet discardedIndexes;
   private final boolean hasTermination;
+  private final BitSet indexesAfterCancellation = new BitSet();
+  private final Map<Integer, Integer> attemptCounts = new HashMap<>();
+  private boolean isCancelled;
+  private boolean isSkipped;
   private TaskState state = TASK_STATE_RUNNING;
 
   private HistoryChecker(Cluster cluster, TaskSnapshot snapshot) {
@@ -64,10 +69,19 @@ final class HistoryChecker {
             "sequence=%d precedes the retry in %s",
             event.getSequence(),
             snapshot);
-        steps.add(event.getStepScheduled().getDefinition());
+        StepDefinition step = event.getStepScheduled().getDefinition();
+        Invariant.SAFE_SKIP.check(
+            !(isSkipped && step.getCompensation()), "an attempt follows the skip in %s", snapshot);
+        indexesAfterCancellation.set(steps.size(), isCancelled);
+        steps.add(step);
       }
+      case EFFECT_PROGRESSED -> checkLocalAttempt(event.getEffectProgressed());
+      case COMPENSATION_SKIPPED -> checkSkip();
       case STEP_COMPLETED -> checkCompletion(event.getStepCompleted());
-      case CANCEL_REQUESTED -> checkCondition(event.getCancelRequested().getAttribution());
+      case CANCEL_REQUESTED -> {
+        checkCondition(event.getCancelRequested().getAttribution());
+        isCancelled = true;
+      }
       case STATE_CHANGED -> {
         StateChanged change = event.getStateChanged();
         checkCondition(change.getAttribution());
@@ -75,6 +89,28 @@ final class HistoryChecker {
       }
       default -> {}
     }
+  }
+
+  private void checkLocalAttempt(EffectProgressed progress) {
+    StepDefinition step = steps.get(progress.getStepIndex());
+    boolean isNewAttempt =
+        progress.getAttempt() > attemptCounts.getOrDefault(progress.getStepIndex(), 1);
+    attemptCounts.put(progress.getStepIndex(), progress.getAttempt());
+    Invariant.LOCAL_ATTEMPT.check(
+        !(step.getLocal() && isNewAttempt && isCancelled) || step.getCompensable(),
+        "step=%s was repeated after the cancellation in %s",
+        step.getName(),
+        snapshot);
+  }
+
+  private void checkSkip() {
+    boolean hasFailed =
+        IntStream.range(0, steps.size())
+            .filter(index -> steps.get(index).getCompensation())
+            .mapToObj(results::get)
+            .allMatch(result -> result != null && result.getOutcome() != OUTCOME_SUCCEEDED);
+    Invariant.SAFE_SKIP.check(hasFailed && !isSkipped, "the skip is not due in %s", snapshot);
+    isSkipped = true;
   }
 
   private void checkCondition(Attribution attribution) {
@@ -101,9 +137,15 @@ final class HistoryChecker {
         "step=%s was interrupted in %s",
         step.getName(),
         snapshot);
+    Invariant.LOCAL_ATTEMPT.check(
+        !(step.getLocal() && indexesAfterCancellation.get(completion.getStepIndex()))
+            || completion.getAttemptCount() == 0,
+        "step=%s started after the cancellation in %s",
+        step.getName(),
+        snapshot);
     if (discardedIndexes.get(completion.getStepIndex())) {
       Invariant.SAFE_RESET.check(
-          completion.getAttemptCount() == 0
+          (completion.getAttemptCount() == 0 || step.getLocal())
               && !(step.getCompensable() && result.getOutcome() == OUTCOME_SUCCEEDED),
           "step=%s was discarded in %s",
           step.getName(),
@@ -112,6 +154,10 @@ final class HistoryChecker {
       ProviderRequest request = step.getRequest();
       checkOutcome(
           step, result, cluster.getProvider(request.getProvider()).getOutcome(request.getPath()));
+    } else if (step.getLocal()) {
+      String taskId = snapshot.getSummary().getTaskId();
+      checkOutcome(
+          step, result, cluster.localEffects.getOutcome(taskId, completion.getStepIndex()));
     } else if (step.getKind() == STEP_KIND_LOCAL) {
       checkOutcome(step, result, step.getLocalFailure() ? OUTCOME_DECLINED : OUTCOME_SUCCEEDED);
     }
@@ -134,7 +180,12 @@ final class HistoryChecker {
             .mapToObj(steps::get)
             .toList();
     TaskState finalState = snapshot.getSummary().getState();
-    TaskProgram.Evaluation evaluation = new TaskProgram(taskId).evaluate(results, discardedIndexes);
+    TaskProgram.Evaluation evaluation =
+        new TaskProgram(taskId)
+            .evaluate(
+                results,
+                discardedIndexes,
+                CompensationDecisions.readDecisions(snapshot.getEventsList()));
     boolean isCancelledBeforeFirstStep = steps.isEmpty() && finalState == TASK_STATE_CANCELLED;
     boolean isTerminatedPrefix =
         hasTermination && Collections.indexOfSubList(evaluation.steps(), retainedSteps) == 0;

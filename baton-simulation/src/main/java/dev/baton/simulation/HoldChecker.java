@@ -17,7 +17,8 @@ final class HoldChecker {
     for (HistoryEvent event : snapshot.getEventsList()) {
       isHeld = (isHeld || log.followsLoss(taskId, event.getSequence())) && !event.hasTaskReleased();
       StepCompleted completion = event.getStepCompleted();
-      if (isHeld && !event.getStepScheduled().getEffectKey().isEmpty()) {
+      // A local effect is not held: its key is the same at any step index.
+      if (isHeld && event.getStepScheduled().getDefinition().hasRequest()) {
         heldIndexes.add(event.getStepScheduled().getStepIndex());
       } else if (event.getEffectProgressed().hasResentBy()) {
         heldIndexes.remove(event.getEffectProgressed().getStepIndex());

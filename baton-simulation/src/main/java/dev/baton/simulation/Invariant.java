@@ -29,6 +29,13 @@ enum Invariant {
    * effects and resends.
    */
   NO_CALL_AFTER_STOP,
+  /**
+   * An attempt of a local step runs once, after its commit. A cancelled task starts no first
+   * attempt, and later ones only of a step that it can compensate.
+   */
+  LOCAL_ATTEMPT,
+  /** Only a failed compensation is skipped, and no attempt of it follows. */
+  SAFE_SKIP,
   /** A terminated task has failed, and its state and steps stay as they are. */
   TERMINATION,
   /** A suspended task schedules no step until it is retried. */

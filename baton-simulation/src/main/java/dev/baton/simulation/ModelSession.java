@@ -1,14 +1,19 @@
 package dev.baton.simulation;
 
+import static dev.baton.protocol.Outcome.OUTCOME_SUCCEEDED;
 import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.protobuf.ByteString;
 import dev.baton.core.port.WorkerSession;
 import dev.baton.protocol.DiscardedSteps;
+import dev.baton.protocol.EffectProgressed;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.Hello;
 import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.LocalPermit;
+import dev.baton.protocol.LocalReport;
 import dev.baton.protocol.Messages;
 import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.StateChanged;
@@ -24,6 +29,8 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  * expired it goes on running its executions, as a stale worker would.
  */
 final class ModelSession implements WorkerSession {
+  private static final int MAX_LOCAL_ATTEMPTS = 3;
+
   private final Map<ExecutionId, Execution> executions = new HashMap<>();
   private final Multiset<ExecutionId> outstandingLoads = HashMultiset.create();
   private final Cluster cluster;
@@ -106,6 +115,9 @@ final class ModelSession implements WorkerSession {
               ? notification.getCompleted()
               : notification.getSpeculative());
     }
+    if (notification.hasLocalPermit()) {
+      execution.handlePermit(notification.getLocalPermit());
+    }
     execution.runUntilBlocked();
   }
 
@@ -135,10 +147,17 @@ final class ModelSession implements WorkerSession {
     List<HistoryEvent> events = Messages.parseEvents(history);
     if (!execution.isLoaded) {
       execution.discardedIndexes = DiscardedSteps.findStepIndexes(events);
+      execution.decisions = CompensationDecisions.readDecisions(events);
     }
     for (HistoryEvent event : events) {
       if (event.hasStepScheduled() && !execution.isLoaded) {
+        if (event.getStepScheduled().getDefinition().getLocal()) {
+          execution.unknownAttempts.put(execution.scheduledCount, 1);
+        }
         execution.scheduledCount++;
+      } else if (event.hasEffectProgressed() && !execution.isLoaded) {
+        EffectProgressed progress = event.getEffectProgressed();
+        execution.unknownAttempts.replace(progress.getStepIndex(), progress.getAttempt());
       } else if (event.hasStepCompleted()) {
         execution.addResult(event.getStepCompleted());
       }
@@ -149,9 +168,17 @@ final class ModelSession implements WorkerSession {
 
   private final class Execution {
     private final Map<Integer, StepResult> results = new HashMap<>();
+
+    /**
+     * By the step index of a local effect: its latest attempt, and the one that awaits a permit.
+     */
+    private final NavigableMap<Integer, Integer> unknownAttempts = new TreeMap<>();
+
+    private final Map<Integer, Integer> requestedAttempts = new HashMap<>();
     private final ExecutionId id;
     private final TaskProgram program;
     private BitSet discardedIndexes = new BitSet();
+    private CompensationDecisions decisions = CompensationDecisions.NONE;
     private int scheduledCount;
     private boolean isLoaded;
     private boolean hasSentUpdate;
@@ -166,6 +193,60 @@ final class ModelSession implements WorkerSession {
       results.putIfAbsent(completion.getStepIndex(), completion.getResult());
     }
 
+    /** An attempt takes time, so a fault can lose its result. */
+    void handlePermit(LocalPermit permit) {
+      int stepIndex = permit.getStepIndex();
+      Integer attempt = requestedAttempts.get(stepIndex);
+      if (attempt == null || isFinished) {
+        return;
+      }
+      if (!permit.getGranted()) {
+        requestedAttempts.remove(stepIndex);
+        return;
+      }
+      boolean hasReturned = cluster.localEffects.runAttempt(id.getTaskId(), stepIndex, attempt);
+      toWorker.receiver.schedule(
+          cluster.scheduler.drawInt(0, 300),
+          () -> {
+            requestedAttempts.remove(stepIndex);
+            if (hasReturned) {
+              reportSuccess(stepIndex);
+            } else {
+              unknownAttempts.put(stepIndex, attempt);
+            }
+            runUntilBlocked();
+          });
+    }
+
+    /** Sometimes queries the status. A step that has no attempt left waits for an operator. */
+    private void followUnknownAttempt(int stepIndex, int attempt) {
+      if (cluster.scheduler.drawBoolean(0.5)
+          && cluster.localEffects.getOutcome(id.getTaskId(), stepIndex) == OUTCOME_SUCCEEDED) {
+        reportSuccess(stepIndex);
+        return;
+      }
+      var report = LocalReport.newBuilder().setStepIndex(stepIndex).setUnresolvedReason("unknown");
+      if (attempt < MAX_LOCAL_ATTEMPTS) {
+        requestedAttempts.put(stepIndex, attempt + 1);
+        report.setRequestedAttempt(attempt + 1);
+      }
+      sendUpdate(TaskUpdate.newBuilder().setLocalReport(report));
+    }
+
+    private void reportSuccess(int stepIndex) {
+      StepResult result =
+          StepResult.newBuilder()
+              .setOutcome(OUTCOME_SUCCEEDED)
+              .setValue(ByteString.copyFromUtf8("true"))
+              .build();
+      if (!isFinished && results.putIfAbsent(stepIndex, result) == null) {
+        sendUpdate(
+            TaskUpdate.newBuilder()
+                .setLocalReport(
+                    LocalReport.newBuilder().setStepIndex(stepIndex).setResult(result)));
+      }
+    }
+
     /** Sends each step in its own update, so that a fault can separate the steps of a stage. */
     void runUntilBlocked() {
       if (!isLoaded || isFinished) {
@@ -178,7 +259,13 @@ final class ModelSession implements WorkerSession {
                 .setStateChange(StateChanged.newBuilder().setState(TASK_STATE_SUSPENDED)));
         return;
       }
-      TaskProgram.Evaluation evaluation = program.evaluate(results, discardedIndexes);
+      while (!unknownAttempts.isEmpty()) {
+        Map.Entry<Integer, Integer> unknown = unknownAttempts.pollFirstEntry();
+        if (!results.containsKey(unknown.getKey())) {
+          followUnknownAttempt(unknown.getKey(), unknown.getValue());
+        }
+      }
+      TaskProgram.Evaluation evaluation = program.evaluate(results, discardedIndexes, decisions);
       List<StepDefinition> steps = evaluation.steps();
       for (int position = scheduledCount - discardedIndexes.cardinality();
           position < steps.size();
@@ -187,8 +274,11 @@ final class ModelSession implements WorkerSession {
         if (!TaskProgram.isOldTask(id.getTaskId())) {
           update.putLabels(TaskProgram.STEP_LABEL, steps.get(position).getName());
         }
+        if (steps.get(position).getLocal()) {
+          requestedAttempts.put(scheduledCount, 1);
+        }
         sendUpdate(
-            position + 1 == steps.size()
+            position + 1 == steps.size() && requestedAttempts.isEmpty()
                 ? update.setBlockedAtCompletedCount(results.size())
                 : update);
       }
@@ -197,12 +287,12 @@ final class ModelSession implements WorkerSession {
         sendUpdate(
             TaskUpdate.newBuilder()
                 .setStateChange(StateChanged.newBuilder().setState(evaluation.finalState())));
-      } else if (!hasSentUpdate) {
+      } else if (!hasSentUpdate && requestedAttempts.isEmpty()) {
         sendUpdate(TaskUpdate.newBuilder().setBlockedAtCompletedCount(results.size()));
       }
       boolean isEvicted = cluster.scheduler.drawBoolean(0.03);
       // The protocol requires a worker to keep the notifications that it receives during a load.
-      if (isEvicted && !outstandingLoads.contains(id)) {
+      if (isEvicted && !outstandingLoads.contains(id) && requestedAttempts.isEmpty()) {
         executions.remove(id);
       }
     }

@@ -4,10 +4,12 @@ import static dev.baton.protocol.Outcome.OUTCOME_NOT_APPLIED;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_CALL_IN_FLIGHT;
 import static dev.baton.protocol.TaskAction.TASK_ACTION_CANCEL;
 import static dev.baton.protocol.TaskAction.TASK_ACTION_TERMINATE;
+import static dev.baton.protocol.TaskState.TASK_STATE_COMPENSATION_FAILED;
 import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 
 import dev.baton.core.apply.CommandResults;
 import dev.baton.core.query.ResetPlanner;
+import dev.baton.core.query.SkipPlanner;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.Task;
@@ -29,7 +31,9 @@ import dev.baton.protocol.ResetPlan;
 import dev.baton.protocol.ResolveEffect;
 import dev.baton.protocol.RetryTask;
 import dev.baton.protocol.SetProviderPaused;
+import dev.baton.protocol.SkipCompensation;
 import dev.baton.protocol.StepResult;
+import dev.baton.protocol.StepRules;
 import dev.baton.protocol.TaskFilter;
 import dev.baton.protocol.TaskSnapshot;
 import dev.baton.protocol.TaskState;
@@ -167,7 +171,14 @@ final class Operator {
     }
     int missingVersion = ModelWorker.TASK_TYPE.getVersion() + 1;
     for (Task task : state.getTasks().getLiveTasks().values()) {
-      if (task.getProgress().getState() == TASK_STATE_SUSPENDED
+      boolean hasFailed = task.getProgress().getState() == TASK_STATE_COMPENSATION_FAILED;
+      if (task.getProgress().getCancelRequested() && cluster.scheduler.drawBoolean(0.5)) {
+        skipCompensation(task.getId());
+      }
+      if (hasFailed && cluster.scheduler.drawBoolean(0.5)) {
+        submitCommand(
+            Command.newBuilder().setRetryTask(RetryTask.newBuilder().setTaskId(task.getId())));
+      } else if (task.getProgress().getState() == TASK_STATE_SUSPENDED
           || (task.isActive() && task.getProgress().getTypeVersion() == missingVersion)) {
         RetryTask.Builder retry = RetryTask.newBuilder().setTaskId(task.getId());
         // Format 3 renews the epoch of every target group, which a leader no longer expects.
@@ -181,6 +192,19 @@ final class Operator {
         submitCommand(
             Command.newBuilder().setRetryTask(retry).setRequestId(cluster.scheduler.drawLong()));
       }
+    }
+  }
+
+  /** The plan races with a retry's attempt on its way to the log, and is delivered twice. */
+  private void skipCompensation(String taskId) {
+    TaskSnapshot task = cluster.committedLog.readTask(taskId);
+    var planner = new SkipPlanner(TaskProgram.COMPENSATED_STEP_NAME);
+    task.getEventsList().forEach(planner::addEvent);
+    if (planner.planSkip(task.getSummary(), Attribution.getDefaultInstance())
+        instanceof SkipPlanner.Planned(SkipCompensation skip)) {
+      cluster.scheduler.scheduleTask(
+          cluster.scheduler.drawInt(0, 100),
+          () -> submitRepeatedly(Command.newBuilder().setSkipCompensation(skip)));
     }
   }
 
@@ -226,6 +250,13 @@ final class Operator {
    * frozen or have written an older format, which has no deadline.
    */
   private void decideEffect(ServerProcess server, EffectSummary effect) {
+    if (effect.getProvider().equals(StepRules.LOCAL_PROVIDER)) {
+      // Otherwise the worker's own attempts and queries would rarely settle a step.
+      if (cluster.scheduler.drawBoolean(0.3)) {
+        resolveEffect(server, effect, /* isSenderOff= */ cluster.scheduler.drawBoolean(0.5));
+      }
+      return;
+    }
     SimulatedProvider provider = cluster.getProvider(effect.getProvider());
     boolean isInTransit = provider.isInTransit(buildPath(effect));
     if (!cluster.isUpgraded()
@@ -277,7 +308,10 @@ final class Operator {
   }
 
   private Outcome getOutcome(EffectSummary effect) {
-    return cluster.getProvider(effect.getProvider()).getOutcome(buildPath(effect));
+    return effect.getProvider().equals(StepRules.LOCAL_PROVIDER)
+        ? cluster.localEffects.fenceStep(
+            effect.getStep().getTaskId(), effect.getStep().getStepIndex())
+        : cluster.getProvider(effect.getProvider()).getOutcome(buildPath(effect));
   }
 
   private static String buildPath(EffectSummary effect) {

@@ -1,11 +1,13 @@
 package dev.baton.simulation;
 
 import static dev.baton.protocol.Interruption.INTERRUPTION_TASK_STOPPING;
+import static dev.baton.protocol.Outcome.OUTCOME_SUCCEEDED;
 import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
 import static dev.baton.protocol.StepKind.STEP_KIND_LOCAL;
 import static dev.baton.protocol.StepKind.STEP_KIND_SIGNAL;
 import static dev.baton.protocol.StepKind.STEP_KIND_SLEEP;
 import static dev.baton.protocol.TaskState.TASK_STATE_CANCELLED;
+import static dev.baton.protocol.TaskState.TASK_STATE_COMPENSATION_FAILED;
 import static dev.baton.protocol.TaskState.TASK_STATE_COMPLETED;
 
 import com.google.protobuf.ByteString;
@@ -34,6 +36,9 @@ final class TaskProgram {
 
   /** Starts the ID of a task that uses no feature of entry format 7. */
   static final String OLD_TASK_PREFIX = "old-";
+
+  /** What the compensation of every new task claims to reverse. */
+  static final String COMPENSATED_STEP_NAME = "hold";
 
   private static final int STAGE_COUNT = 5;
 
@@ -64,7 +69,11 @@ final class TaskProgram {
       } while (random.nextInt(4) == 0);
       stages.add(stage);
     }
-    stopSteps.add(buildEffect(SimulatedProvider.Kind.PLAIN).setCompensation(true).build());
+    stopSteps.add(
+        buildEffect(SimulatedProvider.Kind.PLAIN)
+            .setCompensation(true)
+            .setCompensatedStepName(isOldTask(taskId) ? "" : COMPENSATED_STEP_NAME)
+            .build());
     if (!isOldTask(taskId) && random.nextBoolean()) {
       stopSteps.add(buildEffect(SimulatedProvider.Kind.PLAIN).setUninterruptible(true).build());
     }
@@ -89,7 +98,10 @@ final class TaskProgram {
   }
 
   /** The program sees only the steps that are not discarded, at consecutive positions. */
-  Evaluation evaluate(Map<Integer, StepResult> resultsByIndex, BitSet discardedIndexes) {
+  Evaluation evaluate(
+      Map<Integer, StepResult> resultsByIndex,
+      BitSet discardedIndexes,
+      CompensationDecisions decisions) {
     Map<Integer, StepResult> results = new HashMap<>();
     resultsByIndex.forEach(
         (index, result) -> {
@@ -114,16 +126,34 @@ final class TaskProgram {
         isStopping |= result.getInterruption() == INTERRUPTION_TASK_STOPPING;
       }
       if (isStopping) {
-        for (StepDefinition template : stopSteps) {
-          steps.add(completeTemplate(template, steps.size(), resultHash));
-          if (!results.containsKey(steps.size() - 1)) {
-            return new Evaluation(steps, null);
-          }
-        }
-        return new Evaluation(steps, TASK_STATE_CANCELLED);
+        return evaluateStopSteps(steps, results, resultHash, decisions);
       }
     }
     return new Evaluation(steps, TASK_STATE_COMPLETED);
+  }
+
+  /** A new task repeats a failed compensation at each retry, until it succeeds or is skipped. */
+  private Evaluation evaluateStopSteps(
+      List<StepDefinition> steps,
+      Map<Integer, StepResult> results,
+      int resultHash,
+      CompensationDecisions decisions) {
+    for (StepDefinition template : stopSteps) {
+      boolean mustSucceed = !template.getCompensatedStepName().isEmpty();
+      boolean isDone = false;
+      for (int count = 0; !isDone && count < Math.max(1, decisions.maxAttempts()); count++) {
+        steps.add(completeTemplate(template, steps.size(), resultHash));
+        StepResult result = results.get(steps.size() - 1);
+        if (result == null) {
+          return new Evaluation(steps, null);
+        }
+        isDone = !mustSucceed || result.getOutcome() == OUTCOME_SUCCEEDED;
+      }
+      if (!isDone && !decisions.isSkipped()) {
+        return new Evaluation(steps, TASK_STATE_COMPENSATION_FAILED);
+      }
+    }
+    return new Evaluation(steps, TASK_STATE_CANCELLED);
   }
 
   private StepDefinition completeTemplate(StepDefinition template, int position, int resultHash) {
@@ -151,6 +181,13 @@ final class TaskProgram {
         };
     if (isOldTask(taskId)) {
       return step.build();
+    }
+    if (random.nextInt(8) == 0) {
+      return StepDefinition.newBuilder()
+          .setKind(STEP_KIND_EFFECT)
+          .setLocal(true)
+          .setCompensable(random.nextBoolean())
+          .build();
     }
     return step.getKind() == STEP_KIND_LOCAL
         ? step.setLocalFailure(random.nextBoolean()).setCompensable(random.nextBoolean()).build()

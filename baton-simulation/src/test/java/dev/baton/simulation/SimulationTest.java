@@ -40,6 +40,7 @@ class SimulationTest {
         List.of(
             Command.KindCase.RETRY_TASK,
             Command.KindCase.TERMINATE_TASK,
+            Command.KindCase.SKIP_COMPENSATION,
             Command.KindCase.DELETE_PAYLOADS,
             Command.KindCase.RESEND_EFFECT,
             Command.KindCase.SET_PROVIDER_PAUSED)) {

@@ -1,6 +1,7 @@
 package dev.baton.testkit;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.baton.core.query.SkipPlanner;
 import dev.baton.protocol.Attribution;
 import dev.baton.protocol.CancelTask;
 import dev.baton.protocol.Command;
@@ -70,6 +71,22 @@ public final class TestTask {
         Command.newBuilder()
             .setTerminateTask(
                 TerminateTask.newBuilder().setTaskId(taskId).setAttribution(ATTRIBUTION)));
+  }
+
+  /** States that {@code stepName}, whose compensation has failed, was reversed by hand. */
+  public void skipCompensation(String stepName) {
+    TaskSnapshot task = shard.getTask(taskId);
+    var planner = new SkipPlanner(stepName);
+    task.getEventsList().forEach(planner::addEvent);
+    switch (planner.planSkip(task.getSummary(), ATTRIBUTION)) {
+      case SkipPlanner.Planned planned ->
+          shard.executeCommand(Command.newBuilder().setSkipCompensation(planned.command()));
+      case SkipPlanner.Repeated unused -> {}
+      case SkipPlanner.Refused refused ->
+          throw new IllegalStateException(
+              "Cannot skip the compensation of step \"%s\": %s"
+                  .formatted(stepName, refused.reason()));
+    }
   }
 
   /**

@@ -35,7 +35,8 @@ class CompensationNameTest extends EnvironmentFixture {
 
     assertThat(task.awaitStop()).isEqualTo(TASK_STATE_FAILED);
     assertThat(listAppliedEffects())
-        .containsExactly("POST /seat", "POST /room", "DELETE /room-1", "DELETE /seat-1");
+        .containsExactlyInAnyOrder("POST /seat", "POST /room", "DELETE /room-1", "DELETE /seat-1")
+        .endsWith(deletion);
     assertThat(task.getStepNames())
         .containsExactlyInAnyOrder(
             "hold", "hold#2", "compensate:hold", "compensate:hold#2", "compensate:hold#3");

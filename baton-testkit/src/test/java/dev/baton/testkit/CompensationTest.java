@@ -238,13 +238,4 @@ class CompensationTest extends EnvironmentFixture {
     assertThat(task.awaitStop()).isEqualTo(TASK_STATE_FAILED);
     assertThat(listAppliedEffects()).endsWith("POST /room", "DELETE /seat-1", "DELETE /room-1");
   }
-
-  @Test
-  void declinedCompensationDefersTheRemainingOnes() {
-    provider.stubReply("POST /capture", DECLINE).stubReply("DELETE /room-1", DECLINE);
-    TestTask task = startTask(CompensationTest::bookTrip);
-
-    assertThat(task.awaitStop()).isEqualTo(TASK_STATE_COMPENSATION_FAILED);
-    assertThat(listAppliedEffects()).containsExactly("POST /seat", "POST /room");
-  }
 }

@@ -70,7 +70,7 @@ class LocalStepTest extends EnvironmentFixture {
         startTask(
             (context, input) -> {
               try {
-                context.runLocalStep("save", createFailingStep(9).withRetryPolicy(THREE_ATTEMPTS));
+                context.runLocalStep("save", createRefusedStep());
               } catch (LocalStepFailedException e) {
                 observations.add(
                     String.join(" ", e.getMessage(), e.getFailureMessage(), e.getIdempotencyKey()));
@@ -82,11 +82,11 @@ class LocalStepTest extends EnvironmentFixture {
     environment.forceTakeover();
 
     assertThat(task.awaitStop()).isEqualTo(TASK_STATE_COMPLETED);
-    assertThat(attempts).hasSize(3);
+    assertThat(attempts).hasSize(1);
     assertThat(observations)
         .hasSizeGreaterThan(1)
         .containsOnly(
-            "Local step \"save\" failed in attempt 3 with java.sql.SQLException ada@example.com "
+            "Local step \"save\" failed in attempt 1 with java.sql.SQLException ada@example.com "
                 + listKeys().getFirst());
   }
 
@@ -96,11 +96,10 @@ class LocalStepTest extends EnvironmentFixture {
         startTask(
             (context, input) -> {
               context.runEffect("room", createCompensatedRequest("room"));
-              return context.runLocalStep("save", createFailingStep(Integer.MAX_VALUE));
+              return context.runLocalStep("save", createRefusedStep());
             });
 
     assertThat(task.awaitStop()).isEqualTo(TASK_STATE_FAILED);
-    assertThat(attempts).hasSize(RetryPolicy.DEFAULT.maxAttempts());
     assertThat(task.getReason()).contains("SQLException").doesNotContain("ada@");
     assertThat(listAppliedEffects()).containsExactly("POST /room", "DELETE /room-1");
   }
@@ -141,7 +140,8 @@ class LocalStepTest extends EnvironmentFixture {
     task.retry();
 
     assertThat(task.awaitResult(String.class)).isEqualTo("value");
-    assertThat(attempts).hasSize(2).containsOnly(attempts.getFirst());
+    assertThat(attempts).extracting(LocalAttempt::number).containsExactly(1, 2);
+    assertThat(listKeys()).hasSize(1);
   }
 
   @Test
@@ -155,8 +155,30 @@ class LocalStepTest extends EnvironmentFixture {
         (context, input) ->
             context.runLocalStep("save", createFailingStep(9).withRetryPolicy(THREE_ATTEMPTS)));
 
-    assertThat(task.awaitStop()).isEqualTo(TASK_STATE_FAILED);
-    assertThat(attempts).hasSize(5);
+    environment.advanceTime(Duration.ofHours(1));
+
+    assertThat(task.getUnresolvedStepNames()).containsExactly("save");
+    assertThat(attempts).hasSize(4);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void resendPermitsOneMoreAttemptAfterTheLast(Faults faults) {
+    injectFaults(faults);
+    int maxAttempts = RetryPolicy.DEFAULT.maxAttempts();
+    TestTask task =
+        startTask(
+            (context, input) -> context.runLocalStep("save", createFailingStep(maxAttempts + 1)));
+    environment.advanceTime(Duration.ofHours(1));
+    assertThat(attempts).hasSize(maxAttempts);
+
+    task.resendEffect("save");
+    environment.advanceTime(Duration.ofHours(1));
+    assertThat(attempts).hasSize(maxAttempts + 1);
+    task.resendEffect("save");
+
+    assertThat(task.awaitResult(Integer.class)).isEqualTo(maxAttempts + 2);
+    assertThat(listKeys()).hasSize(1);
   }
 
   @Test
@@ -180,22 +202,6 @@ class LocalStepTest extends EnvironmentFixture {
 
     assertThat(task.awaitResult(Integer.class)).isEqualTo(2);
     assertThat(task.getStepNames()).containsExactly("save");
-  }
-
-  @Test
-  void replaysAStepOfTaskCodeThatHasTheNameOfTheStartMarker() {
-    environment.forceTakeoverAtEveryStep();
-    var runCount = new AtomicInteger();
-    TestTask task =
-        startTask(
-            (context, input) -> {
-              int value =
-                  context.runLocalStep("baton:start", Integer.class, runCount::incrementAndGet);
-              context.sleep("delay", Duration.ofHours(1));
-              return value;
-            });
-
-    assertThat(task.awaitResult(Integer.class)).isEqualTo(1);
   }
 
   @Test
@@ -375,8 +381,10 @@ class LocalStepTest extends EnvironmentFixture {
               context.runEffect("room", createCompensatedRequest("room"));
               throw new TaskFailedException("rejected");
             });
+    environment.advanceTime(Duration.ofHours(1));
+    assertThat(listAppliedEffects()).endsWith("DELETE /room-1", "DELETE /seat-1");
+    task.resolveEffect("compensate:save", DECLINE);
     assertThat(task.awaitStop()).isEqualTo(TASK_STATE_COMPENSATION_FAILED);
-    assertThat(listAppliedEffects()).endsWith("DELETE /room-1");
 
     task.retry();
 
@@ -421,6 +429,11 @@ class LocalStepTest extends EnvironmentFixture {
           }
           return attempt.number();
         });
+  }
+
+  private LocalStep<Integer> createRefusedStep() {
+    return createFailingStep(1)
+        .withRetryPolicy(RetryPolicy.DEFAULT.withNonRetryable(SQLException.class));
   }
 
   private List<String> listKeys() {

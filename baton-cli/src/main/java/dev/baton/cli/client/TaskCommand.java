@@ -253,6 +253,23 @@ public final class TaskCommand {
   }
 
   @Command(
+      name = "skip-compensation",
+      description = "States that a step whose compensation has failed was reversed by hand.")
+  void skipCompensation(
+      @Mixin ClientOptions options,
+      @Parameters(paramLabel = "ID") String id,
+      @Parameters(paramLabel = "STEP", description = "The step that the compensation reverses.")
+          String stepName,
+      @Mixin ReasonOption reason)
+      throws InterruptedException {
+    options.submitChange(
+        "POST",
+        ApiPath.of("/v1/tasks/{id}/compensations/{step_name}/skip", id, stepName),
+        reason.createBody(),
+        "Skipped the compensation of step " + stepName + " in task " + id);
+  }
+
+  @Command(
       name = "delete-payloads",
       description = "Deletes a finished task's history. Its ID stays remembered.")
   void deletePayloads(

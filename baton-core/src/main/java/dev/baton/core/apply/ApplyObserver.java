@@ -27,5 +27,11 @@ public interface ApplyObserver {
   /** An effect or query has no open attempt, and needs another attempt or a status query. */
   default void onCallWaiting(OpenStep step) {}
 
+  /** Answers the scheduling of a local effect, or its worker's request for another attempt. */
+  default void onLocalPermit(OpenStep step, boolean isGranted) {}
+
+  /** The remaining compensations no longer wait for {@code step}. */
+  default void onCompensationDeferred(OpenStep step) {}
+
   default void onCallClosed(OpenStep step) {}
 }

@@ -12,6 +12,7 @@ import dev.baton.core.state.Task;
 import dev.baton.protocol.Attribution;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.OpenStepRecord;
 import dev.baton.protocol.ResetPlan;
 import dev.baton.protocol.StepsDiscarded;
 import dev.baton.protocol.TaskProgressOrBuilder;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Discards the last steps of a suspended task.
  *
- * <p>Invariant: no discarded effect has had a send permit. {@link
+ * <p>Invariant: no discarded effect has had a send permit. A local step keeps its key. {@link
  * dev.baton.core.query.ResetPlanner} checks the completed steps in the history, which is unchanged
  * if its event count is. A permit adds no event, so the open steps are checked here.
  */
@@ -70,8 +71,10 @@ record ResetApplier(ShardState state, StepTransitions steps) {
       return "any of its effects may have been sent in writes that are lost";
     }
     for (OpenStep step : openSteps) {
-      if (step.getRecord().getKind() == STEP_KIND_EFFECT
-          && step.getRecord().getAttemptCount() > 0) {
+      OpenStepRecord record = step.getRecord();
+      boolean isRepeatable =
+          record.getLocal() && !record.getCompensable() && !record.getCompensation();
+      if (record.getKind() == STEP_KIND_EFFECT && record.getAttemptCount() > 0 && !isRepeatable) {
         return "effect \"" + step.getRecord().getName() + "\" may have been sent";
       }
     }

@@ -35,7 +35,17 @@ public final class StateMachine {
     outcomes = new OutcomeApplier(state, steps);
     calls = new CallApplier(state, steps, outcomes);
     losses = new DataLossApplier(state, steps);
-    updates = new UpdateApplier(clusterName, state, observer, steps, tasks, signals, calls, losses);
+    updates =
+        new UpdateApplier(
+            clusterName,
+            state,
+            observer,
+            steps,
+            tasks,
+            signals,
+            calls,
+            losses,
+            new LocalEffectApplier(state, observer, steps, outcomes));
     expiry = new ExpiryApplier(state);
     requests = new RequestDeduplicator(state);
   }
@@ -103,6 +113,7 @@ public final class StateMachine {
       case SIGNAL_TASK -> signals.applySignal(command.getSignalTask());
       case CANCEL_TASK -> tasks.applyCancel(command.getCancelTask());
       case RETRY_TASK -> tasks.applyRetry(command.getRetryTask());
+      case SKIP_COMPENSATION -> tasks.applySkip(command.getSkipCompensation());
       case TERMINATE_TASK -> tasks.applyTerminate(command.getTerminateTask());
       case RESOLVE_EFFECT ->
           outcomes.applyResolution(command.getResolveEffect(), command.getRequestId());

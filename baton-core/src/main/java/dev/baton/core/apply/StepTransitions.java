@@ -44,6 +44,9 @@ public final class StepTransitions {
   public static final StepResult SLEEP_RESULT =
       StepResult.newBuilder().setOutcome(OUTCOME_SUCCEEDED).build();
 
+  /** Most unknown outcomes are settled sooner, and those keep the order of the compensations. */
+  private static final long COMPENSATION_DEFERRAL_MILLIS = 10_000;
+
   private final ShardState state;
   private final ApplyObserver observer;
 
@@ -76,6 +79,11 @@ public final class StepTransitions {
       completeStep(step, SLEEP_RESULT);
     } else if (record.hasDueAtMillis() && record.getDueAtMillis() <= state.getTimeMillis()) {
       interruptStep(step, INTERRUPTION_STEP_TIMEOUT);
+    } else if (record.getDeferralAtMillis() != 0
+        && record.getDeferralAtMillis() <= state.getTimeMillis()) {
+      updateCall(step, record.toBuilder().clearDeferralAtMillis());
+      state.getTasks().editProgress(step.getTask()).setBlocked(false);
+      observer.onCompensationDeferred(step);
     } else {
       updateCall(step, record.toBuilder());
     }
@@ -116,15 +124,19 @@ public final class StepTransitions {
         record.setListedAtMillis(state.getCalendarMillis(step.getTask()));
       }
       if (record.getReason().isEmpty() && (isNewlyListed || !state.isBeforeFormat7())) {
-        record.setReason(
-            state.isProviderPaused(record.getProvider())
-                ? "provider_paused"
-                : "provider_unavailable");
+        record.setReason(selectDefaultReason(step));
       }
+    }
+    if (record.getCompensation()
+        && previous.getState() == STEP_STATE_PENDING
+        && record.getState() != STEP_STATE_PENDING
+        && record.getDeferralAtMillis() == 0
+        && !state.isBeforeFormat7()) {
+      record.setDeferralAtMillis(state.getTimeMillis() + COMPENSATION_DEFERRAL_MILLIS);
     }
     state.getSteps().updateStep(step, record.build());
     recordProgress(step, previous, acceptance);
-    if (!step.hasOpenPermit()) {
+    if (step.isCall() && !step.hasOpenPermit()) {
       observer.onCallWaiting(step);
     }
   }
@@ -156,7 +168,11 @@ public final class StepTransitions {
                     .setState(STEP_STATE_PENDING)
                     .setAttempt(attempt)
                     .setResentBy(attribution)));
-    observer.onCallWaiting(step);
+    if (step.isCall()) {
+      observer.onCallWaiting(step);
+    } else {
+      invalidateExecution(step.getTask()); // Its worker reads the resend from the history.
+    }
   }
 
   void completeStep(OpenStep step, StepResult result) {
@@ -274,12 +290,24 @@ public final class StepTransitions {
     observer.onExecutionInvalidated(task);
   }
 
+  private String selectDefaultReason(OpenStep step) {
+    if (step.getRecord().getLocal()) {
+      return step.getTask().isActive() ? "attempt_overdue" : "attempt_interrupted";
+    }
+    return state.isProviderPaused(step.getRecord().getProvider())
+        ? "provider_paused"
+        : "provider_unavailable";
+  }
+
   private StepState computeCallState(OpenStep step, OpenStepRecord.Builder record) {
     if (record.getKind() == STEP_KIND_QUERY || record.getState() == STEP_STATE_ACCEPTED) {
       return record.getState();
     }
     int openAttemptCount = record.getOpenPermitTerm() == 0 ? 0 : 1;
-    boolean hasUnknownAttempt = record.getUncertainAttemptsCount() > openAttemptCount;
+    boolean hasUnknownAttempt =
+        record.getLocal()
+            ? !record.getReason().isEmpty() || !step.getTask().isActive()
+            : record.getUncertainAttemptsCount() > openAttemptCount;
     boolean isOverdue = state.getTimeMillis() >= step.getListingDeadlineMillis();
     return hasUnknownAttempt || isOverdue ? STEP_STATE_UNRESOLVED : STEP_STATE_PENDING;
   }
@@ -296,7 +324,11 @@ public final class StepTransitions {
         previous.getOpenPermitTerm() != record.getOpenPermitTerm()
             && task.hasHistoryCapacity(Limits.MAX_HISTORY_BYTES / 2)
             && !state.isFormat3();
+    boolean isDeferred = previous.getDeferralAtMillis() != 0 && record.getDeferralAtMillis() == 0;
     if (record.getState() != previous.getState()
+        || isDeferred
+        // A new owner learns the attempts of a local effect from these events.
+        || (record.getLocal() && record.getAttemptCount() != previous.getAttemptCount())
         || (hasNewDetail && task.hasHistoryCapacity(0))
         || recordsAttempt) {
       EffectProgressed.Builder event =
@@ -305,6 +337,7 @@ public final class StepTransitions {
               .setState(record.getState())
               .setAttempt(record.getAttemptCount())
               .setReason(record.getReason())
+              .setDeferred(isDeferred)
               .setStatusCode(record.getLastStatusCode());
       if (acceptance != null) {
         event.setResponse(fitToHistory(task, acceptance));

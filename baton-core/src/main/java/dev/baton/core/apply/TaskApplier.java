@@ -1,11 +1,13 @@
 package dev.baton.core.apply;
 
 import static dev.baton.protocol.Interruption.INTERRUPTION_TASK_STOPPING;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_INVALID_TASK_STATE;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_STALE_COMMAND;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_TASK_ID_CONFLICT;
 import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
 import static dev.baton.protocol.TaskState.TASK_STATE_CANCELLED;
 import static dev.baton.protocol.TaskState.TASK_STATE_COMPENSATING;
+import static dev.baton.protocol.TaskState.TASK_STATE_COMPENSATION_FAILED;
 import static dev.baton.protocol.TaskState.TASK_STATE_COMPLETED;
 import static dev.baton.protocol.TaskState.TASK_STATE_FAILED;
 import static dev.baton.protocol.TaskState.TASK_STATE_RUNNING;
@@ -23,8 +25,10 @@ import dev.baton.protocol.CancelRequested;
 import dev.baton.protocol.CancelTask;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.OpenStepRecord;
 import dev.baton.protocol.ReleaseTask;
 import dev.baton.protocol.RetryTask;
+import dev.baton.protocol.SkipCompensation;
 import dev.baton.protocol.StartTask;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.TaskFilter;
@@ -32,6 +36,7 @@ import dev.baton.protocol.TaskHeader;
 import dev.baton.protocol.TaskProgress;
 import dev.baton.protocol.TaskProgressOrBuilder;
 import dev.baton.protocol.TaskSpecification;
+import dev.baton.protocol.TaskState;
 import dev.baton.protocol.TaskUpdate;
 import dev.baton.protocol.TerminateTask;
 import java.util.Set;
@@ -131,6 +136,13 @@ final class TaskApplier {
         task -> terminateTask(task, command.getAttribution()));
   }
 
+  CommandResult applySkip(SkipCompensation command) {
+    return applyToTask(
+        command.getTaskId(),
+        TaskFilter.getDefaultInstance(),
+        task -> skipCompensation(task, command));
+  }
+
   /**
    * Applies the state that the task's code has reached. A cancelled task compensates instead if it
    * would complete without one of its effects, or be suspended although it has been retried or has
@@ -214,6 +226,9 @@ final class TaskApplier {
       progress.setFinishedAtMillis(state.getCalendarMillis(task)).clearQueuedSignals();
       interruptTask(task, Set.of());
     }
+    if (change.getState() == TASK_STATE_SUSPENDED || progress.getTerminated()) {
+      listLocalEffects(task);
+    }
     state.appendEvent(task, HistoryEvent.newBuilder().setStateChanged(change));
     observer.onStateChanged(task);
   }
@@ -287,11 +302,46 @@ final class TaskApplier {
     changeState(
         task,
         StateChanged.newBuilder()
-            .setState(
-                task.getProgress().getCompensating() ? TASK_STATE_COMPENSATING : TASK_STATE_RUNNING)
+            .setState(getResumedState(task))
             .setAttribution(command.getAttribution()));
     steps.invalidateExecution(task);
     return CommandResults.OK;
+  }
+
+  private static TaskState getResumedState(Task task) {
+    return task.getProgress().getCompensating() ? TASK_STATE_COMPENSATING : TASK_STATE_RUNNING;
+  }
+
+  /** The new generation rejects an attempt that the owner has built but not yet saved. */
+  private CommandResult skipCompensation(Task task, SkipCompensation command) {
+    if (task.getInstance() != command.getInstance()
+        || task.getProgress().getEventCount() != command.getEventCount()) {
+      return CommandResults.buildRejection(
+          RESULT_CODE_INVALID_TASK_STATE,
+          "The history of the task with id=%s changed during the request. Repeat the request.",
+          task.getId());
+    }
+    if (task.isFinished()) {
+      return CommandResults.rejectTaskState("skip a compensation of", task);
+    }
+    tasks.editProgress(task).setHasSkippedCompensation(true);
+    state.appendEvent(task, HistoryEvent.newBuilder().setCompensationSkipped(command.getSkip()));
+    if (task.getProgress().getState() == TASK_STATE_COMPENSATION_FAILED) {
+      changeState(task, StateChanged.newBuilder().setState(getResumedState(task)));
+    }
+    steps.invalidateExecution(task);
+    return CommandResults.OK;
+  }
+
+  /** The worker of a task that is not active reports no outcome. */
+  private void listLocalEffects(Task task) {
+    for (OpenStep step : task.getOpenSteps()) {
+      if (step.getRecord().getLocal()) {
+        OpenStepRecord.Builder record = step.getRecord().toBuilder();
+        // A worker suspends a task after the attempt has thrown, or interrupts the attempt.
+        steps.updateCall(step, task.isFinished() ? record : record.clearUnreportedUntilMillis());
+      }
+    }
   }
 
   /** Moves a task that an earlier retry has resumed on a version that no worker offers. */

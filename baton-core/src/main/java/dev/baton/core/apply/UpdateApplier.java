@@ -46,6 +46,7 @@ final class UpdateApplier {
   private final SignalApplier signals;
   private final CallApplier calls;
   private final DataLossApplier losses;
+  private final LocalEffectApplier localEffects;
 
   UpdateApplier(
       String clusterName,
@@ -55,7 +56,8 @@ final class UpdateApplier {
       TaskApplier tasks,
       SignalApplier signals,
       CallApplier calls,
-      DataLossApplier losses) {
+      DataLossApplier losses,
+      LocalEffectApplier localEffects) {
     this.clusterName = clusterName;
     this.state = state;
     this.observer = observer;
@@ -64,6 +66,7 @@ final class UpdateApplier {
     this.signals = signals;
     this.calls = calls;
     this.losses = losses;
+    this.localEffects = localEffects;
   }
 
   CommandResult applyUpdate(UpdateTask command) {
@@ -76,7 +79,8 @@ final class UpdateApplier {
     if (!task.isCurrentExecution(execution)) {
       return rejectExecution(task, execution);
     }
-    if (update.getFirstStepIndex() != task.getProgress().getStepCount()) {
+    if (update.getFirstStepIndex() != task.getProgress().getStepCount()
+        || (update.hasLocalReport() && !localEffects.applyReport(task, update.getLocalReport()))) {
       steps.invalidateExecution(task);
       return CommandResults.STALE;
     }
@@ -139,7 +143,7 @@ final class UpdateApplier {
       return "The task would exceed the limit of " + LabelRules.MAX_LABEL_COUNT + " labels.";
     }
     boolean usesReserve = usesCompensationReserve(task);
-    int maxStepCount = usesReserve ? Limits.MAX_COMPENSATING_STEP_COUNT : Limits.MAX_STEP_COUNT;
+    int maxStepCount = getMaxStepCount(usesReserve);
     if (update.getFirstStepIndex() + update.getStepsCount() > maxStepCount) {
       return "The task would exceed the limit of " + maxStepCount + " steps.";
     }
@@ -154,6 +158,10 @@ final class UpdateApplier {
     return null;
   }
 
+  private static int getMaxStepCount(boolean usesReserve) {
+    return usesReserve ? Limits.MAX_COMPENSATING_STEP_COUNT : Limits.MAX_STEP_COUNT;
+  }
+
   private boolean usesCompensationReserve(Task task) {
     return task.getProgress().getCompensating() && !state.isFormat3();
   }
@@ -164,10 +172,12 @@ final class UpdateApplier {
     StepDefinition step =
         update.getStepsCount() == 1 ? update.getSteps(0) : command.getRefusedCompensation();
     int stepIndex = update.getFirstStepIndex();
-    if (!usesCompensationReserve(task)
+    // A scope compensates while its task runs, and then has no reserve.
+    boolean usesReserve = usesCompensationReserve(task);
+    if (!(usesReserve || (command.getIsRefusal() && !state.isBeforeFormat7()))
         || !step.getCompensation()
         || step.getKind() != STEP_KIND_EFFECT
-        || stepIndex >= Limits.MAX_COMPENSATING_STEP_COUNT) {
+        || stepIndex >= getMaxStepCount(usesReserve)) {
       tasks.stopAfterRefusal(task, refusal);
       return;
     }
@@ -219,6 +229,10 @@ final class UpdateApplier {
         StepScheduled.newBuilder().setStepIndex(stepIndex).setDefinition(definition);
     if (definition.getKind() == STEP_KIND_LOCAL) {
       scheduled.getDefinitionBuilder().clearLocalValue();
+    } else if (definition.getLocal()) {
+      scheduled.setEffectKey(
+          EffectKeys.deriveLocalKey(
+              task.getId(), task.getInstance(), task.getStartedAtMillis(), definition));
     } else if (definition.getKind() == STEP_KIND_EFFECT) {
       scheduled.setEffectKey(
           EffectKeys.deriveKey(
@@ -244,6 +258,9 @@ final class UpdateApplier {
   private @Nullable StepResult takeImmediateResult(Task task, StepDefinition definition) {
     if (definition.getKind() == STEP_KIND_LOCAL) {
       return StepRules.buildLocalResult(definition);
+    }
+    if (isInterrupted(task, definition) && definition.getLocal()) {
+      return StepTransitions.buildInterruptedResult(INTERRUPTION_TASK_STOPPING);
     }
     if (isInterrupted(task, definition) && !losses.mayHaveSent(task, definition.getKind())) {
       return StepTransitions.buildInterruptedResult(INTERRUPTION_TASK_STOPPING);
@@ -288,6 +305,10 @@ final class UpdateApplier {
           .setScheduledSequence(sequence)
           .setCalendarOffsetMillis(state.getCalendarOffsetMillis())
           .setRequestBytes(InputBodies.computeRestoredBytes(definition.getRequest()));
+      if (definition.getLocal()) {
+        localEffects.openEffect(task, definition, record);
+        return;
+      }
       String method = definition.getRequest().getMethod();
       if (!method.equals("POST") && !state.isBeforeFormat7()) {
         record.setMethod(method);

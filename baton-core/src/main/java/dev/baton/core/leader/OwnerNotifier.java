@@ -1,5 +1,6 @@
 package dev.baton.core.leader;
 
+import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
 import static dev.baton.protocol.StepKind.STEP_KIND_LOCAL;
 
 import dev.baton.core.port.WorkerSession;
@@ -8,6 +9,7 @@ import dev.baton.core.state.OwnershipGroup;
 import dev.baton.core.state.Task;
 import dev.baton.protocol.EpochsRevoked;
 import dev.baton.protocol.ExecutionId;
+import dev.baton.protocol.LocalPermit;
 import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.StepCompleted;
 import dev.baton.protocol.StepKind;
@@ -110,7 +112,10 @@ final class OwnerNotifier {
     if (!task.isActive()) {
       return;
     }
-    boolean hasResult = kind == STEP_KIND_LOCAL;
+    // Only the worker gives an effect a value.
+    boolean hasResult =
+        kind == STEP_KIND_LOCAL
+            || (kind == STEP_KIND_EFFECT && !completion.getResult().getValue().isEmpty());
     if (speculation != null && task.isCurrentExecution(speculation.execution())) {
       if (!speculation.result().equals(completion.getResult())) {
         return; // The speculative command will invalidate the execution.
@@ -123,6 +128,21 @@ final class OwnerNotifier {
         hasResult
             ? notification.setConfirmedStepIndex(completion.getStepIndex())
             : notification.setCompleted(completion));
+  }
+
+  void announcePermit(OpenStep step, boolean isGranted) {
+    sendNotification(
+        step.getTask(),
+        TaskNotification.newBuilder()
+            .setLocalPermit(
+                LocalPermit.newBuilder().setStepIndex(step.getIndex()).setGranted(isGranted)));
+  }
+
+  void announceDeferral(OpenStep step) {
+    if (step.getTask().isActive()) {
+      sendNotification(
+          step.getTask(), TaskNotification.newBuilder().setDeferredStepIndex(step.getIndex()));
+    }
   }
 
   private void sendNotification(Task task, TaskNotification.Builder notification) {

@@ -277,6 +277,16 @@ public final class ShardLeader implements ApplyObserver {
   }
 
   @Override
+  public void onLocalPermit(OpenStep step, boolean isGranted) {
+    owners.announcePermit(step, isGranted);
+  }
+
+  @Override
+  public void onCompensationDeferred(OpenStep step) {
+    owners.announceDeferral(step);
+  }
+
+  @Override
   public void onCallWaiting(OpenStep step) {
     reconciliation.scheduleCall(step);
   }

@@ -20,6 +20,7 @@ import dev.baton.protocol.InputBodies;
 import dev.baton.protocol.Limits;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepDefinition;
+import dev.baton.protocol.StepRules;
 import dev.baton.protocol.TaskUpdate;
 import dev.baton.protocol.UpdateTask;
 import java.util.ArrayList;
@@ -63,8 +64,13 @@ final class UpdateProposer {
       context.environment().metrics().recordFencedUpdate();
       return;
     }
-    loads.removeTask(task);
-    String error = UpdateValidator.findError(task.getHeader(), update, context.getGateway());
+    if (!StepRules.requestsLocalPermit(update)) {
+      loads.removeTask(task);
+    }
+    String error =
+        task.getProgress().getHasSkippedCompensation() && ignoresSkips(session)
+            ? "The worker's SDK is too old for a task with a skipped compensation."
+            : UpdateValidator.findError(task.getHeader(), update, context.getGateway());
     if (error != null) {
       proposeSuspension(task, update, error);
       return;
@@ -95,6 +101,11 @@ final class UpdateProposer {
             });
   }
 
+  /** A worker of protocol 3 would take a skip for a retry, and send the compensation again. */
+  private static boolean ignoresSkips(WorkerSession session) {
+    return session.getHello().getFormatVersion() == 3;
+  }
+
   /**
    * A worker of 866e7f8 reports a failure with the recorded reason whenever code returns after a
    * decision to compensate, also if the server made that decision because of a cancellation.
@@ -114,6 +125,7 @@ final class UpdateProposer {
   private @Nullable ProposedPermit tryReservePermit(Task task, int stepIndex, StepDefinition step) {
     String provider = step.getRequest().getProvider();
     if (!OpenStep.isCallKind(step.getKind())
+        || step.getLocal()
         || context.state().isProviderPaused(provider)
         || reconciliation.hasUnsentCalls(provider)) {
       return null;

@@ -14,6 +14,7 @@ import dev.baton.core.port.EffectGateway;
 import dev.baton.protocol.ByteRange;
 import dev.baton.protocol.LabelRules;
 import dev.baton.protocol.Limits;
+import dev.baton.protocol.LocalReport;
 import dev.baton.protocol.ProviderRequest;
 import dev.baton.protocol.ReplyHeaders;
 import dev.baton.protocol.StateChanged;
@@ -52,6 +53,12 @@ final class UpdateValidator {
         return error;
       }
     }
+    if (update.hasLocalReport()) {
+      String error = findReportError(update.getLocalReport());
+      if (error != null) {
+        return error;
+      }
+    }
     if (!update.hasStateChange()) {
       return null;
     }
@@ -65,6 +72,11 @@ final class UpdateValidator {
 
   private static @Nullable String findStepError(
       TaskHeader task, StepDefinition step, EffectGateway gateway) {
+    if (step.getLocal()) {
+      return step.getKind() == STEP_KIND_EFFECT && !step.hasRequest() && !step.hasDurationMillis()
+          ? null
+          : "Only an effect without a request and a timeout can be local.";
+    }
     return switch (step.getKind()) {
       case STEP_KIND_EFFECT, STEP_KIND_QUERY -> {
         String error = findSizeError("The request body", step.getRequest().getBody());
@@ -84,6 +96,12 @@ final class UpdateValidator {
       case STEP_KIND_UNSPECIFIED, UNRECOGNIZED ->
           "This server does not know kind=" + step.getKindValue() + ".";
     };
+  }
+
+  private static @Nullable String findReportError(LocalReport report) {
+    return report.getUnresolvedReasonBytes().size() > Limits.MAX_NAME_BYTES
+        ? "unresolved_reason exceeds the limit of " + Limits.MAX_NAME_BYTES + " bytes."
+        : findSizeError("The result of a local step", report.getResult().getValue());
   }
 
   private static boolean hasValidRange(TaskHeader task, ProviderRequest request) {

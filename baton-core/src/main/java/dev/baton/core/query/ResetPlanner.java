@@ -15,6 +15,7 @@ import dev.baton.protocol.ResetPlan;
 import dev.baton.protocol.StepCompleted;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepKind;
+import dev.baton.protocol.StepRules;
 import dev.baton.protocol.StepsDiscarded;
 import dev.baton.protocol.TaskSummary;
 import java.util.Map;
@@ -63,7 +64,12 @@ public final class ResetPlanner {
         StepDefinition definition = event.getStepScheduled().getDefinition();
         stepsByIndex.put(
             event.getStepScheduled().getStepIndex(),
-            new Step(definition.getName(), definition.getKind(), definition.getCompensable()));
+            new Step(
+                definition.getName(),
+                definition.getCompensation()
+                    ? STEP_KIND_EFFECT
+                    : StepRules.getPublicKind(definition),
+                definition.getCompensable()));
       }
       case STEP_COMPLETED -> addCompletion(event.getStepCompleted());
       case STEPS_DISCARDED -> addReset(event.getStepsDiscarded());

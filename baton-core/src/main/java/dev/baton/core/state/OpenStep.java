@@ -74,8 +74,9 @@ public final class OpenStep extends IntrusiveSet.Element {
     return task.buildStepId(getIndex());
   }
 
+  /** Returns whether a gateway sends this step. */
   public boolean isCall() {
-    return isCallKind(record.getKind());
+    return isCallKind(record.getKind()) && !record.getLocal();
   }
 
   public boolean hasOpenPermit() {
@@ -202,6 +203,9 @@ public final class OpenStep extends IntrusiveSet.Element {
   /** Returns when the step next needs a timer, or {@link Long#MAX_VALUE} for never. */
   public long getTimerMillis() {
     long dueAtMillis = record.hasDueAtMillis() ? record.getDueAtMillis() : Long.MAX_VALUE;
+    if (record.getDeferralAtMillis() != 0) {
+      dueAtMillis = Math.min(dueAtMillis, record.getDeferralAtMillis());
+    }
     boolean awaitsListing =
         record.getKind() == STEP_KIND_EFFECT
             && !hasOpenPermit()

@@ -50,7 +50,7 @@ final class SocketSession implements WebSocket.Listener, AutoCloseable {
   /** Writes frames until the connection ends, and returns the cause. */
   String runWriter(WebSocket socket) throws ExecutionException, InterruptedException {
     while (isAlive()) {
-      byte[] frame = outbox.takeFrame(IDLE_CHECK_INTERVAL);
+      byte[] frame = outbox.takeFrame(computeCheckDelay());
       ByteBuffer ping = probe.takePing();
       if (ping != null) {
         awaitWrite(socket.sendPing(ping));
@@ -135,7 +135,7 @@ final class SocketSession implements WebSocket.Listener, AutoCloseable {
       throws ExecutionException, InterruptedException {
     while (isAlive()) {
       try {
-        write.get(IDLE_CHECK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+        write.get(computeCheckDelay().toNanos(), TimeUnit.NANOSECONDS);
         return;
       } catch (TimeoutException e) {
         // The socket buffer is full. Only the idle timeout decides that the server is lost.
@@ -148,7 +148,22 @@ final class SocketSession implements WebSocket.Listener, AutoCloseable {
     outbox.wakeWriter();
   }
 
+  /** The server's lease lasts for half of the idle timeout. */
+  private long computeRemainingLeaseNanos() {
+    return receivedAtNanos + idleTimeout.toNanos() / 2 - System.nanoTime();
+  }
+
+  private Duration computeCheckDelay() {
+    long leaseNanos = computeRemainingLeaseNanos();
+    return leaseNanos > 0 && leaseNanos < IDLE_CHECK_INTERVAL.toNanos()
+        ? Duration.ofNanos(leaseNanos)
+        : IDLE_CHECK_INTERVAL;
+  }
+
   private boolean isAlive() {
+    if (computeRemainingLeaseNanos() <= 0) {
+      runtimeSession.interruptLocalCode();
+    }
     if (idleTimeout.toNanos() < System.nanoTime() - receivedAtNanos) {
       reportClose("nothing received for " + idleTimeout.toMillis() + " ms");
     }

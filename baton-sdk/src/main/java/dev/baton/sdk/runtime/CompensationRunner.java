@@ -1,5 +1,7 @@
 package dev.baton.sdk.runtime;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Sets;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepKind;
@@ -8,119 +10,225 @@ import dev.baton.sdk.EffectRequest;
 import dev.baton.sdk.LocalStep;
 import dev.baton.sdk.StepRequest;
 import dev.baton.sdk.runtime.CompensationStack.Compensation;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
-import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the compensations of a task's successful steps, one at a time and latest first.
+ * Runs the compensations of successful steps, one at a time and latest first. One that fails, or
+ * that the server defers for its unknown outcome, does not hold the others.
  *
- * <p>One that the provider does not apply defers the rest to an operator's retry. One whose request
- * cannot be built or sent does not, because no retry could correct it in a plan.
+ * <p>Invariant: a compensation gets a new attempt only if each earlier one has had no effect, and
+ * an operator has retried the task since.
  */
 final class CompensationRunner {
   private static final Logger logger = LoggerFactory.getLogger(CompensationRunner.class);
 
-  private final StepScheduler scheduler;
+  /** A compensation that a scope or the task's failure has asked for. */
+  private static final class Run {
+    final Compensation compensation;
+    final String effectName;
+    @Nullable Step attempt;
 
-  private final LocalStepRunner localSteps;
-  private final RecordedCompensations recorded;
-  private final List<Compensation> compensations;
-  private final Set<String> effectNames;
-  private final Set<String> firstAttemptNames;
-  private final List<String> failures = new ArrayList<>();
+    /** Whether the function has returned. If it has returned null, so is {@link #request}. */
+    boolean isBuilt;
 
-  CompensationRunner(
-      StepScheduler scheduler,
-      LocalStepRunner localSteps,
-      RecordedCompensations recorded,
-      List<Compensation> compensations) {
+    @Nullable StepRequest request;
+    @Nullable String failure;
 
-    this.scheduler = scheduler;
-    this.localSteps = localSteps;
-    this.recorded = recorded;
-    this.compensations = compensations;
-    effectNames =
-        compensations.stream()
-            .map(compensation -> compensation.effect().getName())
-            .collect(Collectors.toSet());
-    firstAttemptNames =
-        effectNames.stream()
-            .map(name -> StepRules.deriveCompensationName(name, 1))
-            .collect(Collectors.toSet());
+    /** Whether this execution has done all that it may do to send it. */
+    boolean isStarted;
+
+    Run(Compensation compensation, List<Step> attempts) {
+      this.compensation = compensation;
+      effectName = compensation.getEffect().getName();
+      attempt = attempts.isEmpty() ? null : attempts.getLast();
+    }
   }
 
-  /** Returns a description of each compensation that failed. */
-  List<String> runCompensations() {
-    for (String name : Sets.difference(recorded.getEffectNames(), effectNames)) {
+  private final StepScheduler scheduler;
+  private final LocalStepRunner localSteps;
+  private final RecordedHistory history;
+  private final RecordedCompensations recorded;
+  private final Map<String, Run> runsByEffectName = new LinkedHashMap<>();
+  private final Set<String> firstAttemptNames = new HashSet<>();
+
+  CompensationRunner(StepScheduler scheduler, LocalStepRunner localSteps, RecordedHistory history) {
+    this.scheduler = scheduler;
+    this.localSteps = localSteps;
+    this.history = history;
+    recorded = history.getCompensations();
+    for (Step attempt : recorded.listAllAttempts()) {
+      scheduler.reserveStepName(attempt.getName());
+    }
+  }
+
+  /**
+   * Returns whether all compensations of {@code scope} have succeeded, and journals that as {@code
+   * stepName}. The replay of a journaled call sends nothing, and leaves any retry to the task's
+   * end.
+   */
+  boolean compensateScope(StepScope scope, String stepName) {
+    scheduler.awaitAll(scope.listDecisiveSteps());
+    boolean isReplayed = history.hasStep(stepName) || scheduler.isLimitedToRecordedSteps();
+    List<Run> runs = listRuns(scope.getCompensations());
+    for (Run run : runs) {
+      if (!runsByEffectName.containsKey(run.effectName)) {
+        runsByEffectName.put(run.effectName, run);
+        if (isReplayed) {
+          replayFunction(run);
+        } else {
+          startRun(run);
+        }
+      }
+    }
+    return scheduler.recordValue(
+        stepName, Boolean.class, () -> runs.stream().allMatch(this::isDone));
+  }
+
+  /**
+   * Runs {@code compensations} and the rest of those that scopes have asked for, and waits for all
+   * outcomes. Returns the cause of each failure by the name of the step that is not reversed.
+   */
+  Map<String, String> finishCompensations(List<Compensation> compensations) {
+    Set<String> knownNames = new HashSet<>(runsByEffectName.keySet());
+    compensations.forEach(compensation -> knownNames.add(compensation.getEffect().getName()));
+    for (String name : Sets.difference(recorded.getEffectNames(), knownNames)) {
       throw scheduler.suspendAfterMismatch(
           "the code lacks the recorded compensation of step \"%s\"".formatted(name));
     }
-    List<Step> recordedAttempts = recorded.listAllAttempts();
-    for (Step attempt : recordedAttempts) {
-      scheduler.reserveStepName(attempt.getName());
-    }
-    scheduler.awaitAll(recordedAttempts);
-    Set<String> supersededNames = new HashSet<>();
-    for (Compensation compensation : compensations.reversed()) {
-      Step effect = compensation.effect();
-      if (effect.hasSucceeded()) {
-        supersededNames.addAll(compensation.supersededNames());
-        if (!supersededNames.contains(effect.getName()) && !runCompensation(compensation)) {
-          break;
-        }
+    listRuns(compensations).forEach(run -> runsByEffectName.putIfAbsent(run.effectName, run));
+    runsByEffectName.values().forEach(this::startRun);
+    Queue<Step> attempts = new ArrayDeque<>();
+    runsByEffectName.values().stream()
+        .map(run -> run.attempt)
+        .filter(Objects::nonNull)
+        .forEach(attempts::add);
+    attempts.addAll(recorded.listAllAttempts());
+    attempts.forEach(attempt -> localSteps.awaitCondition(attempt::isCompleted));
+    Map<String, String> failures = new LinkedHashMap<>();
+    for (Run run : runsByEffectName.values()) {
+      if (!isDone(run)) {
+        failures.put(run.effectName, describeFailure(run));
       }
     }
     return failures;
   }
 
-  /** Returns false if the remaining compensations must wait for a retry. */
-  private boolean runCompensation(Compensation compensation) {
-    String effectName = compensation.effect().getName();
-    List<Step> attempts = recorded.getAttempts(effectName);
-    boolean hasSucceeded = attempts.stream().anyMatch(Step::hasSucceeded);
-    if (hasSucceeded || !recorded.allowsAttempt(effectName)) {
-      replayFunction(compensation);
-      return hasSucceeded || checkAttempt(attempts.getLast());
+  private static boolean needsCompensation(Compensation compensation) {
+    return compensation.getEffect().hasSucceeded()
+        && compensation.getSupersedingSteps().stream().noneMatch(Step::hasSucceeded);
+  }
+
+  /** Returns the runs of the compensations that are needed, latest first. */
+  private List<Run> listRuns(List<Compensation> compensations) {
+    for (Compensation compensation : compensations) {
+      firstAttemptNames.add(
+          StepRules.deriveCompensationName(compensation.getEffect().getName(), 1));
     }
-    // A retried effect has a new key, which is safe because its last attempt had no effect.
-    Step attempt;
+    return compensations.reversed().stream()
+        .filter(CompensationRunner::needsCompensation)
+        .map(
+            compensation -> {
+              String name = compensation.getEffect().getName();
+              Run run = runsByEffectName.get(name);
+              return run != null ? run : new Run(compensation, recorded.getAttempts(name));
+            })
+        .toList();
+  }
+
+  private boolean isDone(Run run) {
+    return recorded.isSkipped(run.effectName)
+        || (run.attempt != null && run.attempt.hasSucceeded())
+        || (run.isBuilt && run.request == null && allowsAttempt(run));
+  }
+
+  private boolean allowsAttempt(Run run) {
+    return recorded.allowsAttempt(run.effectName)
+        && !recorded.isSkipped(run.effectName)
+        && recorded.getAttempts(run.effectName).stream()
+            .allMatch(attempt -> attempt.isCompleted() && !attempt.hasSucceeded());
+  }
+
+  /** Returns once the next compensation may start. */
+  private void startRun(Run run) {
+    if (run.isStarted) {
+      return;
+    }
+    run.isStarted = true;
+    if (allowsAttempt(run)) {
+      buildAndSend(run);
+    } else {
+      replayFunction(run);
+      resumeLocalAttempts(run);
+    }
+    Step attempt = run.attempt;
+    if (attempt != null) {
+      localSteps.awaitCondition(() -> attempt.isCompleted() || attempt.isDeferred());
+    }
+  }
+
+  /** A retried effect has a new key, which is safe because its last attempt had no effect. */
+  private void buildAndSend(Run run) {
     try {
-      StepRequest request = scheduler.buildCompensation(compensation, /* isRequestNeeded= */ true);
-      if (request == null) {
-        return true;
+      if (!run.isBuilt) {
+        run.request = scheduler.buildCompensation(run.compensation, /* isRequestNeeded= */ true);
+        run.isBuilt = true;
       }
-      attempt = startAttempt(effectName, attempts.size() + 1, request);
+      if (run.request != null) {
+        run.attempt = startAttempt(run.effectName, run.request);
+      }
     } catch (RuntimeException e) {
       logger.warn(
           "Cannot build the compensation of step {} in task {}",
-          Suspensions.quoteText(effectName),
+          Suspensions.quoteText(run.effectName),
           Suspensions.quoteText(scheduler.getExecution().getId().getTaskId()),
           RedactedException.copyException(e));
-      failures.add(
-          "Cannot build the compensation of step \"%s\": %s"
-              .formatted(effectName, RedactedException.describeException(e)));
-      return true;
+      run.failure = describeBuildFailure(run, e);
     }
-    scheduler.awaitResult(attempt);
-    return checkAttempt(attempt);
   }
 
-  private boolean checkAttempt(Step attempt) {
-    if (attempt.hasSucceeded()) {
-      return true;
+  private void resumeLocalAttempts(Run run) {
+    Step attempt = run.attempt;
+    if (attempt != null
+        && attempt.getLocalEffect() != null
+        && run.request instanceof LocalStep<?> request) {
+      localSteps.resumeCompensation(
+          linkAttempt(StepDefinitions.createLocalEffect(attempt.getName()), run.effectName),
+          attempt,
+          request);
     }
-    String refusal = attempt.getResult().getRefusal();
-    failures.add(refusal.isEmpty() ? ScheduledStep.createFailure(attempt).getMessage() : refusal);
-    return !refusal.isEmpty();
   }
 
-  private Step startAttempt(String effectName, int attemptNumber, StepRequest request) {
-    String name = reserveAttemptName(effectName, attemptNumber);
+  private static String describeFailure(Run run) {
+    if (run.failure != null) {
+      return run.failure;
+    }
+    if (run.attempt == null) {
+      return "The compensation of step \"%s\" awaits a retry".formatted(run.effectName);
+    }
+    String refusal = run.attempt.getResult().getRefusal();
+    return refusal.isEmpty()
+        ? requireNonNull(ScheduledStep.createFailure(run.attempt).getMessage())
+        : refusal;
+  }
+
+  private static String describeBuildFailure(Run run, RuntimeException failure) {
+    return "Cannot build the compensation of step \"%s\": %s"
+        .formatted(run.effectName, RedactedException.describeException(failure));
+  }
+
+  private Step startAttempt(String effectName, StepRequest request) {
+    scheduler.requireNoRecordedStep("compensated step \"" + effectName + "\"");
+    String name = reserveAttemptName(effectName, recorded.getAttempts(effectName).size() + 1);
     return switch (request) {
       case EffectRequest<?> call ->
           scheduler
@@ -130,8 +238,8 @@ final class CompensationRunner {
                       StepDefinitions.createCall(name, StepKind.STEP_KIND_EFFECT, call),
                       effectName));
       case LocalStep<?> localStep ->
-          localSteps.runCompensation(
-              linkAttempt(StepDefinitions.createLocalStep(name), effectName), localStep);
+          localSteps.startCompensation(
+              linkAttempt(StepDefinitions.createLocalEffect(name), effectName), localStep);
     };
   }
 
@@ -150,14 +258,18 @@ final class CompensationRunner {
   }
 
   /**
-   * Each execution calls each function once, so that later ones see the same state. The request is
-   * not compared, so that a fix of a declined request can be deployed.
+   * Each execution calls each function until it has returned once, so that later ones see the same
+   * state. The request is not compared, so that a fix of a declined request can be deployed.
    */
-  private void replayFunction(Compensation compensation) {
+  private void replayFunction(Run run) {
+    if (run.isBuilt) {
+      return;
+    }
     try {
-      var unused = scheduler.buildCompensation(compensation, /* isRequestNeeded= */ false);
+      run.request = scheduler.buildCompensation(run.compensation, /* isRequestNeeded= */ false);
+      run.isBuilt = true;
     } catch (RuntimeException | UnrecordedStepError e) {
-      // The recorded attempt stands.
+      // The recorded attempt or failure stands.
     }
   }
 }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.LocalReport;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.TaskNotification;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -52,6 +54,8 @@ final class Execution {
   private long retainedBytes;
   private int unwindCount;
   private boolean isEvicted;
+  private boolean awaitsPermit;
+  private boolean isRunningLocalCode;
 
   Execution(TaskNotification notification, RuntimeSession session, RuntimeActivity activity) {
     id = notification.getExecution();
@@ -171,6 +175,9 @@ final class Execution {
     ended = true;
     activity.isolationQueue.releaseExecution(this);
     thread.cancelWait();
+    if (isRunningLocalCode) {
+      requireNonNull(getThread()).interrupt();
+    }
   }
 
   boolean isBlockedBefore(long timeNanos) {
@@ -183,7 +190,7 @@ final class Execution {
   }
 
   synchronized boolean discardIfBlockedBefore(long timeNanos) {
-    boolean isIdle = isBlockedBefore(timeNanos) && steps.isCommitted();
+    boolean isIdle = isBlockedBefore(timeNanos) && steps.isCommitted() && !awaitsPermit;
     if (isIdle) {
       isEvicted = true;
       discard();
@@ -217,13 +224,59 @@ final class Execution {
     updates.putLabel(steps.getStepCount(), key, value);
   }
 
-  synchronized void flushSteps() {
+  /** A result is sent at once, so that no later failure of the code or the worker loses it. */
+  synchronized void reportLocalEffect(Step step, LocalReport report) {
     checkNotEnded();
-    updates.flush();
+    requireNonNull(step.getLocalEffect()).isPermitted = null;
+    updates.addLocalReport(steps.getStepCount(), report);
+    restartCodeTimeout();
+    if (report.hasResult()) {
+      steps.completeUncommitted(report.getStepIndex(), report.getResult());
+      updates.flush();
+    }
   }
 
-  synchronized boolean hasCompletedStep() {
-    return steps.getCompletedCount() > 0;
+  /**
+   * Sends the request for an attempt of {@code step}, and returns whether it may run. The permit
+   * follows the commit of every earlier result. A suspect of a crash keeps its isolation meanwhile.
+   */
+  boolean awaitPermit(Step step) {
+    LocalEffect effect = requireNonNull(step.getLocalEffect());
+    BooleanSupplier isAnswered = () -> effect.isPermitted != null || step.isCompleted();
+    synchronized (this) {
+      checkNotEnded();
+      updates.flush();
+      awaitsPermit = true;
+      if (!isAnswered.getAsBoolean()) {
+        thread.markBlocked(isAnswered);
+      }
+    }
+    parkUntilResumed();
+    synchronized (this) {
+      awaitsPermit = false;
+    }
+    return !step.isCompleted() && requireNonNull(effect.isPermitted);
+  }
+
+  /** Calls {@code code}, which the end of this execution interrupts. */
+  @Nullable Object callInterruptibly(Callable<?> code) throws Exception {
+    setRunningLocalCode(true);
+    try {
+      return code.call();
+    } finally {
+      setRunningLocalCode(false);
+    }
+  }
+
+  synchronized boolean isRunningLocalCode() {
+    return isRunningLocalCode;
+  }
+
+  private synchronized void setRunningLocalCode(boolean isRunning) {
+    if (isRunning) {
+      checkNotEnded();
+    }
+    isRunningLocalCode = isRunning;
   }
 
   synchronized void reportCompensating(String reason) {

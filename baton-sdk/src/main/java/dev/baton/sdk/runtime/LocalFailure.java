@@ -23,7 +23,6 @@ record LocalFailure(
   }
 
   LocalStepFailedException createException(String stepName) {
-    return new LocalStepFailedException(
-        stepName, type, message, new LocalAttempt(idempotencyKey, attempt));
+    return new LocalStepFailedException(stepName, type, message, idempotencyKey, attempt);
   }
 }

@@ -1,217 +1,107 @@
 package dev.baton.sdk.runtime;
 
-import dev.baton.protocol.EffectKeys;
-import dev.baton.protocol.ExecutionId;
-import dev.baton.protocol.Messages;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.baton.protocol.StepDefinition;
-import dev.baton.protocol.StepId;
-import dev.baton.protocol.StepKind;
-import dev.baton.protocol.StepRules;
-import dev.baton.sdk.LocalAttempt;
 import dev.baton.sdk.LocalStep;
-import dev.baton.sdk.RetryPolicy;
-import dev.baton.sdk.TaskFailedException;
-import java.time.Duration;
-import java.util.Objects;
-import java.util.SplittableRandom;
-import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import dev.baton.sdk.TaskCancelledException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
-/**
- * Runs the attempts of local steps. Each attempt that is retried is journaled as two steps, its
- * failure and its backoff, and only the last attempt under the step's own name. So a replay follows
- * the history, whatever the current retry policy is.
- */
+/** Schedules the local effects of one execution, and gives them the task's thread. */
 final class LocalStepRunner {
-  private static final String START_MARKER_NAME = "baton:start";
-  private static final Logger logger = LoggerFactory.getLogger(LocalStepRunner.class);
-  private static final double MAX_JITTER_FRACTION = 0.2;
-
   private final StepScheduler scheduler;
   private final Execution execution;
-  private final RecordedHistory history;
 
-  LocalStepRunner(StepScheduler scheduler, RecordedHistory history) {
+  /** The compensations that have a further attempt or status query ahead. */
+  private final List<LocalEffectRun> compensationRuns = new ArrayList<>(0);
+
+  LocalStepRunner(StepScheduler scheduler) {
     this.scheduler = scheduler;
     execution = scheduler.getExecution();
-    this.history = history;
   }
 
-  /** Returns whether no code has requested the step, so that a replay must ignore it. */
-  static boolean isStartMarker(StepDefinition definition) {
-    // No local step of task code is uninterruptible, whatever its name.
-    return definition.getUninterruptible()
-        && definition.getKind() == StepKind.STEP_KIND_LOCAL
-        && definition.getName().equals(START_MARKER_NAME);
-  }
-
-  /** Returns the completed step, which may be a recorded one. */
-  Step runStep(StepDefinition definition, LocalStep<?> request) {
-    int attemptNumber = replayRetries(definition, request.getRetryPolicy());
+  /**
+   * Returns a step that has completed, or that only an operator can complete. {@code listener}
+   * receives it before anything can interrupt this method.
+   *
+   * @throws TaskCancelledException if the task stops and nothing depends on the unknown outcome
+   */
+  Step runStep(
+      StepDefinition definition,
+      LocalStep<?> request,
+      boolean suspendsOnFailure,
+      Consumer<Step> listener) {
     Step recordedStep = scheduler.matchRecordedStep(definition);
-    return recordedStep != null ? recordedStep : runAttempts(definition, request, attemptNumber);
-  }
-
-  /** As {@link #runStep}, for a step that is not recorded and whose name is reserved. */
-  Step runCompensation(StepDefinition definition, LocalStep<?> request) {
-    return runAttempts(definition, request, replayRetries(definition, request.getRetryPolicy()));
-  }
-
-  /** For code that receives no idempotency key, and so is not repeated after an exception. */
-  @Nullable Object callWithoutRetries(String stepName, Callable<?> code) throws Exception {
-    prepareAttempt();
-    try {
-      return scheduler.callLocalCode(stepName, code);
-    } catch (Throwable e) {
-      execution.getMetrics().failedLocalAttemptCount.increment();
-      execution.getMetrics().failedLocalStepCount.increment();
-      throw e;
+    if (recordedStep == null) {
+      scheduler.requireOwnership();
     }
-  }
-
-  /** Returns the number of the first attempt that the history does not record as retried. */
-  private int replayRetries(StepDefinition definition, RetryPolicy policy) {
-    int number = 1;
-    for (; history.hasStep(deriveAttemptName(definition.getName(), number)); number++) {
-      scheduler.scheduleStep(createRetriedAttempt(definition.getName(), number).build());
-      awaitBackoff(definition, policy, number);
+    Step step = recordedStep != null ? recordedStep : execution.addStep(definition);
+    listener.accept(step);
+    LocalEffect effect = step.getLocalEffect();
+    if (effect != null && effect.isAbandoned()) {
+      throw detachStep(step);
     }
-    return number;
-  }
-
-  private Step runAttempts(StepDefinition definition, LocalStep<?> request, int firstNumber) {
-    if (definition.getCompensable() && !execution.hasCompletedStep()) {
-      // A server cancels a task without steps at once, and this step would not be compensated.
-      execution.addStep(
-          StepDefinitions.createLocalStep(START_MARKER_NAME).setUninterruptible(true).build());
+    if (step.isCompleted()) {
+      return step;
     }
-    for (int number = firstNumber; ; number++) {
-      Step step = runAttempt(definition, request, new LocalAttempt(deriveKey(definition), number));
-      if (step != null) {
-        return step;
-      }
-      awaitBackoff(definition, request.getRetryPolicy(), number);
+    if (scheduler.isLimitedToRecordedSteps()) {
+      step.detach();
+      throw new UnrecordedStepError();
     }
-  }
-
-  /** An attempt that threw may have had its effect, so a cancellation waits for the outcome. */
-  private void awaitBackoff(StepDefinition definition, RetryPolicy policy, int attemptNumber) {
-    StepDefinition.Builder backoff =
-        StepDefinitions.createStep(
-            deriveBackoffName(definition.getName(), attemptNumber),
-            StepKind.STEP_KIND_SLEEP,
-            computeDelay(policy, deriveKey(definition), attemptNumber));
-    scheduler.awaitResult(scheduler.scheduleStep(backoff.setUninterruptible(true).build()));
-  }
-
-  /** Returns once the earlier results are committed and this worker still owns the task. */
-  private void prepareAttempt() {
-    if (Messages.isSample(execution.getId())) {
-      execution.discard();
-      throw new ExecutionEndedError();
+    scheduler.requireNoRecordedStep("ran local step \"" + step.getName() + "\"");
+    var run = new LocalEffectRun(scheduler, definition, step, request, suspendsOnFailure);
+    if (recordedStep == null) {
+      run.runFirstAttempt();
     }
-    execution.awaitCommit();
-    execution.confirmSession();
-    execution.getMetrics().localAttemptCount.increment();
-  }
-
-  /** Returns null if the attempt has failed and is to be retried. */
-  private @Nullable Step runAttempt(
-      StepDefinition definition, LocalStep<?> request, LocalAttempt attempt) {
-    prepareAttempt();
-    String name = definition.getName();
-    Object result;
-    try {
-      result = scheduler.callLocalCode(name, () -> request.getCode().run(attempt));
-    } catch (Throwable e) {
-      execution.getMetrics().failedLocalAttemptCount.increment();
-      if (!(e instanceof Exception failure) || isDefect(failure) || execution.isEnded()) {
-        execution.getMetrics().failedLocalStepCount.increment();
-        throw scheduler.suspendAfterLocalFailure(name, e);
-      }
-      return recordFailure(definition, request.getRetryPolicy(), attempt, failure);
-    }
-    Step step = scheduler.addLocalStep(definition, request.getResultType(), () -> result);
-    if (definition.getCompensable()) {
-      // A suspension drops unsent steps, and only a recorded step can be compensated.
-      execution.flushSteps();
+    do {
+      scheduler.awaitCondition(() -> step.isCompleted() || run.isDue());
+    } while (!step.isCompleted() && run.advance());
+    if (run.isDenied() && !definition.getCompensable()) {
+      run.abandon();
+      throw detachStep(step);
     }
     return step;
   }
 
-  private @Nullable Step recordFailure(
-      StepDefinition definition, RetryPolicy policy, LocalAttempt attempt, Exception failure) {
-    String name = definition.getName();
-    boolean isRetried = attempt.number() < policy.maxAttempts() && isRetryable(failure, policy);
-    if (!isRetried) {
-      execution.getMetrics().failedLocalStepCount.increment();
+  /** Runs the first attempt. Any further ones run in {@link #awaitCondition}. */
+  Step startCompensation(StepDefinition definition, LocalStep<?> request) {
+    scheduler.requireOwnership();
+    Step step = execution.addStep(definition);
+    resumeCompensation(definition, step, request).runFirstAttempt();
+    return step;
+  }
+
+  /** Lets {@link #awaitCondition} continue the attempts of an open compensation. */
+  @CanIgnoreReturnValue
+  LocalEffectRun resumeCompensation(StepDefinition definition, Step step, LocalStep<?> request) {
+    var run =
+        new LocalEffectRun(scheduler, definition, step, request, /* suspendsOnFailure= */ false);
+    compensationRuns.add(run);
+    return run;
+  }
+
+  /** As {@link StepScheduler#awaitCondition}, and meanwhile retries the open compensations. */
+  void awaitCondition(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
+      compensationRuns.removeIf(LocalEffectRun::isCompleted);
+      List<LocalEffectRun> runs = List.copyOf(compensationRuns);
+      scheduler.awaitCondition(
+          () -> condition.getAsBoolean() || runs.stream().anyMatch(LocalEffectRun::isDue));
+      for (LocalEffectRun run : runs) {
+        if (run.isDue()) {
+          scheduler.requireNoRecordedStep("retried a compensation");
+          if (!run.advance()) {
+            compensationRuns.remove(run);
+          }
+        }
+      }
     }
-    logger.warn(
-        "Attempt {} of local step {} in task {} threw, and is {}",
-        attempt.number(),
-        Suspensions.quoteText(name),
-        Suspensions.quoteText(execution.getId().getTaskId()),
-        isRetried ? "retried" : "not retried",
-        RedactedException.copyException(failure));
-    StepDefinition failed =
-        (isRetried ? createRetriedAttempt(name, attempt.number()) : definition.toBuilder())
-            .setLocalFailure(true)
-            .setLocalValue(Payloads.encodeValue(LocalFailure.describeException(failure, attempt)))
-            .build();
-    if (isRetried) {
-      scheduler.scheduleStep(failed);
-      return null;
-    }
-    return execution.addStep(failed);
   }
 
-  /**
-   * Depends on names instead of the step's index, which retries change. All steps that compensate
-   * one step share a key, because a failed one may have had its effect.
-   */
-  private String deriveKey(StepDefinition definition) {
-    ExecutionId id = execution.getId();
-    return EffectKeys.deriveKey(
-        // No cluster has these names, so no effect has the same key.
-        definition.getCompensation() ? "\0compensation" : "\0local",
-        StepId.newBuilder().setTaskId(id.getTaskId()).setInstance(id.getInstance()).build(),
-        history.getStartedAtMillis(),
-        definition.getCompensation() ? definition.getCompensatedStepName() : definition.getName());
-  }
-
-  private static boolean isDefect(Exception failure) {
-    return failure instanceof NullPointerException
-        || failure instanceof ClassCastException
-        || failure instanceof IndexOutOfBoundsException;
-  }
-
-  private static boolean isRetryable(Exception failure, RetryPolicy policy) {
-    return !(failure instanceof TaskFailedException)
-        && policy.nonRetryableTypes().stream().noneMatch(type -> type.isInstance(failure));
-  }
-
-  /** The jitter depends on the key, so that tasks spread out and a test is reproducible. */
-  private static Duration computeDelay(RetryPolicy policy, String key, int attemptNumber) {
-    double millis =
-        Math.min(
-            Math.scalb((double) policy.initialDelay().toMillis(), attemptNumber - 1),
-            (double) policy.maxDelay().toMillis());
-    double jitter =
-        new SplittableRandom(Objects.hash(key, attemptNumber)).nextDouble(MAX_JITTER_FRACTION);
-    return Duration.ofMillis(Math.round(millis * (1 - jitter)));
-  }
-
-  private static StepDefinition.Builder createRetriedAttempt(String stepName, int number) {
-    return StepDefinitions.createLocalStep(deriveAttemptName(stepName, number));
-  }
-
-  private static String deriveAttemptName(String stepName, int number) {
-    return StepRules.deriveName("baton:attempt-" + number + ":", stepName, 1);
-  }
-
-  private static String deriveBackoffName(String stepName, int number) {
-    return StepRules.deriveName("baton:backoff-" + number + ":", stepName, 1);
+  private RuntimeException detachStep(Step step) {
+    step.detach();
+    return scheduler.recordFailure(new TaskCancelledException(step.getName()));
   }
 }

@@ -1,7 +1,9 @@
 package dev.baton.sdk.runtime;
 
+import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepRules;
+import dev.baton.protocol.TaskState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -20,8 +22,13 @@ final class RecordedCompensations {
   private final Map<String, List<Step>> attemptsByEffectName = new LinkedHashMap<>();
   private final Map<String, String> effectNamesByFirstAttemptName = new HashMap<>();
 
-  /** The effects whose latest attempt precedes no {@code compensation_failed} state. */
-  private final Set<String> unreportedEffectNames = new HashSet<>();
+  /** The effects whose compensation was attempted, or has failed, since the latest retry. */
+  private final Set<String> attemptedEffectNames = new HashSet<>();
+
+  private final Set<String> skippedEffectNames = new HashSet<>();
+
+  /** The task is in {@code compensation_failed}, and no skip is about to resume it. */
+  private boolean awaitsRetry;
 
   private final List<String> versionStepNames = new ArrayList<>();
 
@@ -48,18 +55,31 @@ final class RecordedCompensations {
             ? inferEffectName(definition.getName(), stepNames)
             : definition.getCompensatedStepName();
     attemptsByEffectName.computeIfAbsent(latestEffectName, unused -> new ArrayList<>()).add(step);
-    unreportedEffectNames.add(latestEffectName);
+    attemptedEffectNames.add(latestEffectName);
     versionCountsByEffectName.put(latestEffectName, versionStepNames.size());
   }
 
-  /** Called for a {@code compensation_failed} state, which only an operator's retry can follow. */
-  void markFailuresReported() {
-    unreportedEffectNames.clear();
+  /** A retry permits another attempt of each failed compensation, and a skip permits none. */
+  void applyStateChange(StateChanged change) {
+    if (awaitsRetry) {
+      attemptedEffectNames.clear();
+    }
+    awaitsRetry = change.getState() == TaskState.TASK_STATE_COMPENSATION_FAILED;
+    attemptedEffectNames.addAll(change.getUncompensatedStepNamesList());
+  }
+
+  void markSkipped(String effectName) {
+    skippedEffectNames.add(effectName);
+    awaitsRetry = false;
+  }
+
+  boolean isSkipped(String effectName) {
+    return skippedEffectNames.contains(effectName);
   }
 
   /** Returns whether an operator has retried the task since the effect's latest attempt, if any. */
   boolean allowsAttempt(String effectName) {
-    return !unreportedEffectNames.contains(effectName);
+    return !attemptedEffectNames.contains(effectName);
   }
 
   List<Step> getAttempts(String effectName) {

@@ -1,6 +1,7 @@
 package dev.baton.sdk.runtime;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.DiscardedSteps;
@@ -16,6 +17,7 @@ import dev.baton.sdk.legacy.SetOrder;
 import dev.baton.sdk.mapping.ValueMapping;
 import dev.baton.sdk.mapping.ValueReader;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +41,7 @@ final class RecordedHistory {
   private ByteString input;
   private long lastStepAtMillis;
   private @Nullable String compensationReason;
+  private @Nullable String suspensionReason;
   private @Nullable RecordedCompensations compensations;
   private TaskState stateAfterCompensations = TaskState.TASK_STATE_FAILED;
   private int mappingVersion = ValueMapping.VERSION;
@@ -52,6 +55,8 @@ final class RecordedHistory {
     startedAtMillis = events.getFirst().getTimeMillis();
     startLabelKeys = Set.copyOf(specification.getLabelsMap().keySet());
     input = specification.getInput();
+    // By step index. An operator's outcome can precede an effect's last auxiliary step.
+    Map<Integer, LocalEffect> localEffects = new HashMap<>();
     BitSet discardedIndexes = DiscardedSteps.findStepIndexes(events);
     for (HistoryEvent event : events) {
       switch (event.getKindCase()) {
@@ -67,10 +72,19 @@ final class RecordedHistory {
             legacyMapping = mappingVersion == 0 ? LegacyMapping.selectMapping(definition) : null;
           }
           Step step = steps.addRecordedStep(definition);
-          if (!discardedIndexes.get(stepIndex) && !LocalStepRunner.isStartMarker(definition)) {
+          if (step.getLocalEffect() != null) {
+            localEffects.put(stepIndex, step.getLocalEffect());
+          }
+          if (definition.hasLocalEffectIndex()) {
+            requireNonNull(localEffects.get(definition.getLocalEffectIndex()))
+                .recordAuxiliaryStep(definition, step);
+          } else if (!discardedIndexes.get(stepIndex)) {
             addStep(definition, step);
           }
         }
+        case EFFECT_PROGRESSED -> steps.applyProgress(event.getEffectProgressed());
+        case COMPENSATION_SKIPPED ->
+            getCompensations().markSkipped(event.getCompensationSkipped().getStepName());
         case STEP_COMPLETED ->
             steps.completeStep(
                 event.getStepCompleted().getStepIndex(), event.getStepCompleted().getResult());
@@ -134,6 +148,11 @@ final class RecordedHistory {
     return next != null && next.isRequired() ? next.step().getName() : null;
   }
 
+  /** Returns the reason of the task's latest suspension, if it has had one. */
+  @Nullable String getSuspensionReason() {
+    return suspensionReason;
+  }
+
   /** Returns null unless the task has started to compensate. */
   @Nullable String getCompensationReason() {
     return compensationReason;
@@ -157,6 +176,10 @@ final class RecordedHistory {
         : legacyMapping.createReader(setOrder.get());
   }
 
+  boolean hasCompensationAttempts() {
+    return compensations != null && !compensations.getEffectNames().isEmpty();
+  }
+
   RecordedCompensations getCompensations() {
     if (compensations == null) {
       compensations = new RecordedCompensations();
@@ -171,16 +194,23 @@ final class RecordedHistory {
     if (definition.getCompensation()) {
       getCompensations().addAttempt(definition, step, stepsByName.keySet());
     } else {
+      if (compensationReason != null) {
+        step.detach(); // A compensation function has requested it, and waits for it.
+      }
       stepsByName.put(
           definition.getName(), new RecordedStep(definition, step, compensationReason == null));
     }
   }
 
   private void applyStateChange(StateChanged change) {
+    if (change.getState() == TaskState.TASK_STATE_SUSPENDED) {
+      suspensionReason = change.getReason();
+    }
     if (change.getState() == TaskState.TASK_STATE_COMPENSATING && compensationReason == null) {
       compensationReason = change.getReason();
-    } else if (change.getState() == TaskState.TASK_STATE_COMPENSATION_FAILED) {
-      getCompensations().markFailuresReported();
+    }
+    if (compensations != null || change.getState() == TaskState.TASK_STATE_COMPENSATION_FAILED) {
+      getCompensations().applyStateChange(change);
     }
   }
 }

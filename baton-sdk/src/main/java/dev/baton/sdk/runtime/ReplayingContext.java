@@ -1,6 +1,7 @@
 package dev.baton.sdk.runtime;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -10,10 +11,10 @@ import dev.baton.protocol.StepKind;
 import dev.baton.protocol.StepRules;
 import dev.baton.sdk.EffectRequest;
 import dev.baton.sdk.LocalStep;
+import dev.baton.sdk.Scope;
 import dev.baton.sdk.StepFuture;
 import dev.baton.sdk.StepRequest;
 import dev.baton.sdk.TaskContext;
-import dev.baton.sdk.runtime.CompensationStack.Compensation;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -27,33 +28,79 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link TaskContext} of one execution. */
-final class ReplayingContext implements TaskContext {
+/** The {@link TaskContext} of one execution, or of one of its scopes. */
+class ReplayingContext implements TaskContext {
   /** Keeps the names that the SDK generates apart from users' step names. */
   private static final String GENERATED_NAME_PREFIX = "baton:";
+
+  /** What the contexts of one execution share. */
+  private static final class SharedState {
+    final Map<List<String>, Integer> occurrenceCountsByName = new HashMap<>();
+    final Map<String, Integer> versionsByChangeId = new HashMap<>();
+    Set<String> labelKeys = Set.of();
+    boolean isUninterruptible;
+  }
+
+  private static final class ScopeContext extends ReplayingContext implements Scope {
+    ScopeContext(ReplayingContext parent, StepScope scope) {
+      super(parent, scope);
+    }
+
+    @Override
+    public boolean compensate() {
+      return super.compensateScope();
+    }
+  }
 
   private final StepScheduler scheduler;
   private final RecordedHistory history;
   private final LocalStepRunner localSteps;
   private final CompensationStack compensations;
+  private final Supplier<CompensationRunner> compensationRunner;
   private final InstantSource clock;
-  private final Map<List<String>, Integer> occurrenceCountsByName = new HashMap<>();
-  private final Map<String, Integer> versionsByChangeId = new HashMap<>();
-  private Set<String> labelKeys;
-  private boolean isUninterruptible;
+  private final SharedState shared;
+  private final @Nullable StepScope scope;
 
   ReplayingContext(
       StepScheduler scheduler,
       RecordedHistory history,
       LocalStepRunner localSteps,
       CompensationStack compensations,
+      Supplier<CompensationRunner> compensationRunner,
       InstantSource clock) {
     this.scheduler = scheduler;
     this.history = history;
     this.compensations = compensations;
+    this.compensationRunner = compensationRunner;
     this.clock = clock;
     this.localSteps = localSteps;
-    labelKeys = history.getStartLabelKeys();
+    shared = new SharedState();
+    shared.labelKeys = history.getStartLabelKeys();
+    scope = null;
+  }
+
+  private ReplayingContext(ReplayingContext parent, StepScope scope) {
+    scheduler = parent.scheduler;
+    history = parent.history;
+    compensations = parent.compensations;
+    compensationRunner = parent.compensationRunner;
+    clock = parent.clock;
+    localSteps = parent.localSteps;
+    shared = parent.shared;
+    this.scope = scope;
+  }
+
+  @Override
+  public Scope openScope(String scopeName) {
+    scheduler.checkCaller();
+    StepRules.checkName(scopeName);
+    return new ScopeContext(this, new StepScope(scope, scopeName));
+  }
+
+  @Override
+  public long getOwnerEpoch() {
+    checkState(scheduler.isRunningLocalCode(), "Only a local step may call getOwnerEpoch");
+    return scheduler.getExecution().getId().getEpoch();
   }
 
   @Override
@@ -69,12 +116,16 @@ final class ReplayingContext implements TaskContext {
   @Override
   public <T> StepFuture<T> startEffect(String stepName, EffectRequest<T> request) {
     scheduler.checkCaller();
-    request.getSupersededStepNames().forEach(compensations::checkRegistered);
+    List<String> supersededNames = request.getSupersededStepNames();
+    if (!supersededNames.isEmpty()) {
+      supersededNames =
+          supersededNames.stream().map(name -> compensations.resolveStepName(scope, name)).toList();
+    }
     ScheduledStep<T> future =
         startStep(
-            StepDefinitions.createCall(stepName, StepKind.STEP_KIND_EFFECT, request),
+            StepDefinitions.createCall(qualifyName(stepName), StepKind.STEP_KIND_EFFECT, request),
             request.getReplyType());
-    registerCompensation(future, request.getCompensation(), request.getSupersededStepNames());
+    registerEffect(future, request.getCompensation(), supersededNames);
     return future;
   }
 
@@ -85,51 +136,61 @@ final class ReplayingContext implements TaskContext {
         "Query \"%s\" must not have a compensation or supersede one",
         stepName);
     return startStep(
-        StepDefinitions.createCall(stepName, StepKind.STEP_KIND_QUERY, request),
+        StepDefinitions.createCall(qualifyName(stepName), StepKind.STEP_KIND_QUERY, request),
         request.getReplyType());
   }
 
   @Override
   public <T> T runLocalStep(String stepName, Class<T> resultType, Callable<T> code) {
-    Payloads.checkType(resultType);
-    return scheduler.recordValue(
-        stepName, resultType, () -> localSteps.callWithoutRetries(stepName, code));
+    return runLocalEffect(
+        stepName, LocalStep.of(resultType, attempt -> code.call()), /* suspendsOnFailure= */ true);
   }
 
   @Override
   public <T> T runLocalStep(String stepName, LocalStep<T> step) {
-    Payloads.checkType(step.getResultType());
-    StepDefinition definition =
-        StepDefinitions.createLocalStep(stepName)
-            .setCompensable(step.getCompensation() != null)
-            .build();
-    var future =
-        new ScheduledStep<>(scheduler, localSteps.runStep(definition, step), step.getResultType());
-    registerCompensation(future, step.getCompensation(), List.of());
-    return future.get();
+    return runLocalEffect(stepName, step, /* suspendsOnFailure= */ false);
+  }
+
+  @Override
+  public <T> T computeValue(String stepName, Class<T> resultType, Callable<T> code) {
+    Payloads.checkType(resultType);
+    String name = qualifyName(stepName);
+    if (history.hasStep(name)) {
+      // Earlier code may have left the step open as a local effect.
+      return runLocalStep(stepName, resultType, code);
+    }
+    return scheduler.recordValue(
+        name,
+        resultType,
+        () -> {
+          scheduler.requireOwnership();
+          return scheduler.callLocalCode(name, code);
+        });
   }
 
   @Override
   public void replaceCompensation(String stepName, StepRequest compensation) {
     scheduler.checkCaller();
-    compensations.replaceCompensation(stepName, requireNonNull(compensation, "compensation"));
+    compensations.replaceCompensation(
+        compensations.resolveStepName(scope, stepName),
+        requireNonNull(compensation, "compensation"));
   }
 
   @Override
   public void dropCompensation(String stepName) {
     scheduler.checkCaller();
-    compensations.replaceCompensation(stepName, null);
+    compensations.replaceCompensation(compensations.resolveStepName(scope, stepName), null);
   }
 
   @Override
   public <T> T callUninterruptibly(Supplier<T> code) {
     scheduler.checkCaller();
-    boolean wasUninterruptible = isUninterruptible;
-    isUninterruptible = true;
+    boolean wasUninterruptible = shared.isUninterruptible;
+    shared.isUninterruptible = true;
     try {
       return code.get();
     } finally {
-      isUninterruptible = wasUninterruptible;
+      shared.isUninterruptible = wasUninterruptible;
     }
   }
 
@@ -138,13 +199,13 @@ final class ReplayingContext implements TaskContext {
     scheduler.checkCaller();
     String error = LabelRules.findError(key, value);
     checkArgument(error == null, "%s", error);
-    Set<String> keys = Set.copyOf(Sets.union(labelKeys, Set.of(key)));
+    Set<String> keys = Set.copyOf(Sets.union(shared.labelKeys, Set.of(key)));
     checkArgument(
         keys.size() <= LabelRules.MAX_LABEL_COUNT,
         "Label '%s' exceeds the limit of %s labels",
         key,
         LabelRules.MAX_LABEL_COUNT);
-    labelKeys = keys;
+    shared.labelKeys = keys;
     // A label that precedes a recorded step was saved with it, and may have been replaced since.
     if (!isReplaying()) {
       scheduler.getExecution().putLabel(key, value);
@@ -154,17 +215,23 @@ final class ReplayingContext implements TaskContext {
   @Override
   public StepFuture<?> startSleep(String stepName, Duration duration) {
     return startStep(
-        StepDefinitions.createStep(stepName, StepKind.STEP_KIND_SLEEP, requireNonNull(duration)),
+        StepDefinitions.createStep(
+            qualifyName(stepName), StepKind.STEP_KIND_SLEEP, requireNonNull(duration)),
         Void.class);
   }
 
   @Override
   public <T> T awaitSignal(String signalName, Class<T> valueType, @Nullable Duration timeout) {
-    return startSignalWait(generateStepName("", signalName), signalName, valueType, timeout).get();
+    return startSignalStep(generateStepName("", signalName), signalName, valueType, timeout).get();
   }
 
   @Override
   public <T> StepFuture<T> startSignalWait(
+      String stepName, String signalName, Class<T> valueType, @Nullable Duration timeout) {
+    return startSignalStep(qualifyName(stepName), signalName, valueType, timeout);
+  }
+
+  private <T> StepFuture<T> startSignalStep(
       String stepName, String signalName, Class<T> valueType, @Nullable Duration timeout) {
     StepRules.checkName(signalName);
     Payloads.checkType(valueType);
@@ -223,7 +290,7 @@ final class ReplayingContext implements TaskContext {
       return INITIAL_VERSION; // Not cached, because a later compensation gets the latest version.
     }
     int version =
-        versionsByChangeId.computeIfAbsent(
+        shared.versionsByChangeId.computeIfAbsent(
             changeId,
             unused ->
                 isReplaying() && !history.hasStep(stepName)
@@ -244,20 +311,66 @@ final class ReplayingContext implements TaskContext {
   }
 
   private <T> ScheduledStep<T> startStep(StepDefinition.Builder definition, Class<T> valueType) {
-    definition.setUninterruptible(isUninterruptible);
+    definition.setUninterruptible(shared.isUninterruptible);
     return new ScheduledStep<>(scheduler, scheduler.scheduleStep(definition.build()), valueType);
   }
 
-  private <T> void registerCompensation(
+  private String qualifyName(String stepName) {
+    return StepScope.qualifyName(scope, stepName);
+  }
+
+  private boolean compensateScope() {
+    String name = requireNonNull(scope).getName();
+    scheduler.checkCaller();
+    checkState(
+        scheduler.getCompensatedStepName() == null,
+        "A compensation function must not compensate scope \"%s\"",
+        name);
+    return compensationRunner
+        .get()
+        .compensateScope(scope, generateStepName(GENERATED_NAME_PREFIX + "compensated:", name));
+  }
+
+  /**
+   * The steps of a compensation function run although the task is stopping. So does a callable in
+   * code that has caught the cancellation, which is how it reverses an earlier one.
+   */
+  private <T> T runLocalEffect(String stepName, LocalStep<T> request, boolean suspendsOnFailure) {
+    Payloads.checkType(request.getResultType());
+    StepDefinition definition =
+        StepDefinitions.createLocalEffect(qualifyName(stepName))
+            .setCompensable(request.getCompensation() != null)
+            .setUninterruptible(
+                shared.isUninterruptible
+                    || scheduler.getCompensatedStepName() != null
+                    || (suspendsOnFailure && scheduler.hasThrownCancellation()))
+            .build();
+    Function<Step, ScheduledStep<T>> createFuture =
+        step -> new ScheduledStep<>(scheduler, step, request.getResultType());
+    Step step =
+        localSteps.runStep(
+            definition,
+            request,
+            suspendsOnFailure,
+            scheduled ->
+                registerEffect(
+                    createFuture.apply(scheduled), request.getCompensation(), List.of()));
+    return createFuture.apply(step).get();
+  }
+
+  private <T> void registerEffect(
       ScheduledStep<T> future,
       @Nullable Function<? super T, ? extends @Nullable StepRequest> compensation,
       List<String> supersededNames) {
+    if (scope != null) {
+      scope.addEffect(future.step());
+    }
     if (compensation != null || !supersededNames.isEmpty()) {
       compensations.addCompensation(
-          new Compensation(
-              future.step(),
-              () -> compensation == null ? null : compensation.apply(future.get()),
-              supersededNames));
+          future.step(),
+          () -> compensation == null ? null : compensation.apply(future.get()),
+          supersededNames,
+          scope);
     }
   }
 
@@ -274,11 +387,12 @@ final class ReplayingContext implements TaskContext {
         : StepRules.deriveName(numberStepName(effectName, prefix, baseName) + ":", effectName, 1);
   }
 
-  private String numberStepName(String scope, String prefix, String baseName) {
+  private String numberStepName(String effectName, String prefix, String baseName) {
     return StepRules.deriveName(
         prefix,
         baseName,
-        occurrenceCountsByName.merge(List.of(scope, prefix + baseName), 1, Integer::sum));
+        shared.occurrenceCountsByName.merge(
+            List.of(effectName, prefix + baseName), 1, Integer::sum));
   }
 
   private List<Step> listSteps(List<? extends StepFuture<?>> futures) {

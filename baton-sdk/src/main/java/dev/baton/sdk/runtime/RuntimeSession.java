@@ -85,6 +85,18 @@ public final class RuntimeSession implements AutoCloseable {
     }
   }
 
+  /**
+   * Called once another worker may have taken over. Each interrupted task is replayed if this
+   * session still owns it.
+   */
+  public void interruptLocalCode() {
+    for (Execution execution : runtime.listRunningExecutions()) {
+      if (execution.getSession().equals(this) && execution.isRunningLocalCode()) {
+        reloadExecution(execution);
+      }
+    }
+  }
+
   /** Code that calls {@link System#exit} causes a drain too, through the shutdown hook. */
   private static boolean isExitingProcess(@Nullable Thread thread) {
     return thread != null

@@ -76,13 +76,13 @@ record ScheduledStep<T>(StepScheduler scheduler, Step step, Class<T> valueType)
     if (result.getOutcome() == Outcome.OUTCOME_SUCCEEDED) {
       return result;
     }
-    throw createFailure(step);
+    throw scheduler.recordFailure(createFailure(step));
   }
 
   /** Returns the exception for a step that has completed without success. */
   static RuntimeException createFailure(Step step) {
     StepResult result = step.getResult();
-    if (step.isLocal()) {
+    if (step.isLocal() && !result.getValue().isEmpty()) {
       return Payloads.decodeValue(result.getValue(), LocalFailure.class)
           .createException(step.getName());
     }

@@ -19,10 +19,13 @@ final class Step {
   private final boolean isForwardEffect;
   private boolean isCompensable;
   private volatile boolean isDetached;
+  private volatile boolean isDeferred;
+  private final @Nullable LocalEffect localEffect;
 
-  Step(StepDefinition definition) {
+  Step(StepDefinition definition, int index) {
     name = definition.getName();
-    isLocal = definition.getKind() == StepKind.STEP_KIND_LOCAL;
+    isLocal = definition.getKind() == StepKind.STEP_KIND_LOCAL || definition.getLocal();
+    localEffect = definition.getLocal() ? new LocalEffect(index) : null;
     long sleepMillis =
         definition.getKind() == StepKind.STEP_KIND_SLEEP ? definition.getDurationMillis() : 0;
     earliestEndNanos = System.nanoTime() + MILLISECONDS.toNanos(sleepMillis);
@@ -41,6 +44,20 @@ final class Step {
 
   boolean isLocal() {
     return isLocal;
+  }
+
+  /** Returns null unless the step is an effect that the worker runs. */
+  @Nullable LocalEffect getLocalEffect() {
+    return localEffect;
+  }
+
+  /** Returns whether the remaining compensations no longer wait for this one. */
+  boolean isDeferred() {
+    return isDeferred;
+  }
+
+  void markDeferred() {
+    isDeferred = true;
   }
 
   boolean isCompleted() {

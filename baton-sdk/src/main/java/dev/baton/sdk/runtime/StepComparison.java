@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.ProviderRequest;
 import dev.baton.protocol.StepDefinition;
+import dev.baton.protocol.StepRules;
 import dev.baton.protocol.json.InvalidJsonException;
 import dev.baton.protocol.json.JsonCodec;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,7 @@ final class StepComparison {
    * shown to users who may not read payloads.
    */
   static @Nullable String findDifference(StepDefinition recorded, StepDefinition requested) {
-    if (recorded.getKind() != requested.getKind()
+    if (StepRules.getPublicKind(recorded) != StepRules.getPublicKind(requested)
         || recorded.getCompensation() != requested.getCompensation()) {
       return "kind";
     }

@@ -34,6 +34,10 @@ final class StepDefinitions {
     return createStep(name, StepKind.STEP_KIND_LOCAL, null);
   }
 
+  static StepDefinition.Builder createLocalEffect(String name) {
+    return createStep(name, StepKind.STEP_KIND_EFFECT, null).setLocal(true);
+  }
+
   static StepDefinition.Builder createCall(String name, StepKind kind, EffectRequest<?> request) {
     Payloads.checkType(request.getReplyType());
     return createStep(name, kind, request.getTimeout()).setRequest(request.getProviderRequest());

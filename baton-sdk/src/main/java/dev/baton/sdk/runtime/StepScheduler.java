@@ -4,9 +4,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
+import dev.baton.protocol.Messages;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepResult;
 import dev.baton.sdk.StepRequest;
+import dev.baton.sdk.TaskCancelledException;
 import dev.baton.sdk.legacy.ReplayedSetOrder;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -32,6 +34,7 @@ final class StepScheduler {
   private @Nullable String runningLocalStepName;
   private Runnable waitListener = () -> {};
   private boolean isLimitedToRecordedSteps;
+  private boolean hasThrownCancellation;
   private @Nullable String compensatedStepName;
 
   StepScheduler(Execution execution, RecordedHistory history, ReplayFailures failures) {
@@ -43,6 +46,29 @@ final class StepScheduler {
 
   Execution getExecution() {
     return execution;
+  }
+
+  long getStartedAtMillis() {
+    return history.getStartedAtMillis();
+  }
+
+  boolean isLimitedToRecordedSteps() {
+    return isLimitedToRecordedSteps;
+  }
+
+  /** Returns whether the task's code has received a {@link TaskCancelledException}. */
+  boolean hasThrownCancellation() {
+    return hasThrownCancellation;
+  }
+
+  /** Returns {@code failure}, which is about to be thrown to the task's code. */
+  RuntimeException recordFailure(RuntimeException failure) {
+    hasThrownCancellation |= failure instanceof TaskCancelledException;
+    return failure;
+  }
+
+  boolean isRunningLocalCode() {
+    return runningLocalStepName != null;
   }
 
   /** {@code listener} runs before each wait for an open step, and so never during a replay. */
@@ -65,10 +91,16 @@ final class StepScheduler {
   /** Calls a compensation function. Unless {@code isRequestNeeded}, it can only replay steps. */
   @Nullable StepRequest buildCompensation(
       CompensationStack.Compensation compensation, boolean isRequestNeeded) {
-    compensatedStepName = compensation.effect().getName();
+    boolean wasLimited = isLimitedToRecordedSteps;
+    compensatedStepName = compensation.getEffect().getName();
     isLimitedToRecordedSteps = !isRequestNeeded;
     execution.restartCodeTimeout();
-    return compensation.requestSupplier().get();
+    try {
+      return compensation.buildRequest();
+    } finally {
+      compensatedStepName = null;
+      isLimitedToRecordedSteps = wasLimited;
+    }
   }
 
   /** Returns the effect whose compensation function is running, or null in the task's main code. */
@@ -90,18 +122,18 @@ final class StepScheduler {
     StepDefinition definition = StepDefinitions.createLocalStep(stepName).build();
     Step step = matchRecordedStep(definition);
     if (step == null) {
-      step = addLocalStep(definition, type, supplier);
+      ByteString value = encodeLocalValue(stepName, type, supplier);
+      step = execution.addStep(definition.toBuilder().setLocalValue(value).build());
     }
     return new ScheduledStep<>(this, step, type).get();
   }
 
-  /** Adds a successful local step with the supplied value, or suspends the task. */
-  Step addLocalStep(StepDefinition definition, Class<?> type, Callable<?> supplier) {
+  /** Encodes the supplied value, or suspends the task. */
+  ByteString encodeLocalValue(String stepName, Class<?> type, Callable<?> supplier) {
     try {
-      ByteString value = Payloads.encodeLocalValue(supplier.call(), type);
-      return execution.addStep(definition.toBuilder().setLocalValue(value).build());
+      return Payloads.encodeLocalValue(supplier.call(), type);
     } catch (Throwable e) {
-      throw suspendAfterLocalFailure(definition.getName(), e);
+      throw suspendAfterLocalFailure(stepName, e);
     }
   }
 
@@ -109,7 +141,7 @@ final class StepScheduler {
   @Nullable Object callLocalCode(String stepName, Callable<?> code) throws Exception {
     runningLocalStepName = stepName;
     try {
-      return code.call();
+      return execution.callInterruptibly(code);
     } finally {
       runningLocalStepName = null;
     }
@@ -143,11 +175,24 @@ final class StepScheduler {
     if (condition.getAsBoolean()) {
       return;
     }
-    if (history.getNextStepName() != null) {
-      throw suspendAfterMismatch(describeSkippedStep("waited for an earlier step"));
-    }
+    requireNoRecordedStep("waited for an earlier step");
     waitListener.run();
     execution.awaitSteps(condition);
+  }
+
+  /** Called before {@code action}, which a replay never takes before its last recorded step. */
+  void requireNoRecordedStep(String action) {
+    if (history.getNextStepName() != null) {
+      throw suspendAfterMismatch(describeSkippedStep(action));
+    }
+  }
+
+  /** Ends a sample, which must run no local code. */
+  void requireOwnership() {
+    if (Messages.isSample(execution.getId())) {
+      execution.discard();
+      throw new ExecutionEndedError();
+    }
   }
 
   /** Called when the code has ended by {@code action}. Newer code may have appended steps. */
@@ -201,7 +246,9 @@ final class StepScheduler {
   @Nullable Step matchRecordedStep(StepDefinition definition) {
     checkCaller();
     String name = definition.getName();
-    if (isLimitedToRecordedSteps && !history.hasStep(name) && history.getNextStepName() == null) {
+    if (isLimitedToRecordedSteps
+        && !history.hasStep(name)
+        && (history.getNextStepName() == null || compensatedStepName != null)) {
       // The name stays unused, because a later compensation function may request it.
       throw new UnrecordedStepError();
     }

@@ -1,6 +1,7 @@
 package dev.baton.sdk.runtime;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.baton.protocol.EffectProgressed;
 import dev.baton.protocol.StepCompleted;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepKind;
@@ -30,7 +31,7 @@ final class StepTable {
     if (stepCount == pendingSteps.length) {
       pendingSteps = Arrays.copyOf(pendingSteps, stepCount + CAPACITY_INCREMENT + stepCount / 4);
     }
-    var step = new Step(definition);
+    var step = new Step(definition, stepCount);
     pendingSteps[stepCount++] = step;
     return step;
   }
@@ -58,8 +59,38 @@ final class StepTable {
         yield speculative.getStepIndex() < stepCount;
       }
       case CONFIRMED_STEP_INDEX -> confirmStep(notification.getConfirmedStepIndex());
+      case LOCAL_PERMIT -> {
+        LocalEffect effect = findLocalEffect(notification.getLocalPermit().getStepIndex());
+        if (effect != null) {
+          effect.isPermitted = notification.getLocalPermit().getGranted();
+        }
+        yield notification.getLocalPermit().getStepIndex() < stepCount;
+      }
+      case DEFERRED_STEP_INDEX -> {
+        markDeferred(notification.getDeferredStepIndex());
+        yield notification.getDeferredStepIndex() < stepCount;
+      }
       default -> true;
     };
+  }
+
+  void applyProgress(EffectProgressed progress) {
+    LocalEffect effect = findLocalEffect(progress.getStepIndex());
+    if (effect != null) {
+      effect.recordAttempt(progress.getAttempt());
+      if (progress.hasResentBy()) {
+        effect.recordResend();
+      }
+    }
+    if (progress.getDeferred()) {
+      markDeferred(progress.getStepIndex());
+    }
+  }
+
+  /** Returns null unless {@code index} is that of a local effect without a committed result. */
+  @Nullable LocalEffect findLocalEffect(int index) {
+    Step step = findPendingStep(index);
+    return step == null ? null : step.getLocalEffect();
   }
 
   /** Ignores a repeated result, since a history overlaps the notifications around its load. */
@@ -109,7 +140,14 @@ final class StepTable {
         .toList();
   }
 
-  private void completeUncommitted(int index, StepResult result) {
+  private void markDeferred(int index) {
+    Step step = findPendingStep(index);
+    if (step != null) {
+      step.markDeferred();
+    }
+  }
+
+  void completeUncommitted(int index, StepResult result) {
     Step step = findPendingStep(index);
     if (step != null && !step.isCompleted()) {
       step.complete(result);

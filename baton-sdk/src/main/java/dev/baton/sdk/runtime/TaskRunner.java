@@ -1,5 +1,6 @@
 package dev.baton.sdk.runtime;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.Limits;
 import dev.baton.protocol.StateChanged;
@@ -8,13 +9,18 @@ import dev.baton.protocol.json.StringCache;
 import dev.baton.sdk.TaskCancelledException;
 import dev.baton.sdk.TaskContext;
 import dev.baton.sdk.TaskFailedException;
+import dev.baton.sdk.runtime.CompensationStack.Compensation;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a task's code on the execution's thread, and reports how it ended. */
 final class TaskRunner {
+  /** Bounds the size of a {@code compensation_failed} event. */
+  private static final int MAX_REPORTED_NAME_COUNT = 1_000;
+
   private final Execution execution;
   private final RecordedHistory history;
   private final ReplayFailures replayFailures;
@@ -22,12 +28,15 @@ final class TaskRunner {
   private final LocalStepRunner localSteps;
   private final CompensationStack compensations;
 
+  /** Null until a compensation is due, which most tasks never have. */
+  private @Nullable CompensationRunner compensationRunner;
+
   TaskRunner(Execution execution, RecordedHistory history, ReplayFailures replayFailures) {
     this.replayFailures = replayFailures;
     this.execution = execution;
     this.history = history;
     scheduler = new StepScheduler(execution, history, replayFailures);
-    localSteps = new LocalStepRunner(scheduler, history);
+    localSteps = new LocalStepRunner(scheduler);
     compensations = new CompensationStack();
     if (history.getCompensationReason() == null) {
       scheduler.setWaitListener(compensations::dropCompletedEffects);
@@ -40,7 +49,8 @@ final class TaskRunner {
       Payloads.setThreadReader(history.createValueReader(execution::getSetOrder));
       return bindInput(
           registry.getRegistration(history.takeTaskType()),
-          new ReplayingContext(scheduler, history, localSteps, compensations, clock),
+          new ReplayingContext(
+              scheduler, history, localSteps, compensations, this::getCompensationRunner, clock),
           inputStrings);
     } catch (Throwable e) {
       return () -> reportEnding(null, e);
@@ -91,7 +101,11 @@ final class TaskRunner {
       return compensateTask(TaskState.TASK_STATE_FAILED, RedactedException.redactMessage(e));
     }
     if (failure instanceof TaskCancelledException e) {
-      return compensateTask(TaskState.TASK_STATE_CANCELLED, RedactedException.redactMessage(e));
+      String suspension = history.getSuspensionReason();
+      return compensateTask(
+          TaskState.TASK_STATE_CANCELLED,
+          RedactedException.redactMessage(e)
+              + (suspension == null ? "" : ". Cause of its last suspension: " + suspension));
     }
     // After a defect, too, a complete replay has registered every compensation.
     if (failure != null
@@ -103,10 +117,23 @@ final class TaskRunner {
       // The journaled decision to compensate stands, however the code ends now.
       return compensateTask(history.getStateAfterCompensations(), recordedReason);
     }
-    return StateChanged.newBuilder()
-        .setState(TaskState.TASK_STATE_COMPLETED)
-        .setResult(Payloads.encodeValue(result))
-        .build();
+    StateChanged completion =
+        StateChanged.newBuilder()
+            .setState(TaskState.TASK_STATE_COMPLETED)
+            .setResult(Payloads.encodeValue(result))
+            .build();
+    if (compensationRunner == null && !history.hasCompensationAttempts()) {
+      return completion;
+    }
+    scheduler.requireReplayComplete("finished");
+    return finishCompensations(List.of(), completion, "the task's code compensated a scope");
+  }
+
+  private CompensationRunner getCompensationRunner() {
+    if (compensationRunner == null) {
+      compensationRunner = new CompensationRunner(scheduler, localSteps, history);
+    }
+    return compensationRunner;
   }
 
   private @Nullable StateChanged compensateTask(TaskState finalState, String reason) {
@@ -126,18 +153,22 @@ final class TaskRunner {
     }
     scheduler.awaitAll(openEffects);
     execution.setMaxStepCount(Limits.MAX_COMPENSATING_STEP_COUNT);
-    List<String> failures =
-        new CompensationRunner(
-                scheduler,
-                localSteps,
-                history.getCompensations(),
-                compensations.listCompensations())
-            .runCompensations();
+    return finishCompensations(
+        compensations.listCompensations(), StateChanges.createChange(finalState, reason), reason);
+  }
+
+  /** Returns {@code ending}, unless a compensation has failed. */
+  private StateChanged finishCompensations(
+      List<Compensation> remainingCompensations, StateChanged ending, String cause) {
+    Map<String, String> failures =
+        getCompensationRunner().finishCompensations(remainingCompensations);
     if (failures.isEmpty()) {
-      return StateChanges.createChange(finalState, reason);
+      return ending;
     }
-    return StateChanges.createChange(
-        TaskState.TASK_STATE_COMPENSATION_FAILED,
-        "%s. Cause of the compensation: %s".formatted(String.join("; ", failures), reason));
+    String reason =
+        "%s. Cause of the compensation: %s".formatted(String.join("; ", failures.values()), cause);
+    return StateChanges.createChange(TaskState.TASK_STATE_COMPENSATION_FAILED, reason).toBuilder()
+        .addAllUncompensatedStepNames(Iterables.limit(failures.keySet(), MAX_REPORTED_NAME_COUNT))
+        .build();
   }
 }

@@ -5,8 +5,10 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.Limits;
+import dev.baton.protocol.LocalReport;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepDefinition;
+import dev.baton.protocol.StepRules;
 import dev.baton.protocol.TaskUpdate;
 import dev.baton.protocol.WorkerMessage;
 import dev.baton.sdk.mapping.ValueMapping;
@@ -60,6 +62,15 @@ final class UpdateBuffer {
     byteCount += stepBytes;
   }
 
+  /**
+   * The server applies a report before the steps of its update, so earlier steps are sent first.
+   */
+  void addLocalReport(int stepCount, LocalReport report) {
+    flush();
+    openUpdate(stepCount).setLocalReport(report);
+    byteCount += report.getSerializedSize();
+  }
+
   void putLabel(int stepCount, String key, String value) {
     openUpdate(stepCount).putLabels(key, value);
   }
@@ -95,9 +106,9 @@ final class UpdateBuffer {
   void flush() {
     if (update != null) {
       sender.accept(WorkerMessage.newBuilder().setUpdate(update).build());
+      hasSentUpdate |= !StepRules.requestsLocalPermit(update);
       update = null;
       byteCount = 0;
-      hasSentUpdate = true;
     }
   }
 

@@ -77,11 +77,14 @@ class ExecutionTest extends RuntimeFixture {
     sendNotification(ID, notification -> notification.setSpeculative(createCompletion(0)));
     assertThat(takeOnlyUpdate().getSteps(0).getName()).isEqualTo("second");
     completeStep(ID, 1);
+    assertThat(takeOnlyUpdate().getSteps(0).getName()).isEqualTo("local");
+    sendNotification(ID, notification -> notification.setConfirmedStepIndex(0));
     assertThat(takeMessages()).isEmpty();
     assertThat(localRunCount).hasValue(0);
 
-    sendNotification(ID, notification -> notification.setConfirmedStepIndex(0));
-    assertThat(takeOnlyUpdate().getStateChange().getResult().toStringUtf8()).isEqualTo("1");
+    grantPermit(2);
+    assertThat(takeMessages().getLast().getUpdate().getStateChange().getResult().toStringUtf8())
+        .isEqualTo("1");
     sendNotification(ID, notification -> notification.setConfirmedStepIndex(2));
     assertThat(takeMessages()).isEmpty();
   }
@@ -191,6 +194,8 @@ class ExecutionTest extends RuntimeFixture {
                   return writeCount.incrementAndGet();
                 }));
     startTask(ID);
+    takeMessages();
+    grantPermit(0);
     stepStarted.acquireUninterruptibly();
 
     revokeEpoch(ID.getEpoch());

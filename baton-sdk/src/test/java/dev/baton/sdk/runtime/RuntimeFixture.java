@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import dev.baton.protocol.EpochsRevoked;
 import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.LocalPermit;
 import dev.baton.protocol.Outcome;
 import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.StepCompleted;
@@ -113,6 +114,11 @@ abstract class RuntimeFixture {
 
   void completeStep(ExecutionId id, int stepIndex) {
     sendNotification(id, notification -> notification.setCompleted(createCompletion(stepIndex)));
+  }
+
+  void grantPermit(int stepIndex) {
+    var permit = LocalPermit.newBuilder().setStepIndex(stepIndex).setGranted(true);
+    sendNotification(ID, notification -> notification.setLocalPermit(permit));
   }
 
   void sendHistory(TaskHistory.Builder history) {

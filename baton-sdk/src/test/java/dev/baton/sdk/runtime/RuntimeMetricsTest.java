@@ -40,12 +40,15 @@ class RuntimeMetricsTest extends RuntimeFixture {
     openSession((context, input) -> context.runLocalStep("save", step));
     startTask(ID);
     takeMessages();
+    grantPermit(0);
+    takeMessages();
     assertThat(readMetrics())
         .containsEntry("local_attempt_failures", 1.0)
         .containsEntry("local_step_failures", 0.0);
 
-    sendNotification(ID, notification -> notification.setConfirmedStepIndex(0));
-    completeStep(ID, 1);
+    completeStep(ID, 2);
+    takeMessages();
+    grantPermit(0);
     takeMessages();
 
     assertThat(readMetrics())

@@ -83,6 +83,8 @@ final class RouteTable {
     addEndpoint(POST, "/v1/tasks/:id/terminate", OPERATORS, commands::terminateTask);
     addEndpoint(POST, "/v1/tasks/:id/reset", OPERATORS, commands::resetTask);
     addEndpoint(POST, "/v1/tasks/:id/release", OPERATORS, commands::releaseTask);
+    addEndpoint(
+        POST, "/v1/tasks/:id/compensations/:step_name/skip", OPERATORS, commands::skipCompensation);
     addEndpoint(POST, "/v1/tasks/:id/delete-payloads", OPERATORS, commands::deletePayloads);
     addRead("/v1/tasks/:id/events", TASK_READERS, reads -> reads.tasks()::streamEvents);
     addRead("/v1/tasks/:id/history", PAYLOAD_READERS, reads -> reads.tasks()::exportHistory);

@@ -219,6 +219,27 @@ paths:
           description: The request is saved.
           content: {application/json: {schema: {$ref: "#/components/schemas/TaskReference"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/tasks/{id}/compensations/{step_name}/skip:
+    post:
+      operationId: skipCompensation
+      tags: [tasks]
+      summary: Counts a failed compensation as done by hand, and lets the task continue.
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/TaskId"
+        - name: step_name
+          in: path
+          required: true
+          description: The step that the compensation reverses.
+          schema: {type: string}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/OperatorRequest"}}}
+      responses:
+        "202":
+          description: The request is saved.
+          content: {application/json: {schema: {$ref: "#/components/schemas/TaskReference"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/tasks/{id}/delete-payloads:
     post:
       operationId: deletePayloads
@@ -784,6 +805,10 @@ components:
             reason: {type: string}
             cancel_requested: {type: boolean}
             timed_out: {type: boolean, description: The task's timeout caused the cancellation.}
+            uncompensated_steps:
+              type: array
+              items: {type: string}
+              description: In compensation_failed, the first 1,000 steps whose compensation has failed.
             input: {description: Any JSON value., nullable: true}
             result: {description: Any JSON value., nullable: true}
             exception: {type: string, description: "The exception that has suspended the task, with its messages. It is a payload."}
@@ -808,6 +833,7 @@ components:
         reason: {type: string}
         attempt_count: {type: integer}
         conflicted: {type: boolean}
+        compensated_step: {type: string, description: The step that this compensation reverses.}
         discarded: {type: boolean}
         resolved_by: {$ref: "#/components/schemas/Attribution"}
         result: {$ref: "#/components/schemas/StepResult"}
@@ -833,6 +859,8 @@ components:
         time: {type: string, format: date-time}
         owner_epoch: {type: integer, format: int64}
         step_index: {type: integer}
+        compensated_step: {type: string}
+        deferred: {type: boolean, description: The remaining compensations no longer wait for this one.}
         first_step_index: {type: integer, description: The first step that a reset discarded.}
         end_step_index: {type: integer, description: The index after the last step that a reset discarded.}
         type: {type: string}

@@ -49,6 +49,10 @@ public final class EventDocuments {
         json.writeAttribution("requested_by", event.getStepsDiscarded().getAttribution());
       }
       case TASK_RELEASED -> json.writeAttribution("requested_by", event.getTaskReleased());
+      case COMPENSATION_SKIPPED -> {
+        json.writeStringField("compensated_step", event.getCompensationSkipped().getStepName());
+        json.writeAttribution("requested_by", event.getCompensationSkipped().getAttribution());
+      }
       case KIND_NOT_SET -> {}
     }
   }
@@ -99,6 +103,9 @@ public final class EventDocuments {
     json.writeStringField("state", EnumNames.STEP_STATES.getName(progress.getState()));
     json.writeNumberField("attempt", progress.getAttempt());
     json.writeOptionalText("reason", progress.getReason());
+    if (progress.getDeferred()) {
+      json.writeBooleanField("deferred", true);
+    }
     json.writeAttribution("resent_by", progress.getResentBy());
     StepFields.writeResponse(
         json,

@@ -85,6 +85,9 @@ public final class StatusView {
   public void writeStatus(JsonOutput json, TaskSnapshot task) throws IOException {
     TaskDocuments.writeSummary(json, task.getSummary());
     json.writeOptionalText("reason", TaskDocuments.describeReason(task.getSummary(), lastChange));
+    if (lastChange.getUncompensatedStepNamesCount() > 0) {
+      json.writeScalars("uncompensated_steps", lastChange.getUncompensatedStepNamesList());
+    }
     if (isCancelRequested) {
       json.writeBooleanField("cancel_requested", true);
     }

@@ -7,6 +7,7 @@ import dev.baton.protocol.ReplyHeaders;
 import dev.baton.protocol.StepCompleted;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepResult;
+import dev.baton.protocol.StepRules;
 import dev.baton.protocol.StepScheduled;
 import java.io.IOException;
 
@@ -18,7 +19,8 @@ final class StepFields {
     StepDefinition definition = step.getDefinition();
     ProviderRequest request = definition.getRequest();
     json.writeStringField("name", definition.getName());
-    json.writeStringField("kind", EnumNames.STEP_KINDS.getName(definition.getKind()));
+    json.writeStringField(
+        "kind", EnumNames.STEP_KINDS.getName(StepRules.getPublicKind(definition)));
     json.writeOptionalText("effect_key", step.getEffectKey());
     json.writeOptionalText("provider", request.getProvider());
     json.writeOptionalText("method", request.getMethod());
@@ -29,6 +31,7 @@ final class StepFields {
     }
     if (definition.getCompensation()) {
       json.writeBooleanField("compensation", true);
+      json.writeOptionalText("compensated_step", definition.getCompensatedStepName());
     }
   }
 

@@ -3,15 +3,20 @@ package dev.baton.server.http.endpoint;
 import com.google.protobuf.TextFormat;
 import dev.baton.core.port.EffectGateway;
 import dev.baton.core.query.ResetPlanner;
+import dev.baton.core.query.SkipPlanner;
+import dev.baton.protocol.Attribution;
 import dev.baton.protocol.CancelRequested;
 import dev.baton.protocol.CancelTask;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.DeletePayloads;
 import dev.baton.protocol.GetTask;
+import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.ReleaseTask;
 import dev.baton.protocol.ResetPlan;
 import dev.baton.protocol.RetryTask;
 import dev.baton.protocol.SignalTask;
+import dev.baton.protocol.SkipCompensation;
+import dev.baton.protocol.TaskSnapshot;
 import dev.baton.protocol.TerminateTask;
 import dev.baton.server.http.exchange.ApiException;
 import dev.baton.server.http.exchange.ApiRequest;
@@ -22,12 +27,15 @@ import dev.baton.server.http.exchange.JsonPayload;
 import io.vertx.core.Future;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The requests that change a task. Each is answered after its command is committed. */
 public final class TaskCommandEndpoints {
   private static final Logger logger = LoggerFactory.getLogger(TaskCommandEndpoints.class);
+
+  private static final int MAX_SKIP_ATTEMPTS = 5;
 
   private final ShardClient shards;
   private final StartRequestParser startParser;
@@ -159,13 +167,7 @@ public final class TaskCommandEndpoints {
             retry.getAttribution());
     // The request ID must not depend on the plan, which can differ between two attempts.
     Command.Builder command = request.addRequestId(Command.newBuilder().setRetryTask(retry));
-    var read = GetTask.newBuilder().setTaskId(taskId).setOmitPayloads(true);
-    return new HistoryPager(shards, request.getMemory(), read, /* allowStale= */ false)
-        .streamPages(
-            page -> {
-              page.getEventsList().forEach(planner::addEvent);
-              return Future.succeededFuture();
-            })
+    return readEvents(request, planner::addEvent)
         .compose(
             task ->
                 switch (planner.planReset(task.getSummary())) {
@@ -178,6 +180,51 @@ public final class TaskCommandEndpoints {
                           ErrorCode.INVALID_TASK_STATE,
                           "Cannot reset the task with id=%s: %s.".formatted(taskId, reason));
                 });
+  }
+
+  public Future<ApiResponse> skipCompensation(ApiRequest request) {
+    String reason = request.parseFields(List.of("reason")).getText("reason");
+    return submitSkip(request, request.createAttribution(reason), MAX_SKIP_ATTEMPTS);
+  }
+
+  /** Plans again if the history changes first, as it does when the command is delivered twice. */
+  private Future<ApiResponse> submitSkip(
+      ApiRequest request, Attribution attribution, int remainingAttempts) {
+    String taskId = request.getPathParameter("id");
+    String stepName = request.getPathParameter("step_name");
+    var planner = new SkipPlanner(stepName);
+    return readEvents(request, planner::addEvent)
+        .compose(
+            task ->
+                switch (planner.planSkip(task.getSummary(), attribution)) {
+                  case SkipPlanner.Planned(SkipCompensation skip) ->
+                      submitAction(taskId, Command.newBuilder().setSkipCompensation(skip))
+                          .recover(
+                              failure ->
+                                  remainingAttempts > 1
+                                          && failure instanceof ApiException e
+                                          && e.getCode() == ErrorCode.INVALID_TASK_STATE
+                                      ? submitSkip(request, attribution, remainingAttempts - 1)
+                                      : Future.failedFuture(failure));
+                  case SkipPlanner.Repeated _ ->
+                      Future.succeededFuture(createAcknowledgement(202, taskId));
+                  case SkipPlanner.Refused(String reason) ->
+                      throw new ApiException(
+                          ErrorCode.INVALID_TASK_STATE,
+                          "Cannot skip the compensation of step \"%s\" in the task with id=%s: %s."
+                              .formatted(stepName, taskId, reason));
+                });
+  }
+
+  /** Passes every event of the request's task to {@code consumer}, without its payload. */
+  private Future<TaskSnapshot> readEvents(ApiRequest request, Consumer<HistoryEvent> consumer) {
+    var read = GetTask.newBuilder().setTaskId(request.getPathParameter("id")).setOmitPayloads(true);
+    return new HistoryPager(shards, request.getMemory(), read, /* allowStale= */ false)
+        .streamPages(
+            page -> {
+              page.getEventsList().forEach(consumer);
+              return Future.succeededFuture();
+            });
   }
 
   public Future<ApiResponse> deletePayloads(ApiRequest request) {

@@ -51,6 +51,12 @@ const ACTIONS = [
     openDialog: openReleaseDialog,
   },
   {
+    label: "Skip compensation",
+    operationId: "skipCompensation",
+    states: ["compensating", "compensation_failed"],
+    openDialog: openSkipDialog,
+  },
+  {
     label: "Terminate task",
     operationId: "terminateTask",
     states: ["running", "suspended", "compensating", "compensation_failed"],
@@ -95,7 +101,7 @@ function renderSteps(heading, steps) {
 
 function renderAppliedEffects(task) {
   const effects = listCurrentSteps(task).filter(
-    (step) => step.kind === "effect" && (!step.result || step.result.outcome === "succeeded"),
+    (step) => step.effect_key && (!step.result || step.result.outcome === "succeeded"),
   );
   return [renderTask(task), renderSteps("Effects that have succeeded or are open", effects)];
 }
@@ -160,6 +166,34 @@ function openResetDialog(task) {
     ],
     submit: (values) =>
       postAction(task, "reset", { ...values, discard_signals: "discard_signals" in values }),
+  });
+}
+
+/** A task that an older SDK has stopped, or that still compensates, names no steps itself. */
+function listUncompensatedNames(task) {
+  const latestAttempts = new Map(
+    task.steps.filter((step) => step.compensated_step).map((step) => [step.compensated_step, step]),
+  );
+  const failedNames = [...latestAttempts]
+    .filter(([, step]) => step.result && step.result.outcome !== "succeeded")
+    .map(([name]) => name);
+  return task.uncompensated_steps ?? failedNames;
+}
+
+function openSkipDialog(task) {
+  const names = listUncompensatedNames(task);
+  const options = new Map([["", "Select…"], ...names.map((name) => [name, name])]);
+  openActionDialog({
+    title: `Skip a compensation of task ${task.id}`,
+    description:
+      "The failed compensation counts as done by hand, and is never sent again. " +
+      "No other compensation is retried. This cannot be undone.",
+    fields: [
+      renderTask(task),
+      createField("Step that was reversed", createSelect({ name: "step", required: true }, options)),
+    ],
+    submit: ({ step, reason }) =>
+      postJson(encodePath`v1/tasks/${task.id}/compensations/${step}/skip`, { reason }),
   });
 }
 

@@ -30,6 +30,7 @@ const DESCRIPTIONS = {
   signal_received: (event) => [event.signal, event.signal_id && ` (${event.signal_id})`],
   cancel_requested: (event) => event.timed_out && "The task's timeout expired.",
   state_changed: renderStepState,
+  compensation_skipped: (event) => `Step ${event.compensated_step} was reversed by hand.`,
   steps_discarded: (event) =>
     `A reset discarded the last ${event.end_step_index - event.first_step_index} steps.`,
   effect_conflicted: (event) =>
