@@ -9,6 +9,7 @@ import static dev.baton.protocol.TaskState.TASK_STATE_FAILED;
 import static dev.baton.protocol.TaskState.TASK_STATE_RUNNING;
 import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 
+import dev.baton.core.state.Suspensions;
 import dev.baton.protocol.Attribution;
 import dev.baton.protocol.DiscardedSteps;
 import dev.baton.protocol.EffectProgressed;
@@ -42,6 +43,7 @@ final class HistoryChecker {
   private boolean isCancelled;
   private boolean isSkipped;
   private TaskState state = TASK_STATE_RUNNING;
+  private boolean isResumable;
 
   private HistoryChecker(Cluster cluster, TaskSnapshot snapshot) {
     this.cluster = cluster;
@@ -84,8 +86,17 @@ final class HistoryChecker {
       }
       case STATE_CHANGED -> {
         StateChanged change = event.getStateChanged();
-        checkCondition(change.getAttribution());
+        if (change.getAttribution().getActor().equals(Suspensions.ACTOR)) {
+          Invariant.AUTOMATIC_RETRY.check(
+              isResumable,
+              "sequence=%d follows no resumable suspension in %s",
+              event.getSequence(),
+              snapshot);
+        } else {
+          checkCondition(change.getAttribution());
+        }
         state = change.getState();
+        isResumable = change.getResumable();
       }
       default -> {}
     }

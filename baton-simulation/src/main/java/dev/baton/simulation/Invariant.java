@@ -40,6 +40,8 @@ enum Invariant {
   TERMINATION,
   /** A suspended task schedules no step until it is retried. */
   SUSPENSION,
+  /** The server itself retries only a task whose latest suspension is resumable. */
+  AUTOMATIC_RETRY,
   /** A reset discards no effect with an attempt, and no local step that needs its compensation. */
   SAFE_RESET,
   /** An operator's resend applies once for each attempt, however often it is repeated. */

@@ -256,7 +256,10 @@ final class ModelSession implements WorkerSession {
         isFinished = true;
         sendUpdate(
             TaskUpdate.newBuilder()
-                .setStateChange(StateChanged.newBuilder().setState(TASK_STATE_SUSPENDED)));
+                .setStateChange(
+                    StateChanged.newBuilder()
+                        .setState(TASK_STATE_SUSPENDED)
+                        .setResumable(cluster.scheduler.drawBoolean(0.7))));
         return;
       }
       while (!unknownAttempts.isEmpty()) {

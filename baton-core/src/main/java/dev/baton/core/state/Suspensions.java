@@ -11,6 +11,9 @@ public final class Suspensions {
   /** Ends the retries of a task that workers in a restart loop keep suspending. */
   public static final int MAX_WORKER_COUNT = 32;
 
+  /** The actor of the retries that no operator has requested. */
+  public static final String ACTOR = "baton";
+
   private Suspensions() {}
 
   public static void recordSuspension(
@@ -40,7 +43,7 @@ public final class Suspensions {
 
   public static RetryTask.Builder buildRetry(String reason) {
     return RetryTask.newBuilder()
-        .setAttribution(Attribution.newBuilder().setActor("baton").setReason(reason));
+        .setAttribution(Attribution.newBuilder().setActor(ACTOR).setReason(reason));
   }
 
   private static int hashOwner(Task task) {
