@@ -124,6 +124,23 @@ public final class TestTask {
                     .setAttribution(ATTRIBUTION)));
   }
 
+  /** States that an operator has dealt with a late report that contradicts the effect's outcome. */
+  public void acknowledgeConflict(String stepName) {
+    StepScheduled effect =
+        listSteps().stream()
+            .filter(step -> step.getDefinition().getName().equals(stepName))
+            .findFirst()
+            .orElseThrow(
+                () -> new AssertionError("There is no step \"" + stepName + "\": " + this));
+    shard.executeCommand(
+        Command.newBuilder()
+            .setResolveEffect(
+                ResolveEffect.newBuilder()
+                    .setStep(buildStepId(effect))
+                    .setAcknowledgeConflict(true)
+                    .setAttribution(ATTRIBUTION)));
+  }
+
   /** Holds this task and all earlier ones, as an accepted data loss does. No write is lost. */
   public void surviveDataLoss() {
     TaskSnapshot task = shard.getTask(taskId);
@@ -230,13 +247,17 @@ public final class TestTask {
     return Command.newBuilder()
         .setResolveEffect(
             ResolveEffect.newBuilder()
-                .setStep(
-                    StepId.newBuilder()
-                        .setTaskId(taskId)
-                        .setInstance(shard.getTask(taskId).getSummary().getInstance())
-                        .setStepIndex(effect.getStepIndex()))
+                .setStep(buildStepId(effect))
                 .setResult(outcome.getResult())
                 .setAttribution(ATTRIBUTION));
+  }
+
+  private StepId buildStepId(StepScheduled step) {
+    return StepId.newBuilder()
+        .setTaskId(taskId)
+        .setInstance(shard.getTask(taskId).getSummary().getInstance())
+        .setStepIndex(step.getStepIndex())
+        .build();
   }
 
   private Optional<EffectSummary> findUnresolvedEffect(String stepName) {

@@ -349,6 +349,10 @@ final class OutcomeApplier {
               .setAttribution(command.getAttribution())
               .setAcknowledged(true),
           -1);
+      if (task.isActive() && task.getProgress().getDeclaredNotAppliedAtMillis() != 0) {
+        // The execution must not compensate a late success that the operator has dealt with.
+        steps.invalidateExecution(task);
+      }
     }
     return true;
   }

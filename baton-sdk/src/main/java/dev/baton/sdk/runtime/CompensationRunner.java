@@ -124,8 +124,8 @@ final class CompensationRunner {
   }
 
   private static boolean needsCompensation(Compensation compensation) {
-    return compensation.getEffect().hasSucceeded()
-        && compensation.getSupersedingSteps().stream().noneMatch(Step::hasSucceeded);
+    return compensation.getEffect().hasApplied()
+        && compensation.getSupersedingSteps().stream().noneMatch(Step::hasApplied);
   }
 
   /** Returns the runs of the compensations that are needed, latest first. */
@@ -147,7 +147,7 @@ final class CompensationRunner {
 
   private boolean isDone(Run run) {
     return recorded.isSkipped(run.effectName)
-        || (run.attempt != null && run.attempt.hasSucceeded())
+        || (run.attempt != null && run.attempt.hasApplied())
         || (run.isBuilt && run.request == null && allowsAttempt(run));
   }
 
@@ -155,7 +155,7 @@ final class CompensationRunner {
     return recorded.allowsAttempt(run.effectName)
         && !recorded.isSkipped(run.effectName)
         && recorded.getAttempts(run.effectName).stream()
-            .allMatch(attempt -> attempt.isCompleted() && !attempt.hasSucceeded());
+            .allMatch(attempt -> attempt.isCompleted() && !attempt.hasApplied());
   }
 
   /** Returns once the next compensation may start. */

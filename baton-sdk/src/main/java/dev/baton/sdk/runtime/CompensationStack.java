@@ -109,7 +109,7 @@ final class CompensationStack {
     unscopedCompensations.removeIf(
         compensation -> {
           boolean isCompleted = compensation.effect.isCompleted();
-          if (isCompleted && compensation.effect.hasSucceeded()) {
+          if (isCompleted && compensation.effect.hasApplied()) {
             needsReplay = true;
           }
           return isCompleted;

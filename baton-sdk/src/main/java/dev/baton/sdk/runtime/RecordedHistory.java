@@ -5,10 +5,13 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.DiscardedSteps;
+import dev.baton.protocol.EffectConflicted;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.InputBodies;
+import dev.baton.protocol.Outcome;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepDefinition;
+import dev.baton.protocol.StepResult;
 import dev.baton.protocol.TaskSpecification;
 import dev.baton.protocol.TaskState;
 import dev.baton.protocol.TaskType;
@@ -16,6 +19,7 @@ import dev.baton.sdk.legacy.LegacyMapping;
 import dev.baton.sdk.legacy.SetOrder;
 import dev.baton.sdk.mapping.ValueMapping;
 import dev.baton.sdk.mapping.ValueReader;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -57,6 +61,7 @@ final class RecordedHistory {
     input = specification.getInput();
     // By step index. An operator's outcome can precede an effect's last auxiliary step.
     Map<Integer, LocalEffect> localEffects = new HashMap<>();
+    List<Step> stepsByIndex = new ArrayList<>();
     BitSet discardedIndexes = DiscardedSteps.findStepIndexes(events);
     for (HistoryEvent event : events) {
       switch (event.getKindCase()) {
@@ -72,6 +77,7 @@ final class RecordedHistory {
             legacyMapping = mappingVersion == 0 ? LegacyMapping.selectMapping(definition) : null;
           }
           Step step = steps.addRecordedStep(definition);
+          stepsByIndex.add(step);
           if (step.getLocalEffect() != null) {
             localEffects.put(stepIndex, step.getLocalEffect());
           }
@@ -88,6 +94,10 @@ final class RecordedHistory {
         case STEP_COMPLETED ->
             steps.completeStep(
                 event.getStepCompleted().getStepIndex(), event.getStepCompleted().getResult());
+        case EFFECT_CONFLICTED ->
+            applyConflict(
+                event.getEffectConflicted(),
+                stepsByIndex.get(event.getEffectConflicted().getStepIndex()));
         case CANCEL_REQUESTED -> {
           if (compensationReason == null) {
             stateAfterCompensations = TaskState.TASK_STATE_CANCELLED;
@@ -199,6 +209,23 @@ final class RecordedHistory {
       }
       stepsByName.put(
           definition.getName(), new RecordedStep(definition, step, compensationReason == null));
+    }
+  }
+
+  /**
+   * An acknowledgement says that an operator has reversed an effect that has no compensation yet.
+   */
+  private void applyConflict(EffectConflicted conflict, Step step) {
+    if (conflict.getCompensable()) {
+      step.setLateSuccess(
+          StepResult.newBuilder()
+              .setOutcome(Outcome.OUTCOME_SUCCEEDED)
+              .setResponse(conflict.getResponse())
+              .build());
+    } else if (conflict.getAcknowledged()
+        && stepsByName.containsKey(step.getName())
+        && getCompensations().getAttempts(step.getName()).isEmpty()) {
+      step.setLateSuccess(null);
     }
   }
 

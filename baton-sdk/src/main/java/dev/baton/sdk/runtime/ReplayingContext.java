@@ -368,7 +368,7 @@ class ReplayingContext implements TaskContext {
     if (compensation != null || !supersededNames.isEmpty()) {
       compensations.addCompensation(
           future.step(),
-          () -> compensation == null ? null : compensation.apply(future.get()),
+          () -> compensation == null ? null : compensation.apply(future.getAppliedValue()),
           supersededNames,
           scope);
     }

@@ -30,7 +30,16 @@ record ScheduledStep<T>(StepScheduler scheduler, Step step, Class<T> valueType)
 
   @Override
   public T get() {
-    StepResult result = awaitSuccess();
+    return decodeResult(awaitSuccess());
+  }
+
+  /** Returns the value for the step's compensation, which a late success has too. */
+  T getAppliedValue() {
+    StepResult lateSuccess = step.getLateSuccess();
+    return lateSuccess == null ? get() : decodeResult(lateSuccess);
+  }
+
+  private T decodeResult(StepResult result) {
     ByteString payload = result.hasResponse() ? result.getResponse().getBody() : result.getValue();
     scheduler.getExecution().addRetainedBytes(payload.size());
     if (step.isLocal()) {

@@ -15,6 +15,7 @@ final class Step {
   private final long earliestEndNanos;
   private final boolean isLocal;
   private volatile @Nullable StepResult result;
+  private @Nullable StepResult lateSuccess;
   private volatile int commitOrder = Integer.MAX_VALUE;
   private final boolean isForwardEffect;
   private boolean isCompensable;
@@ -66,6 +67,20 @@ final class Step {
 
   boolean hasSucceeded() {
     return isCompleted() && getResult().getOutcome() == Outcome.OUTCOME_SUCCEEDED;
+  }
+
+  /** Returns whether the step has taken effect, although its code may have seen "not applied". */
+  boolean hasApplied() {
+    return lateSuccess != null || hasSucceeded();
+  }
+
+  @Nullable StepResult getLateSuccess() {
+    return lateSuccess;
+  }
+
+  /** Must be called before the task's code runs. */
+  void setLateSuccess(@Nullable StepResult lateSuccess) {
+    this.lateSuccess = lateSuccess;
   }
 
   StepResult getResult() {

@@ -45,6 +45,7 @@ export function renderTaskNotices(counts) {
     createCountNotice("Tasks held after a data loss", counts.held_task_count, "tasks", {
       held: "true",
     }),
+    createCountNotice("Effects that lost writes may have sent", counts.held_effect_count, "unresolved"),
     createCountNotice("Suspended tasks", counts.suspended_task_count, "tasks", {
       state: "suspended",
     }),
