@@ -12,6 +12,8 @@ import dev.baton.raft.LogPosition;
 import dev.baton.replica.VoterAssignment;
 import dev.baton.storage.format.StoredLineage;
 import dev.baton.storage.log.LogRecords;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -69,10 +71,18 @@ public record Placement(Membership membership) {
     return membership.getShards(shard).getReplicaNamesList();
   }
 
+  /** The shards of one preferred leader alternate their successors, which then share its load. */
   VoterAssignment getAssignment(int shard) {
     ShardAssignment assignment = membership.getShards(shard);
+    var names = new ArrayList<>(getReplicaNames(shard));
+    long earlierCount =
+        IntStream.range(0, shard)
+            .filter(other -> getPreferredLeader(other).equals(names.getFirst()))
+            .count();
+    Comparator<String> byRegion = Comparator.comparing(this::getRegion);
+    names.subList(1, names.size()).sort(earlierCount % 2 == 0 ? byRegion : byRegion.reversed());
     return new VoterAssignment(
-        assignment.getReplicaNamesList(),
+        names,
         new LineagePosition(
             LogRecords.decodeLineage(
                 Messages.parseWithoutCopy(StoredLineage.parser(), assignment.getLastMoveLineage())),

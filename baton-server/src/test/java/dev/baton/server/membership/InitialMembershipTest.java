@@ -47,6 +47,19 @@ class InitialMembershipTest {
   }
 
   @Test
+  void dividesTheShardsOfEachLeaderBetweenItsSuccessors() {
+    var placement =
+        new Placement(InitialMembership.createProposal(TestNodes.createNodes(1, 1, 1), 24));
+
+    Multiset<List<String>> leaderAndSuccessor = HashMultiset.create();
+    for (int shard = 0; shard < 24; shard++) {
+      leaderAndSuccessor.add(placement.getAssignment(shard).voterNames().subList(0, 2));
+    }
+
+    assertThat(leaderAndSuccessor.entrySet()).hasSize(6).allMatch(pair -> pair.getCount() == 4);
+  }
+
+  @Test
   void ignoresOrderOfNodes() {
     var placement =
         new Placement(InitialMembership.createProposal(TestNodes.createNodes(2, 3, 2), 24));
