@@ -1,4 +1,4 @@
-This design ships, except that the `Callable` form has no retries. Its runs were made on commit 86bc872.
+This design ships, except that the `Callable` form has no retries, and that a local step is now [an open effect](local-effects.md), which replaces the empty first step and the failure after the last attempt. Its runs were made on commit 86bc872.
 
 # Local steps that fail, and other additions to task code
 

@@ -54,7 +54,7 @@ do, and their compensations are reported as failed while the others run.
 ## A compensation that fails
 
 A declined compensation defers the rest, because the order can matter and the cause is at the provider. One that cannot be built or sent does not: a plan
-cannot be corrected, so the rest would wait forever.
+cannot be corrected, so the rest would wait forever. Since 0.2.0, [neither does a declined one](compensation-scopes.md).
 
 ## Termination
 

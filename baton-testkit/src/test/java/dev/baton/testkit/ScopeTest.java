@@ -3,9 +3,11 @@ package dev.baton.testkit;
 import static dev.baton.protocol.TaskState.TASK_STATE_CANCELLED;
 import static dev.baton.protocol.TaskState.TASK_STATE_COMPENSATION_FAILED;
 import static dev.baton.protocol.TaskState.TASK_STATE_FAILED;
+import static dev.baton.protocol.TaskState.TASK_STATE_RUNNING;
 import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.sdk.EffectRequest;
 import dev.baton.sdk.LocalStep;
 import dev.baton.sdk.Scope;
 import dev.baton.sdk.TaskContext;
@@ -136,6 +138,53 @@ class ScopeTest extends EnvironmentFixture {
 
     assertThat(task.awaitResult(String.class)).isEqualTo("[false, true]");
     assertThat(task.getStepNames()).doesNotContain("compensate:seat-leg.hold#2");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void unresolvedCompensationHoldsOnlyTheTasksEnd(Faults faults) {
+    injectFaults(faults);
+    environment
+        .addProvider("hotel", ProviderGuarantee.NONE)
+        .stubReply("DELETE /room", createReply("room").withLostReply());
+    TestTask task =
+        startTask(
+            (context, input) -> {
+              Scope leg = context.openScope("leg");
+              leg.runEffect(
+                  "room",
+                  createRequest("room")
+                      .withCompensation(room -> EffectRequest.delete("hotel", "/room")));
+              boolean isCompensated = leg.compensate();
+              context.runEffect("seat", createRequest("seat"));
+              return isCompensated;
+            });
+    environment.advanceTime(Duration.ofMinutes(2));
+    assertThat(task.getState()).isEqualTo(TASK_STATE_RUNNING);
+    assertThat(listAppliedEffects()).containsExactly("POST /room", "DELETE /room", "POST /seat");
+
+    task.resolveEffect("compensate:leg.room", createReply("room"));
+
+    assertThat(task.awaitResult(Boolean.class)).isFalse();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void compensationThatTheServerRefusesDoesNotSuspendTheTask(Faults faults) {
+    injectFaults(faults);
+    TestTask task =
+        startTask(
+            (context, input) -> {
+              Scope leg = bookLeg(context, "seat");
+              leg.runEffect(
+                  "room",
+                  createRequest("room")
+                      .withCompensation(room -> EffectRequest.delete("unknown", "/room")));
+              return leg.compensate();
+            });
+
+    assertThat(task.awaitStop()).isEqualTo(TASK_STATE_COMPENSATION_FAILED);
+    assertThat(listAppliedEffects()).endsWith("DELETE /seat-1");
   }
 
   @ParameterizedTest

@@ -1,5 +1,6 @@
 package dev.baton.server.http;
 
+import static dev.baton.protocol.TaskState.TASK_STATE_COMPENSATION_FAILED;
 import static dev.baton.protocol.TaskState.TASK_STATE_FAILED;
 import static dev.baton.protocol.TaskState.TASK_STATE_RUNNING;
 import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
@@ -297,6 +298,28 @@ class ConsoleTest {
     confirmAction();
     browser.waitForText("Tasks shown");
     assertThat(api.cluster.commands.remove().getDeletePayloads().getTaskId()).isEqualTo(TASK_ID);
+  }
+
+  @Test
+  void skipsAFailedCompensation() throws Exception {
+    var task =
+        ConsoleSamples.createWaitingTask(TASK_ID, TASK_STATE_COMPENSATION_FAILED).toBuilder();
+    int sequence = task.getEventsCount();
+    task.addEventsBuilder()
+        .setSequence(sequence)
+        .setTimeMillis(5000)
+        .getStateChangedBuilder()
+        .setState(TASK_STATE_COMPENSATION_FAILED)
+        .addUncompensatedStepNames("leg/reserve");
+    api.cluster.task = task.build();
+    openTask(api);
+
+    browser.clickLabel("Skip compensation");
+    browser.typeText("[name=step]", "leg");
+    confirmAction();
+
+    assertThat(api.cluster.commands.remove().getSkipCompensation().getSkip().getStepName())
+        .isEqualTo("leg/reserve");
   }
 
   @Test
