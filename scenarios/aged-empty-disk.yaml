@@ -1,4 +1,4 @@
-# A region returns with an empty disk to stores whose index a checkpoint does not include.
+# A region returns with an empty disk to stores with a large index of finished tasks.
 # First run: benchmarks/datapath/run generate /var/tmp/baton-aged-small 3 21
 extends: base/light.yaml
 duration: 60s
