@@ -46,6 +46,7 @@ class AuthorizationTest {
       POST /v1/tasks/{id}/terminate operator
       POST /v1/tasks/{id}/reset operator
       POST /v1/tasks/{id}/release operator
+      POST /v1/tasks/{id}/compensations/{step_name}/skip operator
       POST /v1/tasks/{id}/delete-payloads operator
       POST /v1/bulk/retry operator
       POST /v1/bulk/cancel operator
