@@ -41,6 +41,11 @@ final class LocalEffects {
     return cluster.scheduler.drawBoolean(0.7);
   }
 
+  /** Returns the number of attempts that have followed an unknown outcome. */
+  long countRepeatedAttempts() {
+    return attempts.stream().filter(key -> key.attempt() > 1).count();
+  }
+
   Outcome getOutcome(String taskId, int stepIndex) {
     return appliedSteps.contains(new StepKey(taskId, stepIndex))
         ? OUTCOME_SUCCEEDED

@@ -49,6 +49,7 @@ public final class Simulation {
       long resetCount,
       long conditionalCancellationCount,
       int refusalCount,
+      long repeatedLocalAttemptCount,
       int sampleCount,
       long expiredHistoryCount,
       long maxClockErrorMillis,
@@ -168,6 +169,7 @@ public final class Simulation {
         resetCount,
         conditionalCancellationCount,
         operator.getRefusalCount(),
+        cluster.localEffects.countRepeatedAttempts(),
         cluster.sampleCount,
         clients.getTaskIds().stream()
             .filter(taskId -> state.getTasks().findRetainedTask(taskId) == null)

@@ -27,6 +27,8 @@ class SimulationTest {
         .isGreaterThan(SEED_COUNT / 10);
     assertThat(summaries.stream().mapToLong(Simulation.Summary::conditionalCancellationCount).sum())
         .isGreaterThan(SEED_COUNT / 10);
+    assertThat(summaries.stream().mapToLong(Simulation.Summary::repeatedLocalAttemptCount).sum())
+        .isGreaterThan(SEED_COUNT);
     assertThat(summaries.stream().mapToLong(Simulation.Summary::sampleCount).sum())
         .isGreaterThan(SEED_COUNT / 10);
     assertThat(summaries.stream().mapToInt(Simulation.Summary::refusalCount).sum())
