@@ -184,9 +184,11 @@ final class Leader implements Role {
     // Check-quorum (section 6.2).
     boolean hasQuorum = log.getConfiguration().hasQuorum(replicators::isActive);
     sinceQuorumLoss.setRunning(!hasQuorum);
-    // No entry is committed without this disk, although the heartbeats continue.
-    if (sinceQuorumLoss.hasReached(state.options.failureTimeoutMillis())
-        || state.server.isDiskStalledFor(state.options.electionTimeoutMillis())) {
+    if (sinceQuorumLoss.hasReached(state.options.failureTimeoutMillis())) {
+      state.sinceFailedLeadership.restart();
+      state.becomeFollower();
+    } else if (state.server.isDiskStalledFor(state.options.electionTimeoutMillis())) {
+      // No entry is committed without this disk, although the heartbeats continue.
       state.becomeFollower();
     }
 

@@ -142,6 +142,11 @@ final class PreVote {
     if (state.server.isDiskStalledFor(state.options.failureTimeoutMillis())) {
       return reportsByName.size() + 1L;
     }
+    // Its heartbeats may arrive while its entries do not. It has the longest log, and would win
+    // again.
+    if (!state.sinceFailedLeadership.isDue(state.options.electionTimeoutMillis())) {
+      return reportsByName.size() + 1L;
+    }
     if (state.getTerm() == 0
         && reportsByName.size() + 1 < log.getConfiguration().voterNames().size()) {
       return NEW_SHARD_RANK;

@@ -97,16 +97,6 @@ public final class Replica {
     state.priority = priority;
   }
 
-  /** While this replica leads, it sends a suspended follower neither entries nor a snapshot. */
-  public void setSuspended(String followerName, boolean isSuspended) {
-    markChanged();
-    if (isSuspended) {
-      state.suspendedNames.add(followerName);
-    } else {
-      state.suspendedNames.remove(followerName);
-    }
-  }
-
   /** Makes this replica a witness, or ends that. */
   public void setHasState(boolean hasState) {
     markChanged();

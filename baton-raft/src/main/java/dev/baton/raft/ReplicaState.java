@@ -2,10 +2,8 @@ package dev.baton.raft;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 
 /**
  * The state that the roles of one replica share, and the rule that a promise waits for its sync.
@@ -23,8 +21,8 @@ final class ReplicaState {
   final PendingReads reads;
   final DivergenceDetector divergenceDetector;
 
-  /** The followers to which a leader sends only probes. */
-  final Set<String> suspendedNames = new HashSet<>();
+  /** Runs from the last time that this replica led, and its followers did not answer. */
+  final Stopwatch sinceFailedLeadership;
 
   Role role;
   Assignment assignment;
@@ -64,6 +62,7 @@ final class ReplicaState {
     log = new ReplicaLog(server, shard, storedLog, assignment);
     loader = new EntryLoader(server, shard, log);
     reads = new PendingReads(server, shard);
+    sinceFailedLeadership = new Stopwatch(server);
     divergenceDetector = new DivergenceDetector(this);
     if (hardState.commitIndex() > log.getLastIndex()) {
       // The caller has cut a damaged log. After an accepted loss, other entries get those indexes.

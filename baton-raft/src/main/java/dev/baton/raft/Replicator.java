@@ -3,6 +3,7 @@ package dev.baton.raft;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's pipeline to one follower (section 10.2.2). Entries leave before the leader's own sync.
@@ -32,6 +33,10 @@ final class Replicator {
   private long sentReadRound;
   private long confirmedReadRound;
   private boolean hasState;
+
+  /** The hint of the last rejection since the last response. */
+  private @Nullable LogPosition lastHint;
+
   private boolean isCommitIndexAwaited;
 
   /** The follower is rejoining, or may return with another disk, so entries await its response. */
@@ -103,12 +108,17 @@ final class Replicator {
     confirmedCommitIndex = Math.max(confirmedCommitIndex, response.commitIndex());
     confirmedReadRound = Math.max(confirmedReadRound, response.readRound());
     hasState = response.hasState();
+    lastHint = null;
     isProbing = false;
   }
 
   void handleRejection(Message.AppendRejection rejection) {
     if (rejection.generation() == generation) {
-      sinceUnansweredSend.stop();
+      // A repeated hint shows that the probes arrive, and the entries do not.
+      if (!rejection.hint().equals(lastHint)) {
+        sinceUnansweredSend.stop();
+      }
+      lastHint = rejection.hint();
       isProbing = false;
       rewindPipeline(rejection.hint());
     }
@@ -131,14 +141,14 @@ final class Replicator {
       isProbing |= matchIndex < log.getLastIndex();
       return false;
     }
-    boolean isSuspended = isProbing || state.suspendedNames.contains(name);
-    if (!isSuspended && nextIndex <= log.getBaseIndex() && state.hasState) {
+
+    if (!isProbing && nextIndex <= log.getBaseIndex() && state.hasState) {
       // A witness sends none: the follower would give up its state for one that nobody may have.
       state.sendMessage(name, new Message.InstallSnapshot(log.getSnapshot()));
       nextIndex = log.getSnapshot().position().index() + 1;
       sinceSend.restart();
     }
-    if (!isSuspended) {
+    if (!isProbing) {
       sendEntries(readRound);
     }
     // A witness is probed until it reports its state.

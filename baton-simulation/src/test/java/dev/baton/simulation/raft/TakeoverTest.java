@@ -6,6 +6,8 @@ import dev.baton.raft.Envelope;
 import dev.baton.raft.Message;
 import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TakeoverTest {
   private static final int SHARD_COUNT = 24;
@@ -167,6 +169,23 @@ class TakeoverTest {
 
     assertThat(fixture.waitUntil(() -> b.equals(cluster.findLeader(0))))
         .isLessThan(cluster.options.electionTimeoutMillis() + 1_000);
+  }
+
+  /** As on a path that drops large packets. Its uncommitted entries make its log the longest. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacesLeaderWhoseEntriesReachNoFollower(boolean doProbesArrive) {
+    cluster.network.dropMessages(
+        a,
+        (_, message) ->
+            message.body() instanceof Message.ForwardedEntries
+                || (message.body() instanceof Message.Append append
+                    && !(doProbesArrive && append.entries().isEmpty())));
+    cluster.proposeCommand(a, 0, 1);
+    long commitIndex = cluster.getCommitIndex(0);
+
+    assertThat(fixture.waitUntil(() -> cluster.getCommitIndex(0) > commitIndex))
+        .isLessThan(cluster.options.replicaTimeoutMillis() + 2_000);
   }
 
   @Test
