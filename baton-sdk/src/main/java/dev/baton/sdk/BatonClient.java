@@ -73,7 +73,7 @@ public final class BatonClient implements AutoCloseable {
       String taskId, String type, Object input, StartOptions options) throws InterruptedException {
     Map<String, Object> body = new LinkedHashMap<>();
     body.put("type", type);
-    ByteString inputJson = Payloads.encodeValue(input);
+    ByteString inputJson = Payloads.encodeInput(type, input);
     JsonCodec.PAYLOAD.readTree(inputJson); // Throws unless a JsonPayload is exactly one value.
     body.put("input", new RawValue(inputJson.toStringUtf8()));
     body.put("labels", options.labels());
@@ -115,6 +115,44 @@ public final class BatonClient implements AutoCloseable {
    */
   public void cancelTask(String taskId) throws InterruptedException {
     httpClient.sendRequest("POST", createTaskPath(taskId) + "/cancel", ByteString.EMPTY);
+  }
+
+  /**
+   * States that no attempt of an unresolved effect up to {@code attempt} was applied, and has it
+   * sent once more with the same key and bytes. It needs an operator's token.
+   *
+   * @throws BatonException with the code {@code CALL_IN_FLIGHT} while an attempt can still arrive
+   */
+  public void resendEffect(String effectKey, int attempt, String reason)
+      throws InterruptedException {
+    httpClient.sendRequest(
+        "POST",
+        PathTemplate.expandPath("/v1/effects/{key}/resend", List.of(effectKey)),
+        JsonCodec.ENVELOPE.writeValue(Map.of("attempt", attempt, "reason", reason)));
+  }
+
+  /**
+   * Lets a task that has survived a data loss send its further effects. It needs an operator's
+   * token.
+   */
+  public void releaseTask(String taskId, String reason) throws InterruptedException {
+    httpClient.sendRequest(
+        "POST",
+        createTaskPath(taskId) + "/release",
+        JsonCodec.ENVELOPE.writeValue(Map.of("reason", reason)));
+  }
+
+  /**
+   * States that the step {@code stepName}, whose compensation has failed, was reversed by hand. The
+   * task continues without it. This requires the operator role.
+   */
+  public void skipCompensation(String taskId, String stepName, String reason)
+      throws InterruptedException {
+    String path = PathTemplate.expandPath("/compensations/{step_name}/skip", List.of(stepName));
+    httpClient.sendRequest(
+        "POST",
+        createTaskPath(taskId) + path,
+        JsonCodec.ENVELOPE.writeValue(Map.of("reason", reason)));
   }
 
   public TaskStatus getStatus(String taskId) throws InterruptedException {

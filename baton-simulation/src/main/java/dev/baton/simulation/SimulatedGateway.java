@@ -13,6 +13,7 @@ import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.AttemptStatus;
 import dev.baton.protocol.ProviderRequest;
 import dev.baton.simulation.raft.Scheduler;
+import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,11 @@ final class SimulatedGateway implements EffectGateway {
   @Override
   public ProviderPolicy getPolicy(String provider) {
     return cluster.getProvider(provider).getPolicy();
+  }
+
+  @Override
+  public Duration getRequestTimeout(String provider) {
+    return Duration.ofMillis(REQUEST_TIMEOUT_MILLIS);
   }
 
   @Override

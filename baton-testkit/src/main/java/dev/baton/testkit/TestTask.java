@@ -1,12 +1,17 @@
 package dev.baton.testkit;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.baton.core.query.SkipPlanner;
 import dev.baton.protocol.Attribution;
 import dev.baton.protocol.CancelTask;
 import dev.baton.protocol.Command;
+import dev.baton.protocol.DataLoss;
 import dev.baton.protocol.EffectProgressed;
 import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.Outcome;
+import dev.baton.protocol.ReleaseTask;
+import dev.baton.protocol.ResendEffect;
 import dev.baton.protocol.ResolveEffect;
 import dev.baton.protocol.RetryTask;
 import dev.baton.protocol.SignalTask;
@@ -14,12 +19,14 @@ import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepId;
 import dev.baton.protocol.StepScheduled;
 import dev.baton.protocol.StepState;
+import dev.baton.protocol.TaskSnapshot;
 import dev.baton.protocol.TaskState;
 import dev.baton.protocol.TerminateTask;
 import dev.baton.sdk.runtime.Payloads;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** A task of a {@link TaskTestEnvironment}, with the actions of clients and operators. */
 public final class TestTask {
@@ -66,7 +73,26 @@ public final class TestTask {
                 TerminateTask.newBuilder().setTaskId(taskId).setAttribution(ATTRIBUTION)));
   }
 
-  /** Supplies the outcome of an unresolved or accepted effect, as an operator or a webhook does. */
+  /** States that {@code stepName}, whose compensation has failed, was reversed by hand. */
+  public void skipCompensation(String stepName) {
+    TaskSnapshot task = shard.getTask(taskId);
+    var planner = new SkipPlanner(stepName);
+    task.getEventsList().forEach(planner::addEvent);
+    switch (planner.planSkip(task.getSummary(), ATTRIBUTION)) {
+      case SkipPlanner.Planned planned ->
+          shard.executeCommand(Command.newBuilder().setSkipCompensation(planned.command()));
+      case SkipPlanner.Repeated unused -> {}
+      case SkipPlanner.Refused refused ->
+          throw new IllegalStateException(
+              "Cannot skip the compensation of step \"%s\": %s"
+                  .formatted(stepName, refused.reason()));
+    }
+  }
+
+  /**
+   * Supplies the outcome of an unresolved or accepted effect, as an operator or a webhook does. For
+   * a call that was not applied, time first advances until it cannot arrive any more.
+   */
   public void resolveEffect(String stepName, StubReply outcome) {
     StepScheduled effect =
         listSteps().stream()
@@ -76,7 +102,65 @@ public final class TestTask {
                 () ->
                     new AssertionError(
                         "Step \"" + stepName + "\" is not unresolved or accepted: " + this));
+    if (outcome.getResult().getOutcome() == Outcome.OUTCOME_NOT_APPLIED) {
+      awaitDeliveryDeadline(stepName);
+    }
     shard.executeCommand(createResolution(effect, outcome));
+  }
+
+  /** Advances time until the unresolved effect cannot arrive any more, and has it sent again. */
+  public void resendEffect(String stepName) {
+    awaitDeliveryDeadline(stepName);
+    EffectSummary effect =
+        findUnresolvedEffect(stepName)
+            .orElseThrow(
+                () -> new AssertionError("Step \"" + stepName + "\" is not unresolved: " + this));
+    shard.executeCommand(
+        Command.newBuilder()
+            .setResendEffect(
+                ResendEffect.newBuilder()
+                    .setStep(effect.getStep())
+                    .setAttempt(effect.getAttemptCount())
+                    .setAttribution(ATTRIBUTION)));
+  }
+
+  /** States that an operator has dealt with a late report that contradicts the effect's outcome. */
+  public void acknowledgeConflict(String stepName) {
+    StepScheduled effect =
+        listSteps().stream()
+            .filter(step -> step.getDefinition().getName().equals(stepName))
+            .findFirst()
+            .orElseThrow(
+                () -> new AssertionError("There is no step \"" + stepName + "\": " + this));
+    shard.executeCommand(
+        Command.newBuilder()
+            .setResolveEffect(
+                ResolveEffect.newBuilder()
+                    .setStep(buildStepId(effect))
+                    .setAcknowledgeConflict(true)
+                    .setAttribution(ATTRIBUTION)));
+  }
+
+  /** Holds this task and all earlier ones, as an accepted data loss does. No write is lost. */
+  public void surviveDataLoss() {
+    TaskSnapshot task = shard.getTask(taskId);
+    shard.executeCommand(
+        Command.newBuilder()
+            .setRecordDataLoss(
+                DataLoss.newBuilder()
+                    .setAccepted(true)
+                    .setLastInstance(task.getSummary().getInstance())
+                    .setTimeMillis(task.getEventsList().getLast().getTimeMillis())));
+    // Only a release at a later time counts for this loss.
+    shard.runUntil(() -> false, Duration.ofMillis(1));
+  }
+
+  /** Lets a task that has survived a data loss send its further effects. */
+  public void release() {
+    shard.executeCommand(
+        Command.newBuilder()
+            .setReleaseTask(
+                ReleaseTask.newBuilder().setTaskId(taskId).setAttribution(ATTRIBUTION)));
   }
 
   /**
@@ -110,6 +194,17 @@ public final class TestTask {
     return getLastStateChange().getReason();
   }
 
+  /** Returns the exception that has suspended the task, with its messages, or an empty string. */
+  public String getException() {
+    return readException(getLastStateChange());
+  }
+
+  static String readException(StateChanged change) {
+    return change.getState() == TaskState.TASK_STATE_SUSPENDED && !change.getResult().isEmpty()
+        ? Payloads.decodeValue(change.getResult(), String.class)
+        : "";
+  }
+
   public List<String> getStepNames() {
     return listSteps().stream().map(step -> step.getDefinition().getName()).toList();
   }
@@ -131,8 +226,15 @@ public final class TestTask {
 
   @Override
   public String toString() {
-    return "task id=%s state=%s reason=\"%s\" steps=%s unresolved=%s"
-        .formatted(taskId, getState(), getReason(), getStepNames(), getUnresolvedStepNames());
+    return "task id=%s state=%s reason=\"%s\" steps=%s unresolved=%s\n%s"
+        .formatted(
+            taskId,
+            getState(),
+            getReason(),
+            getStepNames(),
+            getUnresolvedStepNames(),
+            getException())
+        .strip();
   }
 
   void receiveWebhook(String effectKey, StubReply outcome) {
@@ -145,13 +247,32 @@ public final class TestTask {
     return Command.newBuilder()
         .setResolveEffect(
             ResolveEffect.newBuilder()
-                .setStep(
-                    StepId.newBuilder()
-                        .setTaskId(taskId)
-                        .setInstance(shard.getTask(taskId).getSummary().getInstance())
-                        .setStepIndex(effect.getStepIndex()))
+                .setStep(buildStepId(effect))
                 .setResult(outcome.getResult())
                 .setAttribution(ATTRIBUTION));
+  }
+
+  private StepId buildStepId(StepScheduled step) {
+    return StepId.newBuilder()
+        .setTaskId(taskId)
+        .setInstance(shard.getTask(taskId).getSummary().getInstance())
+        .setStepIndex(step.getStepIndex())
+        .build();
+  }
+
+  private Optional<EffectSummary> findUnresolvedEffect(String stepName) {
+    return shard.getTask(taskId).getUnresolvedEffectsList().stream()
+        .filter(effect -> effect.getStepName().equals(stepName))
+        .findFirst();
+  }
+
+  private void awaitDeliveryDeadline(String stepName) {
+    shard.runUntil(
+        () ->
+            findUnresolvedEffect(stepName)
+                .map(effect -> effect.getInFlightUntilMillis() == 0)
+                .orElse(true),
+        DEFAULT_TIMEOUT);
   }
 
   private boolean awaitsOutcome(StepScheduled step) {

@@ -32,6 +32,7 @@ public final class TaskCommand {
           "reason",
           "cancel_requested",
           "timed_out",
+          "held",
           "labels",
           "owner_region",
           "owner_epoch",
@@ -201,6 +202,22 @@ public final class TaskCommand {
     submitAction(options, id, "terminate", reason.createBody());
   }
 
+  @Command(
+      name = "release",
+      description = "Lets a task that has survived a data loss send its further effects.")
+  void releaseTask(
+      @Mixin ClientOptions options,
+      @Parameters(paramLabel = "ID") String id,
+      @Mixin ReasonOption reason)
+      throws InterruptedException {
+    submitAction(options, id, "release", reason.createBody());
+  }
+
+  @Command(name = "release-all", description = "Releases every held task that matches the filter.")
+  int releaseTasks(@Mixin BulkOptions options) throws InterruptedException {
+    return new BulkAction(options, "release", /* toTypeVersion= */ null).runAction();
+  }
+
   @Command(name = "retry-all", description = "Retries every task that matches the filter.")
   int retryTasks(
       @Mixin BulkOptions options,
@@ -233,6 +250,23 @@ public final class TaskCommand {
       @Mixin ResetOptions reset)
       throws InterruptedException {
     submitAction(options, id, "reset", reset.createBody());
+  }
+
+  @Command(
+      name = "skip-compensation",
+      description = "States that a step whose compensation has failed was reversed by hand.")
+  void skipCompensation(
+      @Mixin ClientOptions options,
+      @Parameters(paramLabel = "ID") String id,
+      @Parameters(paramLabel = "STEP", description = "The step that the compensation reverses.")
+          String stepName,
+      @Mixin ReasonOption reason)
+      throws InterruptedException {
+    options.submitChange(
+        "POST",
+        ApiPath.of("/v1/tasks/{id}/compensations/{step_name}/skip", id, stepName),
+        reason.createBody(),
+        "Skipped the compensation of step " + stepName + " in task " + id);
   }
 
   @Command(

@@ -14,11 +14,13 @@ import static dev.baton.protocol.StepState.STEP_STATE_UNRESOLVED;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import dev.baton.core.state.DataLosses;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
 import dev.baton.core.state.StateKeys;
 import dev.baton.core.state.StoredValues;
 import dev.baton.core.state.Task;
+import dev.baton.protocol.Attribution;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.EffectProgressed;
 import dev.baton.protocol.FireTimer;
@@ -41,6 +43,9 @@ public final class StepTransitions {
   /** The result of a sleep that was not interrupted. */
   public static final StepResult SLEEP_RESULT =
       StepResult.newBuilder().setOutcome(OUTCOME_SUCCEEDED).build();
+
+  /** Most unknown outcomes are settled sooner, and those keep the order of the compensations. */
+  private static final long COMPENSATION_DEFERRAL_MILLIS = 10_000;
 
   private final ShardState state;
   private final ApplyObserver observer;
@@ -74,6 +79,11 @@ public final class StepTransitions {
       completeStep(step, SLEEP_RESULT);
     } else if (record.hasDueAtMillis() && record.getDueAtMillis() <= state.getTimeMillis()) {
       interruptStep(step, INTERRUPTION_STEP_TIMEOUT);
+    } else if (record.getDeferralAtMillis() != 0
+        && record.getDeferralAtMillis() <= state.getTimeMillis()) {
+      updateCall(step, record.toBuilder().clearDeferralAtMillis());
+      state.getTasks().editProgress(step.getTask()).setBlocked(false);
+      observer.onCompensationDeferred(step);
     } else {
       updateCall(step, record.toBuilder());
     }
@@ -108,20 +118,60 @@ public final class StepTransitions {
     }
     OpenStepRecord previous = step.getRecord();
     record.setState(computeCallState(step, record));
-    if (record.getState() == STEP_STATE_UNRESOLVED
-        && previous.getState() != STEP_STATE_UNRESOLVED) {
-      record.setListedAtMillis(state.getCalendarMillis(step.getTask()));
-      if (record.getReason().isEmpty()) {
-        record.setReason(
-            state.isProviderPaused(record.getProvider())
-                ? "provider_paused"
-                : "provider_unavailable");
+    if (record.getState() == STEP_STATE_UNRESOLVED) {
+      boolean isNewlyListed = previous.getState() != STEP_STATE_UNRESOLVED;
+      if (isNewlyListed) {
+        record.setListedAtMillis(state.getCalendarMillis(step.getTask()));
       }
+      if (record.getReason().isEmpty() && (isNewlyListed || !state.isBeforeFormat7())) {
+        record.setReason(selectDefaultReason(step));
+      }
+    }
+    if (record.getCompensation()
+        && previous.getState() == STEP_STATE_PENDING
+        && record.getState() != STEP_STATE_PENDING
+        && record.getDeferralAtMillis() == 0
+        && !state.isBeforeFormat7()) {
+      record.setDeferralAtMillis(state.getTimeMillis() + COMPENSATION_DEFERRAL_MILLIS);
     }
     state.getSteps().updateStep(step, record.build());
     recordProgress(step, previous, acceptance);
-    if (!step.hasOpenPermit()) {
+    if (step.isCall() && !step.hasOpenPermit()) {
       observer.onCallWaiting(step);
+    }
+  }
+
+  /** Makes the step wait for its next attempt as if it had just been scheduled. */
+  void resendEffect(OpenStep step, Attribution attribution) {
+    int attempt = step.getRecord().getAttemptCount();
+    state
+        .getSteps()
+        .updateStep(
+            step,
+            step.getRecord().toBuilder()
+                .setResentAfterAttempt(attempt)
+                .setState(STEP_STATE_PENDING)
+                .setScheduledAtMillis(state.getTimeMillis())
+                .clearUncertainAttempts()
+                .clearHasProvisionalDecline()
+                .clearUnreportedUntilMillis()
+                .clearUnansweredUntilMillis()
+                .clearReason()
+                .clearLastStatusCode()
+                .build());
+    state.appendEvent(
+        step.getTask(),
+        HistoryEvent.newBuilder()
+            .setEffectProgressed(
+                EffectProgressed.newBuilder()
+                    .setStepIndex(step.getIndex())
+                    .setState(STEP_STATE_PENDING)
+                    .setAttempt(attempt)
+                    .setResentBy(attribution)));
+    if (step.isCall()) {
+      observer.onCallWaiting(step);
+    } else {
+      invalidateExecution(step.getTask()); // Its worker reads the resend from the history.
     }
   }
 
@@ -134,6 +184,12 @@ public final class StepTransitions {
    * limit.
    */
   StepResult completeStep(OpenStep step, StepCompleted.Builder completion, long receivedAtMillis) {
+    return completeStep(step, completion, receivedAtMillis, step.getRecord().getAttemptCount());
+  }
+
+  /** {@code attempt} is the one that has the result. */
+  StepResult completeStep(
+      OpenStep step, StepCompleted.Builder completion, long receivedAtMillis, int attempt) {
     Task task = step.getTask();
     OpenStepRecord record = step.getRecord();
     ProviderResponse response = completion.getResult().getResponse();
@@ -142,7 +198,9 @@ public final class StepTransitions {
     }
     Outcome outcome = completion.getResult().getOutcome();
     if (record.getKind() == STEP_KIND_EFFECT
-        && (outcome != OUTCOME_SUCCEEDED || completion.hasAttribution())) {
+        && (outcome != OUTCOME_SUCCEEDED
+            || completion.hasAttribution()
+            || record.hasResentAfterAttempt())) {
       // Apply never reads the history, so this record is what a late report is compared with.
       // Only a resolution can contradict the provider's own success, and it describes the effect.
       state
@@ -156,8 +214,13 @@ public final class StepTransitions {
                   .setHasProvisionalDecline(record.getHasProvisionalDecline() && !state.isFormat3())
                   .setIsResolvedExternally(completion.hasAttribution() && !state.isFormat3())
                   .addAllUncertainAttempts(step.listUncertainAttempts())
+                  .setSuccessfulAttempt(record.hasResentAfterAttempt() ? attempt : 0)
                   .build()
                   .toByteArray());
+    }
+    if (outcome != OUTCOME_NOT_APPLIED && DataLosses.hasLostAttempt(step)) {
+      // The lost writes got this far, so they may have sent the next effect too.
+      state.getTasks().editProgress(task).clearReleasedAtMillis().clearReleasedStepCount();
     }
     state.getSteps().removeStep(step);
     if (step.isCall()) {
@@ -227,12 +290,24 @@ public final class StepTransitions {
     observer.onExecutionInvalidated(task);
   }
 
+  private String selectDefaultReason(OpenStep step) {
+    if (step.getRecord().getLocal()) {
+      return step.getTask().isActive() ? "attempt_overdue" : "attempt_interrupted";
+    }
+    return state.isProviderPaused(step.getRecord().getProvider())
+        ? "provider_paused"
+        : "provider_unavailable";
+  }
+
   private StepState computeCallState(OpenStep step, OpenStepRecord.Builder record) {
     if (record.getKind() == STEP_KIND_QUERY || record.getState() == STEP_STATE_ACCEPTED) {
       return record.getState();
     }
     int openAttemptCount = record.getOpenPermitTerm() == 0 ? 0 : 1;
-    boolean hasUnknownAttempt = record.getUncertainAttemptsCount() > openAttemptCount;
+    boolean hasUnknownAttempt =
+        record.getLocal()
+            ? !record.getReason().isEmpty() || !step.getTask().isActive()
+            : record.getUncertainAttemptsCount() > openAttemptCount;
     boolean isOverdue = state.getTimeMillis() >= step.getListingDeadlineMillis();
     return hasUnknownAttempt || isOverdue ? STEP_STATE_UNRESOLVED : STEP_STATE_PENDING;
   }
@@ -249,7 +324,11 @@ public final class StepTransitions {
         previous.getOpenPermitTerm() != record.getOpenPermitTerm()
             && task.hasHistoryCapacity(Limits.MAX_HISTORY_BYTES / 2)
             && !state.isFormat3();
+    boolean isDeferred = previous.getDeferralAtMillis() != 0 && record.getDeferralAtMillis() == 0;
     if (record.getState() != previous.getState()
+        || isDeferred
+        // A new owner learns the attempts of a local effect from these events.
+        || (record.getLocal() && record.getAttemptCount() != previous.getAttemptCount())
         || (hasNewDetail && task.hasHistoryCapacity(0))
         || recordsAttempt) {
       EffectProgressed.Builder event =
@@ -258,6 +337,7 @@ public final class StepTransitions {
               .setState(record.getState())
               .setAttempt(record.getAttemptCount())
               .setReason(record.getReason())
+              .setDeferred(isDeferred)
               .setStatusCode(record.getLastStatusCode());
       if (acceptance != null) {
         event.setResponse(fitToHistory(task, acceptance));

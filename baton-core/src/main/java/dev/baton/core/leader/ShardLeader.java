@@ -40,8 +40,10 @@ public final class ShardLeader implements ApplyObserver {
   private final UpdateProposer updates;
   private final LoadTracker loads;
   private final TimerScheduler timers;
+  private final SuspensionResumer resumer;
   private final CommandAdmission admission;
   private final InheritedPermits inheritedPermits;
+  private final InFlightValidator inFlightCalls;
 
   /** The state does not show yet which calls and timers to hold. */
   private boolean isDataLossUnapplied;
@@ -89,7 +91,9 @@ public final class ShardLeader implements ApplyObserver {
     loads.setWorkers(workers);
     admission = new CommandAdmission(context, replica.admission());
     timers = new TimerScheduler(context, owners, dispatcher);
+    resumer = new SuspensionResumer(context, owners);
     inheritedPermits = new InheritedPermits(context, election, replica.outbox().listOpenTerms());
+    inFlightCalls = new InFlightValidator(context, dispatcher, inheritedPermits);
     stateMachine = new StateMachine(replica.settings().clusterName(), state, this);
     DataLoss loss = new DataLossDetector(replica, state, election).findLoss();
     if (loss != null) {
@@ -146,6 +150,7 @@ public final class ShardLeader implements ApplyObserver {
     boolean revokesPermits =
         changesVersion
             || command.hasResolveEffect()
+            || command.hasResendEffect()
             || command.hasCancelTask()
             || command.hasTerminateTask()
             || command.getSetProviderPaused().getPaused();
@@ -167,7 +172,9 @@ public final class ShardLeader implements ApplyObserver {
       refusal =
           command.getResolveEffect().getAcknowledgeConflict()
               ? new AcknowledgementValidator(context).findRefusal(command)
-              : inheritedPermits.findRefusal(command.getResolveEffect());
+              : inFlightCalls.findRefusal(command.getResolveEffect());
+    } else if (refusal == null && command.hasResendEffect()) {
+      refusal = inFlightCalls.findRefusal(command.getResendEffect());
     }
     if (refusal != null) {
       callback.accept(refusal);
@@ -195,6 +202,7 @@ public final class ShardLeader implements ApplyObserver {
       if (mayChangeEpochs()) {
         assigner.proposeTransfers();
         reconciliation.startDueActions();
+        resumer.proposeRetries();
       }
       timers.proposeDueCommands(context.clock().getMillis());
       if (context.lease().isRenewalRequested() && proposals.isIdle()) {
@@ -266,6 +274,16 @@ public final class ShardLeader implements ApplyObserver {
   @Override
   public void onStepCompleted(Task task, StepKind kind, StepCompleted completion) {
     owners.announceCompletion(task, kind, completion);
+  }
+
+  @Override
+  public void onLocalPermit(OpenStep step, boolean isGranted) {
+    owners.announcePermit(step, isGranted);
+  }
+
+  @Override
+  public void onCompensationDeferred(OpenStep step) {
+    owners.announceDeferral(step);
   }
 
   @Override

@@ -1,20 +1,32 @@
 package dev.baton.sdk.runtime;
 
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import dev.baton.protocol.DiscardedSteps;
+import dev.baton.protocol.EffectConflicted;
 import dev.baton.protocol.HistoryEvent;
 import dev.baton.protocol.InputBodies;
+import dev.baton.protocol.Outcome;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepDefinition;
+import dev.baton.protocol.StepResult;
 import dev.baton.protocol.TaskSpecification;
 import dev.baton.protocol.TaskState;
 import dev.baton.protocol.TaskType;
-import dev.baton.protocol.json.JsonCodec;
+import dev.baton.sdk.legacy.LegacyMapping;
+import dev.baton.sdk.legacy.SetOrder;
+import dev.baton.sdk.mapping.ValueMapping;
+import dev.baton.sdk.mapping.ValueReader;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a loaded history that the task's code has not yet replayed. */
@@ -33,9 +45,11 @@ final class RecordedHistory {
   private ByteString input;
   private long lastStepAtMillis;
   private @Nullable String compensationReason;
+  private @Nullable String suspensionReason;
   private @Nullable RecordedCompensations compensations;
   private TaskState stateAfterCompensations = TaskState.TASK_STATE_FAILED;
-  private JsonCodec valueCodec = JsonCodec.TYPED_VALUE;
+  private int mappingVersion = ValueMapping.VERSION;
+  private @Nullable LegacyMapping legacyMapping;
 
   /** Also adds the history's steps and results to {@code steps}. */
   RecordedHistory(int typeVersion, List<HistoryEvent> events, StepTable steps) {
@@ -45,6 +59,9 @@ final class RecordedHistory {
     startedAtMillis = events.getFirst().getTimeMillis();
     startLabelKeys = Set.copyOf(specification.getLabelsMap().keySet());
     input = specification.getInput();
+    // By step index. An operator's outcome can precede an effect's last auxiliary step.
+    Map<Integer, LocalEffect> localEffects = new HashMap<>();
+    List<Step> stepsByIndex = new ArrayList<>();
     BitSet discardedIndexes = DiscardedSteps.findStepIndexes(events);
     for (HistoryEvent event : events) {
       switch (event.getKindCase()) {
@@ -55,17 +72,32 @@ final class RecordedHistory {
                   event.getStepScheduled().getDefinition(), specification::getInput);
           int stepIndex = steps.getStepCount();
           if (stepIndex == 0) {
-            // Also if a reset has discarded the step, because no later one has the flags.
-            valueCodec = selectCodec(definition);
+            // Also if a reset has discarded the step, because no later one names the mapping.
+            mappingVersion = definition.getMappingVersion();
+            legacyMapping = mappingVersion == 0 ? LegacyMapping.selectMapping(definition) : null;
           }
           Step step = steps.addRecordedStep(definition);
-          if (!discardedIndexes.get(stepIndex) && !LocalStepRunner.isStartMarker(definition)) {
+          stepsByIndex.add(step);
+          if (step.getLocalEffect() != null) {
+            localEffects.put(stepIndex, step.getLocalEffect());
+          }
+          if (definition.hasLocalEffectIndex()) {
+            requireNonNull(localEffects.get(definition.getLocalEffectIndex()))
+                .recordAuxiliaryStep(definition, step);
+          } else if (!discardedIndexes.get(stepIndex)) {
             addStep(definition, step);
           }
         }
+        case EFFECT_PROGRESSED -> steps.applyProgress(event.getEffectProgressed());
+        case COMPENSATION_SKIPPED ->
+            getCompensations().markSkipped(event.getCompensationSkipped().getStepName());
         case STEP_COMPLETED ->
             steps.completeStep(
                 event.getStepCompleted().getStepIndex(), event.getStepCompleted().getResult());
+        case EFFECT_CONFLICTED ->
+            applyConflict(
+                event.getEffectConflicted(),
+                stepsByIndex.get(event.getEffectConflicted().getStepIndex()));
         case CANCEL_REQUESTED -> {
           if (compensationReason == null) {
             stateAfterCompensations = TaskState.TASK_STATE_CANCELLED;
@@ -126,6 +158,11 @@ final class RecordedHistory {
     return next != null && next.isRequired() ? next.step().getName() : null;
   }
 
+  /** Returns the reason of the task's latest suspension, if it has had one. */
+  @Nullable String getSuspensionReason() {
+    return suspensionReason;
+  }
+
   /** Returns null unless the task has started to compensate. */
   @Nullable String getCompensationReason() {
     return compensationReason;
@@ -138,8 +175,19 @@ final class RecordedHistory {
     return stateAfterCompensations;
   }
 
-  JsonCodec getValueCodec() {
-    return valueCodec;
+  /** Throws if a newer SDK has begun the task with a mapping that this one lacks. */
+  ValueReader createValueReader(Supplier<SetOrder> setOrder) {
+    checkState(
+        mappingVersion <= ValueMapping.VERSION,
+        "mapping_version=%s needs a newer SDK",
+        mappingVersion);
+    return legacyMapping == null
+        ? ValueMapping.INSTANCE
+        : legacyMapping.createReader(setOrder.get());
+  }
+
+  boolean hasCompensationAttempts() {
+    return compensations != null && !compensations.getEffectNames().isEmpty();
   }
 
   RecordedCompensations getCompensations() {
@@ -149,18 +197,6 @@ final class RecordedHistory {
     return compensations;
   }
 
-  private static JsonCodec selectCodec(StepDefinition firstStep) {
-    if (!firstStep.getUsesStrictMapping()) {
-      return JsonCodec.LENIENT_VALUE;
-    }
-    if (!firstStep.getChecksHiddenPrimitives()) {
-      return JsonCodec.GETTER_CHECKED_VALUE;
-    }
-    return firstStep.getProbesMissingProperties()
-        ? JsonCodec.TYPED_VALUE
-        : JsonCodec.PATH_CHECKED_VALUE;
-  }
-
   private void addStep(StepDefinition definition, Step step) {
     if (definition.getName().startsWith(StepScheduler.VERSION_STEP_PREFIX)) {
       getCompensations().addVersionStep(definition.getName());
@@ -168,16 +204,40 @@ final class RecordedHistory {
     if (definition.getCompensation()) {
       getCompensations().addAttempt(definition, step, stepsByName.keySet());
     } else {
+      if (compensationReason != null) {
+        step.detach(); // A compensation function has requested it, and waits for it.
+      }
       stepsByName.put(
           definition.getName(), new RecordedStep(definition, step, compensationReason == null));
     }
   }
 
+  /**
+   * An acknowledgement says that an operator has reversed an effect that has no compensation yet.
+   */
+  private void applyConflict(EffectConflicted conflict, Step step) {
+    if (conflict.getCompensable()) {
+      step.setLateSuccess(
+          StepResult.newBuilder()
+              .setOutcome(Outcome.OUTCOME_SUCCEEDED)
+              .setResponse(conflict.getResponse())
+              .build());
+    } else if (conflict.getAcknowledged()
+        && stepsByName.containsKey(step.getName())
+        && getCompensations().getAttempts(step.getName()).isEmpty()) {
+      step.setLateSuccess(null);
+    }
+  }
+
   private void applyStateChange(StateChanged change) {
+    if (change.getState() == TaskState.TASK_STATE_SUSPENDED) {
+      suspensionReason = change.getReason();
+    }
     if (change.getState() == TaskState.TASK_STATE_COMPENSATING && compensationReason == null) {
       compensationReason = change.getReason();
-    } else if (change.getState() == TaskState.TASK_STATE_COMPENSATION_FAILED) {
-      getCompensations().markFailuresReported();
+    }
+    if (compensations != null || change.getState() == TaskState.TASK_STATE_COMPENSATION_FAILED) {
+      getCompensations().applyStateChange(change);
     }
   }
 }

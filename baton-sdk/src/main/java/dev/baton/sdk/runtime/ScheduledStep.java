@@ -6,9 +6,11 @@ import dev.baton.protocol.Outcome;
 import dev.baton.protocol.ProviderResponse;
 import dev.baton.protocol.ReplyHeaders;
 import dev.baton.protocol.StepResult;
+import dev.baton.protocol.json.AbridgedJson;
 import dev.baton.protocol.json.InvalidJsonException;
 import dev.baton.sdk.EffectDeclinedException;
 import dev.baton.sdk.EffectNotAppliedException;
+import dev.baton.sdk.InvalidSignalException;
 import dev.baton.sdk.JsonPayload;
 import dev.baton.sdk.ProviderReply;
 import dev.baton.sdk.StepFuture;
@@ -28,7 +30,16 @@ record ScheduledStep<T>(StepScheduler scheduler, Step step, Class<T> valueType)
 
   @Override
   public T get() {
-    StepResult result = awaitSuccess();
+    return decodeResult(awaitSuccess());
+  }
+
+  /** Returns the value for the step's compensation, which a late success has too. */
+  T getAppliedValue() {
+    StepResult lateSuccess = step.getLateSuccess();
+    return lateSuccess == null ? get() : decodeResult(lateSuccess);
+  }
+
+  private T decodeResult(StepResult result) {
     ByteString payload = result.hasResponse() ? result.getResponse().getBody() : result.getValue();
     scheduler.getExecution().addRetainedBytes(payload.size());
     if (step.isLocal()) {
@@ -39,15 +50,28 @@ record ScheduledStep<T>(StepScheduler scheduler, Step step, Class<T> valueType)
       return valueType.cast(convertReply(result));
     }
     boolean isOmitted = result.getResponse().getBodyOmitted();
-    if (isOmitted && valueType == JsonPayload.class && Payloads.usesStrictMapping()) {
+    if (isOmitted
+        && valueType == JsonPayload.class
+        && Payloads.getThreadReader().marksOmittedPayloads()) {
       return valueType.cast(new JsonPayload(payload, describeUnreadableValue(OMISSION_CAUSE)));
     }
     try {
-      return Payloads.decodeValue(payload, valueType);
+      return isOmitted && !payload.isEmpty()
+          ? decodeAbridgedReply(payload)
+          : Payloads.decodeValue(payload, valueType);
     } catch (InvalidJsonException e) {
-      throw new IllegalStateException(
-          describeUnreadableValue(isOmitted ? OMISSION_CAUSE : e.getMessage()), e);
+      String message = describeUnreadableValue(isOmitted ? OMISSION_CAUSE : e.getMessage());
+      throw result.hasResponse()
+          ? new IllegalStateException(message, e)
+          : new InvalidSignalException(message);
     }
+  }
+
+  /** An effect must stay reversible, so its compensation function sees an omitted value as null. */
+  private T decodeAbridgedReply(ByteString json) {
+    return scheduler.getCompensatedStepName() == null
+        ? Payloads.decodeAbridgedValue(json, valueType)
+        : Payloads.decodeValue(AbridgedJson.replaceMarkersWithNull(json), valueType);
   }
 
   @Override
@@ -61,13 +85,13 @@ record ScheduledStep<T>(StepScheduler scheduler, Step step, Class<T> valueType)
     if (result.getOutcome() == Outcome.OUTCOME_SUCCEEDED) {
       return result;
     }
-    throw createFailure(step);
+    throw scheduler.recordFailure(createFailure(step));
   }
 
   /** Returns the exception for a step that has completed without success. */
   static RuntimeException createFailure(Step step) {
     StepResult result = step.getResult();
-    if (step.isLocal()) {
+    if (step.isLocal() && !result.getValue().isEmpty()) {
       return Payloads.decodeValue(result.getValue(), LocalFailure.class)
           .createException(step.getName());
     }

@@ -20,8 +20,10 @@ paths:
         - {name: type, in: query, schema: {type: string}}
         - {name: type_version, in: query, description: Requires type., schema: {type: integer}}
         - $ref: "#/components/parameters/Label"
+        - {name: held, in: query, description: Only true is allowed., schema: {type: boolean}}
         - {name: started_from, in: query, schema: {type: string, format: date-time}}
         - {name: started_before, in: query, schema: {type: string, format: date-time}}
+        - {name: without_worker, in: query, description: Only the tasks that are ready to run while no worker offers their version., schema: {type: boolean, enum: [true]}}
         - $ref: "#/components/parameters/PageSize"
         - $ref: "#/components/parameters/PageToken"
       responses:
@@ -200,6 +202,44 @@ paths:
           description: The request is saved.
           content: {application/json: {schema: {$ref: "#/components/schemas/TaskReference"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/tasks/{id}/release:
+    post:
+      operationId: releaseTask
+      tags: [tasks]
+      summary: Lets a task that has survived a data loss send its further effects.
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/TaskId"
+        - $ref: "#/components/parameters/RequestId"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/OperatorRequest"}}}
+      responses:
+        "202":
+          description: The request is saved.
+          content: {application/json: {schema: {$ref: "#/components/schemas/TaskReference"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tasks/{id}/compensations/{step_name}/skip:
+    post:
+      operationId: skipCompensation
+      tags: [tasks]
+      summary: Counts a failed compensation as done by hand, and lets the task continue.
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/TaskId"
+        - name: step_name
+          in: path
+          required: true
+          description: The step that the compensation reverses.
+          schema: {type: string}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/OperatorRequest"}}}
+      responses:
+        "202":
+          description: The request is saved.
+          content: {application/json: {schema: {$ref: "#/components/schemas/TaskReference"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/tasks/{id}/delete-payloads:
     post:
       operationId: deletePayloads
@@ -258,6 +298,22 @@ paths:
           description: tasks for a dry run, and otherwise results.
           content: {application/json: {schema: {$ref: "#/components/schemas/BulkTaskPage"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/bulk/release:
+    post:
+      operationId: releaseTasks
+      tags: [tasks]
+      summary: Releases one page of the held tasks that match a filter.
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/RequestId"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/BulkTaskRequest"}}}
+      responses:
+        "200":
+          description: tasks for a dry run, and otherwise results.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BulkTaskPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/effects:
     get:
       operationId: listEffects
@@ -283,6 +339,20 @@ paths:
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/BulkOutcomeRequest"}}}
+      responses:
+        "200":
+          description: One result for each distinct key.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BulkOutcomeResult"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/effects/resends:
+    post:
+      operationId: resendEffects
+      tags: [effects]
+      summary: Resends many effects.
+      x-roles: [operator]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/BulkResendRequest"}}}
       responses:
         "200":
           description: One result for each distinct key.
@@ -317,6 +387,22 @@ paths:
           description: >-
             The effect has this outcome. saved is false if the provider's own reply had completed
             it, and differs from the supplied one.
+          content: {application/json: {schema: {$ref: "#/components/schemas/OutcomeResult"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/effects/{effect_key}/resend:
+    post:
+      operationId: resendEffect
+      tags: [effects]
+      summary: Sends a call that never arrived once more, with the same key and bytes.
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/EffectKey"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ResendRequest"}}}
+      responses:
+        "202":
+          description: The request is saved.
           content: {application/json: {schema: {$ref: "#/components/schemas/OutcomeResult"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/effects/{effect_key}/acknowledge:
@@ -584,7 +670,7 @@ components:
       properties:
         conflict:
           type: string
-          enum: [late_success, late_acceptance, late_decline]
+          enum: [late_success, late_acceptance, late_decline, duplicate_success]
           description: >-
             The conflict that the operator has read. Another one is not removed. It is required for
             a late_success that follows an earlier late reply.
@@ -605,7 +691,7 @@ components:
         type_version: {type: integer}
     TaskFilter:
       type: object
-      description: Needs at least one of state, type and labels. No value may be null or empty.
+      description: Needs at least one of state, type, labels and held. No value may be null or empty.
       properties:
         state: {$ref: "#/components/schemas/TaskState"}
         type: {type: string}
@@ -613,6 +699,8 @@ components:
         labels: {type: object, additionalProperties: {type: string}}
         started_from: {type: string, format: date-time}
         started_before: {type: string, format: date-time}
+        without_worker: {type: boolean, enum: [true]}
+        held: {type: boolean, description: Only true is allowed.}
     BulkTaskRequest:
       type: object
       required: [filter, dry_run]
@@ -649,6 +737,23 @@ components:
         status_code: {type: integer, minimum: 100, maximum: 599}
         body: {description: Any JSON value., nullable: true}
         reason: {type: string}
+        sender_off: {type: boolean, default: false, description: An operator states that the unreachable server which sent the call is off.}
+    ResendRequest:
+      type: object
+      required: [attempt, reason]
+      properties:
+        attempt: {type: integer, minimum: 0, description: The effect's attempt_count. No attempt up to it was applied.}
+        reason: {type: string}
+        sender_off: {type: boolean, default: false, description: An operator states that the unreachable server which sent the call is off.}
+    BulkResendRequest:
+      type: object
+      required: [effect_keys, dry_run]
+      properties:
+        effect_keys: {type: array, items: {type: string}, minItems: 1, maxItems: 500}
+        dry_run: {type: boolean}
+        attempt: {type: integer, minimum: 0, description: "Without it, only an effect's first resend applies."}
+        reason: {type: string, description: Required unless dry_run is true.}
+        sender_off: {type: boolean, default: false, description: An operator states that the unreachable server which sent the call is off.}
     BulkOutcomeRequest:
       type: object
       required: [effect_keys, outcome, reason]
@@ -658,6 +763,7 @@ components:
         status_code: {type: integer, minimum: 100, maximum: 599}
         body: {description: Any JSON value., nullable: true}
         reason: {type: string}
+        sender_off: {type: boolean, default: false, description: An operator states that the unreachable server which sent the call is off.}
     TaskReference:
       type: object
       required: [id]
@@ -689,6 +795,7 @@ components:
         labels: {type: object, additionalProperties: {type: string}}
         started_at: {type: string, format: date-time}
         finished_at: {type: string, format: date-time}
+        held: {type: boolean, description: A data loss holds its further effects until an operator releases it.}
     TaskStatus:
       allOf:
         - $ref: "#/components/schemas/TaskSummary"
@@ -698,8 +805,13 @@ components:
             reason: {type: string}
             cancel_requested: {type: boolean}
             timed_out: {type: boolean, description: The task's timeout caused the cancellation.}
+            uncompensated_steps:
+              type: array
+              items: {type: string}
+              description: In compensation_failed, the first 1,000 steps whose compensation has failed.
             input: {description: Any JSON value., nullable: true}
             result: {description: Any JSON value., nullable: true}
+            exception: {type: string, description: "The exception that has suspended the task, with its messages. It is a payload."}
             steps: {type: array, items: {$ref: "#/components/schemas/Step"}}
             unresolved_effects: {type: array, items: {$ref: "#/components/schemas/EffectSummary"}}
     Step:
@@ -721,6 +833,7 @@ components:
         reason: {type: string}
         attempt_count: {type: integer}
         conflicted: {type: boolean}
+        compensated_step: {type: string, description: The step that this compensation reverses.}
         discarded: {type: boolean}
         resolved_by: {$ref: "#/components/schemas/Attribution"}
         result: {$ref: "#/components/schemas/StepResult"}
@@ -746,6 +859,8 @@ components:
         time: {type: string, format: date-time}
         owner_epoch: {type: integer, format: int64}
         step_index: {type: integer}
+        compensated_step: {type: string}
+        deferred: {type: boolean, description: The remaining compensations no longer wait for this one.}
         first_step_index: {type: integer, description: The first step that a reset discarded.}
         end_step_index: {type: integer, description: The index after the last step that a reset discarded.}
         type: {type: string}
@@ -781,6 +896,7 @@ components:
         requested_by: {$ref: "#/components/schemas/Attribution"}
         resolved_by: {$ref: "#/components/schemas/Attribution"}
         reported_by: {$ref: "#/components/schemas/Attribution"}
+        resent_by: {$ref: "#/components/schemas/Attribution"}
       additionalProperties: true
     TaskPage:
       type: object
@@ -802,6 +918,7 @@ components:
         unresolved_at: {type: string, format: date-time}
         attempt_count: {type: integer}
         last_status_code: {type: integer}
+        in_flight_until: {type: string, format: date-time, description: Present while an attempt that has ended can still arrive.}
         saved_outcome: {$ref: "#/components/schemas/Outcome"}
     EffectPage:
       type: object
@@ -825,6 +942,8 @@ components:
       properties:
         effect_key: {type: string}
         saved: {type: boolean, nullable: true, description: Null if the commit is unknown.}
+        repeated: {type: boolean, description: The same resend had been saved before.}
+        effect: {$ref: "#/components/schemas/EffectSummary"}
         task_id: {type: string}
         code: {type: string}
         detail: {type: string}
@@ -850,6 +969,8 @@ components:
         live_task_count: {type: integer, format: int64}
         suspended_task_count: {type: integer, format: int64}
         compensation_failed_task_count: {type: integer, format: int64}
+        held_task_count: {type: integer, format: int64}
+        held_effect_count: {type: integer, format: int64, description: The open effects that lost writes may have sent.}
         unconfirmed_shard_count: {type: integer, format: int64}
         tasks_without_worker:
           type: array

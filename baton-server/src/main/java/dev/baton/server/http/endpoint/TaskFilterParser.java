@@ -19,10 +19,21 @@ final class TaskFilterParser {
   static final List<String> QUERY_NAMES = listNames("label");
   private static final List<String> FIELD_NAMES = listNames("labels");
 
+  private static final List<String> UNQUOTED_NAMES =
+      List.of("type_version", "held", "without_worker");
+
   private TaskFilterParser() {}
 
   private static List<String> listNames(String labelName) {
-    return List.of("state", "type", "type_version", labelName, "started_from", "started_before");
+    return List.of(
+        "state",
+        "type",
+        "type_version",
+        labelName,
+        "started_from",
+        "started_before",
+        "held",
+        "without_worker");
   }
 
   static TaskFilter parseQuery(ApiRequest request) {
@@ -46,14 +57,16 @@ final class TaskFilterParser {
     TaskFilter.Builder filter =
         parseScalars(
             name ->
-                name.equals("type_version") && body.hasField(name)
+                UNQUOTED_NAMES.contains(name) && body.hasField(name)
                     ? body.getPayload(name).source().toStringUtf8()
                     : body.getOptionalText(name));
     filter.putAllLabels(body.getOptionalNameMap("labels", LabelRules.MAX_LABEL_COUNT));
     if (filter.getState() == TASK_STATE_UNSPECIFIED
         && filter.getType().isEmpty()
-        && filter.getLabelsCount() == 0) {
-      throw ApiException.rejectRequest("filter must have at least one of state, type and labels");
+        && filter.getLabelsCount() == 0
+        && !filter.getHeld()) {
+      throw ApiException.rejectRequest(
+          "filter must have at least one of state, type, labels and held");
     }
     return filter;
   }
@@ -65,6 +78,7 @@ final class TaskFilterParser {
     if (!state.isEmpty()) {
       filter.setState(ApiRequest.parseConstant("state", state, EnumNames.TASK_STATES));
     }
+    filter.setHeld(parseFlag("held", values)).setWithoutWorker(parseFlag("without_worker", values));
     String version = values.apply("type_version");
     if (!version.isEmpty()) {
       if (filter.getType().isEmpty()) {
@@ -80,6 +94,14 @@ final class TaskFilterParser {
       throw ApiException.rejectRequest("started_from must be earlier than started_before");
     }
     return filter;
+  }
+
+  private static boolean parseFlag(String name, UnaryOperator<String> values) {
+    String text = values.apply(name);
+    if (!text.isEmpty() && !text.equals("true")) {
+      throw ApiRequest.rejectChoice(name, text, List.of("true"));
+    }
+    return !text.isEmpty();
   }
 
   private static OptionalLong parseTime(String name, UnaryOperator<String> values) {
