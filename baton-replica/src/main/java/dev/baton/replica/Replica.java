@@ -54,7 +54,10 @@ public interface Replica extends ReplicatedLog {
    */
   CompletableFuture<LineagePosition> replaceVoter(String oldName, String newName);
 
-  /** Returns the last entry that this replica knew as committed 50 ms ago, or a later one. */
+  /**
+   * Returns the last entry that this replica knew as committed 50 ms ago, or a later one. Its
+   * lineage covers every entry that the listener has received.
+   */
   LineagePosition getCommittedPosition();
 
   /**

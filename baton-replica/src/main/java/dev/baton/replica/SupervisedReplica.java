@@ -293,6 +293,13 @@ final class SupervisedReplica implements Replica, StateProgress {
     ShardLog log = context.log();
     log.discardCorruptEntries();
     storeDirectory.openStore();
+    if (storeDirectory.getStore().getAppliedIndex() > log.getLastIndex()) {
+      // Such a store becomes the snapshot, so it must be durable. Without its unflushed writes it
+      // is
+      // usually within the log, whose lost entries are then copied again.
+      storeDirectory.closeStore();
+      storeDirectory.openStore();
+    }
     StoreDescriptors.addMissingDescriptor(storeDirectory.getStore(), log);
     if (hasDiverged
         || log.describeLog()

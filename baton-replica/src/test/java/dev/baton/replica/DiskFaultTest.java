@@ -10,6 +10,7 @@ import dev.baton.raft.LogPosition;
 import dev.baton.raft.Message;
 import dev.baton.replica.raft.EnvelopeCodec;
 import dev.baton.replica.raft.EnvelopeSender;
+import dev.baton.replica.rpc.RpcMethod;
 import dev.baton.storage.FaultySegmentStore;
 import dev.baton.transport.Lane;
 import dev.baton.transport.PeerTransport;
@@ -52,6 +53,12 @@ class DiskFaultTest extends ClusterTestBase {
 
     awaitCondition().until(() -> leader.loadCount.get() > 1);
     cluster.assertNoLossOnAnyNode();
+    // The store must hold whatever the log has not copied again.
+    cluster.network.setFilter(
+        (_, _, _, serviceId) -> serviceId != RpcMethod.OPEN_CHECKPOINT.serviceId());
+    cluster.crashNode(leader.name);
+    cluster.startNode(leader.name);
+    cluster.assertNoLoss(leader.name);
   }
 
   @Test

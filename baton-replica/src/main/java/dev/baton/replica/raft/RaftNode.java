@@ -325,6 +325,9 @@ public final class RaftNode {
     Replica replica = requireNonNull(core);
     switch (event) {
       case Event.EntriesCommitted committed -> {
+        if (mayChangeConfiguration(committed)) {
+          updateStatus(replica);
+        }
         applier.addEntries(committed);
         startLeadershipIfReady(replica);
       }
@@ -422,6 +425,12 @@ public final class RaftNode {
   private static Assignment convertAssignment(VoterAssignment assignment) {
     LineagePosition move = assignment.lastMovePosition();
     return new Assignment(assignment.voterNames(), move.position(), move.lineage());
+  }
+
+  private static boolean mayChangeConfiguration(Event.EntriesCommitted committed) {
+    List<Entry> entries = committed.cachedEntries();
+    return entries.size() <= committed.lastIndex() - committed.firstIndex()
+        || entries.stream().anyMatch(entry -> entry.payload() instanceof Configuration);
   }
 
   private ReplicaStatus updateStatus(Replica replica) {

@@ -200,7 +200,7 @@ public final class ShardHost {
     if (!replica.hasState()) {
       callback.accept(buildUnavailableResult("has not caught up"));
     } else if (query.getAllowStale()) {
-      thread.execute(() -> shard.submitQuery(query, callback));
+      thread.execute(() -> runQuery(query, callback));
     } else if (replica.hasBacklog()) {
       callback.accept(buildUnavailableResult("is far behind its leader"));
     } else {
@@ -208,13 +208,27 @@ public final class ShardHost {
       var _ =
           replica
               .awaitReadIndex()
-              .thenRunAsync(() -> shard.submitQuery(query, callback), thread)
+              .thenRunAsync(() -> runQuery(query, callback), thread)
               .exceptionally(
                   _ -> {
                     callback.accept(buildUnavailableResult("cannot confirm that it is current"));
                     return null;
                   });
     }
+  }
+
+  private void runQuery(Query query, Consumer<QueryResult> callback) {
+    List<Lineage.Branch> branches = replica.getCommittedPosition().lineage().branches();
+    long branchId = branches.isEmpty() ? 0 : branches.getLast().id();
+    shard.submitQuery(
+        query,
+        result ->
+            callback.accept(
+                result.hasTask()
+                    ? result.toBuilder()
+                        .setTask(result.getTask().toBuilder().setBranchId(branchId))
+                        .build()
+                    : result));
   }
 
   private QueryResult buildUnavailableResult(String cause) {

@@ -57,6 +57,21 @@ class PolledStatusTest {
   }
 
   @Test
+  void dropsEventsThatADataLossHasReplaced() throws Exception {
+    List<HistoryEvent> survivingEvents = createEvents().subList(0, 4);
+    List<HistoryEvent> lostEvents = createEvents();
+    setTask(/* instance= */ 1, survivingEvents);
+    JsonNode expectedStatus = api.getJson(PATH);
+    setTask(/* instance= */ 1, lostEvents);
+    assertThat(api.getJson(PATH)).isNotEqualTo(expectedStatus);
+
+    setTask(/* instance= */ 1, survivingEvents);
+    api.cluster.task = api.cluster.task.toBuilder().setBranchId(7).build();
+
+    assertThat(api.getJson(PATH)).isEqualTo(expectedStatus);
+  }
+
+  @Test
   void showsChangesThatHaveNoEvent() throws Exception {
     EffectSummary unresolvedEffect = api.cluster.task.getUnresolvedEffects(0);
     setTask(/* instance= */ 1, createEvents().subList(0, 4));

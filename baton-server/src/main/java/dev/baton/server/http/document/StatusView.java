@@ -18,6 +18,7 @@ public final class StatusView {
   private static final StatusView EMPTY_WITHOUT_PAYLOADS = new StatusView(false);
 
   private final long instance;
+  private final long branchId;
   private final int nextSequence;
   private final ByteString input;
   private final StateChanged lastChange;
@@ -28,6 +29,7 @@ public final class StatusView {
 
   private StatusView(boolean includePayloads) {
     instance = ANY_INSTANCE;
+    branchId = 0;
     // Of the first event, which is usually the largest, the document shows only the input.
     nextSequence = includePayloads ? 0 : 1;
     input = ByteString.EMPTY;
@@ -41,6 +43,7 @@ public final class StatusView {
   private StatusView(StatusView previous, TaskSnapshot task) {
     List<HistoryEvent> events = task.getEventsList();
     instance = task.getSummary().getInstance();
+    branchId = task.getBranchId();
     nextSequence = previous.nextSequence + events.size();
     input = previous.nextSequence == 0 ? events.getFirst().getStarted().getInput() : previous.input;
     StateChanged change = previous.lastChange;
@@ -66,9 +69,10 @@ public final class StatusView {
     return nextSequence;
   }
 
-  /** Returns false if the ID now names another task. */
+  /** Returns false if the ID now names another task, or the events may have been lost since. */
   public boolean canApply(TaskSnapshot task) {
-    return instance == ANY_INSTANCE || instance == task.getSummary().getInstance();
+    return instance == ANY_INSTANCE
+        || (instance == task.getSummary().getInstance() && branchId == task.getBranchId());
   }
 
   /** {@code task} must hold consecutive events from {@link #getNextSequence} on. */

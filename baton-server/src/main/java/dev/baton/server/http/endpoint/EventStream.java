@@ -38,6 +38,7 @@ final class EventStream {
   private int nextSequence;
   private int remainingEventCount;
   private long instance;
+  private long branchId;
   private long pollCount;
 
   EventStream(ShardClient shards, ApiRequest request) {
@@ -99,9 +100,14 @@ final class EventStream {
   private Future<Void> writeEvents(ChunkSink sink, TaskSnapshot page) {
     if (pollCount == 0) {
       instance = page.getSummary().getInstance();
+      branchId = page.getBranchId();
     } else if (page.getSummary().getInstance() != instance) {
       throw new ApiException(
           ErrorCode.TASK_NOT_FOUND, "The task with id=%s has expired".formatted(taskId));
+    } else if (page.getBranchId() != branchId) {
+      throw new ApiException(
+          ErrorCode.TASK_NOT_FOUND,
+          "The events of the task with id=%s may have been lost".formatted(taskId));
     }
     int eventCount = page.getEventsCount();
     if (eventCount == 0 && (isFinished(page) || !isHeartbeatDue())) {

@@ -117,10 +117,13 @@ final class HistoryPager {
                     : Future.failedFuture(failure));
   }
 
-  /** A replica that lags, or a task that has expired, lacks the events. */
+  /**
+   * A replica that lags, or a task that has expired, lacks the events. A data loss replaces them.
+   */
   private TaskSnapshot checkPage(TaskSnapshot page) {
     if (page.getEventsCount() == 0
-        || page.getSummary().getInstance() != requireNonNull(head).getSummary().getInstance()) {
+        || page.getSummary().getInstance() != requireNonNull(head).getSummary().getInstance()
+        || page.getBranchId() != head.getBranchId()) {
       throw new ApiException(
           ErrorCode.TASK_NOT_FOUND,
           "The task with id=%s expired while it was read".formatted(nextRead.getTaskId()));
