@@ -26,6 +26,9 @@ A leader whose log disagrees with the membership, with no move pending, changes 
 | A running move target with writes that were given up never learned of it: the leader's precondition refused its answer, so no Raft message reached it. | The precondition ignores the lineage. The target diverges as a learner. |
 | With syncs of 900 ms a handover timed out, which [K50](K50.md) had fixed in the wrapper. | `Leadership` repeats the transfer for 10 s while the local disk is slow. |
 | `accept-data-loss` could accept a shard that it did not report, because the published status is up to 50 ms old. | It accepts only the shards that it lists. |
+| A server that never stopped showed given-up steps from its cache of polled statuses. A refused disk had needed a restart, which hid that for its own shards. | Each answer names its replica's last branch. A cached view, a paged read and an event stream end at another branch. |
+| After a corrupt entry was dropped, the open store was ahead of the log and became the snapshot, although its writes were unflushed. | Such a store is reopened first, so the entries are copied again. |
+| One survivor won all shards of a crashed server, because the [order of successors](#successors) had been left out. `region-crash` had a peak call delay of 1,241 ms, and 873 ms with it, in one run each. | Ported |
 
 A directory that was stopped during a move needs no conversion: `UpgradeDuringMoveTest` starts from four stages that release 0.1.0 wrote.
 
