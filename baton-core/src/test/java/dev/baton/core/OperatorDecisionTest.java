@@ -17,8 +17,8 @@ import static dev.baton.protocol.TaskState.TASK_STATE_COMPENSATING;
 import static dev.baton.protocol.TaskState.TASK_STATE_FAILED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.port.LossTerms;
 import dev.baton.core.port.SendPermit;
-import dev.baton.core.rejoin.LossTerms;
 import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.AttemptStatus;
 import dev.baton.protocol.Command;
@@ -262,6 +262,7 @@ final class OperatorDecisionTest extends ShardFixture {
     takeOver();
     runFor(DELIVERY_TIME);
     assertThat(shard.buildSummary().getHeldTaskCount()).isZero();
+    assertThat(shard.buildSummary().getHeldEffectCount()).isOne();
     assertThat(gateway.calls).isEmpty();
     assertThat(getOnlyElement(listEffects(false)).getReason()).isEqualTo("data_loss");
 

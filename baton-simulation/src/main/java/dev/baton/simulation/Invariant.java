@@ -29,10 +29,19 @@ enum Invariant {
    * effects and resends.
    */
   NO_CALL_AFTER_STOP,
+  /**
+   * An attempt of a local step runs once, after its commit. A cancelled task starts no first
+   * attempt, and later ones only of a step that it can compensate.
+   */
+  LOCAL_ATTEMPT,
+  /** Only a failed compensation is skipped, and no attempt of it follows. */
+  SAFE_SKIP,
   /** A terminated task has failed, and its state and steps stay as they are. */
   TERMINATION,
   /** A suspended task schedules no step until it is retried. */
   SUSPENSION,
+  /** The server itself retries only a task whose latest suspension is resumable. */
+  AUTOMATIC_RETRY,
   /** A reset discards no effect with an attempt, and no local step that needs its compensation. */
   SAFE_RESET,
   /** An operator's resend applies once for each attempt, however often it is repeated. */

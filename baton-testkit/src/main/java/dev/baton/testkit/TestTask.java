@@ -1,6 +1,7 @@
 package dev.baton.testkit;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.baton.core.query.SkipPlanner;
 import dev.baton.protocol.Attribution;
 import dev.baton.protocol.CancelTask;
 import dev.baton.protocol.Command;
@@ -72,6 +73,22 @@ public final class TestTask {
                 TerminateTask.newBuilder().setTaskId(taskId).setAttribution(ATTRIBUTION)));
   }
 
+  /** States that {@code stepName}, whose compensation has failed, was reversed by hand. */
+  public void skipCompensation(String stepName) {
+    TaskSnapshot task = shard.getTask(taskId);
+    var planner = new SkipPlanner(stepName);
+    task.getEventsList().forEach(planner::addEvent);
+    switch (planner.planSkip(task.getSummary(), ATTRIBUTION)) {
+      case SkipPlanner.Planned planned ->
+          shard.executeCommand(Command.newBuilder().setSkipCompensation(planned.command()));
+      case SkipPlanner.Repeated unused -> {}
+      case SkipPlanner.Refused refused ->
+          throw new IllegalStateException(
+              "Cannot skip the compensation of step \"%s\": %s"
+                  .formatted(stepName, refused.reason()));
+    }
+  }
+
   /**
    * Supplies the outcome of an unresolved or accepted effect, as an operator or a webhook does. For
    * a call that was not applied, time first advances until it cannot arrive any more.
@@ -104,6 +121,23 @@ public final class TestTask {
                 ResendEffect.newBuilder()
                     .setStep(effect.getStep())
                     .setAttempt(effect.getAttemptCount())
+                    .setAttribution(ATTRIBUTION)));
+  }
+
+  /** States that an operator has dealt with a late report that contradicts the effect's outcome. */
+  public void acknowledgeConflict(String stepName) {
+    StepScheduled effect =
+        listSteps().stream()
+            .filter(step -> step.getDefinition().getName().equals(stepName))
+            .findFirst()
+            .orElseThrow(
+                () -> new AssertionError("There is no step \"" + stepName + "\": " + this));
+    shard.executeCommand(
+        Command.newBuilder()
+            .setResolveEffect(
+                ResolveEffect.newBuilder()
+                    .setStep(buildStepId(effect))
+                    .setAcknowledgeConflict(true)
                     .setAttribution(ATTRIBUTION)));
   }
 
@@ -213,13 +247,17 @@ public final class TestTask {
     return Command.newBuilder()
         .setResolveEffect(
             ResolveEffect.newBuilder()
-                .setStep(
-                    StepId.newBuilder()
-                        .setTaskId(taskId)
-                        .setInstance(shard.getTask(taskId).getSummary().getInstance())
-                        .setStepIndex(effect.getStepIndex()))
+                .setStep(buildStepId(effect))
                 .setResult(outcome.getResult())
                 .setAttribution(ATTRIBUTION));
+  }
+
+  private StepId buildStepId(StepScheduled step) {
+    return StepId.newBuilder()
+        .setTaskId(taskId)
+        .setInstance(shard.getTask(taskId).getSummary().getInstance())
+        .setStepIndex(step.getStepIndex())
+        .build();
   }
 
   private Optional<EffectSummary> findUnresolvedEffect(String stepName) {

@@ -30,7 +30,16 @@ record ScheduledStep<T>(StepScheduler scheduler, Step step, Class<T> valueType)
 
   @Override
   public T get() {
-    StepResult result = awaitSuccess();
+    return decodeResult(awaitSuccess());
+  }
+
+  /** Returns the value for the step's compensation, which a late success has too. */
+  T getAppliedValue() {
+    StepResult lateSuccess = step.getLateSuccess();
+    return lateSuccess == null ? get() : decodeResult(lateSuccess);
+  }
+
+  private T decodeResult(StepResult result) {
     ByteString payload = result.hasResponse() ? result.getResponse().getBody() : result.getValue();
     scheduler.getExecution().addRetainedBytes(payload.size());
     if (step.isLocal()) {
@@ -76,13 +85,13 @@ record ScheduledStep<T>(StepScheduler scheduler, Step step, Class<T> valueType)
     if (result.getOutcome() == Outcome.OUTCOME_SUCCEEDED) {
       return result;
     }
-    throw createFailure(step);
+    throw scheduler.recordFailure(createFailure(step));
   }
 
   /** Returns the exception for a step that has completed without success. */
   static RuntimeException createFailure(Step step) {
     StepResult result = step.getResult();
-    if (step.isLocal()) {
+    if (step.isLocal() && !result.getValue().isEmpty()) {
       return Payloads.decodeValue(result.getValue(), LocalFailure.class)
           .createException(step.getName());
     }

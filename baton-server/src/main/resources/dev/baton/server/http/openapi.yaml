@@ -23,6 +23,7 @@ paths:
         - {name: held, in: query, description: Only true is allowed., schema: {type: boolean}}
         - {name: started_from, in: query, schema: {type: string, format: date-time}}
         - {name: started_before, in: query, schema: {type: string, format: date-time}}
+        - {name: without_worker, in: query, description: Only the tasks that are ready to run while no worker offers their version., schema: {type: boolean, enum: [true]}}
         - $ref: "#/components/parameters/PageSize"
         - $ref: "#/components/parameters/PageToken"
       responses:
@@ -210,6 +211,27 @@ paths:
       parameters:
         - $ref: "#/components/parameters/TaskId"
         - $ref: "#/components/parameters/RequestId"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/OperatorRequest"}}}
+      responses:
+        "202":
+          description: The request is saved.
+          content: {application/json: {schema: {$ref: "#/components/schemas/TaskReference"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tasks/{id}/compensations/{step_name}/skip:
+    post:
+      operationId: skipCompensation
+      tags: [tasks]
+      summary: Counts a failed compensation as done by hand, and lets the task continue.
+      x-roles: [operator]
+      parameters:
+        - $ref: "#/components/parameters/TaskId"
+        - name: step_name
+          in: path
+          required: true
+          description: The step that the compensation reverses.
+          schema: {type: string}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/OperatorRequest"}}}
@@ -677,6 +699,7 @@ components:
         labels: {type: object, additionalProperties: {type: string}}
         started_from: {type: string, format: date-time}
         started_before: {type: string, format: date-time}
+        without_worker: {type: boolean, enum: [true]}
         held: {type: boolean, description: Only true is allowed.}
     BulkTaskRequest:
       type: object
@@ -782,6 +805,10 @@ components:
             reason: {type: string}
             cancel_requested: {type: boolean}
             timed_out: {type: boolean, description: The task's timeout caused the cancellation.}
+            uncompensated_steps:
+              type: array
+              items: {type: string}
+              description: In compensation_failed, the first 1,000 steps whose compensation has failed.
             input: {description: Any JSON value., nullable: true}
             result: {description: Any JSON value., nullable: true}
             exception: {type: string, description: "The exception that has suspended the task, with its messages. It is a payload."}
@@ -806,6 +833,7 @@ components:
         reason: {type: string}
         attempt_count: {type: integer}
         conflicted: {type: boolean}
+        compensated_step: {type: string, description: The step that this compensation reverses.}
         discarded: {type: boolean}
         resolved_by: {$ref: "#/components/schemas/Attribution"}
         result: {$ref: "#/components/schemas/StepResult"}
@@ -831,6 +859,8 @@ components:
         time: {type: string, format: date-time}
         owner_epoch: {type: integer, format: int64}
         step_index: {type: integer}
+        compensated_step: {type: string}
+        deferred: {type: boolean, description: The remaining compensations no longer wait for this one.}
         first_step_index: {type: integer, description: The first step that a reset discarded.}
         end_step_index: {type: integer, description: The index after the last step that a reset discarded.}
         type: {type: string}
@@ -940,6 +970,7 @@ components:
         suspended_task_count: {type: integer, format: int64}
         compensation_failed_task_count: {type: integer, format: int64}
         held_task_count: {type: integer, format: int64}
+        held_effect_count: {type: integer, format: int64, description: The open effects that lost writes may have sent.}
         unconfirmed_shard_count: {type: integer, format: int64}
         tasks_without_worker:
           type: array

@@ -45,6 +45,7 @@ export function renderTaskNotices(counts) {
     createCountNotice("Tasks held after a data loss", counts.held_task_count, "tasks", {
       held: "true",
     }),
+    createCountNotice("Effects that lost writes may have sent", counts.held_effect_count, "unresolved"),
     createCountNotice("Suspended tasks", counts.suspended_task_count, "tasks", {
       state: "suspended",
     }),
@@ -61,7 +62,7 @@ export function renderTaskNotices(counts) {
         `Tasks waiting for a worker of type ${type}${type_version && ` v${type_version}`}`,
         task_count,
         "tasks",
-        { type, type_version },
+        { type, type_version, without_worker: "true" },
       ),
     ),
   ];
