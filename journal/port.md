@@ -103,3 +103,30 @@ The port gains in storage, HTTP and the gateway, but nothing in the workers. The
 - **The worker's heap is half as large,** and its young generation is a sixteenth of it. The workers' cost rises on two regions, where each holds more tasks, while `ea5cedf`'s does not.
   `--worker-java-option=-Xmx7700m` would test it.
 - **The SDK parses each value twice,** for 0.1.0's `PrimitiveChecker`. That cost 11 µs a call in a prototype.
+
+## With baton-raft
+
+Three more runs of `main-job`, with the Raft core and a value mapping that parses once. All passed, without a violation. These are all the full runs.
+
+| Figure | `54d55f9`, a | `54d55f9`, b, worker heap 7,700 MiB | `e10cc9a`, a, [mixed worker options](worker-cost.md#the-collector-in-a-heap-of-3700-mib) |
+|---|---|---|---|
+| Time that the virtual CPUs waited for the host, s | 500 | 2 | 281 |
+| Calls/s | 29,299 | 29,842 | 29,864 |
+| CPU µs a call: before the crash; two regions; whole run | 532; 422; 548 | 430; 384; 457 | 488; 397; 496 |
+| Workers without their collector, before the crash | 86 | 70 | 77 |
+| Workers' collector: three; two regions | 53; 58 | 11; 27 | 32; 45 |
+| Shard threads; HTTP; Raft; gateway; store | 152; 78; 63; 53; 26 | 130; 62; 67; 45; 20 | 142; 70; 69; 50; 23 |
+| Servers' collector | 21 | 22 | 21 |
+| Call delay p50/p99 ms before the crash | 93/246 | 70/160 | 75/187 |
+| Takeover s (stalls): crash | 18 (9) | 1.6 (1) | 6.5 (1) |
+| Return | 46 (5) | 29 (1) | 33 (1) |
+| Isolation | 18 (1) | 0 | 1.3 (1) |
+| Backlogs applied after the restart, s | 29/43/46 | 20/30/32 | 23/37/39 |
+| The returned server leads its first shard, s | 30 | 26 | 32 |
+| Largest worker, resident MiB | 3,446 | 4,785 | 3,441 |
+
+The heap explains the workers' gap: with the heap of `86bc872`'s run they need 81 µs against its 70. The first two runs also differ by about 60 µs in threads that the heap
+does not affect, probably because the host was contended. So a ratio of CPU times needs runs with similar waits.
+
+**Wrong guess: that the merge had left an expensive method.** JFR profiles of `54d55f9` and `86bc872` at 4,000 calls/s had similar shares in the worker, the shard threads and HTTP.
+With 400 to 1,400 samples each, they would miss a difference of a few percent. At full size, Jackson's mapping has 42% of a worker's samples, and no method of Baton has over 3.2% of the shard threads'.

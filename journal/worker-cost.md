@@ -294,3 +294,25 @@ from the type that no primitive can be missing, which is a redesign of the mappi
 
 On 500 random programs of `RandomProgram`, about half of them with a takeover at every step, the shipped SDK and that of 0.1.0 scheduled the same step definitions, apart from the values of UUIDs.
 `ReleasedHistoryTest` keeps 40 of the histories of 0.1.0.
+
+## The collector in a heap of 3,700 MiB
+
+**Problem.** In `main-job` the workers' collector took 53 µs a call, against 11 with 7,700 MiB ([runs](port.md#with-baton-raft)). The live data is about 43% of the smaller heap,
+so G1 began a marking cycle at its initial threshold of 45% soon after the last one.
+
+One run of `main-job` at `e10cc9a` gave each region's worker other options, so that all three had the same host. Region a crashed and region b was isolated.
+The figures are the collector's millicores, as pauses + concurrent threads. On three regions, 10 millicores are 1 µs a call.
+
+| Region | Options | The 53 s before the crash | Two regions, after the crash | Three regions again | Young pauses in the run: p50; p90; longest ms |
+|---|---|---|---|---|---|
+| b | `NewRatio=15`, the previous file | 213 + 184 | 418 + 244 | 177 + 148 | 41; 87; 202 |
+| a | `NewRatio=7` | 143 + 95 | | Not comparable: restarted, with more tasks | 66; 105; 120, until the crash |
+| c | **`NewRatio=7`, `InitiatingHeapOccupancyPercent=60`** | 121 + 1 | 352 + 329 | 194 + 57 | 58; 115; 156 |
+
+No worker had a full collection or an evacuation failure. The last row was chosen, although [pauses are longer](network-cost.md#a-workers-pauses).
+
+- **It saves 27 µs a call before the crash, but that overstates the lasting gain.** The first marking cycle came after that window. Later it saved about 7 µs.
+- **It saves nothing on two regions.** Only a larger heap helped there: 27 µs a call against 58.
+
+At 4,000 calls/s on two busy cores a region and 500 MiB, single runs gave the collector 36 and 53 µs with `NewRatio=15`, 24 with 7, 20 with 3, and 16 with 15 and 1,030 MiB.
+`NewRatio=3` paused for 245 ms and was rejected. Three of these five runs failed on the overloaded machine, two of them with violations of P6.
