@@ -9,9 +9,10 @@ import java.util.TreeSet;
 /**
  * Decides whether this replica holds committed entries that the shard has given up.
  *
- * <p>A conflict does not show which side is current: a restore can itself be undone, and a disk can
- * come from a copy of the cluster. So a replica yields only to a majority of the assigned voters
- * that agree with each other. Without one, the conflict lasts until an operator erases a disk.
+ * <p>A conflict does not show which side is current: a restore can itself be undone, and several
+ * disks can return together. So a replica yields only to a majority of the assigned voters that
+ * have joined, agree with each other, and have a branch that it lacks. Without one, the conflict
+ * lasts until an operator erases the disks of one side.
  */
 final class DivergenceDetector {
   private final ReplicaState state;
@@ -77,6 +78,10 @@ final class DivergenceDetector {
   }
 
   private boolean hasMajority(LineagePosition position) {
+    if (state.log.getLineage().branches().containsAll(position.lineage().branches())) {
+      // This log has continued after a loss, and theirs is the one that was lost.
+      return false;
+    }
     return new Configuration(state.assignment.voterNames())
         .hasQuorum(
             name -> {

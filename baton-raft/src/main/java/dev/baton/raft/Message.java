@@ -87,6 +87,7 @@ public record Message(int shard, long term, LineagePosition committed, Body body
   /** Asks for the recipient's committed position, which every message carries. */
   public record LineageQuery(long nonce) implements RejoinBody {}
 
+  /** Only a replica that has joined sends it. */
   public record LineageAnswer(long nonce) implements RejoinBody {}
 
   public record PositionQuery(long nonce) implements RejoinBody {}

@@ -6,7 +6,7 @@ import static com.google.common.base.Preconditions.checkState;
 record MessageDispatcher(ReplicaState state, CopySource copySource) {
   void dispatchMessage(String senderName, Message message) {
     Message.Body body = message.body();
-    if (body instanceof Message.LineageQuery(long nonce)) {
+    if (body instanceof Message.LineageQuery(long nonce) && state.hasJoined()) {
       state.sendMessage(senderName, new Message.LineageAnswer(nonce));
     }
     if (state.divergenceDetector.recordMessage(senderName, message)) {

@@ -114,6 +114,15 @@ class LineageTest {
   }
 
   @Test
+  void answersNoLineageQueryBeforeItHasJoined() {
+    var node = new ScriptedReplica(RaftOptions.DEFAULT, 0, StoredLog.EMPTY);
+
+    node.receiveMessage("b", 3, new Message.LineageQuery(1));
+
+    assertThat(node.takeMessages("b", Message.LineageAnswer.class)).isEmpty();
+  }
+
+  @Test
   void yieldsToNoPeersThatConflictWithEachOther() {
     ScriptedReplica node = startWithLostEntries();
     long nonce = receiveConflicts(node, "b", "c");

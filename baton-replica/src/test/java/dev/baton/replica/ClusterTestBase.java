@@ -66,4 +66,13 @@ abstract class ClusterTestBase {
       cluster.startNode(leaderName);
     }
   }
+
+  void acceptLossUntilLeaderIsElected(List<String> names) {
+    awaitCondition()
+        .until(
+            () -> {
+              names.forEach(name -> cluster.getNode(name).journal.acceptDataLoss());
+              return cluster.hasLeader();
+            });
+  }
 }

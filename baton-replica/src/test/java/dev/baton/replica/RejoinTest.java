@@ -334,17 +334,14 @@ class RejoinTest extends ClusterTestBase {
     List<Long> expectedValues = awaitValues("b");
     cluster.cutPower(List.of("a", "b"));
     cluster.restoreDisk("a");
-    // Node a gets no answer, so it cannot find that it has diverged.
-    cluster.network.setMessageFilter(
-        (_, receiverName, body) ->
-            !receiverName.equals("a") || !(body instanceof Message.LineageAnswer));
     cluster.startNode("a");
     cluster.startNode("b");
 
     assertLogDoesNotJoin("b");
-    cluster.network.clearFilter();
+    cluster.crashNode("a");
+    FileOperations.deleteDirectory(cluster.getDataDirectory("a"));
+    cluster.startNode("a");
     assertThat(awaitValues("b")).isEqualTo(expectedValues);
-    assertStoreIsReplaced("a", expectedValues);
   }
 
   @Test
@@ -574,15 +571,6 @@ class RejoinTest extends ClusterTestBase {
     awaitCondition().until(cluster.getNode("a").journal::acceptDataLoss, List.of(0)::equals);
     cluster.commitValues(1);
     NODE_NAMES.forEach(this::awaitValues);
-  }
-
-  private void acceptLossUntilLeaderIsElected(List<String> names) {
-    awaitCondition()
-        .until(
-            () -> {
-              names.forEach(name -> cluster.getNode(name).journal.acceptDataLoss());
-              return cluster.hasLeader();
-            });
   }
 
   private void assertNotJoining(String name) {

@@ -136,7 +136,43 @@ class ReturnedDiskTest extends ClusterTestBase {
     cluster.startNode("b");
     cluster.startNode("c");
 
-    assertStoreIsReplaced("a", expectedValues);
+    // Two returned disks beside a current one would look the same.
+    assertLogDoesNotJoin("b");
+    cluster.crashNode("a");
+    FileOperations.deleteDirectory(cluster.getDataDirectory("a"));
+    cluster.startNode("a");
+    NODE_NAMES.forEach(name -> assertThat(awaitValues(name)).isEqualTo(expectedValues));
+  }
+
+  @Test
+  void retainsNewWritesIfTwoDisksReturnTogether() throws IOException {
+    List<String> lostNames = List.of("a", "b");
+    cluster.crashNode("c");
+    cluster.commitUntilLogIsTruncated();
+    cluster.cutPower(lostNames);
+    for (String name : lostNames) {
+      cluster.backUpDisk(name);
+      FileOperations.deleteDirectory(cluster.getDataDirectory(name));
+    }
+    cluster.startAllNodes();
+    acceptLossUntilLeaderIsElected(NODE_NAMES);
+    cluster.commitValues(5);
+    List<Long> expectedValues = awaitValues("c");
+
+    cluster.cutPower(lostNames);
+    for (String name : lostNames) {
+      cluster.restoreDisk(name);
+      cluster.startNode(name);
+    }
+
+    assertLogDoesNotJoin("a");
+    assertThat(cluster.getNode("c").getLocalValues()).isEqualTo(expectedValues);
+    for (String name : lostNames) {
+      cluster.crashNode(name);
+      FileOperations.deleteDirectory(cluster.getDataDirectory(name));
+      cluster.startNode(name);
+    }
+    acceptLossUntilLeaderIsElected(NODE_NAMES);
     NODE_NAMES.forEach(name -> assertThat(awaitValues(name)).isEqualTo(expectedValues));
   }
 

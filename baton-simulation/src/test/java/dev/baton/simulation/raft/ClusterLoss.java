@@ -42,7 +42,7 @@ final class ClusterLoss {
   private final List<ClusterBackup> clusterBackups = new ArrayList<>();
   private final List<SimulatedServer> survivors = new ArrayList<>();
   private final List<Runnable> survivorRepairs = new ArrayList<>();
-  private @Nullable SimulatedServer earlyReturnServer;
+
   private final long[] conflictMillis;
 
   ClusterLoss(SimulatedCluster cluster) {
@@ -102,7 +102,7 @@ final class ClusterLoss {
     // The connections of the stopped processes end.
     cluster.scheduler.runFor(2L * SimulatedNetwork.MAX_LONG_DELAY_MILLIS);
     cluster.servers.forEach(server -> server.disk.lostCopies.add(server.disk.createCopy()));
-    earlyReturnServer = null;
+
     if (isClusterRestore) {
       restoreCluster(cluster.scheduler.drawElement(clusterBackups));
     } else {
@@ -235,7 +235,6 @@ final class ClusterLoss {
         && copy.images().stream().filter(Objects::nonNull).allMatch(ShardImage::hasState)) {
       cluster.trace(server, "returns its disk early");
 
-      earlyReturnServer = server;
       boolean wasStarted = server.isStarted();
       server.crashProcess();
       server.disk.installCopies(copy, copy, /* isDetected= */ false);
@@ -248,6 +247,9 @@ final class ClusterLoss {
 
   /** Accepts each loss, and ends the conflicts of a recovery that have no majority on one side. */
   private void runOperator() {
+    if (!cluster.checkers.getFirst().hasHadLoss()) {
+      return;
+    }
     for (int shard = 0; shard < cluster.shardCount; shard++) {
       if (cluster.checkers.get(shard).isRecovering()) {
         cluster.acceptLoss(shard);
@@ -265,7 +267,9 @@ final class ClusterLoss {
     }
   }
 
-  /** Once a command is committed, only the disk that returned before that may need the operator. */
+  /**
+   * Once a command is committed, only a lost copy is erased, and only if no majority has joined.
+   */
   private @Nullable SimulatedServer findServerToErase(int shard) {
     ShardChecker checker = cluster.checkers.get(shard);
     return cluster.servers.stream()
@@ -274,7 +278,7 @@ final class ClusterLoss {
         .filter(
             server ->
                 checker.isRecovering()
-                    || (server.equals(earlyReturnServer)
+                    || (!hasJoinedMajority(shard)
                         && checker.predatesLoss(server.disk.images[shard])))
         .min(Comparator.comparingLong(server -> server.getStatus(shard).commitIndex()))
         .orElse(null);
@@ -299,6 +303,14 @@ final class ClusterLoss {
         .map(image -> image.storedEntries)
         .max(Comparator.comparingLong(AppliedEntries::getIndex))
         .orElse(AppliedEntries.EMPTY);
+  }
+
+  private boolean hasJoinedMajority(int shard) {
+    long joinedCount =
+        streamVoterImages(shard)
+            .filter(image -> image.hasMarker && !cluster.checkers.get(shard).predatesLoss(image))
+            .count();
+    return 2 * joinedCount > getVoterNames(shard).size();
   }
 
   private boolean hasMajorityLostRecords(int shard) {

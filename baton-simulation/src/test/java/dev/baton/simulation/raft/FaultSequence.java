@@ -42,6 +42,7 @@ final class FaultSequence {
           FaultSequence::returnDiskBeforeBranch,
           FaultSequence::acceptLossAfterUnrecordedMove,
           FaultSequence::restoreVotersOfUnrecordedMove,
+          FaultSequence::returnMajorityOfDisks,
           FaultSequence::returnDiskAfterFirstCommand);
 
   private final SimulatedCluster cluster;
@@ -385,6 +386,48 @@ final class FaultSequence {
     return cluster.moves.isMoving(0) && target.replicas[0] != null && target.replicas[0].hasState;
   }
 
+  /**
+   * A minority with the current entries faces a majority of lost disks, until those are removed.
+   */
+  private void returnMajorityOfDisks() {
+    if (cluster.shardCount > 1) {
+      return;
+    }
+    restoreCluster();
+    cluster.servers.forEach(SimulatedServer::startProcess);
+    awaitVoters();
+    electServer(leader);
+    awaitDelivery();
+    commitCommands(leader);
+    if (cluster.checkers.getFirst().isRecovering()) {
+      return;
+    }
+    preventPreVotes();
+    List<SimulatedServer> majority = followers.subList(0, followers.size() / 2 + 1);
+    majority.forEach(SimulatedServer::crashProcess);
+    List<DiskCopy> currentCopies =
+        majority.stream().map(server -> server.disk.createCopy()).toList();
+    boolean isDetected = cluster.random.nextInt(3) == 0;
+    for (SimulatedServer server : majority) {
+      DiskCopy copy = server.disk.lostCopies.getLast();
+      server.disk.installCopies(copy, copy, isDetected);
+      // With markers, only a lineage without a branch of its own shows which side is the lost one.
+      server.disk.setMarkers(
+          _ -> server.disk.images[0].getConfiguration().lineage().branches().size() == 1);
+      server.startProcess();
+    }
+    if (cluster.random.nextBoolean()) {
+      restartServer(leader, SimulatedDisk::clearMarkers);
+    }
+    cluster.scheduler.runFor(2L * DELIVERY_MILLIS);
+    majority.forEach(SimulatedServer::crashProcess);
+    for (int i = 0; i < majority.size(); i++) {
+      DiskCopy copy = currentCopies.get(i);
+      restartServer(
+          majority.get(i), disk -> disk.installCopies(copy, copy, /* isDetected= */ false));
+    }
+  }
+
   /** The leader's disk is replaced before it can tell anyone of its first commit. */
   private void returnDiskAfterFirstCommand() {
     DiskCopy lostCopy = restoreCluster();
@@ -426,6 +469,7 @@ final class FaultSequence {
     }
     DiskCopy lostCopy = leader.disk.createCopy();
     commitCommands(leader);
+    followers.forEach(this::saveSnapshot);
     cluster.servers.forEach(SimulatedServer::crashProcess);
     resumptions.forEach(Runnable::run);
     awaitDelivery();

@@ -66,7 +66,6 @@ public final class RaftSimulation {
   private final SplittableRandom random;
   private final int sequenceIndex;
   private int clusterLossCount;
-  private int erasureCount;
 
   private RaftSimulation(long seed) {
     sequenceIndex = Math.floorMod(seed, SEQUENCE_PERIOD);
@@ -157,6 +156,7 @@ public final class RaftSimulation {
   }
 
   private Summary runPhases() {
+    var loss = new ClusterLoss(cluster);
     cluster.servers.forEach(SimulatedServer::startProcess);
     if (hasFaultSequence()) {
       runFaultSequence();
@@ -166,7 +166,7 @@ public final class RaftSimulation {
     var workload = new Workload(cluster, hasLoss || random.nextBoolean() ? 1 : 6);
     cluster.scheduler.runFor(random.nextInt(600));
     if (hasLoss) {
-      runLosses(workload);
+      runLosses(loss, workload);
     }
     var faults = new ServerFaults(cluster, /* gapFactor= */ 1);
     cluster.scheduler.runFor(hasLoss ? SAFETY_PHASE_MILLIS / 2 : SAFETY_PHASE_MILLIS);
@@ -191,7 +191,7 @@ public final class RaftSimulation {
         cluster.moves.finishedMoveCount,
         faults.diskLossCount,
         clusterLossCount,
-        erasureCount,
+        loss.erasureCount,
         cluster.divergenceCount);
   }
 
@@ -217,8 +217,7 @@ public final class RaftSimulation {
         shard -> streamVoters(shard).allMatch(server -> server.disk.images[shard].hasMarker));
   }
 
-  private void runLosses(Workload workload) {
-    var loss = new ClusterLoss(cluster);
+  private void runLosses(ClusterLoss loss, Workload workload) {
     do {
       var faults = new ServerFaults(cluster, /* gapFactor= */ 1);
       for (int i = 0; i < 10; i++) {
@@ -239,7 +238,6 @@ public final class RaftSimulation {
       awaitCommits("LossRecoveryLiveness");
       awaitIntactDisks(faults, workload);
     } while (random.nextInt(4) == 0);
-    erasureCount = loss.erasureCount;
   }
 
   private void awaitIntactDisks(ServerFaults faults, Workload workload) {
