@@ -28,6 +28,9 @@ final class CallHistory {
   /** The duration of the sleep between the predecessors and this call. */
   long sleepNanos;
 
+  /** When the signal between the predecessors and this call was acknowledged, if there is one. */
+  long signalNanos = BEFORE_RUN;
+
   /** The ready time of the definitions, which depends on acknowledgements. */
   long readyNanos = NEVER;
 
@@ -83,6 +86,12 @@ final class CallHistory {
       }
     }
     return NEVER;
+  }
+
+  /** Returns when the provider had the outcome, whether or not its reply reached a server. */
+  long findFinishNanos() {
+    List<CallArrived> applications = findApplications();
+    return applications.isEmpty() ? getFirstDeliveryNanos() : findEndNanos(applications.getFirst());
   }
 
   boolean hasLostReply() {

@@ -1,5 +1,7 @@
 package dev.baton.harness.check;
 
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Range;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -7,12 +9,15 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import org.HdrHistogram.Histogram;
 
 /** The timings of a run, before they are reduced to figures. One thread fills an instance. */
 public final class Measurements {
   private static final long EXAMPLE_INTERVAL_NANOS = 2 * Times.SECOND;
 
   private record DelayedTask(long delayNanos, TaskExample example) {}
+
+  private record ExposedCalls(FaultEvent fault, boolean areDeduplicated) {}
 
   /** The time series are cumulative. */
   public record ProviderMeasurements(
@@ -39,6 +44,7 @@ public final class Measurements {
   public final LongSummaryStatistics burstRecoveryNanos = new LongSummaryStatistics();
 
   private final Map<FaultEvent, FaultEffects> effectsByFault = new HashMap<>();
+  private final Map<ExposedCalls, LatencySamples> exposedCallDelays = new HashMap<>();
   private final Map<Long, DelayedTask> mostDelayedTasksByInterval = new TreeMap<>();
 
   Measurements(RunDescription run) {
@@ -61,6 +67,12 @@ public final class Measurements {
     return effectsByFault.getOrDefault(fault, FaultEffects.NONE);
   }
 
+  /** Returns the delays in microseconds, at the providers with or without deduplication. */
+  public Histogram createExposedCallHistogram(FaultEvent fault, boolean areDeduplicated) {
+    return getExposedCallDelays(new ExposedCalls(fault, areDeduplicated))
+        .createHistogram(ImmutableRangeSet.of(Range.all()));
+  }
+
   /** Returns the most delayed task of every two seconds in which a call was overdue. */
   public List<TaskExample> listMostDelayedTasks() {
     return mostDelayedTasksByInterval.values().stream().map(DelayedTask::example).toList();
@@ -79,6 +91,15 @@ public final class Measurements {
     effectsByFault.merge(fault, effects, FaultEffects::add);
   }
 
+  void addExposedCallDelay(
+      FaultEvent fault, boolean isDeduplicated, long readyNanos, long sentNanos) {
+    getExposedCallDelays(new ExposedCalls(fault, isDeduplicated)).addSample(readyNanos, sentNanos);
+  }
+
+  private LatencySamples getExposedCallDelays(ExposedCalls calls) {
+    return exposedCallDelays.computeIfAbsent(calls, _ -> new LatencySamples());
+  }
+
   void addAll(Measurements other) {
     liveTasks.addAll(other.liveTasks);
     overdueTasks.addAll(other.overdueTasks);
@@ -89,6 +110,7 @@ public final class Measurements {
     readLatencies.addAll(other.readLatencies);
     burstRecoveryNanos.combine(other.burstRecoveryNanos);
     other.effectsByFault.forEach(this::addEffects);
+    other.exposedCallDelays.forEach((calls, delays) -> getExposedCallDelays(calls).addAll(delays));
     other.mostDelayedTasksByInterval.forEach(
         (timeNanos, task) -> addDelayedTask(timeNanos, task.delayNanos(), task::example));
     for (int index = 0; index < providers.size(); index++) {

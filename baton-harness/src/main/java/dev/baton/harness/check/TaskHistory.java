@@ -89,6 +89,11 @@ final class TaskHistory {
     return writeAcknowledgedNanos[stepIndex];
   }
 
+  /** Returns the first call of the stage after that of {@code call}, or null after the last. */
+  @Nullable CallHistory findSuccessor(CallHistory call) {
+    return calls.stream().filter(next -> next.predecessors.contains(call)).findFirst().orElse(null);
+  }
+
   boolean isAfterWarmUp(long timeNanos) {
     return timeNanos >= run.measurementStartNanos();
   }
@@ -201,12 +206,14 @@ final class TaskHistory {
     long readyNanos = savedNanos;
     long causeNanos = planned.timeNanos();
     long sleepNanos = 0;
+    long signalNanos = BEFORE_RUN;
     earliestFinishNanos = savedNanos;
     for (int start = 0; start < plan.getStepCount(); start = plan.findStageEnd(start)) {
       switch (plan.getKind(start)) {
         case SLEEP -> sleepNanos = plan.getWaitMillis(start) * MILLISECOND;
         case SIGNAL -> {
-          readyNanos = Math.max(readyNanos, writeAcknowledgedNanos[start]);
+          signalNanos = writeAcknowledgedNanos[start];
+          readyNanos = Math.max(readyNanos, signalNanos);
           earliestFinishNanos = Math.max(earliestFinishNanos, writeAcknowledgedNanos[start]);
           causeNanos = Math.max(causeNanos, writeSentNanos[start]);
         }
@@ -216,12 +223,14 @@ final class TaskHistory {
           for (CallHistory call : stage) {
             call.predecessors = predecessors;
             call.sleepNanos = sleepNanos;
+            call.signalNanos = signalNanos;
             call.readyNanos = readyNanos + sleepNanos;
             call.causeNanos = causeNanos;
             markPredecessorsSaved(call);
           }
           predecessors = stage;
           sleepNanos = 0;
+          signalNanos = BEFORE_RUN;
           readyNanos = BEFORE_RUN;
           causeNanos = BEFORE_RUN;
           earliestFinishNanos = BEFORE_RUN;

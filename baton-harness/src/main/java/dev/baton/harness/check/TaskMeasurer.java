@@ -49,7 +49,7 @@ record TaskMeasurer(RunDescription run, FaultTimeline timeline, ExposureRules ex
         measurements.payloadBytes.accept(application.payloadBytes());
       }
       long sentNanos = findSentNanos(task, call);
-      boolean countsTowardResolution = measureFaultEffects(call, measurements);
+      boolean countsTowardResolution = measureFaultEffects(task, call, measurements);
       if (countsTowardResolution
           || !hasHappened(call.readyNanos)
           || (call.arrivals.isEmpty() && sentNanos < call.readyNanos)) {
@@ -103,10 +103,15 @@ record TaskMeasurer(RunDescription run, FaultTimeline timeline, ExposureRules ex
   }
 
   /** Returns whether the call counts toward the resolution time of a fault. */
-  private boolean measureFaultEffects(CallHistory call, Measurements measurements) {
+  private boolean measureFaultEffects(
+      TaskHistory task, CallHistory call, Measurements measurements) {
     boolean countsTowardResolution = false;
     for (FaultEvent fault : run.faults()) {
-      countsTowardResolution |= measureExposure(call, fault, measurements);
+      if (exposureRules.isExposed(call, fault)) {
+        measureResolution(call, fault, measurements);
+        measureExposedCallDelay(task, call, fault, measurements);
+        countsTowardResolution = true;
+      }
       countsTowardResolution |= measureSuccessor(call, fault, measurements);
       countAffectedRequests(call, fault, measurements);
     }
@@ -132,10 +137,7 @@ record TaskMeasurer(RunDescription run, FaultTimeline timeline, ExposureRules ex
     }
   }
 
-  private boolean measureExposure(CallHistory call, FaultEvent fault, Measurements measurements) {
-    if (!exposureRules.isExposed(call, fault)) {
-      return false;
-    }
+  private void measureResolution(CallHistory call, FaultEvent fault, Measurements measurements) {
     long resolvedNanos = exposureRules.findResolutionNanos(call, fault);
     int operatorCount = ExposureRules.needsOperator(call) ? 1 : 0;
     measurements.addEffects(
@@ -143,7 +145,32 @@ record TaskMeasurer(RunDescription run, FaultTimeline timeline, ExposureRules ex
         hasHappened(resolvedNanos)
             ? new FaultEffects(1 - operatorCount, operatorCount, 0, resolvedNanos, 0)
             : new FaultEffects(0, 0, 1, BEFORE_RUN, 0));
-    return true;
+  }
+
+  /** Adds no sample for a task's last calls, or if the next call has to wait for an operator. */
+  private void measureExposedCallDelay(
+      TaskHistory task, CallHistory exposed, FaultEvent fault, Measurements measurements) {
+    CallHistory delayed = exposed;
+    long readyNanos = exposed.readyNanos;
+    if (exposed.arrivals.stream()
+        .anyMatch(arrival -> timeline.affectsRegion(fault, arrival.regionIndex()))) {
+      delayed = task.findSuccessor(exposed);
+      if (delayed == null || delayed.predecessors.stream().anyMatch(ExposureRules::needsOperator)) {
+        return;
+      }
+      long causeNanos =
+          delayed.predecessors.stream()
+              .mapToLong(CallHistory::findFinishNanos)
+              .reduce(Math.max(fault.startNanos(), delayed.signalNanos), Math::max);
+      readyNanos = causeNanos + delayed.sleepNanos;
+    }
+    long sentNanos = findSentNanos(task, delayed);
+    if (!ExposureRules.needsOperator(exposed)
+        && hasHappened(readyNanos)
+        && (!delayed.arrivals.isEmpty() || sentNanos >= readyNanos)) {
+      measurements.addExposedCallDelay(
+          fault, exposed.provider.deduplicates(), readyNanos, sentNanos);
+    }
   }
 
   /** Returns whether the call had to wait for the resolution of an exposed predecessor. */

@@ -19,6 +19,7 @@ record FigureFormatter(Figures figures, StringBuilder text) {
     appendProviders();
     appendPhases();
     appendTransitions();
+    appendExposedCallDelays();
     appendStalls();
     appendOtherFigures();
   }
@@ -125,6 +126,22 @@ record FigureFormatter(Figures figures, StringBuilder text) {
             formatCount(exposure.reconciledCount()),
             formatCount(exposure.operatorCount()),
             formatCount(exposure.unresolvedCount()));
+      }
+    }
+    table.appendTo(text);
+  }
+
+  private void appendExposedCallDelays() {
+    var table =
+        new TextTable("Exposed call delay (p50/p99 ms)", "calls", "all", "with deduplication");
+    for (Transition transition : figures.transitions()) {
+      Exposure exposure = transition.exposure();
+      if (exposure != null && exposure.callDelay().count() > 0) {
+        table.addRow(
+            transition.description(),
+            formatCount(exposure.callDelay().count()),
+            formatLatency(exposure.callDelay()),
+            formatLatency(exposure.deduplicatedCallDelay()));
       }
     }
     table.appendTo(text);

@@ -90,9 +90,19 @@ public record Figures(
       Map<String, Long> callCountsByRegion,
       Map<String, Long> callCountsByTrigger) {}
 
-  /** The calls that a fault exposed, by what became of them. */
+  /**
+   * The calls that a fault exposed, by what became of them.
+   *
+   * @param callDelay the exposed call delay at all providers
+   * @param deduplicatedCallDelay the exposed call delay at the providers that deduplicate
+   */
   public record Exposure(
-      double resolutionSeconds, int reconciledCount, int operatorCount, int unresolvedCount) {}
+      double resolutionSeconds,
+      int reconciledCount,
+      int operatorCount,
+      int unresolvedCount,
+      Latency callDelay,
+      Latency deduplicatedCallDelay) {}
 
   /**
    * The period from the end of one takeover to the next fault or heal.

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /** Attributes stalls and exposed calls to the faults and heals of a run. */
@@ -132,11 +133,18 @@ final class TransitionCalculator {
         effects.unresolvedCount() > 0
             ? Times.NEVER
             : Math.max(effects.resolvedNanos(), fault.startNanos());
+    Histogram deduplicatedDelays =
+        result.measurements().createExposedCallHistogram(fault, /* areDeduplicated= */ true);
+    Histogram delays =
+        result.measurements().createExposedCallHistogram(fault, /* areDeduplicated= */ false);
+    delays.add(deduplicatedDelays);
     return new Exposure(
         computeSeconds(fault.startNanos(), resolvedNanos),
         effects.reconciledCount(),
         effects.operatorCount(),
-        effects.unresolvedCount());
+        effects.unresolvedCount(),
+        Latency.summarizeMicros(delays),
+        Latency.summarizeMicros(deduplicatedDelays));
   }
 
   private long findTakeoverEnd(long transitionNanos) {

@@ -180,7 +180,7 @@ class ReportTest {
     Figures figures = computeFigures();
 
     assertThat(figures.takeoverSeconds()).isZero();
-    assertThat(figures.transitions().getFirst().exposure()).isEqualTo(new Exposure(7.5, 1, 0, 0));
+    assertExposure(figures, 7.5, 1, 0, 0);
   }
 
   @Test
@@ -195,7 +195,7 @@ class ReportTest {
     Figures figures = computeFigures();
 
     assertThat(figures.takeoverSeconds()).isZero();
-    assertThat(figures.transitions().getFirst().exposure()).isEqualTo(new Exposure(2, 0, 1, 0));
+    assertExposure(figures, 2, 0, 1, 0);
   }
 
   @Test
@@ -218,8 +218,7 @@ class ReportTest {
         .listEffect(0, 12)
         .readFinalStatus(40, RUNNING, createStep(0, UNRESOLVED));
 
-    assertThat(computeFigures().transitions().getFirst().exposure())
-        .isEqualTo(new Exposure(Double.POSITIVE_INFINITY, 0, 0, 1));
+    assertExposure(computeFigures(), Double.POSITIVE_INFINITY, 0, 0, 1);
   }
 
   @Test
@@ -278,6 +277,19 @@ class ReportTest {
             .parse(directory.resolve("chart.svg").toFile());
     assertThat(chart.getDocumentElement().getTextContent())
         .contains("<fault> of a: takeover 2.5 s");
+  }
+
+  private static void assertExposure(
+      Figures figures,
+      double resolutionSeconds,
+      int reconciledCount,
+      int operatorCount,
+      int unresolvedCount) {
+    assertThat(figures.transitions().getFirst().exposure())
+        .returns(resolutionSeconds, Exposure::resolutionSeconds)
+        .returns(reconciledCount, Exposure::reconciledCount)
+        .returns(operatorCount, Exposure::operatorCount)
+        .returns(unresolvedCount, Exposure::unresolvedCount);
   }
 
   private void addCpuSample(double seconds, Role role, long processId, long cpuMicros) {
