@@ -12,6 +12,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TakeoverTest extends ShardFixture {
+  private static final Duration LEASE_WAIT = Duration.ofMillis(440);
+
   private record JournalCost(int entryCount, long commandCount) {}
 
   @Test
@@ -44,11 +46,22 @@ class TakeoverTest extends ShardFixture {
     RecordingGateway.Call call = startEffect(RecordingGateway.PLAIN);
 
     electLeader();
-    runFor(Duration.ofMillis(600));
+    runFor(Duration.ofMillis(400));
 
     assertThat(getSnapshot(TASK_ID).getSummary().getOwnerEpoch())
         .isEqualTo(call.call().ownerEpoch());
     assertThat(call.permit().tryConsume()).isEqualTo(SendPermit.Decision.HOLD);
+  }
+
+  @Test
+  void transfersGroupsAsSoonAsTheLeaseWaitHasEnded() {
+    startTask(TASK_ID);
+    long formerEpoch = getSnapshot(TASK_ID).getSummary().getOwnerEpoch();
+
+    proposeFirstEntry();
+    commitEntries();
+
+    assertThat(getSnapshot(TASK_ID).getSummary().getOwnerEpoch()).isGreaterThan(formerEpoch);
   }
 
   @Test
@@ -88,6 +101,12 @@ class TakeoverTest extends ShardFixture {
             .distinct()
             .collect(Collectors.groupingBy(Map.Entry::getValue, Collectors.counting()));
     assertThat(groupCounts).isEqualTo(Map.of("worker", 8L, "second", 8L));
+  }
+
+  private void proposeFirstEntry() {
+    electLeader();
+    advanceClock(LEASE_WAIT);
+    proposeCommands();
   }
 
   private void startWaitingTasks(int fromIndex, int toIndex) {

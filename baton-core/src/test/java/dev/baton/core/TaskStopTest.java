@@ -120,7 +120,9 @@ final class TaskStopTest extends ShardFixture {
 
     terminateTask();
     call.completeWith(ATTEMPT_STATUS_UNKNOWN);
-    runFor(Duration.ofSeconds(10));
+    // A query needs a tick within the send lease, so the ticks must be closer than its duration.
+    runFor(Duration.ofSeconds(5));
+    runFor(Duration.ofSeconds(5));
 
     assertThat(gateway.calls).hasSize(1);
     assertThat(gateway.statusQueries).hasSize(1);

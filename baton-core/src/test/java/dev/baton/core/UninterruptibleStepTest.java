@@ -49,7 +49,7 @@ final class UninterruptibleStepTest extends ShardFixture {
     scheduleStep(TASK_ID, 0, buildEffect(PLAIN).setUninterruptible(true));
 
     cancelTask();
-    gateway.calls.getLast().completeWith(ATTEMPT_STATUS_NOT_SENT);
+    gateway.calls.getFirst().completeWith(ATTEMPT_STATUS_NOT_SENT);
     runFor(Duration.ofSeconds(5));
 
     assertThat(gateway.calls).hasSize(2);

@@ -16,10 +16,11 @@ import dev.baton.protocol.ShardRecordOrBuilder;
  * <p>Invariant: the lease expires before a later leader transfers a group or grants a permit.
  */
 public final class SendLease {
-  private static final long BASE_DURATION_NANOS = MILLISECONDS.toNanos(600);
+  /** The wait for it ends before an election does, and so does not lengthen a takeover. */
+  private static final long BASE_DURATION_NANOS = MILLISECONDS.toNanos(400);
 
   /** Bounds the delay of a takeover from an overloaded leader. */
-  private static final int MAX_EXTENSION_MILLIS = 7_400;
+  private static final int MAX_EXTENSION_MILLIS = 7_600;
 
   private final int inheritedExtensionMillis;
   private final long earlierLeasesDeadlineNanos;
