@@ -3,6 +3,8 @@ package dev.baton.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.port.SendPermit;
+import dev.baton.protocol.AttemptResult;
+import dev.baton.protocol.AttemptStatus;
 import dev.baton.protocol.LogEntry;
 import java.time.Duration;
 import java.util.List;
@@ -62,6 +64,23 @@ class TakeoverTest extends ShardFixture {
     commitEntries();
 
     assertThat(getSnapshot(TASK_ID).getSummary().getOwnerEpoch()).isGreaterThan(formerEpoch);
+  }
+
+  @Test
+  void repeatsARevokedCallWithoutABackoff() {
+    RecordingGateway.Call call = startEffect(RecordingGateway.PLAIN);
+    replaceWorker(1);
+    settle();
+
+    call.callback()
+        .accept(
+            AttemptResult.newBuilder()
+                .setStatus(AttemptStatus.ATTEMPT_STATUS_NOT_SENT)
+                .setReason("permit_revoked")
+                .build());
+    settle();
+
+    assertThat(gateway.calls).hasSize(2);
   }
 
   @Test
