@@ -89,7 +89,7 @@ class ReconciliationTest extends ShardFixture {
 
   @Test
   void resendsTheFormerLeadersLastCallsAtOnceAndItsOlderOnesGradually() {
-    int groupSize = 50;
+    int groupSize = 500;
     for (int index = 0; index < 2 * groupSize; index++) {
       advanceClock(Duration.ofSeconds(index == groupSize ? 1 : 0));
       startTask("trip-" + index);
@@ -105,7 +105,7 @@ class ReconciliationTest extends ShardFixture {
         .containsAll(lastCalls)
         .hasSizeLessThan(2 * groupSize);
 
-    runFor(Duration.ofSeconds(3));
+    runFor(ONE_SECOND);
     assertThat(gateway.calls).hasSize(2 * groupSize);
   }
 

@@ -10,12 +10,15 @@ record InheritedCalls(long lastInheritedEntryMillis, long startedAtNanos) {
   /** The former leader may not have sent the calls of this last period of its term. */
   private static final long UNSENT_PERIOD_MILLIS = 300;
 
+  /** Reconciles a provider's 600 calls in about a second, at 35 rounds a second. */
+  private static final int QUOTA_GROWTH_PER_SECOND = 32;
+
   /**
-   * Returns how many calls that a former leader has sent are reconciled in one round. It grows over
-   * the first seconds of a term, in which the CPU is needed for calls that no provider has yet.
+   * Returns how many calls that a former leader has sent are reconciled in one round. It is low at
+   * the start of a term, when the CPU is needed for calls that no provider has yet.
    */
   double computeQuota(long nowNanos) {
-    return 1 + Math.floor(Math.pow((nowNanos - startedAtNanos) / 1e9, 2));
+    return 1 + Math.floor((nowNanos - startedAtNanos) / 1e9 * QUOTA_GROWTH_PER_SECOND);
   }
 
   boolean isInherited(OpenStep step) {
