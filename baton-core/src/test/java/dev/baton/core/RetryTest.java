@@ -15,6 +15,7 @@ import dev.baton.protocol.Command;
 import dev.baton.protocol.GroupId;
 import dev.baton.protocol.RetryTask;
 import dev.baton.protocol.SignalTask;
+import dev.baton.protocol.StartTask;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.TaskHeader;
 import dev.baton.protocol.TaskState;
@@ -145,6 +146,34 @@ final class RetryTest extends ShardFixture {
     shard.submitCommand(buildRetry(TASK_ID, 2).build(), result -> {});
 
     assertThat(call.permit().tryConsume()).isEqualTo(SendPermit.Decision.DROP);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void grantsTheRightEpochsIfAVersionChangeIsInFlightWithATermsFirstTransfer(boolean isRetryFirst) {
+    List<String> taskIds = listTaskIdsOfSameRange(3);
+    taskIds.subList(0, 2).forEach(this::startSuspendedTask);
+    var second = new RecordingWorker("second", "a", 2);
+    shard.setWorkers(List.of(worker, second));
+    executeCommand(buildRetry(taskIds.get(0), 2));
+    StartTask.Builder start = buildStart(taskIds.get(2));
+    start.getSpecificationBuilder().setTypeVersion(1);
+    executeCommand(Command.newBuilder().setStartTask(start));
+    electLeader();
+    shard.setWorkers(List.of(worker, second));
+    advanceClock(Duration.ofSeconds(1));
+
+    if (!isRetryFirst) {
+      proposeCommands();
+    }
+    shard.submitCommand(buildRetry(taskIds.get(1), 2).build(), result -> {});
+    settle();
+
+    for (String taskId : taskIds) {
+      RecordingWorker owner = taskId.equals(taskIds.get(2)) ? worker : second;
+      assertThat(owner.getExecution(taskId).getEpoch())
+          .isEqualTo(getSnapshot(taskId).getSummary().getOwnerEpoch());
+    }
   }
 
   private static List<String> listTaskIdsOfSameRange(int count) {

@@ -2,10 +2,15 @@ package dev.baton.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.baton.core.port.LossTerms;
 import dev.baton.core.port.SendPermit;
 import dev.baton.protocol.AttemptResult;
 import dev.baton.protocol.AttemptStatus;
+import dev.baton.protocol.CancelTask;
+import dev.baton.protocol.Command;
+import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.LogEntry;
+import dev.baton.protocol.TaskUpdate;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +69,91 @@ class TakeoverTest extends ShardFixture {
     commitEntries();
 
     assertThat(getSnapshot(TASK_ID).getSummary().getOwnerEpoch()).isGreaterThan(formerEpoch);
+  }
+
+  @Test
+  void sendsTheCallAfterAnOverdueSleepWithTheFirstCommit() {
+    startTask(TASK_ID);
+    scheduleStep(TASK_ID, 0, buildSleep(Duration.ofMillis(100)));
+    proposeFirstEntry();
+
+    submitUpdate(buildUpdate(TASK_ID, 1, buildEffect(RecordingGateway.PLAIN)));
+    proposeCommands();
+    assertThat(gateway.calls).isEmpty();
+    commitEntries();
+
+    assertThat(gateway.calls)
+        .extracting(call -> call.call().ownerEpoch())
+        .containsExactly(getSnapshot(TASK_ID).getSummary().getOwnerEpoch());
+  }
+
+  @Test
+  void refusesAnUpdateOfAnEpochThatWasNeverCommitted() {
+    startTask(TASK_ID);
+    proposeFirstEntry();
+    TaskUpdate staleUpdate = buildUpdate(TASK_ID, 0, buildEffect(RecordingGateway.PLAIN));
+
+    takeOver();
+    submitUpdate(staleUpdate);
+    settle();
+
+    assertThat(worker.getExecution(TASK_ID).getEpoch())
+        .isEqualTo(staleUpdate.getExecution().getEpoch());
+    assertThat(gateway.calls).isEmpty();
+  }
+
+  @Test
+  void showsAWorkerOfProtocol3OnlyCommittedEpochsWithoutATerm() {
+    startTask(TASK_ID);
+    electLeader();
+    worker = new RecordingWorker(worker.getHello().toBuilder().setFormatVersion(3).build());
+    shard.setWorkers(List.of(worker));
+    advanceClock(LEASE_WAIT);
+
+    proposeCommands();
+    assertThat(worker.notifications).isEmpty();
+    commitEntries();
+    scheduleStep(TASK_ID, 0, buildEffect(RecordingGateway.PLAIN));
+
+    assertThat(worker.getExecution(TASK_ID).getTerm()).isZero();
+    assertThat(gateway.calls).hasSize(1);
+  }
+
+  @Test
+  void showsNoEpochBeforeADataLossIsApplied() {
+    startTask(TASK_ID);
+    lossTerms = new LossTerms(term, term);
+
+    proposeFirstEntry();
+    assertThat(worker.notifications).isEmpty();
+    settle();
+
+    assertThat(worker.notifications)
+        .extracting(notification -> notification.getExecution().getEpoch())
+        .containsExactly(getSnapshot(TASK_ID).getSummary().getOwnerEpoch());
+  }
+
+  @Test
+  void confirmsNoSpeculativeResultThatACommandBeforeTheTransferContradicts() {
+    startTask(TASK_ID);
+    scheduleStep(TASK_ID, 0, buildSleep(Duration.ofMillis(100)));
+    electLeader();
+    advanceClock(LEASE_WAIT);
+    shard.submitCommand(
+        Command.newBuilder().setCancelTask(CancelTask.newBuilder().setTaskId(TASK_ID)).build(),
+        result -> {});
+    proposeCommands();
+    assertThat(worker.notifications.getLast().hasSpeculative()).isTrue();
+    ExecutionId speculating = worker.getExecution(TASK_ID);
+
+    commitEntries();
+
+    assertThat(worker.notifications)
+        .filteredOn(notification -> notification.getExecution().equals(speculating))
+        .noneMatch(
+            notification -> notification.hasCompleted() || notification.hasConfirmedStepIndex());
+    assertThat(worker.getExecution(TASK_ID).getGeneration())
+        .isGreaterThan(speculating.getGeneration());
   }
 
   @Test

@@ -112,6 +112,12 @@ final class CommittedLog {
     appliedKinds.add(command.getKindCase());
     if (command.hasUpdateTask()) {
       checkEpoch(execution.getTaskId(), execution.getEpoch());
+      long term = state.getRecord().getLastTerm();
+      Invariant.FENCING.check(
+          execution.getTerm() == 0 || execution.getTerm() == term,
+          "an update of %s was applied in term=%d",
+          execution,
+          term);
     } else if (command.hasDeletePayloads()) {
       deletedTaskIds.add(command.getDeletePayloads().getTaskId());
     }

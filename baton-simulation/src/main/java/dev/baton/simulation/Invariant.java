@@ -22,6 +22,8 @@ enum Invariant {
 
   /** Log time never gains on real time, while at most one region's wall clock is wrong. */
   NO_EARLY_TIMER,
+  /** An epoch that is not committed goes only to a worker that orders executions by term. */
+  ORDERED_EXECUTIONS,
   /** A task's ID outlives its history, whatever the history retention becomes. */
   ID_RETENTION,
   /**

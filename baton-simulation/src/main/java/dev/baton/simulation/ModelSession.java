@@ -34,6 +34,7 @@ final class ModelSession implements WorkerSession {
   private final Map<ExecutionId, Execution> executions = new HashMap<>();
   private final Multiset<ExecutionId> outstandingLoads = HashMultiset.create();
   private final Cluster cluster;
+  private final ModelWorker worker;
   private final ServerProcess server;
   private final Hello hello;
   private final Channel toWorker;
@@ -42,9 +43,11 @@ final class ModelSession implements WorkerSession {
 
   ModelSession(Cluster cluster, ModelWorker worker, ServerProcess server) {
     this.cluster = cluster;
+    this.worker = worker;
     this.server = server;
     hello =
         Hello.newBuilder()
+            .setFormatVersion(worker.protocolVersion)
             .setWorkerName("worker-" + worker.region)
             .setRegion(String.valueOf(worker.region))
             .setReplaysSamples(cluster.isUpgraded() && cluster.scheduler.drawBoolean(0.8))
@@ -71,6 +74,7 @@ final class ModelSession implements WorkerSession {
           hello.getReplaysSamples() || !Messages.isSample(message.getNotification().getExecution()),
           "a worker without replays_samples received %s",
           message);
+      checkEpochIsOrdered(message.getNotification().getExecution());
       toWorker.send(() -> handleNotification(message.getNotification()));
     } else if (message.hasHistory()) {
       toWorker.send(() -> handleHistory(message.getHistory()));
@@ -86,8 +90,21 @@ final class ModelSession implements WorkerSession {
     server.thread.schedule(cluster.scheduler.drawInt(1, 1_500), () -> server.removeSession(this));
   }
 
+  private void checkEpochIsOrdered(ExecutionId id) {
+    long committedEpoch = cluster.committedLog.getState().getRecord().getLastEpoch();
+    Invariant.ORDERED_EXECUTIONS.check(
+        id.getEpoch() <= committedEpoch || (worker.protocolVersion > 3 && id.getTerm() != 0),
+        "a worker of protocol_version=%d received %s after last_epoch=%d",
+        worker.protocolVersion,
+        id,
+        committedEpoch);
+  }
+
   private void handleNotification(TaskNotification notification) {
     ExecutionId id = notification.getExecution();
+    if (!Messages.isSample(id) && !worker.tryFollowExecution(id)) {
+      return;
+    }
     Execution execution = executions.get(id);
     if (execution == null) {
       execution = new Execution(id);

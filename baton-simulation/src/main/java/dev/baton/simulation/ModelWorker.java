@@ -1,8 +1,12 @@
 package dev.baton.simulation;
 
+import dev.baton.protocol.ExecutionId;
 import dev.baton.protocol.TaskType;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 
 /** A worker process, which keeps a session with each server that it can reach. */
 final class ModelWorker {
@@ -10,17 +14,31 @@ final class ModelWorker {
 
   private static final int RECONNECT_INTERVAL_MILLIS = 400;
 
+  private static final Comparator<ExecutionId> EXECUTION_ORDER =
+      Comparator.comparingLong(ExecutionId::getTerm)
+          .thenComparingLong(ExecutionId::getEpoch)
+          .thenComparingInt(ExecutionId::getGeneration);
+
   final int region;
   final SimulatedThread thread;
+  final int protocolVersion;
 
   private final Map<Integer, ModelSession> sessionsByMachine = new TreeMap<>();
+  private final Map<String, ExecutionId> latestExecutionsByTaskId = new HashMap<>();
   private final Cluster cluster;
 
   ModelWorker(Cluster cluster, int region) {
     this.cluster = cluster;
     this.region = region;
+    protocolVersion = cluster.scheduler.drawBoolean(0.2) ? 3 : 4;
     thread = new SimulatedThread(cluster.scheduler);
     thread.repeat(RECONNECT_INTERVAL_MILLIS, this::connectSessions);
+  }
+
+  /** Returns false if a later execution of the task supersedes {@code id}, on any session. */
+  boolean tryFollowExecution(ExecutionId id) {
+    return id.equals(
+        latestExecutionsByTaskId.merge(id.getTaskId(), id, BinaryOperator.maxBy(EXECUTION_ORDER)));
   }
 
   void expireLeases() {

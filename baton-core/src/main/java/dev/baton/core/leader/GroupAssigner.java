@@ -37,6 +37,7 @@ final class GroupAssigner {
   private WorkerDirectory workers;
   private long nextRebalanceNanos;
   private boolean isReviewNeeded = true;
+  private boolean hasProposedTransfer;
 
   /** The number of proposed transfers and version bindings. No transfer is planned meanwhile. */
   private int pendingCommandCount;
@@ -128,14 +129,19 @@ final class GroupAssigner {
     if (retriedTaskIds.contains(task.getId())) {
       return false;
     }
-    OwnershipGroup source = task.getGroup();
-    // No proposed command changes the epoch of a group that has an assignment.
-    return source.equals(target)
-        || (owners.findAssignment(source) != null && target.getEpoch() > source.getEpoch());
+    // An assignment has the epoch that its group has after all proposed commands.
+    Assignment source = owners.findAssignment(task.getGroup());
+    return task.getGroup().equals(target)
+        || (source != null && target.getEpoch() > source.getEpoch());
   }
 
-  /** Must not be called before the previous leader's send lease has expired. */
-  void proposeTransfers() {
+  /**
+   * Must not be called before the previous leader's send lease has expired, or while a data loss is
+   * proposed.
+   *
+   * @param isExpiryProposed whether a proposed command may remove groups, and so fail a transfer
+   */
+  void proposeTransfers(boolean isExpiryProposed) {
     long nowNanos = context.getNanos();
     boolean mayRebalance = nowNanos - nextRebalanceNanos >= 0;
     if (pendingCommandCount > 0 || !(isReviewNeeded || mayRebalance)) {
@@ -162,11 +168,19 @@ final class GroupAssigner {
               }
             });
     if (!transfers.isEmpty()) {
-      proposeTransferCommand(transfers);
+      proposeTransferCommand(
+          transfers, !hasProposedTransfer && !isExpiryProposed && retriedTaskIds.isEmpty());
+      hasProposedTransfer = true;
     }
   }
 
-  private void proposeTransferCommand(List<Transfer> transfers) {
+  /**
+   * No update of a former owner precedes a term's first transfer in the pipeline. If no proposed
+   * command can change its epochs either, {@code isSpeculative} lets the new owners start at once.
+   * Their updates follow the transfer in the log, so apply still checks their epochs.
+   */
+  private void proposeTransferCommand(List<Transfer> transfers, boolean isSpeculative) {
+    List<Transfer> deferredTransfers = new ArrayList<>();
     TransferGroups.Builder command = TransferGroups.newBuilder();
     for (Transfer transfer : transfers) {
       owners.revokeGroup(transfer.group());
@@ -176,11 +190,23 @@ final class GroupAssigner {
         Command.newBuilder().setTransferGroups(command).build(),
         result -> {
           if (CommandResults.isOk(result)) {
-            transfers.stream()
+            deferredTransfers.stream()
                 .filter(transfer -> !isRetried(transfer.group()))
-                .forEach(transfer -> owners.assignGroup(transfer.group(), transfer.owner()));
+                .forEach(
+                    transfer ->
+                        owners.assignGroup(
+                            transfer.group(), transfer.group().getEpoch(), transfer.owner()));
           }
         });
+    long epoch = context.state().getRecord().getLastEpoch();
+    for (Transfer transfer : transfers) {
+      epoch++;
+      if (isSpeculative && OwnerNotifier.ordersByTerm(transfer.owner())) {
+        owners.assignGroup(transfer.group(), epoch, transfer.owner());
+      } else {
+        deferredTransfers.add(transfer);
+      }
+    }
   }
 
   private boolean isRetried(OwnershipGroup group) {

@@ -1,6 +1,7 @@
 package dev.baton.core.leader;
 
 import static dev.baton.protocol.StepKind.STEP_KIND_LOCAL;
+import static java.util.Objects.requireNonNull;
 
 import dev.baton.core.port.WorkerSession;
 import dev.baton.core.state.OpenStep;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Maps each group to the session that owns it, and notifies that session of its tasks' events. */
 final class OwnerNotifier {
+  private static final int TERM_ORDER_PROTOCOL_VERSION = 4;
+
   private record StepKey(Task task, int stepIndex) {}
 
   private record Speculation(ExecutionId execution, StepResult result) {}
@@ -29,9 +32,16 @@ final class OwnerNotifier {
   private final Map<OwnershipGroup, Assignment> assignments = new HashMap<>();
   private final Map<StepKey, Speculation> speculations = new HashMap<>();
   private final int shard;
+  private final long term;
 
-  OwnerNotifier(int shard) {
+  OwnerNotifier(int shard, long term) {
     this.shard = shard;
+    this.term = term;
+  }
+
+  /** An older worker would ignore the next leader after an epoch that is never committed. */
+  static boolean ordersByTerm(@Nullable WorkerSession owner) {
+    return owner == null || owner.getHello().getFormatVersion() >= TERM_ORDER_PROTOCOL_VERSION;
   }
 
   /** Returns null until this leader has transferred the group, and during a transfer. */
@@ -44,9 +54,17 @@ final class OwnerNotifier {
     return assignment == null ? null : assignment.getOwner();
   }
 
-  /** Records an applied transfer, and wakes the group's runnable tasks. */
-  void assignGroup(OwnershipGroup group, @Nullable WorkerSession owner) {
-    assignments.put(group, new Assignment(group.getEpoch(), owner));
+  /** Returns whether {@code execution} is current under the epoch that this leader has granted. */
+  boolean isCurrentExecution(Task task, ExecutionId execution) {
+    Assignment assignment = assignments.get(task.getGroup());
+    return assignment != null
+        && execution.getTerm() == getVisibleTerm(assignment)
+        && task.isCurrentExecution(execution, assignment.getEpoch());
+  }
+
+  /** Records a transfer that gives the group {@code epoch}, and wakes its runnable tasks. */
+  void assignGroup(OwnershipGroup group, long epoch, @Nullable WorkerSession owner) {
+    assignments.put(group, new Assignment(epoch, owner));
     group.getRunnableTasks().forEach(this::restartExecution);
   }
 
@@ -111,7 +129,7 @@ final class OwnerNotifier {
       return;
     }
     boolean hasResult = kind == STEP_KIND_LOCAL;
-    if (speculation != null && task.isCurrentExecution(speculation.execution())) {
+    if (speculation != null && isCurrentExecution(task, speculation.execution())) {
       if (!speculation.result().equals(completion.getResult())) {
         return; // The speculative command will invalidate the execution.
       }
@@ -135,12 +153,18 @@ final class OwnerNotifier {
     }
   }
 
+  private long getVisibleTerm(Assignment assignment) {
+    return ordersByTerm(assignment.getOwner()) ? term : 0;
+  }
+
   private ExecutionId buildExecutionId(Task task) {
+    Assignment assignment = requireNonNull(findAssignment(task.getGroup()));
     return ExecutionId.newBuilder()
         .setShard(shard)
         .setTaskId(task.getId())
         .setInstance(task.getInstance())
-        .setEpoch(task.getGroup().getEpoch())
+        .setTerm(getVisibleTerm(assignment))
+        .setEpoch(assignment.getEpoch())
         .setGeneration(task.getProgress().getGeneration())
         .build();
   }

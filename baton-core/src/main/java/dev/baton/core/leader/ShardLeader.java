@@ -80,7 +80,7 @@ public final class ShardLeader implements ApplyObserver {
                 clock,
                 new EntryPacer(replica.environment().minimumCommitLatency())));
     context.proposals().raiseEntryFormat(state.getRecord().getFormatVersion());
-    owners = new OwnerNotifier(replica.settings().shard());
+    owners = new OwnerNotifier(replica.settings().shard(), term);
     dispatcher = new CallDispatcher(context, owners, replica.outbox());
     assigner = new GroupAssigner(context, owners, dispatcher, workers);
     reconciliation = new ReconciliationScheduler(context, owners, dispatcher);
@@ -193,7 +193,7 @@ public final class ShardLeader implements ApplyObserver {
     if (!context.lease().isReleased() && !isDataLossUnapplied) {
       inheritedPermits.proposeExpiries();
       if (mayChangeEpochs()) {
-        assigner.proposeTransfers();
+        assigner.proposeTransfers(timers.isExpiryProposed());
         reconciliation.startDueActions();
       }
       timers.proposeDueCommands(context.clock().getMillis());

@@ -51,7 +51,7 @@ final class UpdateProposer {
   @Nullable Task findOwnedTask(WorkerSession session, ExecutionId execution) {
     Task task = context.state().getTasks().findLiveTask(execution.getTaskId());
     return task != null
-            && task.isCurrentExecution(execution)
+            && owners.isCurrentExecution(task, execution)
             && session.equals(owners.findOwner(task.getGroup()))
         ? task
         : null;

@@ -34,6 +34,7 @@ final class ExecutionCache {
 
   private static final Comparator<ExecutionId> ID_ORDER =
       Comparator.comparingLong(ExecutionId::getInstance)
+          .thenComparingLong(ExecutionId::getTerm)
           .thenComparingLong(ExecutionId::getEpoch)
           .thenComparingInt(ExecutionId::getGeneration);
 

@@ -225,7 +225,10 @@ public final class RuntimeSession implements AutoCloseable {
   private void handleRevocation(EpochsRevoked revoked) {
     Set<Long> epochs = Set.copyOf(revoked.getEpochsList());
     cache.discardExecutions(
-        ownership -> ownership.shard() == revoked.getShard() && epochs.contains(ownership.epoch()));
+        ownership ->
+            ownership.session().equals(this)
+                && ownership.shard() == revoked.getShard()
+                && epochs.contains(ownership.epoch()));
     loader.cancelEndedLoads();
   }
 }

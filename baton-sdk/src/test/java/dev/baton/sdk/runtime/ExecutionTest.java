@@ -3,6 +3,9 @@ package dev.baton.sdk.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.baton.protocol.EpochsRevoked;
+import dev.baton.protocol.ExecutionId;
+import dev.baton.protocol.ServerMessage;
 import dev.baton.protocol.StepCompleted;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.StepResult;
@@ -113,6 +116,35 @@ class ExecutionTest extends RuntimeFixture {
 
     assertThat(takeMessages()).noneMatch(WorkerMessage::hasUpdate);
     assertThat(caughtCount).hasValueGreaterThan(1);
+  }
+
+  @Test
+  void followsALaterTermWithALowerEpoch() {
+    openSession(RuntimeFixture::sleepTwice);
+    startTask(ID);
+    takeMessages();
+    ExecutionId successorId = ID.toBuilder().setTerm(ID.getTerm() + 1).setEpoch(4).build();
+
+    wakeTask(successorId);
+
+    assertThat(takeMessages()).extracting(WorkerMessage::getLoad).containsExactly(successorId);
+  }
+
+  @Test
+  void ignoresAnotherServersRevocationOfTheSameEpoch() {
+    openSession(RuntimeFixture::sleepTwice);
+    startTask(ID);
+    takeMessages();
+
+    try (RuntimeSession otherSession = runtime.openSession(message -> {})) {
+      otherSession.handleMessage(
+          ServerMessage.newBuilder()
+              .setRevoked(EpochsRevoked.newBuilder().addEpochs(ID.getEpoch()))
+              .build());
+    }
+    completeStep(ID, 0);
+
+    assertThat(takeOnlyUpdate().getFirstStepIndex()).isEqualTo(1);
   }
 
   @Test
