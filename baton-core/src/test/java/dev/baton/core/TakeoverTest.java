@@ -157,6 +157,22 @@ class TakeoverTest extends ShardFixture {
   }
 
   @Test
+  void resendsOnlyDeduplicatedCallsWithTheFirstCommit() {
+    RecordingGateway.Call deduplicated = startEffect(RecordingGateway.DEDUPLICATING);
+    startTask("other");
+    scheduleStep("other", 0, buildEffect(RecordingGateway.PLAIN));
+    gateway.calls.clear();
+
+    proposeFirstEntry();
+    assertThat(gateway.calls).isEmpty();
+    commitEntries();
+
+    assertThat(gateway.calls)
+        .extracting(call -> call.call().effectKey())
+        .containsExactly(deduplicated.call().effectKey());
+  }
+
+  @Test
   void repeatsARevokedCallWithoutABackoff() {
     RecordingGateway.Call call = startEffect(RecordingGateway.PLAIN);
     replaceWorker(1);

@@ -35,6 +35,7 @@ record ActionSelector(ShardState state, ShardClock clock, InheritedCalls inherit
     };
   }
 
+  /** {@code step} has no open permit, or its expiry is already proposed. */
   boolean allowsAttempt(OpenStep step, ProviderPolicy policy) {
     // Only a data loss keeps such a step open, and a resend could be its first send.
     boolean isInterruptedBeforeFirstAttempt =
@@ -43,7 +44,7 @@ record ActionSelector(ShardState state, ShardClock clock, InheritedCalls inherit
     return !step.getTask().getProgress().getTerminated()
         && !isInterruptedBeforeFirstAttempt
         && !mayHaveAnotherKey(step)
-        && step.allowsAttempt(
+        && step.allowsAttemptAfterPermit(
             CallDispatcher.buildSendPolicy(policy, step.getRecord().getMethod()),
             clock.getLatestMillis(step));
   }

@@ -17,6 +17,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -94,7 +95,8 @@ final class InheritedPermits {
             && context.getNanos() - reportedAtNanos < CONFIRMATION_TIMEOUT_NANOS);
   }
 
-  void proposeExpiries() {
+  /** {@code listener} receives each term whose expiry has just been queued. */
+  void proposeExpiries(LongConsumer listener) {
     Iterator<Map.Entry<Long, Long>> confirmations = confirmedAtNanosByTerm.entrySet().iterator();
     while (confirmations.hasNext()) {
       Map.Entry<Long, Long> confirmation = confirmations.next();
@@ -108,6 +110,7 @@ final class InheritedPermits {
                     .build(),
                 result -> {});
         confirmations.remove();
+        listener.accept(term);
       }
     }
   }

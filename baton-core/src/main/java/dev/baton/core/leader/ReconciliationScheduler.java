@@ -81,6 +81,24 @@ final class ReconciliationScheduler {
     backOff(waitingCalls.createTicket(step));
   }
 
+  /**
+   * Schedules the calls that the leader of {@code expiringTerm} may not have sent, so that their
+   * new permits share the commit of the command that expires the old ones.
+   */
+  void scheduleUnsentCalls(long expiringTerm) {
+    for (OpenStep step : context.state().getSteps().getCalls()) {
+      if (step.getRecord().getOpenPermitTerm() == expiringTerm
+          && !inheritedCalls.wasSentByFormerLeader(step)) {
+        ProviderPolicy policy = context.getGateway().getPolicy(step.getRecord().getProvider());
+        Action action = policy == null ? null : selector.selectAction(step, policy);
+        // The expiry replaces the ticket, so a status query would be sent twice.
+        if (action == Action.SEND || action == Action.RESEND) {
+          enqueueAction(waitingCalls.createTicket(step));
+        }
+      }
+    }
+  }
+
   void removeCall(OpenStep step) {
     waitingCalls.removeTicket(step);
   }

@@ -191,7 +191,7 @@ public final class ShardLeader implements ApplyObserver {
     context.clock().sampleWallClocks();
     proposals.raiseEntryFormat(context.environment().peers().getCommonEntryFormat());
     if (!context.lease().isReleased() && !isDataLossUnapplied) {
-      inheritedPermits.proposeExpiries();
+      inheritedPermits.proposeExpiries(reconciliation::scheduleUnsentCalls);
       if (mayChangeEpochs()) {
         assigner.proposeTransfers(timers.isExpiryProposed());
         reconciliation.startDueActions();
@@ -210,7 +210,7 @@ public final class ShardLeader implements ApplyObserver {
       return false;
     }
     // The successor would wait for a failed leader to confirm its permits.
-    inheritedPermits.proposeExpiries();
+    inheritedPermits.proposeExpiries(reconciliation::scheduleUnsentCalls);
     context.lease().release();
     context
         .proposals()

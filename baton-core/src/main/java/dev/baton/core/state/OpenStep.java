@@ -132,9 +132,12 @@ public final class OpenStep extends IntrusiveSet.Element {
   }
 
   public boolean allowsAttempt(SendPolicy policy, long nowMillis) {
-    return !hasOpenPermit()
-        && record.getState() != STEP_STATE_ACCEPTED
-        && nowMillis < getResendDeadlineMillis(policy);
+    return !hasOpenPermit() && allowsAttemptAfterPermit(policy, nowMillis);
+  }
+
+  /** Like {@link #allowsAttempt}, once the open permit has expired. */
+  public boolean allowsAttemptAfterPermit(SendPolicy policy, long nowMillis) {
+    return record.getState() != STEP_STATE_ACCEPTED && nowMillis < getResendDeadlineMillis(policy);
   }
 
   /** Returns the result with which {@code report} completes this step, or null if it does not. */
