@@ -34,6 +34,14 @@ final class TaskFilterOptions {
   @Option(names = "--started-before", paramLabel = "TIME", description = "Before this time.")
   private @Nullable String startedBefore;
 
+  @Option(names = "--held", description = "Held after a data loss.")
+  private @Nullable Boolean isHeld;
+
+  @Option(
+      names = "--without-worker",
+      description = "Ready to run, but no worker offers the version.")
+  private @Nullable Boolean isWithoutWorker;
+
   ApiPath createListingPath() {
     ApiPath path = ApiPath.of("/v1/tasks");
     for (Map.Entry<String, JsonNode> field : createScalarFields().properties()) {
@@ -67,6 +75,8 @@ final class TaskFilterOptions {
         .put("type_version", typeVersion)
         .put("started_from", startedFrom)
         .put("started_before", startedBefore)
+        .put("held", isHeld)
+        .put("without_worker", isWithoutWorker)
         .removeNulls();
   }
 }

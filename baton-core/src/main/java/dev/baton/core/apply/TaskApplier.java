@@ -1,11 +1,13 @@
 package dev.baton.core.apply;
 
 import static dev.baton.protocol.Interruption.INTERRUPTION_TASK_STOPPING;
+import static dev.baton.protocol.ResultCode.RESULT_CODE_INVALID_TASK_STATE;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_STALE_COMMAND;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_TASK_ID_CONFLICT;
 import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
 import static dev.baton.protocol.TaskState.TASK_STATE_CANCELLED;
 import static dev.baton.protocol.TaskState.TASK_STATE_COMPENSATING;
+import static dev.baton.protocol.TaskState.TASK_STATE_COMPENSATION_FAILED;
 import static dev.baton.protocol.TaskState.TASK_STATE_COMPLETED;
 import static dev.baton.protocol.TaskState.TASK_STATE_FAILED;
 import static dev.baton.protocol.TaskState.TASK_STATE_RUNNING;
@@ -14,6 +16,7 @@ import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
 import com.google.protobuf.ByteString;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
+import dev.baton.core.state.Suspensions;
 import dev.baton.core.state.Task;
 import dev.baton.core.state.TaskFilters;
 import dev.baton.core.state.TaskTable;
@@ -22,7 +25,10 @@ import dev.baton.protocol.CancelRequested;
 import dev.baton.protocol.CancelTask;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.HistoryEvent;
+import dev.baton.protocol.OpenStepRecord;
+import dev.baton.protocol.ReleaseTask;
 import dev.baton.protocol.RetryTask;
+import dev.baton.protocol.SkipCompensation;
 import dev.baton.protocol.StartTask;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.TaskFilter;
@@ -30,6 +36,7 @@ import dev.baton.protocol.TaskHeader;
 import dev.baton.protocol.TaskProgress;
 import dev.baton.protocol.TaskProgressOrBuilder;
 import dev.baton.protocol.TaskSpecification;
+import dev.baton.protocol.TaskState;
 import dev.baton.protocol.TaskUpdate;
 import dev.baton.protocol.TerminateTask;
 import java.util.Set;
@@ -115,6 +122,13 @@ final class TaskApplier {
         command.getTaskId(), command.getCondition(), task -> retryTask(task, command));
   }
 
+  CommandResult applyRelease(ReleaseTask command) {
+    return applyToTask(
+        command.getTaskId(),
+        command.getCondition(),
+        task -> DataLossApplier.releaseTask(state, task, command.getAttribution()));
+  }
+
   CommandResult applyTerminate(TerminateTask command) {
     return applyToTask(
         command.getTaskId(),
@@ -122,9 +136,17 @@ final class TaskApplier {
         task -> terminateTask(task, command.getAttribution()));
   }
 
+  CommandResult applySkip(SkipCompensation command) {
+    return applyToTask(
+        command.getTaskId(),
+        TaskFilter.getDefaultInstance(),
+        task -> skipCompensation(task, command));
+  }
+
   /**
    * Applies the state that the task's code has reached. A cancelled task compensates instead if it
-   * would complete without one of its effects, or be suspended although it has been retried.
+   * would complete without one of its effects, or be suspended although it has been retried or has
+   * timed out.
    */
   void applyReportedState(Task task, TaskUpdate update) {
     StateChanged.Builder change = update.getStateChange().toBuilder().clearAttribution();
@@ -134,7 +156,8 @@ final class TaskApplier {
       startCompensating(task, StopReasons.DROPPED_EFFECT);
     } else if (isCancelling(task)
         && change.getState() == TASK_STATE_SUSPENDED
-        && task.getProgress().getRetried()) {
+        && (task.getProgress().getRetried()
+            || (task.getProgress().getTimedOut() && change.getResumable()))) {
       stopAfterRefusal(task, change.getReason());
     } else {
       changeState(
@@ -189,6 +212,9 @@ final class TaskApplier {
       return;
     }
     progress.setState(change.getState());
+    if (change.getState() == TASK_STATE_SUSPENDED) {
+      Suspensions.recordSuspension(task, progress, change.getResumable());
+    }
     if (change.getState() == TASK_STATE_COMPENSATING) {
       // After a retry, the only steps that are left to interrupt would be the detached effects.
       boolean isResumed = progress.getCompensating() && !state.isBeforeFormat5();
@@ -200,6 +226,9 @@ final class TaskApplier {
       progress.setFinishedAtMillis(state.getCalendarMillis(task)).clearQueuedSignals();
       interruptTask(task, Set.of());
     }
+    if (change.getState() == TASK_STATE_SUSPENDED || progress.getTerminated()) {
+      listLocalEffects(task);
+    }
     state.appendEvent(task, HistoryEvent.newBuilder().setStateChanged(change));
     observer.onStateChanged(task);
   }
@@ -210,7 +239,7 @@ final class TaskApplier {
     if (task == null) {
       return CommandResults.rejectUnknownTask(taskId);
     }
-    return TaskFilters.matchesTask(condition, task)
+    return TaskFilters.matchesTask(state, condition, task)
         ? applier.apply(task)
         : CommandResults.buildRejection(
             RESULT_CODE_STALE_COMMAND, "The task with id=%s does not match the filter.", taskId);
@@ -242,7 +271,9 @@ final class TaskApplier {
     } else {
       interruptTask(task, Set.of());
     }
-    return CommandResults.OK;
+    return request.getTimedOut() && Suspensions.isResumable(task)
+        ? retryTask(task, Suspensions.buildRetry("The task's timeout has passed.").build())
+        : CommandResults.OK;
   }
 
   private CommandResult retryTask(Task task, RetryTask command) {
@@ -271,11 +302,46 @@ final class TaskApplier {
     changeState(
         task,
         StateChanged.newBuilder()
-            .setState(
-                task.getProgress().getCompensating() ? TASK_STATE_COMPENSATING : TASK_STATE_RUNNING)
+            .setState(getResumedState(task))
             .setAttribution(command.getAttribution()));
     steps.invalidateExecution(task);
     return CommandResults.OK;
+  }
+
+  private static TaskState getResumedState(Task task) {
+    return task.getProgress().getCompensating() ? TASK_STATE_COMPENSATING : TASK_STATE_RUNNING;
+  }
+
+  /** The new generation rejects an attempt that the owner has built but not yet saved. */
+  private CommandResult skipCompensation(Task task, SkipCompensation command) {
+    if (task.getInstance() != command.getInstance()
+        || task.getProgress().getEventCount() != command.getEventCount()) {
+      return CommandResults.buildRejection(
+          RESULT_CODE_INVALID_TASK_STATE,
+          "The history of the task with id=%s changed during the request. Repeat the request.",
+          task.getId());
+    }
+    if (task.isFinished()) {
+      return CommandResults.rejectTaskState("skip a compensation of", task);
+    }
+    tasks.editProgress(task).setHasSkippedCompensation(true);
+    state.appendEvent(task, HistoryEvent.newBuilder().setCompensationSkipped(command.getSkip()));
+    if (task.getProgress().getState() == TASK_STATE_COMPENSATION_FAILED) {
+      changeState(task, StateChanged.newBuilder().setState(getResumedState(task)));
+    }
+    steps.invalidateExecution(task);
+    return CommandResults.OK;
+  }
+
+  /** The worker of a task that is not active reports no outcome. */
+  private void listLocalEffects(Task task) {
+    for (OpenStep step : task.getOpenSteps()) {
+      if (step.getRecord().getLocal()) {
+        OpenStepRecord.Builder record = step.getRecord().toBuilder();
+        // A worker suspends a task after the attempt has thrown, or interrupts the attempt.
+        steps.updateCall(step, task.isFinished() ? record : record.clearUnreportedUntilMillis());
+      }
+    }
   }
 
   /** Moves a task that an earlier retry has resumed on a version that no worker offers. */

@@ -8,6 +8,7 @@ import dev.baton.protocol.TaskHistory;
 import dev.baton.protocol.TaskNotification;
 import dev.baton.protocol.TaskSpecification;
 import dev.baton.protocol.WorkerMessage;
+import dev.baton.sdk.legacy.ReplayedSetOrder;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -80,6 +81,18 @@ public final class RuntimeSession implements AutoCloseable {
     for (Execution execution : runtime.listRunningExecutions()) {
       if (execution.getSession().equals(this) && !isExitingProcess(execution.getThread())) {
         execution.answerLoad();
+      }
+    }
+  }
+
+  /**
+   * Called once another worker may have taken over. Each interrupted task is replayed if this
+   * session still owns it.
+   */
+  public void interruptLocalCode() {
+    for (Execution execution : runtime.listRunningExecutions()) {
+      if (execution.getSession().equals(this) && execution.isRunningLocalCode()) {
+        reloadExecution(execution);
       }
     }
   }

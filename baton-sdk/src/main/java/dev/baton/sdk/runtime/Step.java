@@ -15,14 +15,18 @@ final class Step {
   private final long earliestEndNanos;
   private final boolean isLocal;
   private volatile @Nullable StepResult result;
+  private @Nullable StepResult lateSuccess;
   private volatile int commitOrder = Integer.MAX_VALUE;
   private final boolean isForwardEffect;
   private boolean isCompensable;
   private volatile boolean isDetached;
+  private volatile boolean isDeferred;
+  private final @Nullable LocalEffect localEffect;
 
-  Step(StepDefinition definition) {
+  Step(StepDefinition definition, int index) {
     name = definition.getName();
-    isLocal = definition.getKind() == StepKind.STEP_KIND_LOCAL;
+    isLocal = definition.getKind() == StepKind.STEP_KIND_LOCAL || definition.getLocal();
+    localEffect = definition.getLocal() ? new LocalEffect(index) : null;
     long sleepMillis =
         definition.getKind() == StepKind.STEP_KIND_SLEEP ? definition.getDurationMillis() : 0;
     earliestEndNanos = System.nanoTime() + MILLISECONDS.toNanos(sleepMillis);
@@ -43,12 +47,40 @@ final class Step {
     return isLocal;
   }
 
+  /** Returns null unless the step is an effect that the worker runs. */
+  @Nullable LocalEffect getLocalEffect() {
+    return localEffect;
+  }
+
+  /** Returns whether the remaining compensations no longer wait for this one. */
+  boolean isDeferred() {
+    return isDeferred;
+  }
+
+  void markDeferred() {
+    isDeferred = true;
+  }
+
   boolean isCompleted() {
     return result != null;
   }
 
   boolean hasSucceeded() {
     return isCompleted() && getResult().getOutcome() == Outcome.OUTCOME_SUCCEEDED;
+  }
+
+  /** Returns whether the step has taken effect, although its code may have seen "not applied". */
+  boolean hasApplied() {
+    return lateSuccess != null || hasSucceeded();
+  }
+
+  @Nullable StepResult getLateSuccess() {
+    return lateSuccess;
+  }
+
+  /** Must be called before the task's code runs. */
+  void setLateSuccess(@Nullable StepResult lateSuccess) {
+    this.lateSuccess = lateSuccess;
   }
 
   StepResult getResult() {

@@ -48,6 +48,11 @@ public final class EventDocuments {
         json.writeNumberField("end_step_index", event.getStepsDiscarded().getEndStepIndex());
         json.writeAttribution("requested_by", event.getStepsDiscarded().getAttribution());
       }
+      case TASK_RELEASED -> json.writeAttribution("requested_by", event.getTaskReleased());
+      case COMPENSATION_SKIPPED -> {
+        json.writeStringField("compensated_step", event.getCompensationSkipped().getStepName());
+        json.writeAttribution("requested_by", event.getCompensationSkipped().getAttribution());
+      }
       case KIND_NOT_SET -> {}
     }
   }
@@ -98,6 +103,10 @@ public final class EventDocuments {
     json.writeStringField("state", EnumNames.STEP_STATES.getName(progress.getState()));
     json.writeNumberField("attempt", progress.getAttempt());
     json.writeOptionalText("reason", progress.getReason());
+    if (progress.getDeferred()) {
+      json.writeBooleanField("deferred", true);
+    }
+    json.writeAttribution("resent_by", progress.getResentBy());
     StepFields.writeResponse(
         json,
         progress.getResponse().toBuilder().setStatusCode(progress.getStatusCode()).build(),

@@ -25,10 +25,12 @@ const DESCRIPTIONS = {
     renderStepState(event),
     event.status_code && ` (${event.status_code})`,
     `, attempt ${event.attempt}`,
+    event.resent_by && ". An operator has it sent again.",
   ],
   signal_received: (event) => [event.signal, event.signal_id && ` (${event.signal_id})`],
   cancel_requested: (event) => event.timed_out && "The task's timeout expired.",
   state_changed: renderStepState,
+  compensation_skipped: (event) => `Step ${event.compensated_step} was reversed by hand.`,
   steps_discarded: (event) =>
     `A reset discarded the last ${event.end_step_index - event.first_step_index} steps.`,
   effect_conflicted: (event) =>
@@ -96,7 +98,7 @@ export class Timeline {
 
   #renderDetails(event) {
     const attribution = formatAttribution(
-      event.resolved_by ?? event.requested_by ?? event.reported_by,
+      event.resolved_by ?? event.resent_by ?? event.requested_by ?? event.reported_by,
     );
     const payloadLabel = mayReadPayloads() && PAYLOAD_LABELS[event.event]?.(event);
     return [
