@@ -181,6 +181,15 @@ class LocalOutcomeTest extends EnvironmentFixture {
   }
 
   @Test
+  void refusesTheEpochToCodeThatRunsWithoutACommit() {
+    TestTask task =
+        startTask((context, input) -> context.computeValue("epoch", Long.class, context::getOwnerEpoch));
+
+    assertThat(task.getState()).isEqualTo(TASK_STATE_SUSPENDED);
+    assertThat(task.getReason()).contains("Only a local step's attempt");
+  }
+
+  @Test
   void computedValueReplacesALocalStepThatThrew() {
     TestTask task =
         startTask(

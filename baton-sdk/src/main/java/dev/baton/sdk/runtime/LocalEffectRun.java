@@ -135,7 +135,7 @@ final class LocalEffectRun {
     var attempt = new LocalAttempt(key, effect.getAttemptCount(), execution.getId().getEpoch());
     Object result;
     try {
-      result = scheduler.callLocalCode(step.getName(), () -> request.getCode().run(attempt));
+      result = scheduler.callAttempt(step.getName(), () -> request.getCode().run(attempt));
     } catch (Throwable e) {
       execution.getMetrics().failedLocalAttemptCount.increment();
       if (suspendsOnFailure || !isExpected(e) || execution.isEnded()) {

@@ -99,7 +99,7 @@ class ReplayingContext implements TaskContext {
 
   @Override
   public long getOwnerEpoch() {
-    checkState(scheduler.isRunningLocalCode(), "Only a local step may call getOwnerEpoch");
+    checkState(scheduler.isRunningAttempt(), "Only a local step's attempt may call getOwnerEpoch");
     return scheduler.getExecution().getId().getEpoch();
   }
 

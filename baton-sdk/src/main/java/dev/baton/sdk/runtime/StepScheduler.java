@@ -32,6 +32,7 @@ final class StepScheduler {
   private final ReplayFailures failures;
   private final StepNameSet usedStepNames = new StepNameSet();
   private @Nullable String runningLocalStepName;
+  private boolean isRunningAttempt;
   private Runnable waitListener = () -> {};
   private boolean isLimitedToRecordedSteps;
   private boolean hasThrownCancellation;
@@ -67,8 +68,19 @@ final class StepScheduler {
     return failure;
   }
 
-  boolean isRunningLocalCode() {
-    return runningLocalStepName != null;
+  /** Only an attempt has a permit, whose commit shows that the execution's epoch is committed. */
+  boolean isRunningAttempt() {
+    return isRunningAttempt;
+  }
+
+  /** As {@link #callLocalCode}, for an attempt that has its permit. */
+  @Nullable Object callAttempt(String stepName, Callable<?> code) throws Exception {
+    isRunningAttempt = true;
+    try {
+      return callLocalCode(stepName, code);
+    } finally {
+      isRunningAttempt = false;
+    }
   }
 
   /** {@code listener} runs before each wait for an open step, and so never during a replay. */
