@@ -86,11 +86,7 @@ final class FaultInjector {
         worker.thread.pause(durationMillis);
         worker.expireLeases();
       }
-      case KILL_WORKER -> {
-        worker.thread.stop();
-        worker.expireLeases();
-        cluster.workers.set(machine.region, new ModelWorker(cluster, machine.region));
-      }
+      case KILL_WORKER -> replaceWorker(new ModelWorker(cluster, machine.region));
       case EXPIRE_WORKER_LEASES -> worker.expireLeases();
       case START_ELECTION -> injectServerFault(ServerFaults.Fault.ELECTION, machine, 0);
       case HAND_OVER -> {
@@ -119,6 +115,18 @@ final class FaultInjector {
 
   void repairFaults() {
     serverFaults.repairFaults();
+    // A worker of protocol 3 cannot finish a task with a skipped compensation.
+    for (ModelWorker worker : List.copyOf(cluster.workers)) {
+      if (worker.protocolVersion == 3) {
+        replaceWorker(new ModelWorker(cluster, worker.region, /* protocolVersion= */ 4));
+      }
+    }
+  }
+
+  private void replaceWorker(ModelWorker replacement) {
+    ModelWorker replaced = cluster.workers.set(replacement.region, replacement);
+    replaced.thread.stop();
+    replaced.expireLeases();
   }
 
   private void discardState(SimulatedReplica replica) {

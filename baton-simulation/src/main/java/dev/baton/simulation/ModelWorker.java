@@ -28,9 +28,13 @@ final class ModelWorker {
   private final Cluster cluster;
 
   ModelWorker(Cluster cluster, int region) {
+    this(cluster, region, cluster.scheduler.drawBoolean(0.2) ? 3 : 4);
+  }
+
+  ModelWorker(Cluster cluster, int region, int protocolVersion) {
     this.cluster = cluster;
     this.region = region;
-    protocolVersion = cluster.scheduler.drawBoolean(0.2) ? 3 : 4;
+    this.protocolVersion = protocolVersion;
     thread = new SimulatedThread(cluster.scheduler);
     thread.repeat(RECONNECT_INTERVAL_MILLIS, this::connectSessions);
   }
