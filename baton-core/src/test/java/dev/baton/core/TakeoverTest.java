@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.baton.core.port.LossTerms;
 import dev.baton.core.port.SendPermit;
-import dev.baton.protocol.AttemptResult;
-import dev.baton.protocol.AttemptStatus;
 import dev.baton.protocol.CancelTask;
 import dev.baton.protocol.Command;
 import dev.baton.protocol.ExecutionId;
@@ -170,23 +168,6 @@ class TakeoverTest extends ShardFixture {
     assertThat(gateway.calls)
         .extracting(call -> call.call().effectKey())
         .containsExactly(deduplicated.call().effectKey());
-  }
-
-  @Test
-  void repeatsARevokedCallWithoutABackoff() {
-    RecordingGateway.Call call = startEffect(RecordingGateway.PLAIN);
-    replaceWorker(1);
-    settle();
-
-    call.callback()
-        .accept(
-            AttemptResult.newBuilder()
-                .setStatus(AttemptStatus.ATTEMPT_STATUS_NOT_SENT)
-                .setReason("permit_revoked")
-                .build());
-    settle();
-
-    assertThat(gateway.calls).hasSize(2);
   }
 
   @Test

@@ -80,7 +80,8 @@ public interface TaskContext {
    * Returns a fencing token for the writes of a local step. It increases whenever the task moves to
    * another worker.
    *
-   * @throws IllegalStateException outside a local step's attempt. Elsewhere, also in {@link #computeValue} and in a status query, the epoch may not be committed yet
+   * @throws IllegalStateException outside a local step's attempt. Elsewhere, also in {@link
+   *     #computeValue} and in a status query, the epoch may not be committed yet
    */
   long getOwnerEpoch();
 

@@ -183,7 +183,8 @@ class LocalOutcomeTest extends EnvironmentFixture {
   @Test
   void refusesTheEpochToCodeThatRunsWithoutACommit() {
     TestTask task =
-        startTask((context, input) -> context.computeValue("epoch", Long.class, context::getOwnerEpoch));
+        startTask(
+            (context, input) -> context.computeValue("epoch", Long.class, context::getOwnerEpoch));
 
     assertThat(task.getState()).isEqualTo(TASK_STATE_SUSPENDED);
     assertThat(task.getReason()).contains("Only a local step's attempt");

@@ -1,6 +1,5 @@
 package dev.baton.core.leader;
 
-import com.google.common.collect.ImmutableSet;
 import dev.baton.core.leader.WaitingCalls.Ticket;
 import dev.baton.protocol.OpenStepRecord;
 import java.util.SplittableRandom;
@@ -14,16 +13,9 @@ record RetryBackoff(SplittableRandom jitter) {
   private static final long MIN_BACKOFF_CAP_MILLIS = 3_000;
   private static final long MAX_BACKOFF_CAP_MILLIS = 60_000;
 
-  /** An attempt that ended for one of these reasons is no failure of the provider. */
-  private static final ImmutableSet<String> OWNERSHIP_CHANGE_REASONS =
-      ImmutableSet.of("gateway_unreachable", "leader_changed", "permit_revoked");
-
   long computeDelayMillis(Ticket ticket, long nowMillis) {
     OpenStepRecord record = ticket.step.getRecord();
     int failureCount = record.getAttemptCount() + ticket.queryCount;
-    if (OWNERSHIP_CHANGE_REASONS.contains(record.getReason())) {
-      failureCount--;
-    }
     long delayMillis = 0;
     if (failureCount > 0) {
       long capMillis =
