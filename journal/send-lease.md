@@ -17,3 +17,6 @@ A new leader holds every committed entry, and waits for the duration in the last
 
 **Cost.** The takeover from a leader whose commits took over 300 ms waits longer, by up to 8 s. Commits slower than 8 s still stop calls.
 `SlowCommitTest` covers the liveness and both waits, and the simulation's delayed messages and pauses produce such leases.
+
+**The base duration is now 400 ms,** and the wait 440 ms. With `baton-raft` an election ends about 470 ms after the last entry, so the longer wait [delayed every takeover](takeover.md#the-port).
+Commits of over 200 ms extend the lease.

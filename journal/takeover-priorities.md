@@ -17,7 +17,7 @@ Isolation of region b, which leaves the 80 ms link, with 450-byte payloads unles
 | Calls that the former leader had sent are reconciled at a growing rate | 1.7 | Yes |
 
 The last run also had a faster machine, with 374 against 496 µs a call before the fault, so the change's own gain is smaller than it looks.
-It delays the resolution of those calls by up to 3.5 s. The resolution time stayed at 18 s, because the slowest provider reply sets it.
+It delayed the resolution of those calls by up to 3.5 s, until the rate [was raised](exposed-calls.md). The resolution time stayed at 18 s, because the slowest provider reply sets it.
 
 Lowering the priority of RocksDB's compaction threads was rejected untested: they hold the database's mutex at times, and the shard threads need it.
 

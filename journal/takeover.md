@@ -1,6 +1,41 @@
-Not shipped: this describes the code of commit 86bc872. The fixes that were taken from it have their own files, named by bug ID.
+The commit by votes, the early start of owners, permits that follow the expiry and the send lease of 400 ms ship. [The first section](#the-port) has the differences and their measurements.
+The later ones, and their figures, are from commit 86bc872.
 
 # Shortening the takeover
+
+## The port
+
+The fixes of release 0.1.0 and the features since needed these changes:
+
+| Hazard | Rule |
+|---|---|
+| A retry with a version or an expiry precedes the first transfer, and changes its epochs or fails it | Owners then start after the commit. No transfer is proposed before a data loss is applied. |
+| A retry follows the first transfer, and compares its group's outdated epoch | It compares the granted epoch |
+| A command before the transfer contradicts a speculative result, and the owner takes the completion for a confirmation | The speculation is matched under the granted epoch |
+| `getOwnerEpoch` returns an uncommitted epoch, which is no fencing token | Only a local step's attempt may call it. Its permit follows the transfer in the log. |
+| A worker of protocol 3 drops the unknown field when it echoes an ID | Its IDs have no term |
+| The expiry replaces the ticket of an unsent call, so an early status query is sent twice | Only sends and resends follow the expiry |
+
+The simulation's workers follow only the highest execution of a task, and a fifth of them speak protocol 3 until the faults end.
+
+The scenario is `main-job` without TLS, with 3 shards, 1,650 calls/s, tasks of 24 s and caps of 30 queries/s. Region a crashes, which leaves the 60 ms link.
+All processes shared 5 cores of a busy machine, and servers and workers ran with `-XX:TieredStopAtLevel=1`, because compilation otherwise saturated those cores.
+The variants alternated, with seeds 1, 2 and 3. Each row includes those above it. Times are in ms.
+
+| Change | Peak call delay | Median call delay before the fault | Kept |
+|---|---|---|---|
+| None: the votes commit, and the lease is 600 ms | 922; 1,047; 955 | 59; 71; 62 |  |
+| A lease of 400 ms | 820; 993; 958 | 60; 70; 73 | Yes |
+| No backoff after a change of ownership | 968; 1,185; 923 | 62; 75; 75 | No |
+| [Faster reconciliation](exposed-calls.md) | 977; 758; 863 | 68; 76; 58 | Yes |
+| Owners start early | 994; 803; 755 | 70; 66; 65 | Yes |
+| Permits follow the expiry | 671; 802; 876 | 57; 69; 59 | Yes |
+
+The mean fell from 975 to 783 ms, so the target of 700 ms is missed here. The peak follows the machine's noise, which the third column shows, and three runs resolve no single row.
+The kept rows each lowered the mean, by 15 to 160 ms. The backoff was restored after these runs. Nothing was measured at full size.
+
+Two other scenarios were discarded. With one shard, the survivor's worker had never run a task, and the unchanged code had 1,436 ms.
+With two shards, a handover followed the takeover in some runs, which gave 1.7 to 2.0 s. The second leader then paces the first one's unsent calls like sent ones, because they are no longer in the last 300 ms of the log.
 
 ## Problem
 
