@@ -34,6 +34,7 @@ record ActionSelector(ShardClock clock, InheritedCalls inheritedCalls) {
     };
   }
 
+  /** {@code step} has no open permit, or its expiry is already proposed. */
   boolean allowsAttempt(OpenStep step, ProviderPolicy policy) {
     // Only a data loss keeps such a step open, and a resend could be its first send.
     boolean isInterruptedBeforeFirstAttempt =
@@ -42,7 +43,7 @@ record ActionSelector(ShardClock clock, InheritedCalls inheritedCalls) {
     return !step.getTask().getProgress().getTerminated()
         && !isInterruptedBeforeFirstAttempt
         && !DataLosses.hasLostAttempt(step)
-        && step.allowsAttempt(
+        && step.allowsAttemptAfterPermit(
             CallDispatcher.buildSendPolicy(policy, step.getRecord().getMethod()),
             clock.getLatestMillis(step));
   }

@@ -82,7 +82,7 @@ public final class ShardLeader implements ApplyObserver {
                 clock,
                 new EntryPacer(replica.environment().minimumCommitLatency())));
     context.proposals().raiseEntryFormat(state.getRecord().getFormatVersion());
-    owners = new OwnerNotifier(replica.settings().shard());
+    owners = new OwnerNotifier(replica.settings().shard(), term);
     dispatcher = new CallDispatcher(context, owners, replica.outbox());
     assigner = new GroupAssigner(context, owners, dispatcher, workers);
     reconciliation = new ReconciliationScheduler(context, owners, dispatcher);
@@ -198,9 +198,9 @@ public final class ShardLeader implements ApplyObserver {
     context.clock().sampleWallClocks();
     proposals.raiseEntryFormat(context.environment().peers().getCommonEntryFormat());
     if (!context.lease().isReleased() && !isDataLossUnapplied) {
-      inheritedPermits.proposeExpiries();
+      inheritedPermits.proposeExpiries(reconciliation::scheduleUnsentCalls);
       if (mayChangeEpochs()) {
-        assigner.proposeTransfers();
+        assigner.proposeTransfers(timers.isExpiryProposed());
         reconciliation.startDueActions();
         resumer.proposeRetries();
       }
@@ -218,7 +218,7 @@ public final class ShardLeader implements ApplyObserver {
       return false;
     }
     // The successor would wait for a failed leader to confirm its permits.
-    inheritedPermits.proposeExpiries();
+    inheritedPermits.proposeExpiries(reconciliation::scheduleUnsentCalls);
     context.lease().release();
     context
         .proposals()
