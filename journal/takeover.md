@@ -9,7 +9,7 @@ The fixes of release 0.1.0 and the features since needed these changes:
 
 | Hazard | Rule |
 |---|---|
-| A retry with a version or an expiry precedes the first transfer, and changes its epochs or fails it | Owners then start after the commit. No transfer is proposed before a data loss is applied. |
+| A retry with a version, an expiry or a data loss precedes the first transfer, and changes its epochs or fails it | Owners then start after the commit. The first version relied on a data loss being the first command of its term, and the simulation, which also records losses later, left tasks stuck. |
 | A retry follows the first transfer, and compares its group's outdated epoch | It compares the granted epoch |
 | A command before the transfer contradicts a speculative result, and the owner takes the completion for a confirmation | The speculation is matched under the granted epoch |
 | `getOwnerEpoch` returns an uncommitted epoch, which is no fencing token | Only a local step's attempt may call it. Its permit follows the transfer in the log. |

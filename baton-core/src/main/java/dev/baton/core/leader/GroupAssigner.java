@@ -135,13 +135,8 @@ final class GroupAssigner {
         || (source != null && target.getEpoch() > source.getEpoch());
   }
 
-  /**
-   * Must not be called before the previous leader's send lease has expired, or while a data loss is
-   * proposed.
-   *
-   * @param isExpiryProposed whether a proposed command may remove groups, and so fail a transfer
-   */
-  void proposeTransfers(boolean isExpiryProposed) {
+  /** Must not be called before the previous leader's send lease has expired. */
+  void proposeTransfers() {
     long nowNanos = context.getNanos();
     boolean mayRebalance = nowNanos - nextRebalanceNanos >= 0;
     if (pendingCommandCount > 0 || !(isReviewNeeded || mayRebalance)) {
@@ -169,9 +164,18 @@ final class GroupAssigner {
             });
     if (!transfers.isEmpty()) {
       proposeTransferCommand(
-          transfers, !hasProposedTransfer && !isExpiryProposed && retriedTaskIds.isEmpty());
+          transfers,
+          !hasProposedTransfer
+              && !context.proposals().hasUnappliedCommand(GroupAssigner::mayAffectTransfer));
       hasProposedTransfer = true;
     }
+  }
+
+  /** Returns whether {@code command} may use up epochs, or remove a group that a transfer names. */
+  private static boolean mayAffectTransfer(Command command) {
+    return command.hasRecordDataLoss()
+        || command.hasExpireTasks()
+        || command.getRetryTask().getTypeVersion() != 0;
   }
 
   /**

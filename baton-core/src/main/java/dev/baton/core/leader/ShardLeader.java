@@ -200,7 +200,7 @@ public final class ShardLeader implements ApplyObserver {
     if (!context.lease().isReleased() && !isDataLossUnapplied) {
       inheritedPermits.proposeExpiries(reconciliation::scheduleUnsentCalls);
       if (mayChangeEpochs()) {
-        assigner.proposeTransfers(timers.isExpiryProposed());
+        assigner.proposeTransfers();
         reconciliation.startDueActions();
         resumer.proposeRetries();
       }

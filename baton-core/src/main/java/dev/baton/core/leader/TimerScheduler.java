@@ -54,10 +54,6 @@ final class TimerScheduler {
     nextExpiryNanos = context.getNanos() + EXPIRY_INTERVAL_NANOS;
   }
 
-  boolean isExpiryProposed() {
-    return isExpiryProposed;
-  }
-
   void proposeDueCommands(long nowMillis) {
     if (nowMillis >= nextScanMillis) {
       proposeDueTimers(nowMillis);
