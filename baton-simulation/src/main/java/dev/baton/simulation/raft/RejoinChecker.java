@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.baton.raft.Configuration;
 import dev.baton.raft.Entry;
-import dev.baton.raft.LogPosition;
+import dev.baton.raft.LineagePosition;
 import dev.baton.raft.Message;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,7 +25,7 @@ final class RejoinChecker {
       @Nullable Entry lastChange,
       Set<Long> nonces,
       Set<String> answeredNames,
-      Map<Long, LogPosition> targetByRequestId) {}
+      Map<Long, LineagePosition> targetByRequestId) {}
 
   private final int shard;
   private final ShardChecker log;
@@ -51,12 +51,13 @@ final class RejoinChecker {
     switch (message.body()) {
       case Message.PositionQuery query -> getRejoin(sender).nonces().add(query.nonce());
       case Message.CopyRequest request ->
-          getRejoin(sender)
-              .targetByRequestId()
-              .put(request.requestId(), request.target().position());
-      case Message.CopiedEntries copied when !copied.entries().isEmpty() && !log.hasHadLoss() -> {
-        LogPosition target = getRejoin(recipient).targetByRequestId().get(copied.requestId());
-        if (target != null && !log.isPrefix(copied.entries().getLast().getPosition(), target)) {
+          getRejoin(sender).targetByRequestId().put(request.requestId(), request.target());
+      case Message.CopiedEntries copied when !copied.entries().isEmpty() -> {
+        LineagePosition target = getRejoin(recipient).targetByRequestId().get(copied.requestId());
+        if (target != null
+            && (log.hasHadLoss()
+                ? message.committed().lineage().excludes(target)
+                : !log.isPrefix(copied.entries().getLast().getPosition(), target.position()))) {
           throw new InvariantViolation("CopiedPrefix", message + " is not in the log of " + target);
         }
       }

@@ -140,7 +140,14 @@ public final class SimulatedReplica {
         }
       }
       case Event.EntriesRequested request -> loadEntries(request);
-      case Event.VotersChanged change -> cluster.moves.finishMove(shard, change.assignment());
+      case Event.VotersChanged change -> {
+        // A rejoin takes every log with a later position to hold this one.
+        if (change.assignment().position().term() != leaderTerm) {
+          throw new InvariantViolation(
+              "CurrentAssignment", change + " precedes term=" + leaderTerm);
+        }
+        cluster.moves.finishMove(shard, change.assignment());
+      }
     }
     application.handleEvent(event);
   }

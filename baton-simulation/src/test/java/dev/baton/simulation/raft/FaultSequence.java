@@ -286,6 +286,17 @@ final class FaultSequence {
     }
     restartServer(leader, disk -> disk.installCopies(lostCopy, lostCopy, /* isDetected= */ false));
     awaitVoters();
+    if (cluster.random.nextInt(4) == 0) {
+      // The copy continues from a source that has another entry at the target's position.
+      Runnable resumeCopies =
+          dropMessages(
+              second,
+              (recipient, body) -> recipient.equals(leader) && body instanceof Message.CopyRequest);
+      restartServer(second, SimulatedDisk::clearMarkers);
+      awaitVoters();
+      resumeCopies.run();
+      awaitVoters();
+    }
     List<SimulatedServer> voters = List.of(leader, first, second);
     electRandomServers(cluster.random.nextBoolean() ? voters : List.of(first), 2);
     if (cluster.random.nextBoolean()) {
