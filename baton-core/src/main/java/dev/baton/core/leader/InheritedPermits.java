@@ -12,6 +12,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 
 /**
@@ -68,7 +69,8 @@ final class InheritedPermits {
         && context.getNanos() - reportedAtNanos < CONFIRMATION_TIMEOUT_NANOS;
   }
 
-  void proposeExpiries() {
+  /** {@code listener} receives each term whose expiry has just been queued. */
+  void proposeExpiries(LongConsumer listener) {
     Iterator<Map.Entry<Long, Long>> confirmations = confirmedAtNanosByTerm.entrySet().iterator();
     while (confirmations.hasNext()) {
       Map.Entry<Long, Long> confirmation = confirmations.next();
@@ -79,6 +81,7 @@ final class InheritedPermits {
             .addCommand(
                 Command.newBuilder().setExpirePermits(buildExpiry(term)).build(), result -> {});
         confirmations.remove();
+        listener.accept(term);
       }
     }
   }
