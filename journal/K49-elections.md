@@ -7,4 +7,5 @@
   In the same test a crash within that minute took 1.5 s to detect, which leaves 0.5 s of the 2 s for a takeover, on the busy clusters whose takeovers are slowest.
   It also covers only pauses under 1 s, after which a leader steps down by itself. It was not run on a cluster.
 - **Rejected by reasoning:** an event loop for the control lane, which a pause of the process stops too.
-- **Test:** `ElectionPolicyTest.stopsCampaigningAgainstLeaderThatPausesRepeatedly` is expected to fail. It models the pauses, not the replies.
+- **Since the [switch](raft-driver.md#the-switch):** the cause remains, and the timeout is 400 ms. The benchmark was not repeated.
+- **Test:** `ReplicationTest.stopsReplacingLeadersThatPauseRepeatedly` is expected to fail. It models the pauses, not the replies.

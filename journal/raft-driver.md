@@ -38,7 +38,7 @@ A directory that was stopped during a move needs no conversion: `UpgradeDuringMo
 |---|---|
 | `RejoinProtocolTest` | `baton-raft`'s tests of the rejoin, and its simulation |
 | `CommitEvidenceTest`; `LogDamageTest`'s two cases of term starts | `baton-raft`'s tests of the lineage; `retainsEveryBranchOfLineageAfterItsEntriesAreReleased` |
-| `ElectionPolicyTest`, `HeartbeatCoalescerTest` | `TakeoverTest` and `VotingTest` of `baton-raft` |
+| `ElectionPolicyTest`, `HeartbeatCoalescerTest` | `TakeoverTest` and `VotingTest` of `baton-raft`. [K49](K49-elections.md) remains, and its expected failure is now in `ReplicationTest`. |
 | `FollowerReadsTest` | `ReplicationTest.answersAFollowersReadWithoutHeartbeats`, and the simulation's `ReadQuorum` |
 | `ProbePredictorTest` | `BacklogTest.resendsNoEntriesThatReplicaHasCopied`, `WitnessTest.sendsNoEntriesFromBeforeSnapshotOfWitness` |
 | `RpcMessagesTest` | `EnvelopeCodecTest`. The library's parsers, which it guarded, are gone. |

@@ -319,10 +319,12 @@ class RejoinTest extends ClusterTestBase {
     // The peers release every index that the backup holds, so no log comparison finds a conflict.
     cluster.commitValues(cluster.getAcknowledgedCount() + TaskSequence.LIVE_TASK_COUNT);
     cluster.commitUntilLogIsTruncated();
-    cluster.restoreDisk("a");
+    List<Long> expectedValues = awaitValues("b");
 
+    cluster.restoreDisk("a");
     cluster.startNode("a");
-    assertStoreIsReplaced("a", awaitValues("b"));
+
+    assertStoreIsReplaced("a", expectedValues);
   }
 
   @Test
@@ -394,9 +396,10 @@ class RejoinTest extends ClusterTestBase {
       cluster.startNode(leaderName);
     }
 
+    List<Long> expectedValues = awaitValues("a");
     cluster.network.reconnectNode("b");
 
-    assertStoreIsReplaced("b", awaitValues("a"));
+    assertStoreIsReplaced("b", expectedValues);
   }
 
   @Test

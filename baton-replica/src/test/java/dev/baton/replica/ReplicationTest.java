@@ -7,8 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.protocol.LogEntry;
 import dev.baton.raft.Message;
 import dev.baton.replica.rpc.RpcMethod;
+import dev.baton.testsupport.ExpectedFailure;
 import dev.baton.transport.Lane;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -158,6 +161,23 @@ class ReplicationTest extends ClusterTestBase {
       applyPermit.release();
     }
     cluster.assertNoLossOnAnyNode();
+  }
+
+  @Test
+  @ExpectedFailure("K49")
+  void stopsReplacingLeadersThatPauseRepeatedly() {
+    var termsAfterPause = new ArrayList<Long>();
+
+    for (int count = 0; count < 8; count++) {
+      String leaderName = cluster.awaitLeader().name;
+      cluster.network.isolateNode(leaderName);
+      awaitCondition().during(Duration.ofMillis(900)).until(() -> true);
+      cluster.network.reconnectNode(leaderName);
+      cluster.commitValues(1);
+      termsAfterPause.add(cluster.awaitLeader().leaderTerms.getLast());
+    }
+
+    assertThat(termsAfterPause.getLast()).isEqualTo(termsAfterPause.get(3));
   }
 
   @Test

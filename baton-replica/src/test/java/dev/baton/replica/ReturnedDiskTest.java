@@ -31,10 +31,11 @@ class ReturnedDiskTest extends ClusterTestBase {
     cluster.commitValues(originalValueCount + TaskSequence.LIVE_TASK_COUNT);
     advanceToTerm(Math.max(originalTerm, cluster.awaitLeader().leaderTerms.getLast()) + 1);
     cluster.commitUntilLogIsTruncated();
+    List<Long> expectedValues = awaitValues("b");
 
     startWithOriginalDisk();
 
-    assertStoreIsReplaced("a", awaitValues("b"));
+    assertStoreIsReplaced("a", expectedValues);
   }
 
   @Test
@@ -44,10 +45,11 @@ class ReturnedDiskTest extends ClusterTestBase {
     cluster.cutPower(NODE_NAMES);
     restoreAllDisks();
     cluster.cutPower(List.of("a"));
+    List<Long> expectedValues = awaitValues("b");
 
     startWithOriginalDisk();
 
-    assertDiskIsReplaced();
+    assertDiskIsReplaced(expectedValues);
   }
 
   /** Without further elections, both logs have other entries at the same terms and indexes. */
@@ -63,10 +65,11 @@ class ReturnedDiskTest extends ClusterTestBase {
     restoreAllDisks();
     cluster.commitValues(3);
     cluster.cutPower(List.of("a"));
+    List<Long> expectedValues = awaitValues("b");
 
     startWithOriginalDisk();
 
-    assertOnlyCurrentValuesAreServed();
+    assertOnlyCurrentValuesAreServed(expectedValues);
   }
 
   @Test
@@ -76,10 +79,11 @@ class ReturnedDiskTest extends ClusterTestBase {
     restoreAllDisksAndKeepMarker();
     commitNewWrites();
     cluster.cutPower(List.of("a"));
+    List<Long> expectedValues = awaitValues("b");
 
     startWithOriginalDiskAndMarker();
 
-    assertDiskIsReplaced();
+    assertDiskIsReplaced(expectedValues);
   }
 
   @Test
@@ -88,10 +92,11 @@ class ReturnedDiskTest extends ClusterTestBase {
     cluster.commitUntilLogIsTruncated();
     restoreAllDisksAndKeepMarker();
     cluster.cutPower(List.of("a"));
+    List<Long> expectedValues = awaitValues("b");
 
     startWithOriginalDiskAndMarker();
 
-    assertDiskIsReplaced();
+    assertDiskIsReplaced(expectedValues);
   }
 
   @Test
@@ -113,10 +118,11 @@ class ReturnedDiskTest extends ClusterTestBase {
             });
     cluster.cutPower(List.of("a"));
     cluster.commitValues(1);
+    List<Long> expectedValues = awaitValues("b");
 
     startWithOriginalDiskAndMarker();
 
-    assertOnlyCurrentValuesAreServed();
+    assertOnlyCurrentValuesAreServed(expectedValues);
   }
 
   @Test
@@ -207,10 +213,11 @@ class ReturnedDiskTest extends ClusterTestBase {
     restoreAllDisksAndKeepMarker();
     commitNewWrites();
     cluster.cutPower(List.of("a"));
+    List<Long> expectedValues = awaitValues("b");
 
     startWithOriginalDiskAndMarker();
 
-    assertOnlyCurrentValuesAreServed();
+    assertOnlyCurrentValuesAreServed(expectedValues);
   }
 
   @Test
@@ -227,10 +234,11 @@ class ReturnedDiskTest extends ClusterTestBase {
       cluster.startNodeWithConfirmedDisk(name);
     }
     cluster.commitValues(1);
+    List<Long> expectedValues = awaitValues("b");
 
     cluster.network.reconnectNode("a");
 
-    assertDiskIsReplaced();
+    assertDiskIsReplaced(expectedValues);
   }
 
   private void commitNewWrites() {
@@ -277,13 +285,13 @@ class ReturnedDiskTest extends ClusterTestBase {
     startWithOriginalDisk();
   }
 
-  private void assertDiskIsReplaced() throws IOException {
-    assertStoreIsReplaced("a", awaitValues("b"));
-    assertOnlyCurrentValuesAreServed();
+  private void assertDiskIsReplaced(List<Long> valuesBeforeReturn) throws IOException {
+    assertStoreIsReplaced("a", valuesBeforeReturn);
+    assertOnlyCurrentValuesAreServed(valuesBeforeReturn);
   }
 
-  private void assertOnlyCurrentValuesAreServed() throws IOException {
-    assertThat(awaitValues("a")).isEqualTo(awaitValues("b"));
+  private void assertOnlyCurrentValuesAreServed(List<Long> valuesBeforeReturn) throws IOException {
+    NODE_NAMES.forEach(name -> assertThat(awaitValues(name)).isEqualTo(valuesBeforeReturn));
     cluster.commitValues(5);
     List<Long> expectedValues = awaitValues("b");
     cluster.cutPower(List.of("b"));

@@ -55,6 +55,8 @@ class SlowFollowerTest extends ClusterTestBase {
       assertThat(slowFollower.shardExecutor.getQueue())
           .hasSizeLessThanOrEqualTo((4 << 20) / ENTRY_BYTES);
       awaitCondition().until(slowFollower.replica::hasBacklog);
+      // A follower reports its backlog in its next acknowledgement.
+      cluster.commitValues(1);
       awaitCondition().until(() -> !leader.replica.isFollowerCurrent(slowFollower.name));
     } finally {
       applyResumed.countDown();
