@@ -64,6 +64,15 @@ final class ManifestRepair {
         + ByteBuffer.wrap(block).order(ByteOrder.LITTLE_ENDIAN).getChar(offset + Integer.BYTES);
   }
 
+  /** Returns the checksum that the header of the record at {@code offset} must hold. */
+  static int computeChecksum(byte[] block, int offset) {
+    var checksum = new CRC32C();
+    checksum.update(
+        block, offset + TYPE_OFFSET, getRecordEnd(block, offset) - offset - TYPE_OFFSET);
+    return Integer.rotateRight((int) checksum.getValue(), CHECKSUM_MASK_ROTATION)
+        + CHECKSUM_MASK_DELTA;
+  }
+
   private static void truncateFile(Path file) throws IOException {
     try (FileChannel channel = FileChannel.open(file, READ, WRITE)) {
       for (long blockOffset = 0; blockOffset < channel.size(); blockOffset += BLOCK_BYTES) {
@@ -86,15 +95,9 @@ final class ManifestRepair {
   }
 
   private static boolean isRecordValid(byte[] block, int offset) {
-    int endOffset = getRecordEnd(block, offset);
-    if (endOffset > block.length) {
-      return false;
-    }
-    var checksum = new CRC32C();
-    checksum.update(block, offset + TYPE_OFFSET, endOffset - offset - TYPE_OFFSET);
-    return ByteBuffer.wrap(block).order(ByteOrder.LITTLE_ENDIAN).getInt(offset)
-        == Integer.rotateRight((int) checksum.getValue(), CHECKSUM_MASK_ROTATION)
-            + CHECKSUM_MASK_DELTA;
+    return getRecordEnd(block, offset) <= block.length
+        && ByteBuffer.wrap(block).order(ByteOrder.LITTLE_ENDIAN).getInt(offset)
+            == computeChecksum(block, offset);
   }
 
   /** The record's first sector counts from {@code offset} on, because an append may start there. */
