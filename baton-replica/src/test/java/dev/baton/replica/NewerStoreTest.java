@@ -146,7 +146,8 @@ class NewerStoreTest extends ClusterTestBase {
     cluster.startNode("c");
 
     awaitCondition().until(cluster.getNode("c").replica::hasJoined);
-    assertThat(cluster.getNode("c").replica.hasState()).as("state of node c").isTrue();
+    // The store is loaded after the join. The filter still prevents a copy from a peer.
+    awaitCondition().alias("state of node c").until(cluster.getNode("c").replica::hasState);
     cluster.network.clearFilter();
     cluster.assertNoLossOnAnyNode();
   }
