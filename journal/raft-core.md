@@ -1,4 +1,4 @@
-Not shipped: this describes the code of commit 86bc872. The fixes that were taken from it have their own files, named by bug ID.
+This core ships, and its figures were measured on commit 86bc872. [Lineage](lineage.md) has since replaced its rule for accepted losses, and has the current seeds and mutations.
 
 # A consensus core that the simulation runs
 
@@ -46,6 +46,9 @@ snapshots and the order of writes agree with the dissertation, and the four defe
 | 13 | **A split vote repeated forever in a joint configuration.** With four voters, two candidates each had a quorum of pre-votes before they heard of each other, and fixed delays kept them in step: up to term 330 in one seed. | Seeds 66326 and 301802 | From the second term without a leader on, a candidate that has lost waits for a random 0 to 400 ms. An ordinary takeover never waits. | `VotingTest` |
 | 14 | **An empty replica became a voter.** A shard moved away from a server and back within one term. A delayed acknowledgement of the deleted replica counted for the new one, and one lost disk then needed an operator. | Seed 937742 | A learner must confirm a read round that began after the request for the change. | `VoterChangeTest` |
 
+A later finding, from real servers: **a path that dropped large packets left every shard without a leader.** The leader's heartbeats arrived and its entries did not. It lost its quorum, had the longest log, and won again.
+It now campaigns last for one election timeout, and a follower that rejects probes without progress is not active. `TakeoverTest` covers both. The random faults do not include such a lasting path.
+
 Rejected for finding 8, by reasoning:
 
 - **The learner campaigns.** It could do so on an announcement that no old voter holds, which is the case that announcements exist to prevent.
@@ -77,7 +80,7 @@ The checkers see outputs and disks, keep their own committed log, and compute qu
 Two checks gave one false alarm each, and were corrected. `CommitQuorum` took a committed joint configuration for an uncommitted one once a later leader had committed the final one.
 `RestoredPromise`, newly extended to announced voters, required their acknowledged index, which no commit counts. It still requires their term and vote.
 
-One seed in 16 runs [the real log](simulation.md#the-real-log), and the others a faster model of it. The state store is a model. Routing and the placement policy run only in [the simulation of tasks](simulation.md).
+One seed in 16 runs [the real log](lineage.md#simulation), and the others a faster model of it. The state store is a model. Routing and the placement policy run only in [the simulation of tasks](simulation.md).
 
 ### Seeds
 

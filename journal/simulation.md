@@ -1,3 +1,5 @@
+The model of Raft and its directed faults have been replaced by [the real core](lineage.md#simulation), whose checks include `SINGLE_LOG`'s. The figures below were measured on the model.
+
 # The simulation runs the core on a model of Raft
 
 **Problem.** The Raft library's threads and clocks cannot be injected. A single global list in place of
