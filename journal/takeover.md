@@ -10,6 +10,7 @@ The fixes of release 0.1.0 and the features since needed these changes:
 | Hazard | Rule |
 |---|---|
 | A retry with a version, an expiry or a data loss precedes the first transfer, and changes its epochs or fails it | Owners then start after the commit. The first version relied on a data loss being the first command of its term, and the simulation, which also records losses later, left tasks stuck. |
+| A permit follows a data loss and a cancellation in the pipeline (one of 20,000 seeds; servers record a loss only at the start of a term) | Apply refuses a permit for a held effect, which only the leader had checked |
 | A retry follows the first transfer, and compares its group's outdated epoch | It compares the granted epoch |
 | A command before the transfer contradicts a speculative result, and the owner takes the completion for a confirmation | The speculation is matched under the granted epoch |
 | `getOwnerEpoch` returns an uncommitted epoch, which is no fencing token | Only a local step's attempt may call it. Its permit follows the transfer in the log. |

@@ -25,7 +25,9 @@ import dev.baton.protocol.Command;
 import dev.baton.protocol.CommandResult;
 import dev.baton.protocol.DecideDataLoss;
 import dev.baton.protocol.DeletePayloads;
+import dev.baton.protocol.EffectSummary;
 import dev.baton.protocol.GatewayReport;
+import dev.baton.protocol.GrantPermit;
 import dev.baton.protocol.ListTasks;
 import dev.baton.protocol.ProviderResponse;
 import dev.baton.protocol.Query;
@@ -33,6 +35,7 @@ import dev.baton.protocol.ReleaseTask;
 import dev.baton.protocol.ReportAttempt;
 import dev.baton.protocol.ResendEffect;
 import dev.baton.protocol.ResultCode;
+import dev.baton.protocol.SendPolicy;
 import dev.baton.protocol.TaskFilter;
 import dev.baton.protocol.TaskSummary;
 import java.time.Duration;
@@ -320,6 +323,28 @@ final class OperatorDecisionTest extends ShardFixture {
 
     assertThat(gateway.calls).isEmpty();
     assertThat(resendEffect(1)).isEqualTo(RESULT_CODE_OK);
+  }
+
+  @Test
+  void applyRejectsAPermitForAHeldEffect() {
+    startTask(TASK_ID);
+    lossTerms = new LossTerms(term, term);
+    takeOver();
+    scheduleStep(TASK_ID, 0, buildEffect(RecordingGateway.DEDUPLICATING));
+
+    commitUncheckedCommand(
+        Command.newBuilder()
+            .setGrantPermit(
+                GrantPermit.newBuilder()
+                    .setStep(listEffects(false).getFirst().getStep())
+                    .setAttempt(1)
+                    .setEpoch(getSnapshot(TASK_ID).getSummary().getOwnerEpoch())
+                    .setPolicy(
+                        SendPolicy.newBuilder()
+                            .setEndpointFingerprint(1)
+                            .setResendWindowMillis(60_000))));
+
+    assertThat(listEffects(false)).extracting(EffectSummary::getAttemptCount).containsExactly(0);
   }
 
   @Test

@@ -9,6 +9,7 @@ import static dev.baton.protocol.Outcome.OUTCOME_DECLINED;
 import static dev.baton.protocol.StepKind.STEP_KIND_QUERY;
 import static dev.baton.protocol.StepState.STEP_STATE_ACCEPTED;
 
+import dev.baton.core.state.DataLosses;
 import dev.baton.core.state.DeliveryDeadlines;
 import dev.baton.core.state.OpenStep;
 import dev.baton.core.state.ShardState;
@@ -51,6 +52,7 @@ final class CallApplier {
         || command.getEpoch() != step.getTask().getGroup().getEpoch()
         || command.getAttempt() != step.getRecord().getAttemptCount() + 1
         || !step.allowsAttempt(command.getPolicy(), state.getTimeMillis())
+        || (DataLosses.hasLostAttempt(step) && !state.isBeforeFormat7())
         || state.isProviderPaused(step.getRecord().getProvider())) {
       return CommandResults.STALE;
     }
