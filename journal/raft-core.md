@@ -80,7 +80,7 @@ The checkers see outputs and disks, keep their own committed log, and compute qu
 Two checks gave one false alarm each, and were corrected. `CommitQuorum` took a committed joint configuration for an uncommitted one once a later leader had committed the final one.
 `RestoredPromise`, newly extended to announced voters, required their acknowledged index, which no commit counts. It still requires their term and vote.
 
-One seed in 16 runs [the real log](lineage.md#simulation), and the others a faster model of it. The state store is a model. Routing and the placement policy run only in [the simulation of tasks](simulation.md).
+One seed in 16 runs [the real log](lineage.md), and the others a faster model of it. The state store is a model. Routing and the placement policy run only in [the simulation of tasks](simulation.md).
 
 ### Seeds
 

@@ -1,4 +1,4 @@
-The model of Raft and its directed faults have been replaced by [the real core](lineage.md#simulation), whose checks include `SINGLE_LOG`'s. The figures below were measured on the model.
+The model of Raft and its directed faults have been replaced by [the real core](lineage.md), whose checks include `SINGLE_LOG`'s. The figures below were measured on the model.
 
 # The simulation runs the core on a model of Raft
 

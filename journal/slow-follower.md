@@ -11,7 +11,7 @@ bandwidth, and `SlowFollowerTest` runs the first two on the real library.
 |---|---|
 | Commits and the leader's ReadIndex | Held. Each follower has its own replicator, and either follower's answer completes a round. |
 | The leader's memory | Held: 64 requests for each shard, 6 MiB of prefetched entries, and 32 MiB on each connection. Its log in memory does not wait for followers. |
-| The follower's memory | Held for entries: 40 MiB unapplied for each shard. Not for requests: see [overload control](overload-control.md#one-mechanism). |
+| The follower's memory | Held for entries: 40 MiB unapplied for each shard. Not for requests: see [overload control](overload-control.md). |
 | Entries for a follower whose apply lags | Failed: 293 MB were sent for 80 MiB of entries in one run, and 124 MB in another. |
 | Relays | Failed. Relayed entries shared a connection with the entries that commit with the relay. |
 | Reads | Failed twice, below. |

@@ -136,7 +136,7 @@ One full run at `3c69838` had **no false takeover in 30 minutes** with 20 ms of 
 a silent peer or slowness. No promise was violated in 4,510,725 steps.
 
 **The scenario still failed**, because it allows no stall and had three, of 0.12 to 0.54 s. The call delay's p50/p99 was 206/586 ms, and the longest 1.6 s.
-The machine had [41% of steal time](promise-audit.md#ninth-audit), and the run cannot separate that from the packet loss as their cause.
+The machine had [41% of steal time](promise-audit.md), and the run cannot separate that from the packet loss as their cause.
 
 ## Survivors of different capacity
 
