@@ -10,7 +10,7 @@ A seed takes about 16 ms on one core, so a million take over an hour on four. **
 |---|---|---|
 | Before counterexamples 9 and 10 | About 60,000 | Those two, and four errors of the simulation or cases that it now excludes |
 | 442c20a | 0 to 119,999 | One elected two leaders after a restore across a pending move (see the limits). It passes without that check. |
-| d98c9679, with counterexample 11 fixed | 0 to 39,999 | All pass |
+| d98c9679, with counterexample 11 fixed | 0 to 199,999 | All pass, with 83,200 losses of most disks, 171,340 copies set aside, and 16,663 erased by the operator. |
 
 ### Mutations
 
