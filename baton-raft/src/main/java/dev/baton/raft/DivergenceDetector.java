@@ -78,7 +78,7 @@ final class DivergenceDetector {
   }
 
   private boolean hasMajority(LineagePosition position) {
-    if (state.log.getLineage().branches().containsAll(position.lineage().branches())) {
+    if (state.log.getLineage().descendsFrom(position.lineage())) {
       // This log has continued after a loss, and theirs is the one that was lost.
       return false;
     }

@@ -74,4 +74,9 @@ public record Lineage(List<Branch> branches, LossTerms lossTerms) {
         ImmutableList.<Branch>builder().addAll(branches).add(branch).build(),
         lossTerms.mergeWith(newLossTerms));
   }
+
+  /** Returns whether this lineage has every branch of {@code other}. */
+  boolean descendsFrom(Lineage other) {
+    return branches.containsAll(other.branches);
+  }
 }

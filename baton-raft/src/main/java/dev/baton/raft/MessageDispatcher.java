@@ -6,7 +6,10 @@ import static com.google.common.base.Preconditions.checkState;
 record MessageDispatcher(ReplicaState state, CopySource copySource) {
   void dispatchMessage(String senderName, Message message) {
     Message.Body body = message.body();
-    if (body instanceof Message.LineageQuery(long nonce) && state.hasJoined()) {
+    state.startCheck.recordMessage(senderName, message);
+    if (body instanceof Message.LineageQuery(long nonce)
+        && state.hasJoined()
+        && !state.startCheck.isPending()) {
       state.sendMessage(senderName, new Message.LineageAnswer(nonce));
     }
     if (state.divergenceDetector.recordMessage(senderName, message)) {
@@ -14,6 +17,10 @@ record MessageDispatcher(ReplicaState state, CopySource copySource) {
     }
     if (body instanceof Message.RejoinBody) {
       dispatchRejoinMessage(senderName, message);
+      return;
+    }
+    if (state.startCheck.isPending()) {
+      refuseVote(senderName, message);
       return;
     }
     if (state.role instanceof Rejoiner rejoiner) {

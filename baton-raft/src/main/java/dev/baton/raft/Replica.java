@@ -63,7 +63,7 @@ public final class Replica {
   /** Makes a follower that is a voter campaign at once, without pre-votes. */
   public void startElection() {
     markChanged();
-    if (state.role instanceof Follower follower) {
+    if (state.role instanceof Follower follower && !state.startCheck.isPending()) {
       follower.startElection();
     }
   }

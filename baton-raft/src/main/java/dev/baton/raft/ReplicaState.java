@@ -20,6 +20,7 @@ final class ReplicaState {
   final EntryLoader loader;
   final PendingReads reads;
   final DivergenceDetector divergenceDetector;
+  final StartCheck startCheck;
 
   /** Runs from the last time that this replica led, and its followers did not answer. */
   final Stopwatch sinceFailedLeadership;
@@ -79,6 +80,7 @@ final class ReplicaState {
         storedLog.isCurrent() && !hardState.hasLostRecords()
             ? new Follower(this)
             : new Rejoiner(this);
+    startCheck = new StartCheck(this, hasJoined());
   }
 
   /**
@@ -223,12 +225,8 @@ final class ReplicaState {
       WithheldMessage withheld = withheldMessages.removeFirst();
       server.getPeer(withheld.peerName()).enqueueMessage(withheld.message());
     }
-    Role polledRole;
-    boolean needsTick;
-    do {
-      polledRole = role;
-      needsTick = polledRole.poll();
-    } while (!role.equals(polledRole));
+    startCheck.poll();
+    boolean needsTick = startCheck.isPending() || pollRole();
     needsTick |= divergenceDetector.poll();
     reportLeader();
     if (hasJoined()) {
@@ -237,6 +235,16 @@ final class ReplicaState {
     log.evictEntries();
     loader.discardLoadedEntries();
     return needsTick || !arePromisesSynced() || log.hasUnsyncedWrites();
+  }
+
+  private boolean pollRole() {
+    Role polledRole;
+    boolean needsTick;
+    do {
+      polledRole = role;
+      needsTick = polledRole.poll();
+    } while (!role.equals(polledRole));
+    return needsTick;
   }
 
   void reportLeader() {

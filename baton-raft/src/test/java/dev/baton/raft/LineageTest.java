@@ -145,6 +145,7 @@ class LineageTest {
             Snapshot.EMPTY,
             Assignment.createInitial(VOTERS.voterNames()),
             0);
+    node.completeStartCheck(1);
 
     node.acknowledgeEntries(99, "b");
     other.startElection();

@@ -40,6 +40,31 @@ final class ScriptedReplica {
     replica =
         server.addReplica(0, storedLog, store, Assignment.createInitial(VOTERS.voterNames()), 0);
     flushOutput();
+    if (getStatus().hasJoined()) {
+      completeStartCheck(0);
+    }
+  }
+
+  /** Lets both peers show their lineage to the replica of {@code shard}. */
+  void completeStartCheck(int shard) {
+    var query =
+        new Message(
+            shard, 0, new LineagePosition(LINEAGE, LogPosition.EMPTY), new Message.LineageQuery(0));
+    for (String name : List.of("b", "c")) {
+      sequence++;
+      var claims = new Envelope.Claims(sequence, Map.of());
+      server.receiveEnvelope(
+          new Envelope(name, "a", 0, sequence, sequence, claims, 0, List.of(query)), nowMillis);
+    }
+    flushOutput();
+    messagesByRecipient
+        .values()
+        .forEach(
+            messages ->
+                messages.removeIf(
+                    message ->
+                        message.body() instanceof Message.LineageQuery
+                            || message.body() instanceof Message.LineageAnswer));
   }
 
   /** Starts a follower in {@code term} with one synced entry for each of {@code entryTerms}. */

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.baton.storage.file.FileOperations;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -176,6 +177,43 @@ class ReturnedDiskTest extends ClusterTestBase {
     for (String name : lostNames) {
       cluster.crashNode(name);
       FileOperations.deleteDirectory(cluster.getDataDirectory(name));
+      cluster.startNode(name);
+    }
+    acceptLossUntilLeaderIsElected(NODE_NAMES);
+    NODE_NAMES.forEach(name -> assertThat(awaitValues(name)).isEqualTo(expectedValues));
+  }
+
+  @Test
+  void retainsNewWritesIfTwoDisksReturnWithTheirMarkers() throws IOException {
+    List<String> lostNames = List.of("a", "b");
+    cluster.crashNode("c");
+    cluster.commitUntilLogIsTruncated();
+    for (String name : lostNames) {
+      cluster.crashNode(name);
+      cluster.backUpDisk(name);
+      Files.move(root.resolve(name + "-marker"), root.resolve(name + "-original-marker"));
+      FileOperations.deleteDirectory(cluster.getDataDirectory(name));
+    }
+    cluster.startAllNodes();
+    acceptLossUntilLeaderIsElected(NODE_NAMES);
+    cluster.commitValues(5);
+    List<Long> expectedValues = awaitValues("c");
+
+    cluster.cutPower(lostNames);
+    awaitCondition().until(() -> !cluster.hasLeader());
+    for (String name : lostNames) {
+      cluster.restoreDisk(name);
+      Files.move(root.resolve(name + "-original-marker"), root.resolve(name + "-marker"));
+      cluster.startNode(name);
+    }
+
+    awaitCondition().failFast(cluster::hasLeader).during(Duration.ofSeconds(8)).until(() -> true);
+    assertThat(cluster.getNode("c").getLocalValues()).isEqualTo(expectedValues);
+    for (String name : lostNames) {
+      cluster.cutPower(List.of(name));
+      FileOperations.deleteDirectory(cluster.getDataDirectory(name));
+    }
+    for (String name : lostNames) {
       cluster.startNode(name);
     }
     acceptLossUntilLeaderIsElected(NODE_NAMES);

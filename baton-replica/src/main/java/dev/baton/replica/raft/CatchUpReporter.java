@@ -47,7 +47,7 @@ final class CatchUpReporter {
       if (RaftLoop.getNowMillis() >= nextWarningMillis) {
         nextWarningMillis = RaftLoop.getNowMillis() + WARNING_INTERVAL_MILLIS;
         logger.warn(
-            "shard={} and its replicas on nodes={} have committed different entries, so one side holds writes that were given up. If no majority of the voters agrees, restart the server whose disk was put back last with an empty data directory.",
+            "shard={} and its replicas on nodes={} have committed different entries, so one side holds writes that were given up. If no majority of the voters agrees, restart each server whose disk was put back with an empty data directory.",
             context.getShard(),
             status.conflictingNames());
       }
