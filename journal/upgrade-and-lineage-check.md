@@ -38,7 +38,7 @@ Clients kept writing and reading at every server. Acknowledged starts had to sta
 |---|---|---|---|
 | 1 | Two disks are lost and the loss is accepted. Both original disks return together, without their markers. | The only current replica yielded to them before they had joined, and all 43 later starts were lost without an operator. With the newer markers left in place, the cluster waited, but had already set aside two of three shards, which came back empty after the operator's repair. 0.1.0 waits and keeps everything. | Fixed: only a joined majority counts. Passes on 9a5c7c81 and 1c2d693b. |
 | 2 | A server that never stops has answered a status twice. The loss is accepted, and it catches up. | It served given-up steps and a given-up signal value from its status cache. Another run got a 500 from that cache. | Fixed: the cache compares the branch. Passes on both. |
-| 3 | As 1, but both disks return with their own markers, as two replaced machines that never rebooted would. | They form a quorum beside the running current server. Given-up tasks are served, acknowledged starts are 404, and new writes go to the lost lineage: 2 of 2 runs. In one, the current server also set aside one shard's store. 0.1.0 served nothing and lost nothing in 3 of 3. | **Open.** Delete a replaced machine's marker, or reboot it, before it returns. |
+| 3 | As 1, but both disks return with their own markers, as two replaced machines that never rebooted would. | They form a quorum beside the running current server. Given-up tasks are served, acknowledged starts are 404, and new writes go to the lost lineage: 2 of 2 runs. In one, the current server also set aside one shard's store. 0.1.0 served nothing and lost nothing in 3 of 3. | Fixed after this check, if the current server is reachable: [counterexample 12](lineage.md#counterexamples). |
 
 These passed on at least one build; those with * also on 1c2d693b:
 

@@ -9,14 +9,14 @@ import java.util.Set;
  * other voters'.
  *
  * <p>A marker shows that a disk was not rolled back, but not that the shard has not continued
- * without it. Two such disks would form a quorum beside the only current replica. A silent voter is
- * awaited only for a timeout, so that a restart during another region's outage stays automatic.
+ * without it. Two such disks would form a quorum beside the only current replica. So a replica that
+ * has missed a branch rejoins as if it had no marker. A silent voter is awaited only for a timeout,
+ * so that a restart during another region's outage stays automatic.
  */
 final class StartCheck {
   private final ReplicaState state;
   private final Set<String> comparedNames = new HashSet<>();
   private final Stopwatch sinceStart;
-  private final Stopwatch sinceNewerBranch;
   private final Stopwatch sinceQuery;
   private boolean isPending;
 
@@ -24,7 +24,6 @@ final class StartCheck {
     this.state = state;
     this.isPending = isPending;
     sinceStart = Stopwatch.createStarted(state.server);
-    sinceNewerBranch = new Stopwatch(state.server);
     sinceQuery = new Stopwatch(state.server);
   }
 
@@ -37,9 +36,9 @@ final class StartCheck {
       return;
     }
     comparedNames.add(senderName);
-    if (message.committed().conflictsWith(state.log.getCommittedPosition())
-        && message.committed().lineage().descendsFrom(state.log.getLineage())) {
-      sinceNewerBranch.restart();
+    if (hasMissedBranch(message.committed().lineage())) {
+      isPending = false;
+      state.role = new Rejoiner(state);
     }
     updatePending();
   }
@@ -54,12 +53,18 @@ final class StartCheck {
   }
 
   private void updatePending() {
-    long timeoutMillis = state.options.replicaTimeoutMillis();
     if (isPending
-        && sinceNewerBranch.isDue(timeoutMillis)
-        && (sinceStart.hasReached(timeoutMillis) || comparedNames.containsAll(listPeerNames()))) {
+        && (sinceStart.hasReached(state.options.replicaTimeoutMillis())
+            || comparedNames.containsAll(listPeerNames()))) {
       isPending = false;
     }
+  }
+
+  /** A shard's first branch follows no loss. */
+  private boolean hasMissedBranch(Lineage peerLineage) {
+    return peerLineage.branches().size() > 1
+        && peerLineage.descendsFrom(state.log.getCommittedPosition().lineage())
+        && !state.log.getLineage().descendsFrom(peerLineage);
   }
 
   private List<String> listPeerNames() {
