@@ -9,7 +9,7 @@ record MessageDispatcher(ReplicaState state, CopySource copySource) {
     state.startCheck.recordMessage(senderName, message);
     if (body instanceof Message.LineageQuery(long nonce)
         && state.hasJoined()
-        && !state.startCheck.isPending()) {
+        && state.startCheck.hasPassed()) {
       state.sendMessage(senderName, new Message.LineageAnswer(nonce));
     }
     if (state.divergenceDetector.recordMessage(senderName, message)) {
@@ -19,7 +19,7 @@ record MessageDispatcher(ReplicaState state, CopySource copySource) {
       dispatchRejoinMessage(senderName, message);
       return;
     }
-    if (state.startCheck.isPending()) {
+    if (!state.startCheck.admitsMessage(message)) {
       refuseVote(senderName, message);
       return;
     }

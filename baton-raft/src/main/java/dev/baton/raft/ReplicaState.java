@@ -225,8 +225,10 @@ final class ReplicaState {
       WithheldMessage withheld = withheldMessages.removeFirst();
       server.getPeer(withheld.peerName()).enqueueMessage(withheld.message());
     }
-    startCheck.poll();
-    boolean needsTick = startCheck.isPending() || pollRole();
+    boolean needsTick = startCheck.poll();
+    if (!startCheck.isPending()) {
+      needsTick |= pollRole();
+    }
     needsTick |= divergenceDetector.poll();
     reportLeader();
     if (hasJoined()) {
