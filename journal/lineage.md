@@ -45,9 +45,17 @@ The rule as proposed was "the first leader commits a random ID with its branch i
 | 9 | A voter that the restored logs do not name wins with a later log. The saved term does not cover its entries, so no effect is held. | Simulation, 1 seed in 60,000 | The leader extends a possible loss to the end of its log. |
 | 10 | The copies are from before the first entry, so there is no term to save, and a lagging lost disk returns at once. | Simulation, 1 seed in 60,000 | Joined voters without any commit also await a branch. |
 | 11 | **Acknowledged writes were lost.** Two disks that had been given up returned together. They were a majority, so the only current replica yielded to them, even before they had joined. | An audit on real servers | Only replicas that have joined count, and no copy yields to the log from which it has branched. |
-| 12 | **Acknowledged writes were lost.** The same two disks returned with their markers, and formed a quorum beside the current replica. | An audit on real servers | A replica with a marker stays passive until every other voter has shown its lineage or 3 s have passed, and while a conflicting peer descends from its lineage (`StartCheck`). |
+| 12 | **Acknowledged writes were lost.** The same two disks returned with their markers, and formed a quorum beside the current replica. | An audit on real servers | A replica with a marker stays passive until every other voter has shown its lineage or 3 s have passed, and after a missed branch it ignores the peers that lack it too (`StartCheck`). |
 
-The first version of 12 waited for any conflicting peer with a branch that the replica lacks. One disk from a restore drill then blocked a restarted majority, in 60 of 4,000 seeds.
+Four versions of 12 failed:
+
+| Version | Failure |
+|---|---|
+| Wait while any conflicting peer has a branch that the replica lacks | One disk from a restore drill blocked a restarted majority, in 60 of 4,000 seeds. |
+| Wait while a conflicting peer descends from its lineage | It passed 40,000 seeds and the new test, but lost writes in one of three shards on real servers. Probably the restarted replicas knew too little as committed to show a conflict. |
+| Rejoin after a missed branch | Real servers passed 3 of 3. But a rejoin needs every voter, so a shard stopped during another outage, in 3 of 40,000 seeds. |
+| Ignore the peers that lack the branch, and answer no lineage query | A given-up disk found no majority to yield to, in 1 of 40,000 seeds. The replica now answers such a peer. |
+
 The price of the fix is 3 s more for a restart while another voter is unreachable. The simulation does not return two markers, so only `ReturnedDiskTest` covers it.
 
 The simulation had missed 11, because it returned one disk at a time, and I had taken any majority for current. The price of the fix: a disk that returns while another voter reboots waits for the operator, as in 0.1.0.

@@ -9,7 +9,7 @@ record MessageDispatcher(ReplicaState state, CopySource copySource) {
     state.startCheck.recordMessage(senderName, message);
     if (body instanceof Message.LineageQuery(long nonce)
         && state.hasJoined()
-        && state.startCheck.hasPassed()) {
+        && state.startCheck.mayAnswerQuery(message)) {
       state.sendMessage(senderName, new Message.LineageAnswer(nonce));
     }
     if (state.divergenceDetector.recordMessage(senderName, message)) {

@@ -35,9 +35,9 @@ final class StartCheck {
     return isPending;
   }
 
-  /** Returns whether this replica may count toward the majority to which a peer yields. */
-  boolean hasPassed() {
-    return !isPending && missedLineage == null;
+  /** A peer that has the missed branch must not yield to this replica. */
+  boolean mayAnswerQuery(Message query) {
+    return !isPending && (missedLineage == null || !admitsMessage(query));
   }
 
   boolean admitsMessage(Message message) {
@@ -65,6 +65,10 @@ final class StartCheck {
       listPeerNames().forEach(name -> state.sendMessage(name, new Message.LineageQuery(0)));
     }
     return !hasPassed();
+  }
+
+  private boolean hasPassed() {
+    return !isPending && missedLineage == null;
   }
 
   private void updateState() {
