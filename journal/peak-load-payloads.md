@@ -176,7 +176,7 @@ and from after its takeover. Lag is the share of the time in which the harness's
 | `zimlo`, contended host | Failed: 20,090 calls/s, 29 final reads missing | Crash 119 (6, 22.3), return 135 (48), isolation 18.5 (5) | 20.7 (9,950); one of 6,409 unresolved | 86/323; 120/557 | 52.4% | 345; 438 | 600; 766 | 14,373, 14,461, 14,461 | 2,948, 3,524, 3,233 | 46.4, 14.1 | 2,377 |
 | `zimlo`, `retention: 15s` | Failed: 27,560 calls/s, **22 violations of P6** | Crash 1.72 (1), return 131 (31), isolation 11.4 (1) | 19.8 (9,618); 17.9 (9,327) | 78/337; 109/550 | 89.1% | 384; 2,540 | 548; 451 | 7,468, 6,131, 6,872 | 2,888, 3,681, 3,770 | 2.0, 6.7 | 379 |
 
-- **The return still stalls tasks.** The last row is the run of `docs/zimlo.svg`. Its longest stalls, of 11 and 23 s, coincide with mean disk
+- **The return still stalls tasks.** The last row is the run of [this chart](zimlo.svg). Its longest stalls, of 11 and 23 s, coincide with mean disk
   writes of 13 and 31 ms, against under 1 ms before the return. The host took up to 2.5 cores during the return. Free disk space fell to 11 GiB.
 - **The 22 violations** are calls that were listed although no fault had exposed them: 14 with `gateway_unreachable` and 8 whose reason is reported as `unknown`.
   Region b sent 21. The three examples were listed at 164 s, in the 11 s stall. The logs were not kept, so the cause is not established.
