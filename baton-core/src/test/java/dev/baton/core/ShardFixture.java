@@ -1,6 +1,7 @@
 package dev.baton.core;
 
 import static dev.baton.protocol.StepKind.STEP_KIND_EFFECT;
+import static dev.baton.protocol.StepKind.STEP_KIND_SIGNAL;
 import static dev.baton.protocol.StepKind.STEP_KIND_SLEEP;
 
 import com.google.common.collect.Iterables;
@@ -31,6 +32,7 @@ import dev.baton.protocol.Query;
 import dev.baton.protocol.QueryResult;
 import dev.baton.protocol.ResolveEffect;
 import dev.baton.protocol.ResultCode;
+import dev.baton.protocol.SignalTask;
 import dev.baton.protocol.StartTask;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepDefinition;
@@ -330,6 +332,26 @@ abstract class ShardFixture {
                 .setProvider(provider)
                 .setPath("/captures")
                 .setBody(ByteString.copyFromUtf8("19.90")));
+  }
+
+  ResultCode sendSignal(String signalId, String json) {
+    ByteString value = ByteString.copyFromUtf8(json);
+    return executeCommand(
+        Command.newBuilder()
+            .setSignalTask(
+                SignalTask.newBuilder()
+                    .setTaskId(TASK_ID)
+                    .setName("confirmed")
+                    .setSignalId(signalId)
+                    .setValue(value)
+                    .setDigest(value)));
+  }
+
+  static StepDefinition.Builder buildSignalWait(String stepName) {
+    return StepDefinition.newBuilder()
+        .setName(stepName)
+        .setKind(STEP_KIND_SIGNAL)
+        .setSignalName("confirmed");
   }
 
   static StepDefinition.Builder buildSleep(Duration duration) {

@@ -10,7 +10,6 @@ import static dev.baton.protocol.ResultCode.RESULT_CODE_SIGNAL_CONFLICT;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_TASK_ID_CONFLICT;
 import static dev.baton.protocol.ResultCode.RESULT_CODE_TASK_NOT_FOUND;
 import static dev.baton.protocol.StepKind.STEP_KIND_LOCAL;
-import static dev.baton.protocol.StepKind.STEP_KIND_SIGNAL;
 import static dev.baton.protocol.TaskState.TASK_STATE_COMPLETED;
 import static dev.baton.protocol.TaskState.TASK_STATE_FAILED;
 import static dev.baton.protocol.TaskState.TASK_STATE_SUSPENDED;
@@ -22,9 +21,7 @@ import dev.baton.protocol.Command;
 import dev.baton.protocol.Limits;
 import dev.baton.protocol.ListTasks;
 import dev.baton.protocol.Query;
-import dev.baton.protocol.ResultCode;
 import dev.baton.protocol.RetryTask;
-import dev.baton.protocol.SignalTask;
 import dev.baton.protocol.StartTask;
 import dev.baton.protocol.StateChanged;
 import dev.baton.protocol.StepDefinition;
@@ -234,25 +231,5 @@ class TaskLifecycleTest extends ShardFixture {
     } while (!cursor.isEmpty());
 
     assertThat(listedIds).containsExactlyInAnyOrderElementsOf(taskIds);
-  }
-
-  private ResultCode sendSignal(String signalId, String json) {
-    ByteString value = ByteString.copyFromUtf8(json);
-    return executeCommand(
-        Command.newBuilder()
-            .setSignalTask(
-                SignalTask.newBuilder()
-                    .setTaskId(TASK_ID)
-                    .setName("confirmed")
-                    .setSignalId(signalId)
-                    .setValue(value)
-                    .setDigest(value)));
-  }
-
-  private static StepDefinition.Builder buildSignalWait(String stepName) {
-    return StepDefinition.newBuilder()
-        .setName(stepName)
-        .setKind(STEP_KIND_SIGNAL)
-        .setSignalName("confirmed");
   }
 }

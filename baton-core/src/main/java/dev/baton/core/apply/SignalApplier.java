@@ -20,7 +20,9 @@ import dev.baton.protocol.SignalReceived;
 import dev.baton.protocol.SignalTask;
 import dev.baton.protocol.StepDefinition;
 import dev.baton.protocol.TaskProgress;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -83,11 +85,15 @@ final class SignalApplier {
     return CommandResults.OK;
   }
 
-  /** Completes the waits among {@code newSteps} in the order in which their signals were saved. */
-  void deliverQueuedSignals(Task task, List<StepDefinition> newSteps) {
+  /**
+   * Completes the waits among {@code newSteps} in the order in which their signals were saved.
+   * Returns the sequence of each consumed signal by step index.
+   */
+  Map<Integer, Integer> deliverQueuedSignals(Task task, List<StepDefinition> newSteps) {
     if (task.getProgress().getQueuedSignalsCount() == 0) {
-      return;
+      return Map.of();
     }
+    Map<Integer, Integer> sequencesByStepIndex = new HashMap<>();
     Set<String> awaitedNames =
         newSteps.stream().map(StepDefinition::getSignalName).collect(Collectors.toSet());
     for (QueuedSignal signal : List.copyOf(task.getProgress().getQueuedSignalsList())) {
@@ -96,8 +102,10 @@ final class SignalApplier {
       if (step != null) {
         ByteString value = requireNonNull(takeQueuedSignal(task, signal.getName()));
         steps.completeStep(step, StepTransitions.buildValueResult(value));
+        sequencesByStepIndex.put(step.getIndex(), signal.getSequence());
       }
     }
+    return sequencesByStepIndex;
   }
 
   /** Removes the oldest queued signal with this name and returns its value. */
@@ -109,13 +117,14 @@ final class SignalApplier {
       return null;
     }
     TaskProgress.Builder progress = state.getTasks().editProgress(task);
-    byte[] key =
-        StateKeys.encodeSignalValueKey(
-            task.getInstance(), progress.getQueuedSignals(index).getSequence());
-    byte[] value = requireNonNull(state.getTransaction().getIndexValue(key));
-    state.getAttachments().deleteValue(task, key);
-    progress.removeQueuedSignals(index).setHistoryBytes(progress.getHistoryBytes() - value.length);
-    return ByteString.copyFrom(value);
+    QueuedSignal signal = progress.getQueuedSignals(index);
+    ByteString value = state.getAttachments().readSignalValue(task, signal);
+    state
+        .getAttachments()
+        .deleteValue(
+            task, StateKeys.encodeSignalValueKey(task.getInstance(), signal.getSequence()));
+    progress.removeQueuedSignals(index).setHistoryBytes(progress.getHistoryBytes() - value.size());
+    return value;
   }
 
   /** A queued value counts toward the history's size, because it will become part of it. */

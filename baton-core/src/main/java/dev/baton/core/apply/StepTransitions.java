@@ -55,7 +55,7 @@ public final class StepTransitions {
     this.observer = observer;
   }
 
-  static StepResult buildValueResult(ByteString value) {
+  public static StepResult buildValueResult(ByteString value) {
     return StepResult.newBuilder().setOutcome(OUTCOME_SUCCEEDED).setValue(value).build();
   }
 

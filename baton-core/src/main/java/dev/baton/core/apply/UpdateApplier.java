@@ -32,6 +32,7 @@ import dev.baton.protocol.StepScheduled;
 import dev.baton.protocol.StepScheduledOrBuilder;
 import dev.baton.protocol.TaskUpdate;
 import dev.baton.protocol.UpdateTask;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a worker's update of a task, if the worker still owns the task. */
@@ -108,9 +109,8 @@ final class UpdateApplier {
           hasPermit ? command.getPermits(permitIndex++).getPolicy() : null,
           timerStartMillis);
     }
-    if (!state.isFormat3()) {
-      signals.deliverQueuedSignals(task, update.getStepsList());
-    }
+    Map<Integer, Integer> consumedSignals =
+        state.isFormat3() ? Map.of() : signals.deliverQueuedSignals(task, update.getStepsList());
     if (update.hasStateChange()) {
       tasks.applyReportedState(task, update);
     }
@@ -120,6 +120,10 @@ final class UpdateApplier {
         .setBlocked(
             update.hasBlockedAtCompletedCount()
                 && update.getBlockedAtCompletedCount() == task.getCompletedStepCount());
+    if (command.getSpeculativeSignalsCount() > 0
+        && !consumedSignals.entrySet().containsAll(command.getSpeculativeSignalsMap().entrySet())) {
+      steps.invalidateExecution(task);
+    }
     return CommandResults.OK;
   }
 

@@ -111,18 +111,25 @@ final class OwnerNotifier {
    * that saves the result, marked as speculative.
    */
   boolean showSpeculativeResult(OpenStep step, StepResult result) {
-    Task task = step.getTask();
-    var key = new StepKey(task, step.getIndex());
+    return showSpeculativeResult(step.getTask(), step.getIndex(), result);
+  }
+
+  /** The step need not be saved yet. If it may never be, call {@link #removeSpeculation} later. */
+  boolean showSpeculativeResult(Task task, int stepIndex, StepResult result) {
+    var key = new StepKey(task, stepIndex);
     if (!task.isActive() || findOwner(task.getGroup()) == null || speculations.containsKey(key)) {
       return false;
     }
     sendNotification(
         task,
         TaskNotification.newBuilder()
-            .setSpeculative(
-                StepCompleted.newBuilder().setStepIndex(step.getIndex()).setResult(result)));
+            .setSpeculative(StepCompleted.newBuilder().setStepIndex(stepIndex).setResult(result)));
     speculations.put(key, new Speculation(buildExecutionId(task), result));
     return true;
+  }
+
+  void removeSpeculation(Task task, int stepIndex) {
+    speculations.remove(new StepKey(task, stepIndex));
   }
 
   void announceCompletion(Task task, StepKind kind, StepCompleted completion) {

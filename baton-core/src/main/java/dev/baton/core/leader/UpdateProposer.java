@@ -25,6 +25,7 @@ import dev.baton.protocol.TaskUpdate;
 import dev.baton.protocol.UpdateTask;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Proposes workers' updates, each with permits for the calls that the gateway can take at once. */
@@ -34,6 +35,7 @@ final class UpdateProposer {
   private final CallDispatcher dispatcher;
   private final ReconciliationScheduler reconciliation;
   private final LoadTracker loads;
+  private final SignalPredictor signals;
 
   UpdateProposer(
       LeaderContext context,
@@ -46,6 +48,7 @@ final class UpdateProposer {
     this.dispatcher = dispatcher;
     this.reconciliation = reconciliation;
     this.loads = loads;
+    signals = new SignalPredictor(context.state(), owners);
   }
 
   /** Returns the task if {@code session} owns it and {@code execution} is its current one. */
@@ -88,11 +91,16 @@ final class UpdateProposer {
             InitialPermit.newBuilder().setStepIndex(stepIndex).setPolicy(permit.policy()));
       }
     }
+    Map<Integer, Integer> speculativeSignals = signals.showQueuedSignals(task, update);
+    if (!speculativeSignals.isEmpty()) {
+      command.putAllSpeculativeSignals(speculativeSignals);
+    }
     context
         .proposals()
         .addCommand(
             Command.newBuilder().setUpdateTask(command).build(),
             result -> {
+              signals.finishUpdate(task, update, speculativeSignals);
               for (ProposedPermit permit : permits) {
                 StepDefinition step =
                     update.getSteps(permit.stepId().getStepIndex() - update.getFirstStepIndex());

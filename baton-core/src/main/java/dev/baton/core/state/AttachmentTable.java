@@ -1,9 +1,12 @@
 package dev.baton.core.state;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import dev.baton.core.port.Keyspace;
+import dev.baton.protocol.QueuedSignal;
 import dev.baton.protocol.SignalTask;
 import dev.baton.protocol.TaskProgress;
 import java.util.ArrayList;
@@ -85,6 +88,11 @@ public final class AttachmentTable {
     transaction.scanIndex(
         prefix, StateKeys.computePrefixEnd(prefix), (key, value) -> keys.add(key));
     return keys;
+  }
+
+  public ByteString readSignalValue(Task task, QueuedSignal signal) {
+    byte[] key = StateKeys.encodeSignalValueKey(task.getInstance(), signal.getSequence());
+    return ByteString.copyFrom(requireNonNull(transaction.getIndexValue(key)));
   }
 
   public SignalMatch matchSignal(Task task, SignalTask signal) {

@@ -1,0 +1,89 @@
+package dev.baton.core.leader;
+
+import static dev.baton.protocol.StepKind.STEP_KIND_SIGNAL;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.baton.core.apply.StepTransitions;
+import dev.baton.core.state.ShardState;
+import dev.baton.core.state.Task;
+import dev.baton.protocol.ExecutionId;
+import dev.baton.protocol.QueuedSignal;
+import dev.baton.protocol.StepDefinition;
+import dev.baton.protocol.StepResult;
+import dev.baton.protocol.TaskUpdate;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shows a worker the queued signal that a proposed wait will consume, so that a task consumes all
+ * its queued signals within one quorum round trip. Apply checks each prediction.
+ */
+final class SignalPredictor {
+  private record WaitKey(ExecutionId execution, String signalName) {}
+
+  // Invariant: the nth of these waits consumes the nth queued signal of its name, unless a command
+  // interrupts the task first.
+  private final Multiset<WaitKey> proposedWaits = HashMultiset.create();
+  private final ShardState state;
+  private final OwnerNotifier owners;
+
+  SignalPredictor(ShardState state, OwnerNotifier owners) {
+    this.state = state;
+    this.owners = owners;
+  }
+
+  /**
+   * Returns {@code UpdateTask.speculative_signals} for {@code update}, which must be queued next.
+   */
+  Map<Integer, Integer> showQueuedSignals(Task task, TaskUpdate update) {
+    Map<Integer, Integer> sequencesByStepIndex = Map.of();
+    for (int offset = 0; offset < update.getStepsCount(); offset++) {
+      StepDefinition step = update.getSteps(offset);
+      if (step.getKind() != STEP_KIND_SIGNAL) {
+        continue;
+      }
+      int earlierWaitCount =
+          proposedWaits.add(new WaitKey(update.getExecution(), step.getSignalName()), 1);
+      QueuedSignal signal = findQueuedSignal(task, step.getSignalName(), earlierWaitCount);
+      if (signal == null
+          || update.hasStateChange()
+          || task.isStopping()
+          || state.isBeforeFormat7()) {
+        continue;
+      }
+      int stepIndex = update.getFirstStepIndex() + offset;
+      StepResult result =
+          StepTransitions.buildValueResult(state.getAttachments().readSignalValue(task, signal));
+      if (owners.showSpeculativeResult(task, stepIndex, result)) {
+        if (sequencesByStepIndex.isEmpty()) {
+          sequencesByStepIndex = new HashMap<>();
+        }
+        sequencesByStepIndex.put(stepIndex, signal.getSequence());
+      }
+    }
+    return sequencesByStepIndex;
+  }
+
+  /** Must be called with the result of {@link #showQueuedSignals} once {@code update} has ended. */
+  void finishUpdate(Task task, TaskUpdate update, Map<Integer, Integer> sequencesByStepIndex) {
+    for (StepDefinition step : update.getStepsList()) {
+      if (step.getKind() == STEP_KIND_SIGNAL) {
+        proposedWaits.remove(new WaitKey(update.getExecution(), step.getSignalName()));
+      }
+    }
+    sequencesByStepIndex.keySet().forEach(stepIndex -> owners.removeSpeculation(task, stepIndex));
+  }
+
+  private static @Nullable QueuedSignal findQueuedSignal(Task task, String name, int skippedCount) {
+    int matchCount = 0;
+    for (int index = 0; index < task.getProgress().getQueuedSignalsCount(); index++) {
+      QueuedSignal signal = task.getProgress().getQueuedSignals(index);
+      if (signal.getName().equals(name) && matchCount++ == skippedCount) {
+        return signal;
+      }
+    }
+    return null;
+  }
+}
