@@ -19,6 +19,9 @@ public final class Measurements {
 
   private record ExposedCalls(FaultEvent fault, boolean areDeduplicated) {}
 
+  /** The region that sent a call, and what made the call ready. */
+  public record CallOrigin(int regionIndex, OverdueCall.Trigger trigger) {}
+
   /** The time series are cumulative. */
   public record ProviderMeasurements(
       LatencySamples callDelays,
@@ -32,6 +35,9 @@ public final class Measurements {
 
   /** The delays of the calls that can be overdue, at all providers. */
   public final LatencySamples takeoverCallDelays = new LatencySamples();
+
+  /** A partition of {@link #takeoverCallDelays}. */
+  public final Map<CallOrigin, LatencySamples> takeoverCallDelaysByOrigin = new HashMap<>();
 
   /** The request and reply bytes of each applied call. */
   public final LongSummaryStatistics payloadBytes = new LongSummaryStatistics();
@@ -87,6 +93,15 @@ public final class Measurements {
     }
   }
 
+  void addTakeoverCallDelay(CallOrigin origin, long readyNanos, long sentNanos) {
+    takeoverCallDelays.addSample(readyNanos, sentNanos);
+    getTakeoverCallDelays(origin).addSample(readyNanos, sentNanos);
+  }
+
+  private LatencySamples getTakeoverCallDelays(CallOrigin origin) {
+    return takeoverCallDelaysByOrigin.computeIfAbsent(origin, _ -> new LatencySamples());
+  }
+
   void addEffects(FaultEvent fault, FaultEffects effects) {
     effectsByFault.merge(fault, effects, FaultEffects::add);
   }
@@ -105,6 +120,8 @@ public final class Measurements {
     overdueTasks.addAll(other.overdueTasks);
     overdueCalls.addAll(other.overdueCalls);
     takeoverCallDelays.addAll(other.takeoverCallDelays);
+    other.takeoverCallDelaysByOrigin.forEach(
+        (origin, delays) -> getTakeoverCallDelays(origin).addAll(delays));
     payloadBytes.combine(other.payloadBytes);
     startLatencies.addAll(other.startLatencies);
     readLatencies.addAll(other.readLatencies);

@@ -60,26 +60,36 @@ record TaskMeasurer(RunDescription run, FaultTimeline timeline, ExposureRules ex
       if (timeline.findProviderOutageEnd(call.provider, sentNanos) >= call.readyNanos) {
         continue;
       }
-      measurements.takeoverCallDelays.addSample(call.readyNanos, sentNanos);
+      var origin =
+          new Measurements.CallOrigin(
+              call.arrivals.isEmpty()
+                  ? Event.UNKNOWN_REGION
+                  : call.arrivals.getFirst().regionIndex(),
+              OverdueCall.Trigger.findTrigger(task.plan, call.stepIndex));
+      measurements.addTakeoverCallDelay(origin, call.readyNanos, sentNanos);
       if (sentNanos - call.readyNanos > OVERDUE_AFTER_NANOS) {
         // A task with several overdue parallel calls counts once.
         measurements.overdueTasks.addInterval(
             Math.max(overdueUntilNanos, call.readyNanos + OVERDUE_AFTER_NANOS), sentNanos);
         overdueUntilNanos = Math.max(overdueUntilNanos, sentNanos);
-        recordOverdueCall(task, call, sentNanos, measurements);
+        recordOverdueCall(task, call, origin, sentNanos, measurements);
       }
     }
   }
 
   private static void recordOverdueCall(
-      TaskHistory task, CallHistory call, long sentNanos, Measurements measurements) {
+      TaskHistory task,
+      CallHistory call,
+      Measurements.CallOrigin origin,
+      long sentNanos,
+      Measurements measurements) {
     measurements.overdueCalls.add(
         new OverdueCall(
             new CallId(task.planned.taskIndex(), call.stepIndex),
             call.readyNanos + OVERDUE_AFTER_NANOS,
             sentNanos,
-            call.arrivals.isEmpty() ? Event.UNKNOWN_REGION : call.arrivals.getFirst().regionIndex(),
-            OverdueCall.Trigger.findTrigger(task.plan, call.stepIndex)));
+            origin.regionIndex(),
+            origin.trigger()));
     if (task.isMeasured(call.readyNanos)) {
       long delayNanos = sentNanos - call.readyNanos;
       measurements.addDelayedTask(

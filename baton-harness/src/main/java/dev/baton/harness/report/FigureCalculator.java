@@ -64,6 +64,7 @@ final class FigureCalculator {
     RangeSet<Long> wholeRun = ImmutableRangeSet.of(measuredPeriod);
     Histogram starts = measurements.startLatencies.createHistogram(wholeRun);
     return new Figures(
+        computeSeconds(0, run.measurementStartNanos()),
         findMaximum(transitions, Transition::takeoverSeconds),
         computeMedianOfFaults(transitions, Transition::takeoverSeconds),
         findMaximum(transitions, Transition::peakCallDelayMillis),
@@ -178,7 +179,10 @@ final class FigureCalculator {
                   countAppliedCalls(startNanos, endNanos) / computeSeconds(startNanos, endNanos),
                   stallFinder.getLiveTaskCount(endNanos),
                   stallFinder.findPeakOverdueCount(startNanos, endNanos),
-                  listing == null ? 0 : listing.getValue());
+                  listing == null ? 0 : listing.getValue(),
+                  Latency.summarizeMicros(
+                      measurements.takeoverCallDelays.createHistogram(
+                          ImmutableRangeSet.of(Range.closedOpen(startNanos, endNanos)))));
             })
         .toList();
   }

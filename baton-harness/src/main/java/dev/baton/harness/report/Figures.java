@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The figures of a run, as docs/measurement.md defines them. Times count from the start of the
  * measurement. A figure without observations is NaN, and one that never ended is infinite.
  *
+ * @param startMonotonicSeconds the start of the measurement on the harness's monotonic clock
  * @param takeoverSeconds the longest takeover of any fault or heal that left a quorum
  * @param medianTakeoverSeconds the median over the faults, without the heals
  * @param peakCallDelayMillis the highest peak call delay of any fault or heal that left a quorum
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param stallCountBeforeFaults how often too many tasks were overdue before any fault
  */
 public record Figures(
+    double startMonotonicSeconds,
     double takeoverSeconds,
     double medianTakeoverSeconds,
     double peakCallDelayMillis,
@@ -64,6 +66,8 @@ public record Figures(
    *
    * @param peakCallDelayMillis the highest p99.9 of call delay in any 2 s of ready times until the
    *     next fault or heal
+   * @param peakCallDelayMillisByOrigin the same for each sending region and trigger, such as
+   *     b/sleep
    * @param stallEndSeconds how long after it each stall ended; the last is the takeover time
    * @param quorumLost no majority was left, so no takeover was possible
    * @param exposure null for a heal
@@ -73,6 +77,7 @@ public record Figures(
       double timeSeconds,
       double takeoverSeconds,
       double peakCallDelayMillis,
+      Map<String, Double> peakCallDelayMillisByOrigin,
       List<Double> stallEndSeconds,
       boolean quorumLost,
       @Nullable Exposure exposure) {}
@@ -150,11 +155,16 @@ public record Figures(
   /** How long it took until every signalled task had reached a provider or was listed. */
   public record SignalBurst(long taskCount, double recoverySeconds) {}
 
-  /** One point of the chart. */
+  /**
+   * One point of the chart.
+   *
+   * @param callDelay of the calls that became ready since the last point, and count for a takeover
+   */
   public record Sample(
       double timeSeconds,
       double callsPerSecond,
       int liveTaskCount,
       int overdueTaskCount,
-      int unresolvedEffectCount) {}
+      int unresolvedEffectCount,
+      Latency callDelay) {}
 }

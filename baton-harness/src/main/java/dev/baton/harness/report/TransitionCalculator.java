@@ -3,6 +3,7 @@ package dev.baton.harness.report;
 import static dev.baton.harness.check.Times.SECOND;
 import static dev.baton.harness.check.Times.computeSeconds;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -10,6 +11,7 @@ import dev.baton.harness.check.FaultEffects;
 import dev.baton.harness.check.FaultEvent;
 import dev.baton.harness.check.FaultImpact;
 import dev.baton.harness.check.HistoryChecker;
+import dev.baton.harness.check.LatencySamples;
 import dev.baton.harness.check.RunDescription;
 import dev.baton.harness.check.Times;
 import dev.baton.harness.report.Figures.Exposure;
@@ -103,7 +105,8 @@ final class TransitionCalculator {
         description,
         computeSeconds(run.measurementStartNanos(), timeNanos),
         computeSeconds(timeNanos, endNanos),
-        computePeakCallDelayMillis(timeNanos),
+        computePeakCallDelayMillis(result.measurements().takeoverCallDelays, timeNanos),
+        computePeakCallDelaysByOrigin(timeNanos),
         findStallEnds(timeNanos).stream()
             .map(stallEndNanos -> computeSeconds(timeNanos, stallEndNanos))
             .toList(),
@@ -111,15 +114,29 @@ final class TransitionCalculator {
         exposure);
   }
 
+  private Map<String, Double> computePeakCallDelaysByOrigin(long transitionNanos) {
+    var peaksByOrigin = new TreeMap<String, Double>();
+    result
+        .measurements()
+        .takeoverCallDelaysByOrigin
+        .forEach(
+            (origin, delays) ->
+                peaksByOrigin.put(
+                    run.getRegionName(origin.regionIndex())
+                        + "/"
+                        + Ascii.toLowerCase(origin.trigger().name()),
+                    computePeakCallDelayMillis(delays, transitionNanos)));
+    peaksByOrigin.values().removeIf(millis -> millis.isNaN());
+    return peaksByOrigin;
+  }
+
   /** The calls that became ready just before a transition count toward it, not the one before. */
-  private double computePeakCallDelayMillis(long transitionNanos) {
+  private double computePeakCallDelayMillis(LatencySamples delays, long transitionNanos) {
     long nextNanos = findNextTransition(transitionNanos + MIN_TRANSITION_GAP_NANOS);
     long endNanos =
         nextNanos == run.measurementEndNanos() ? nextNanos : nextNanos - TAKEOVER_LEAD_NANOS;
     long startNanos = Math.min(transitionNanos - TAKEOVER_LEAD_NANOS, endNanos);
-    return result
-        .measurements()
-        .takeoverCallDelays
+    return delays
         .streamWindows(Range.closedOpen(startNanos, endNanos), PEAK_WINDOW_NANOS)
         .filter(window -> window.getTotalCount() > 0)
         .mapToDouble(window -> Latency.summarizeMicros(window).p999Millis())

@@ -49,6 +49,21 @@ class PeakCallDelayTest {
   }
 
   @Test
+  void reportsDelayByOriginAndByReadyTime() throws IOException {
+    addCalls(1, 10.7, 0.9);
+
+    Figures figures = history.createReport(directory, Expectations.NONE).figures();
+
+    assertThat(figures.transitions().get(FAULT).peakCallDelayMillisByOrigin())
+        .containsOnlyKeys("b/start")
+        .allSatisfy((_, millis) -> assertThat(millis).isCloseTo(900, within(1.0)));
+    assertThat(figures.samples())
+        .filteredOn(sample -> sample.callDelay().count() > 0)
+        .extracting(Figures.Sample::timeSeconds)
+        .containsExactly(11.0);
+  }
+
+  @Test
   void ignoresFewerThanOneCallInAThousand() throws IOException {
     addCalls(1, 12, 0.9);
     addCalls(1500, 12, 0.05);
