@@ -1,5 +1,6 @@
 package dev.baton.replica;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.baton.protocol.LogEntry;
@@ -38,6 +39,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * A replica with a thread that repairs its storage, runs a {@link RaftNode} on it, restores its
@@ -47,6 +49,7 @@ final class SupervisedReplica implements Replica, StateProgress {
   private static final Logger logger = LoggerFactory.getLogger(SupervisedReplica.class);
   private static final Duration MIN_RESTART_DELAY = Duration.ofMillis(250);
   private static final Duration MAX_RESTART_DELAY = Duration.ofSeconds(4);
+  private static final Duration MIN_REPORTED_DURATION = Duration.ofMillis(100);
   private static final Duration SAVE_TIMEOUT = Duration.ofSeconds(1);
 
   private final ReplicaContext context;
@@ -328,6 +331,7 @@ final class SupervisedReplica implements Replica, StateProgress {
   private void runNode(CompletableFuture<Throwable> nodeStopReason) throws IOException {
     RocksStateStore store = storeDirectory.getStore();
     boolean isWitness = store.getAppliedIndex() < context.log().getSnapshot().storeIndex();
+    Stopwatch sinceStart = Stopwatch.createStarted();
     var node = new RaftNode(context, isWitness, nodeStopReason::complete);
     var _ = nodeStopReason.thenRun(node::stopDelivery);
     try {
@@ -338,8 +342,9 @@ final class SupervisedReplica implements Replica, StateProgress {
       node.updateAssignment(() -> assignment);
       CompletableFuture.anyOf(join, nodeStopReason).join();
       if (!nodeStopReason.isDone()) {
-        logger.debug(
-            "shard={} has joined at {}", context.getShard(), context.log().getLastPosition());
+        logger
+            .atLevel(selectLevel(sinceStart))
+            .log("shard={} has joined in {}", context.getShard(), sinceStart.toString());
         maintainState(node, nodeStopReason);
       }
     } catch (IOException | RuntimeException e) {
@@ -362,7 +367,11 @@ final class SupervisedReplica implements Replica, StateProgress {
       new CheckpointDownloader(context, node, storeDirectory, retention, downloadPermits, stopped)
           .downloadMissingState();
     }
+    Stopwatch sinceLoad = Stopwatch.createStarted();
     node.loadState(storeDirectory.getStore());
+    logger
+        .atLevel(selectLevel(sinceLoad))
+        .log("shard={} has loaded its state in {}", context.getShard(), sinceLoad.toString());
     if (isWitness) {
       logger.info("The state of shard={} is restored", context.getShard());
     }
@@ -385,6 +394,13 @@ final class SupervisedReplica implements Replica, StateProgress {
                 .orTimeout(SAVE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                 .exceptionally(_ -> null)
                 .join());
+  }
+
+  /** A start reports only the stages that delay it. */
+  private static Level selectLevel(Stopwatch sinceStageStart) {
+    return sinceStageStart.elapsed().compareTo(MIN_REPORTED_DURATION) < 0
+        ? Level.DEBUG
+        : Level.INFO;
   }
 
   private boolean isClosed() {
