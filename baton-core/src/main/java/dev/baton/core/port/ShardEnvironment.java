@@ -1,7 +1,9 @@
 package dev.baton.core.port;
 
+import dev.baton.core.admission.Allowance;
 import java.time.InstantSource;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /**
  * Everything outside a shard that it uses, other than its store and log.
@@ -9,6 +11,7 @@ import java.util.concurrent.Executor;
  * @param shardExecutor queues work for the shard's thread; it never runs it in the caller's frame
  * @param readExecutor runs the store reads of queries; it may throw {@link
  *     java.util.concurrent.RejectedExecutionException} when it is full
+ * @param allowance returns the server's current allowance, at the cost of a volatile read
  */
 public record ShardEnvironment(
     MonotonicClock monotonicClock,
@@ -19,4 +22,29 @@ public record ShardEnvironment(
     Executor shardExecutor,
     Executor readExecutor,
     MinimumCommitLatency minimumCommitLatency,
-    ShardMetrics metrics) {}
+    ShardMetrics metrics,
+    Supplier<Allowance> allowance) {
+  /** For a process that does not measure its load. */
+  public ShardEnvironment(
+      MonotonicClock monotonicClock,
+      InstantSource wallClock,
+      PeerSampler peers,
+      EffectGateway gateway,
+      CommandRouter router,
+      Executor shardExecutor,
+      Executor readExecutor,
+      MinimumCommitLatency minimumCommitLatency,
+      ShardMetrics metrics) {
+    this(
+        monotonicClock,
+        wallClock,
+        peers,
+        gateway,
+        router,
+        shardExecutor,
+        readExecutor,
+        minimumCommitLatency,
+        metrics,
+        () -> Allowance.UNLIMITED);
+  }
+}

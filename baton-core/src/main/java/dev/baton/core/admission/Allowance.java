@@ -1,0 +1,99 @@
+package dev.baton.core.admission;
+
+import java.util.Arrays;
+
+/** How much work of each class a server accepts at one moment. Immutable. */
+@SuppressWarnings("EnumOrdinal") // An array is cheaper to copy than an EnumMap.
+public final class Allowance {
+  private static final WorkClass[] CLASSES = WorkClass.values();
+
+  /** That of a server without load. */
+  public static final Allowance UNLIMITED =
+      new Allowance(
+          Arrays.stream(CLASSES).map(unused -> Pressure.NONE).toArray(Pressure[]::new), 0);
+
+  /** A saturated CPU proves no overload: compilers use it, and batches grow with the load. */
+  private static final double MIN_GROWTH_GAIN = 0.25;
+
+  /** A class causes only a part of the CPU use, so it can grow faster than the whole. */
+  private static final double GROWTH_GAIN_PER_SPARE_CPU = 2;
+
+  private static final double MIN_CPU_RATIO = 0.01;
+
+  /** The highest pressure on each class, by its ordinal. */
+  private final Pressure[] pressures;
+
+  private final double cpuRatio;
+
+  private Allowance(Pressure[] pressures, double cpuRatio) {
+    this.pressures = pressures;
+    this.cpuRatio = cpuRatio;
+  }
+
+  /** Returns this allowance, limited by {@code value} of {@code resource} too. */
+  public Allowance withPressure(Resource resource, long value) {
+    double ratio = resource.computeRatio(value);
+    Pressure[] raised = null;
+    for (WorkClass workClass : CLASSES) {
+      if (resource.limitsClass(workClass) && ratio > getRatio(workClass)) {
+        raised = raised == null ? pressures.clone() : raised;
+        raised[workClass.ordinal()] = new Pressure(resource, value);
+      }
+    }
+    return raised == null ? this : new Allowance(raised, cpuRatio);
+  }
+
+  /**
+   * {@code newCpuRatio} is the used fraction of the available CPU. It only slows a surge's rise.
+   */
+  public Allowance withCpuRatio(double newCpuRatio) {
+    return new Allowance(pressures, newCpuRatio);
+  }
+
+  /** Returns the pressure that limits {@code workClass} most. */
+  public Pressure getPressure(WorkClass workClass) {
+    return pressures[workClass.ordinal()];
+  }
+
+  /** Returns the fraction of the class's usual rate that is admitted, from 0 to 1. */
+  public double getShare(WorkClass workClass) {
+    return workClass.computeShare(getRatio(workClass));
+  }
+
+  /**
+   * Returns the multiple of its rate of the last second that a surge of the class may have. It is 1
+   * at the class's target pressure, 0 at twice that, and rises with the spare CPU below it.
+   */
+  public double getGrowthFactor(WorkClass workClass) {
+    double headroom = 1 - getRatio(workClass) / workClass.getSurgeTargetRatio();
+    if (headroom <= 0) {
+      return Math.max(0, 1 + headroom);
+    }
+    double spareCpuMultiple = 1 / Math.max(cpuRatio, MIN_CPU_RATIO) - 1;
+    return 1 + headroom * Math.max(MIN_GROWTH_GAIN, GROWTH_GAIN_PER_SPARE_CPU * spareCpuMultiple);
+  }
+
+  /** Returns whether a surge of the class must shrink. */
+  public boolean isAboveTarget(WorkClass workClass) {
+    return getRatio(workClass) >= workClass.getSurgeTargetRatio();
+  }
+
+  /** Returns whether all work of the class is refused, even a short burst. */
+  public boolean isCutOff(WorkClass workClass) {
+    return getRatio(workClass) >= workClass.getCutoffRatio();
+  }
+
+  /** Returns a sentence without its subject and period, such as "limits reads: its heap ...". */
+  public String describeRefusal(WorkClass workClass) {
+    return "limits %s: %s"
+        .formatted(
+            workClass.getDescription(),
+            isAboveTarget(workClass)
+                ? getPressure(workClass).describeCause()
+                : "their rate has risen faster than its spare capacity allows");
+  }
+
+  private double getRatio(WorkClass workClass) {
+    return getPressure(workClass).getRatio();
+  }
+}
